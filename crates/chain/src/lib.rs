@@ -1,0 +1,1 @@
+//! Finalized history, snapshots and their transfer between nodes.

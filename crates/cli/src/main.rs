@@ -1,0 +1,56 @@
+//! The `stepwise` command.
+
+mod client;
+mod devnet;
+mod node;
+mod offline;
+mod output;
+mod snapshot;
+
+use clap::Parser;
+use output::Output;
+use std::process::ExitCode;
+
+// A sweep allocates on every core at once, and frees on others.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about)]
+struct Cli {
+    /// Print one JSON document on stdout
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Devnet(devnet::Command),
+    #[command(flatten)]
+    Node(node::Command),
+    #[command(flatten)]
+    Client(client::Command),
+    #[command(flatten)]
+    Offline(offline::Command),
+    #[command(flatten)]
+    Snapshot(snapshot::Command),
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    let output = Output { json: cli.json };
+    let result = match cli.command {
+        Command::Devnet(command) => devnet::run(command, output),
+        Command::Node(command) => node::run(command, output),
+        Command::Client(command) => client::run(command, output),
+        Command::Offline(command) => offline::run(command, output),
+        Command::Snapshot(command) => snapshot::run(command, output),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => output.fail(&error),
+    }
+}

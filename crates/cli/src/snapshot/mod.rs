@@ -1,0 +1,10 @@
+//! Commands that copy and compare finalized state.
+
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {}
+
+pub fn run(command: Command, _output: Output) -> anyhow::Result<()> {
+    match command {}
+}

@@ -1,0 +1,1 @@
+//! Agreement on blocks, and the links between validators.

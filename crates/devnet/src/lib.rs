@@ -1,0 +1,1 @@
+//! Local networks, checked load and the demo.

@@ -1,0 +1,1 @@
+//! Applies a block: governance, migration and transactions.

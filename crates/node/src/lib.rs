@@ -1,0 +1,1 @@
+//! A validator or follower.

@@ -1,0 +1,1 @@
+//! Genesis, export, one-shot migration, rehearsal and verification.

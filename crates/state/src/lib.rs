@@ -1,0 +1,1 @@
+//! A forkable Merkle trie on an append-only store.

@@ -1,0 +1,104 @@
+//! Blocks and their results.
+
+use crate::{Hash, Height, Progress, Transaction, encode, governance::Message};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// Names a block's content and commits to the result of running it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Header {
+    /// The position in the chain.
+    pub height: Height,
+    /// The parent header's hash. At height 0, the chain id.
+    pub parent: Hash,
+    /// The leader's stamp, in Unix milliseconds. No result depends on it.
+    pub time_ms: u64,
+    /// The sweep steps that the block runs before anything else.
+    pub sweep_steps: u32,
+    /// See [`Body::hash`].
+    pub body_hash: Hash,
+    /// See [`receipts_hash`].
+    pub receipts_hash: Hash,
+    /// The root of the system state after the block.
+    pub system_root: Hash,
+    /// The root of the accounts after the block.
+    pub ledger_root: Hash,
+    /// The runtime that ran the block.
+    pub code_hash: Hash,
+    /// The metered work of the sweep and the transactions.
+    pub weight: u64,
+    /// The migration's counters after the block.
+    pub migration: Progress,
+}
+
+impl Header {
+    /// The block's id.
+    pub fn hash(&self) -> Hash {
+        Hash::of_parts(&[b"stepwise-header-v1", &encode(self)])
+    }
+
+    /// The root of all state after the block.
+    pub fn state_root(&self) -> Hash {
+        state_root(&self.system_root, &self.ledger_root)
+    }
+}
+
+/// Joins the two halves of the state.
+pub fn state_root(system_root: &Hash, ledger_root: &Hash) -> Hash {
+    Hash::of_parts(&[b"stepwise-state-v1", &system_root.0, &ledger_root.0])
+}
+
+/// What a block runs after its sweep, in this order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Body {
+    /// Approvals, uploads and readiness reports.
+    pub governance: Vec<Message>,
+    /// Members' calls.
+    pub transactions: Vec<Transaction>,
+}
+
+impl Body {
+    /// Covers every byte of the body, signatures included.
+    pub fn hash(&self) -> Hash {
+        Hash::of_parts(&[b"stepwise-body-v1", &encode(self)])
+    }
+}
+
+/// A header and its body.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    /// The header.
+    pub header: Header,
+    /// The body that the header names.
+    pub body: Body,
+}
+
+/// How a transaction ended. Both outcomes are final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Outcome {
+    /// Its writes took effect.
+    Succeeded,
+    /// It changed nothing, for the reason given.
+    Failed(String),
+}
+
+/// The result of one transaction.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    /// The transaction's id.
+    pub id: Hash,
+    /// The transaction's expiry, which says how long the id must be remembered.
+    pub expires: Height,
+    /// How it ended.
+    pub outcome: Outcome,
+}
+
+/// Covers a block's receipts, in order.
+pub fn receipts_hash(receipts: &[Receipt]) -> Hash {
+    Hash::of_parts(&[b"stepwise-receipts-v1", &encode(&receipts)])
+}
+
+/// Proof that two-thirds of the validators finalized a header. The consensus crate makes and checks
+/// it. A block that became final only through a descendant has none.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Seal(#[serde(with = "hex")] pub Vec<u8>);

@@ -1,0 +1,135 @@
+//! The document that founds a chain.
+
+use crate::{Hash, PublicKey, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, time::Duration};
+
+/// Everything that fixes height 0, apart from the accounts and code that it names by hash.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// The root of the first accounts.
+    pub ledger_root: Hash,
+    /// The first runtime.
+    pub code_hash: Hash,
+    /// The keys that may sign transactions.
+    pub members: Vec<PublicKey>,
+    /// The keys that govern. Empty in a genesis folder that no network has adopted.
+    pub operators: Vec<PublicKey>,
+    /// The nodes that vote. Empty in a genesis folder that no network has adopted.
+    pub validators: Vec<Validator>,
+    /// Timing and limits.
+    pub params: Params,
+}
+
+/// A validator's public keys.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Validator {
+    /// Authenticates its connections and its readiness reports.
+    pub identity: PublicKey,
+    /// The BLS key that signs its votes.
+    #[serde(with = "hex")]
+    pub vote_key: Vec<u8>,
+    /// Shows that it holds the private half of `vote_key`.
+    #[serde(with = "hex")]
+    pub possession: Vec<u8>,
+}
+
+/// A chain's timing and limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Params {
+    /// The least time between two blocks.
+    pub block_time_ms: u64,
+    /// The wall time that a validator may spend on one block.
+    pub budget_ms: u64,
+    /// The first limit on a block's weight. A unit is about a nanosecond of one core.
+    pub block_weight: u64,
+    /// The weight of one sweep step.
+    pub step_weight: u64,
+    /// The least number of blocks from an authorization to its enactment.
+    pub notice_blocks: u64,
+    /// The same for code that keeps the layout while a migration is open.
+    pub repair_notice_blocks: u64,
+    /// An upgrade is locked in, or lapses, this many blocks before its height.
+    pub lead_blocks: u64,
+    /// The blocks between two chances to change the validators.
+    pub epoch_blocks: u64,
+}
+
+/// Why a genesis document cannot found a network.
+#[derive(Debug, thiserror::Error)]
+#[error("invalid genesis: {0}")]
+pub struct GenesisError(String);
+
+impl Genesis {
+    /// The id that every signature on this chain covers.
+    pub fn chain_id(&self) -> Hash {
+        Hash::of_parts(&[b"stepwise-genesis-v1", &encode(self)])
+    }
+
+    /// Checks that a network can run on this document. The consensus crate checks the vote keys.
+    pub fn check(&self) -> Result<(), GenesisError> {
+        let fail = |reason: &str| Err(GenesisError(reason.to_owned()));
+        if self.validators.len() < 4 {
+            return fail("a network needs at least 4 validators");
+        }
+        if self.operators.len() < 2 {
+            return fail("a network needs at least 2 operators, so that no single key governs");
+        }
+        let identities = self.validators.iter().map(|validator| &validator.identity);
+        let mut seen = BTreeSet::new();
+        for key in identities.chain(&self.operators).chain(&self.members) {
+            if !key.is_sound() {
+                return fail(&format!("{key} is not a usable Ed25519 key"));
+            }
+            if !seen.insert(key) {
+                return fail(&format!("{key} is listed twice"));
+            }
+        }
+        let params = &self.params;
+        if params.budget_ms == 0 || params.budget_ms > params.block_time_ms {
+            return fail("the budget must be above zero and at most the block time");
+        }
+        if params.step_weight == 0 || params.step_weight > params.block_weight / 4 {
+            return fail("the step weight must be above zero and at most a quarter of the block weight");
+        }
+        if params.lead_blocks == 0
+            || params.lead_blocks >= params.notice_blocks.min(params.repair_notice_blocks)
+        {
+            return fail("the lead must be above zero and shorter than both notices");
+        }
+        Ok(())
+    }
+}
+
+impl Params {
+    /// Settings for validators with `cores` cores, and the short notices that suit a test network.
+    pub fn for_devnet(block_time: Duration, cores: u64) -> Self {
+        let block_time_ms = block_time.as_millis() as u64;
+        let budget_ms = block_time_ms / 3;
+        let budget_ns = budget_ms * 1_000_000;
+        Self {
+            block_time_ms,
+            budget_ms,
+            block_weight: budget_ns * cores,
+            step_weight: budget_ns / 32,
+            notice_blocks: 5,
+            repair_notice_blocks: 3,
+            lead_blocks: 2,
+            epoch_blocks: 1 << 40,
+        }
+    }
+
+    /// The least time between two blocks.
+    pub fn block_time(&self) -> Duration {
+        Duration::from_millis(self.block_time_ms)
+    }
+
+    /// The wall time that a validator may spend on one block.
+    pub fn budget(&self) -> Duration {
+        Duration::from_millis(self.budget_ms)
+    }
+}

@@ -1,0 +1,36 @@
+//! Signed, hashed and served data, with pinned encodings. No disk, clock or socket.
+//!
+//! Binary forms are Borsh, which gives each value one encoding. Enum variants and fields are only
+//! ever appended, and `tests/golden.rs` pins the bytes.
+
+mod block;
+mod bytes;
+mod genesis;
+pub mod governance;
+mod keys;
+pub mod limits;
+mod progress;
+mod transaction;
+
+pub use block::{Block, Body, Header, Outcome, Receipt, Seal, receipts_hash, state_root};
+pub use bytes::{Hash, HexError, Nonce, PublicKey, Signature};
+pub use genesis::{Genesis, GenesisError, Params, Validator};
+pub use keys::SecretKey;
+pub use progress::{Phase, Progress};
+pub use transaction::{Transaction, all_signed};
+
+/// A block's position in the chain. Genesis is 0.
+pub type Height = u64;
+
+/// The version of an item's stored form.
+pub type Layout = u16;
+
+/// The pinned binary form of a value.
+pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+/// How many of `count` keys make more than two-thirds.
+pub const fn quorum(count: usize) -> usize {
+    count * 2 / 3 + 1
+}

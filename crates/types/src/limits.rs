@@ -1,0 +1,37 @@
+//! Protocol limits. Every node must agree on them.
+
+/// The longest account id that the host stores. A runtime may allow less.
+pub const MAX_ACCOUNT_ID_BYTES: usize = 255;
+
+/// The longest call or query, as JSON text. It fits a 16 KiB memo with every byte escaped.
+pub const MAX_CALL_BYTES: usize = 128 << 10;
+
+/// The largest runtime module.
+pub const MAX_CODE_BYTES: usize = 2 << 20;
+
+/// The longest error text in a receipt.
+pub const MAX_ERROR_BYTES: usize = 200;
+
+/// The encoded size of a block's transactions.
+pub const MAX_TRANSACTIONS_BYTES: usize = 28 << 20;
+
+/// The encoded size of a block's governance messages. Transactions cannot use this share.
+pub const MAX_GOVERNANCE_BYTES: usize = 3 << 20;
+
+/// The governance messages in one block.
+pub const MAX_GOVERNANCE_MESSAGES: usize = 2048;
+
+/// The encoded size of a whole block.
+pub const MAX_BLOCK_BYTES: usize = MAX_TRANSACTIONS_BYTES + MAX_GOVERNANCE_BYTES + 1024;
+
+/// The encoded size of a motion.
+pub const MAX_MOTION_BYTES: usize = 8 << 10;
+
+/// The undecided motions that one operator may have approved.
+pub const MAX_OPEN_APPROVALS: usize = 8;
+
+/// A transaction may run at heights `expires - EXPIRY_WINDOW` to `expires`.
+pub const EXPIRY_WINDOW: u64 = 100;
+
+/// The sweep pauses itself once more items than this are parked.
+pub const MAX_PARKED: u64 = 1000;
