@@ -1,0 +1,81 @@
+//! One folder of flat files, real or simulated.
+
+mod memory;
+mod os;
+
+use std::{any::Any, io, sync::Arc};
+
+pub use memory::MemDisk;
+pub use os::OsDisk;
+
+/// Keeps other writers out of a folder until it is dropped.
+pub type DiskLock = Box<dyn Any + Send + Sync>;
+
+/// One folder of flat files.
+///
+/// A file's bytes are durable after [`DiskFile::sync`]. A creation, rename or removal is durable
+/// after [`Disk::sync`]. Before that, a crash may keep any of them or none.
+pub trait Disk: Send + Sync {
+    /// Makes an empty file for reading and writing. It replaces any file of that name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Opens a file for reading and writing. A missing one is [`io::ErrorKind::NotFound`].
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Opens a file for reading only.
+    fn open_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Renames a file in one step, replacing any file called `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file. Handles that are already open go on reading it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// The names of the files, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Makes earlier creations, renames and removals durable.
+    fn sync(&self) -> io::Result<()>;
+
+    /// The space left on the device.
+    fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Claims the folder for one writer. A second claim is [`io::ErrorKind::WouldBlock`].
+    fn lock(&self) -> io::Result<DiskLock>;
+
+    /// Reads a whole file.
+    fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        let file = self.open_read_only(name)?;
+        let mut bytes = vec![0; usize::try_from(file.size()?).map_err(io::Error::other)?];
+        file.read_at(0, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// Replaces a whole file durably. A crash leaves the old bytes or the new ones, never a mix.
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{name}.new");
+        let file = self.create(&draft)?;
+        file.write_at(0, bytes)?;
+        file.sync()?;
+        self.rename(&draft, name)?;
+        self.sync()
+    }
+}
+
+/// An open file. Any number of threads may read it, and write separate parts of it, at once.
+pub trait DiskFile: Send + Sync {
+    /// The file's length in bytes.
+    fn size(&self) -> io::Result<u64>;
+
+    /// Fills `buffer`. Reading past the end is [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes`, growing the file if needed.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Sets the file's length.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+
+    /// Makes the file's bytes and length durable.
+    fn sync(&self) -> io::Result<()>;
+}
