@@ -1,1 +1,14 @@
 //! A client for the HTTP API.
+//!
+//! A [`Client`] asks one node once. [`Nodes`] retries and fails over until a deadline, and
+//! [`governance`] builds the steps of an upgrade on it.
+
+mod client;
+mod error;
+pub mod governance;
+pub mod keys;
+mod nodes;
+
+pub use client::Client;
+pub use error::Error;
+pub use nodes::Nodes;

@@ -3,6 +3,7 @@
 //! Binary forms are Borsh, which gives each value one encoding. Enum variants and fields are only
 //! ever appended, and `tests/golden.rs` pins the bytes.
 
+pub mod api;
 mod block;
 mod bytes;
 mod genesis;

@@ -1,0 +1,227 @@
+//! One attempt at one node.
+
+use crate::Error;
+use bytes::Bytes;
+use reqwest::{RequestBuilder, Response, Url, header, redirect};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{net::IpAddr, str::FromStr, sync::Arc, time::Duration};
+use stepwise_types::{
+    Genesis, Hash, Height, Transaction,
+    api::{
+        Accepted, Answer, BlockResults, BlockSummary, Cause, Governance, MAX_WAIT_SECONDS, NodeStatus,
+        ParkedItems, Problem, Status, Submitted, TransactionStatus,
+    },
+    governance::{Decision, Message},
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Shorter than the server's patience, so that a request never races the closing of its connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Twice the largest block, which is the largest thing that a node sends.
+const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// Asks one node, once per call. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    url: Arc<str>,
+    timeout: Duration,
+}
+
+impl FromStr for Client {
+    type Err = Error;
+
+    fn from_str(url: &str) -> Result<Self, Error> {
+        Self::new(url)
+    }
+}
+
+impl Client {
+    /// A client for the node at `url`. A bare `HOST:PORT` means HTTP. It connects on first use.
+    pub fn new(url: &str) -> Result<Self, Error> {
+        let refuse = |reason: String| Error::Address(format!("{url:?} is not a node's URL: {reason}"));
+        let full = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
+        let parsed = Url::parse(&full).map_err(|error| refuse(error.to_string()))?;
+        if !matches!(parsed.scheme(), "http" | "https") {
+            return Err(refuse("it must start with http:// or https://".to_owned()));
+        }
+        let mut builder = reqwest::Client::builder()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .redirect(redirect::Policy::none());
+        if is_loopback(&parsed) {
+            // A proxy from the environment would reach its own loopback, not ours.
+            builder = builder.no_proxy();
+        }
+        let http = builder.build().map_err(|error| refuse(error.to_string()))?;
+        Ok(Self { http, url: parsed.as_str().trim_end_matches('/').into(), timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// The same client with another limit on one attempt. Time that a call asks to wait is added.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// The node's URL, without a closing slash.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Succeeds if the node is up to date and answers clients.
+    pub async fn ready(&self) -> Result<(), Error> {
+        self.send(self.get("/readyz")).await.map(drop)
+    }
+
+    /// The chain as this node sees it. A node that is not up to date refuses.
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.json(self.get("/v1/status")).await
+    }
+
+    /// The node's condition, memory and disk, whether or not it is up to date.
+    pub async fn node(&self) -> Result<NodeStatus, Error> {
+        self.json(self.get("/v1/node")).await
+    }
+
+    /// The document that founded the chain.
+    pub async fn genesis(&self) -> Result<Genesis, Error> {
+        self.json(self.get("/v1/genesis")).await
+    }
+
+    /// Hands over one transaction. Sending the same one again, to any node, is safe.
+    pub async fn submit(&self, transaction: &Transaction) -> Result<Hash, Error> {
+        let accepted: Accepted = self.json(self.post("/v1/transactions", &transaction)).await?;
+        Ok(accepted.id)
+    }
+
+    /// Hands over up to `api::MAX_BATCH` transactions, and gives an id or a problem for each.
+    pub async fn submit_all(
+        &self,
+        transactions: &[Transaction],
+    ) -> Result<Vec<Result<Hash, Problem>>, Error> {
+        let answers: Vec<Submitted> = self.json(self.post("/v1/transactions", &transactions)).await?;
+        if answers.len() != transactions.len() {
+            return Err(self.unexpected(format!("{} answers for {}", answers.len(), transactions.len())));
+        }
+        let results = answers.into_iter().map(|answer| match answer {
+            Submitted::Accepted(accepted) => Ok(accepted.id),
+            Submitted::Refused(problem) => Err(problem),
+        });
+        Ok(results.collect())
+    }
+
+    /// What has become of a transaction. The node holds the answer up to `wait` for a final one.
+    pub async fn transaction(&self, id: &Hash, wait: Duration) -> Result<TransactionStatus, Error> {
+        self.json(self.wait(&format!("/v1/transactions/{id}"), wait)).await
+    }
+
+    /// Runs a query, given as JSON text, on finalized state at `min_height` or later.
+    pub async fn query(&self, request: &str, min_height: Height) -> Result<Answer, Error> {
+        let path = format!("/v1/query?min_height={min_height}");
+        let answer: Answer = self.json(self.post_text(&path, request.to_owned())).await?;
+        if answer.height < min_height {
+            return Err(self.unexpected(format!("height {} is below {min_height}", answer.height)));
+        }
+        Ok(answer)
+    }
+
+    /// A finalized block. The node waits up to `wait` for it, then refuses with [`Cause::NotYet`].
+    pub async fn block(&self, height: Height, wait: Duration) -> Result<BlockSummary, Error> {
+        self.json(self.wait(&format!("/v1/blocks/{height}"), wait)).await
+    }
+
+    /// The ids and outcomes of a finalized block, in order. It waits as [`Client::block`] does.
+    pub async fn results(&self, height: Height, wait: Duration) -> Result<BlockResults, Error> {
+        self.json(self.wait(&format!("/v1/blocks/{height}/results"), wait)).await
+    }
+
+    /// Hands over an approval, a module or a readiness report. Sending it again is safe.
+    pub async fn govern(&self, message: &Message) -> Result<Hash, Error> {
+        let accepted: Accepted = self.json(self.post("/v1/governance", message)).await?;
+        Ok(accepted.id)
+    }
+
+    /// Open motions, the pending upgrade and the latest decisions.
+    pub async fn governance(&self) -> Result<Governance, Error> {
+        self.json(self.get("/v1/upgrade")).await
+    }
+
+    /// The decision that used a sequence number.
+    pub async fn decision(&self, sequence: u64) -> Result<Decision, Error> {
+        self.json(self.get(&format!("/v1/decisions/{sequence}"))).await
+    }
+
+    /// The items whose conversion failed.
+    pub async fn parked(&self) -> Result<ParkedItems, Error> {
+        self.json(self.get("/v1/parked")).await
+    }
+
+    fn get(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}{path}", self.url)).timeout(self.timeout)
+    }
+
+    fn wait(&self, path: &str, wait: Duration) -> RequestBuilder {
+        let wait = wait.min(Duration::from_secs(MAX_WAIT_SECONDS));
+        self.get(&format!("{path}?wait={}", wait.as_secs_f64())).timeout(self.timeout.saturating_add(wait))
+    }
+
+    fn post(&self, path: &str, body: &impl Serialize) -> RequestBuilder {
+        self.post_text(path, serde_json::to_string(body).expect("API bodies have only text keys"))
+    }
+
+    fn post_text(&self, path: &str, body: String) -> RequestBuilder {
+        self.post_bytes(path, "application/json", body.into())
+    }
+
+    pub(crate) fn post_bytes(&self, path: &str, content_type: &'static str, body: Vec<u8>) -> RequestBuilder {
+        let request = self.http.post(format!("{}{path}", self.url));
+        request.header(header::CONTENT_TYPE, content_type).body(body).timeout(self.timeout)
+    }
+
+    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        serde_json::from_slice(&self.send(request).await?).map_err(|error| self.unexpected(error.to_string()))
+    }
+
+    pub(crate) async fn send(&self, request: RequestBuilder) -> Result<Bytes, Error> {
+        let mut response = request.send().await.map_err(|error| self.unreachable(&error))?;
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await.map_err(|error| self.unreachable(&error))? {
+            if body.len() + chunk.len() > MAX_ANSWER_BYTES {
+                return Err(self.unexpected(format!("its answer is over {MAX_ANSWER_BYTES} bytes")));
+            }
+            body.extend_from_slice(&chunk);
+        }
+        if response.status().is_success() { Ok(body.into()) } else { Err(self.refusal(&response, &body)) }
+    }
+
+    /// Reads an error. A proxy in front of the node may answer in its own words.
+    fn refusal(&self, response: &Response, body: &[u8]) -> Error {
+        let status = response.status();
+        let retry_after =
+            response.headers().get(header::RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let problem = match (serde_json::from_slice::<Problem>(body), status.as_u16()) {
+            (Ok(problem), _) => problem,
+            (Err(_), 429 | 502..=504) => Problem::new(Cause::Busy, format!("{} said {status}", self.url)),
+            (Err(_), _) => return self.unexpected(format!("it said {status}")),
+        };
+        Error::Refused(Problem { retry_after: retry_after.or(problem.retry_after), ..problem })
+    }
+
+    fn unreachable(&self, mut error: &dyn std::error::Error) -> Error {
+        while let Some(source) = error.source() {
+            error = source;
+        }
+        Error::Unreachable { url: self.url.to_string(), reason: error.to_string() }
+    }
+
+    pub(crate) fn unexpected(&self, reason: String) -> Error {
+        Error::Unexpected { url: self.url.to_string(), reason }
+    }
+}
+
+fn is_loopback(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+}

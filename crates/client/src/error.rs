@@ -1,0 +1,60 @@
+//! Why a request gave no answer.
+
+use std::time::Duration;
+use stepwise_types::api::{Cause, Problem};
+
+/// Why a request gave no answer.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The node said no.
+    #[error(transparent)]
+    Refused(#[from] Problem),
+    /// The connection failed or timed out. The node may have taken the request all the same.
+    #[error("no answer from {url}: {reason}")]
+    Unreachable {
+        /// The node.
+        url: String,
+        /// What the connection did.
+        reason: String,
+    },
+    /// The answer is not one that a node gives.
+    #[error("{url} does not answer like a Stepwise node: {reason}")]
+    Unexpected {
+        /// The node.
+        url: String,
+        /// What is wrong with the answer.
+        reason: String,
+    },
+    /// The address cannot be used.
+    #[error("{0}")]
+    Address(String),
+}
+
+impl Error {
+    /// Whether the same request may work later, or on another node.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Refused(problem) => problem.is_retryable(),
+            Self::Unreachable { .. } => true,
+            Self::Unexpected { .. } | Self::Address(_) => false,
+        }
+    }
+
+    /// How long the node asked to be left alone.
+    pub fn retry_after(&self) -> Option<Duration> {
+        self.problem()?.retry_after.map(Duration::from_secs)
+    }
+
+    /// What the node said, if it refused.
+    pub fn problem(&self) -> Option<&Problem> {
+        match self {
+            Self::Refused(problem) => Some(problem),
+            _ => None,
+        }
+    }
+
+    /// Whether the node refused for this cause.
+    pub fn is(&self, cause: Cause) -> bool {
+        self.problem().is_some_and(|problem| problem.is(cause))
+    }
+}

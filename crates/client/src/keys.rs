@@ -1,0 +1,91 @@
+//! Key files and folders.
+//!
+//! A key file holds a 32-byte Ed25519 seed as 64 hex digits, and only its owner can read it. A folder
+//! holds `0.key`, `1.key` and so on, and `public.txt` with their public keys in the same order.
+
+use std::{
+    fs::{self, DirBuilder, File, OpenOptions},
+    io::{self, ErrorKind, Read, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::Path,
+};
+use stepwise_types::SecretKey;
+
+/// The file that lists a folder's public keys.
+pub const PUBLIC_FILE: &str = "public.txt";
+
+/// More than a key and its line ending, so that a wrong file is refused unread.
+const MAX_KEY_FILE_BYTES: u64 = 128;
+
+/// A new key from the system's randomness.
+pub fn generate() -> SecretKey {
+    SecretKey::from_seed(rand::random())
+}
+
+/// Writes a folder of keys, durably. It refuses a folder that holds any, and never overwrites a file.
+pub fn write_folder(dir: &Path, keys: &[SecretKey]) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(at(dir))?;
+    if dir.join(PUBLIC_FILE).exists() || !key_names(dir)?.is_empty() {
+        return Err(at(dir)(io::Error::new(ErrorKind::AlreadyExists, "it holds keys already")));
+    }
+    let path = |index: usize| dir.join(format!("{index}.key"));
+    for (index, key) in keys.iter().enumerate() {
+        create(&path(index), 0o600, &seed_line(key))?;
+    }
+    // Syncing only after all are written lets the file system commit them together.
+    (0..keys.len()).try_for_each(|index| sync(&path(index)))?;
+    let public: String = keys.iter().map(|key| format!("{}\n", key.public())).collect();
+    create(&dir.join(PUBLIC_FILE), 0o644, &public)?;
+    sync(&dir.join(PUBLIC_FILE))?;
+    sync(dir)
+}
+
+/// Reads every `*.key` file of a folder, in the order in which they were written.
+pub fn read_folder(dir: &Path) -> io::Result<Vec<SecretKey>> {
+    let names = key_names(dir)?;
+    if names.is_empty() {
+        return Err(at(dir)(io::Error::new(ErrorKind::NotFound, "it holds no *.key file")));
+    }
+    names.iter().map(|name| read_file(&dir.join(name))).collect()
+}
+
+/// Reads one key file.
+pub fn read_file(path: &Path) -> io::Result<SecretKey> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut bytes))
+        .map_err(at(path))?;
+    let key = str::from_utf8(&bytes).ok().and_then(|text| text.trim().parse().ok());
+    key.ok_or_else(|| at(path)(io::Error::new(ErrorKind::InvalidData, "a key file holds 64 hex digits")))
+}
+
+/// Reads a key file, or every key of a folder.
+pub fn read(path: &Path) -> io::Result<Vec<SecretKey>> {
+    if path.is_dir() { read_folder(path) } else { Ok(vec![read_file(path)?]) }
+}
+
+fn seed_line(key: &SecretKey) -> String {
+    format!("{}\n", hex::encode(key.reveal_seed()))
+}
+
+fn key_names(dir: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(dir).map_err(at(dir))? {
+        names.extend(entry?.file_name().into_string().ok().filter(|name| name.ends_with(".key")));
+    }
+    names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+    Ok(names)
+}
+
+fn create(path: &Path, mode: u32, text: &str) -> io::Result<()> {
+    let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(at(path))
+}
+
+fn sync(path: &Path) -> io::Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).map_err(at(path))
+}
+
+fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

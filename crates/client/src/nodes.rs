@@ -1,0 +1,135 @@
+//! Retry and failover over the nodes of one chain.
+
+use crate::{Client, Error};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+use stepwise_types::{
+    Hash, Height, Transaction,
+    api::{Cause, Fate, Problem, TransactionStatus},
+};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+/// The rest for a node that could not be reached, and so gave no `Retry-After`.
+const REST: Duration = Duration::from_millis(500);
+
+/// How long one node may hold a request before we look at the others again.
+const POLL: Duration = Duration::from_secs(10);
+
+/// Several nodes of one chain, and a deadline for everything that is asked of them.
+#[derive(Clone, Debug)]
+pub struct Nodes {
+    clients: Arc<[Client]>,
+    /// The node that answered last, which is asked first.
+    preferred: Arc<AtomicUsize>,
+    deadline: Instant,
+}
+
+impl Nodes {
+    /// Nodes that are tried until `patience` has passed from now.
+    pub fn new(clients: Vec<Client>, patience: Duration) -> Result<Self, Error> {
+        if clients.is_empty() {
+            return Err(Error::Address("no node was named".to_owned()));
+        }
+        let nodes = Self { clients: clients.into(), preferred: Arc::default(), deadline: Instant::now() };
+        Ok(nodes.with_patience(patience))
+    }
+
+    /// The same nodes with a new deadline, `patience` from now.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        // Instants overflow long before durations do.
+        let patience = patience.min(Duration::from_secs(u32::MAX.into()));
+        Self { deadline: Instant::now() + patience, ..self.clone() }
+    }
+
+    /// The nodes, in the order given.
+    pub fn clients(&self) -> &[Client] {
+        &self.clients
+    }
+
+    /// Repeats `attempt` until it succeeds or fails for good, moving on to the next node after each
+    /// retryable error. No node is asked before its `Retry-After`. At the deadline it gives the last error.
+    pub async fn retry<T, F>(&self, attempt: impl Fn(Client) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let count = self.clients.len();
+        let mut free_at = vec![Instant::now(); count];
+        let mut index = self.preferred.load(Ordering::Relaxed);
+        let mut last = None;
+        loop {
+            let client = &self.clients[index];
+            let error = match timeout_at(self.deadline, attempt(client.clone())).await {
+                Ok(Err(error)) if error.is_retryable() => error,
+                Ok(result) => {
+                    self.preferred.store(index, Ordering::Relaxed);
+                    return result;
+                }
+                Err(_) => {
+                    let (url, reason) = (client.url().to_owned(), "the deadline passed".to_owned());
+                    return Err(last.unwrap_or(Error::Unreachable { url, reason }));
+                }
+            };
+            let now = Instant::now();
+            free_at[index] = now.checked_add(error.retry_after().unwrap_or(REST)).unwrap_or(self.deadline);
+            index =
+                (1..=count).map(|step| (index + step) % count).min_by_key(|&next| free_at[next]).unwrap_or(0);
+            if free_at[index].max(now) >= self.deadline {
+                return Err(error);
+            }
+            last = Some(error);
+            sleep_until(free_at[index]).await;
+        }
+    }
+
+    /// Returns once a node has finalized `height`.
+    pub async fn reach(&self, height: Height) -> Result<(), Error> {
+        self.retry(|client| async move {
+            let reached = client.status().await?.height;
+            if reached >= height {
+                return Ok(());
+            }
+            let next = client.block(reached + 1, POLL).await?.header.height;
+            if next == height { Ok(()) } else { Err(not_yet(format!("it is at {next}, not {height}"))) }
+        })
+        .await
+    }
+
+    /// Sends a transaction and waits for its final status, sending it again wherever a node has lost it.
+    /// After a retryable error the outcome is unknown; after any other, the transaction was never taken.
+    pub async fn finalize(
+        &self,
+        chain_id: &Hash,
+        transaction: &Transaction,
+    ) -> Result<TransactionStatus, Error> {
+        let id = transaction.id(chain_id);
+        let attempts = &AtomicUsize::new(0);
+        self.retry(|client| async move {
+            let is_first = attempts.fetch_add(1, Ordering::Relaxed) == 0;
+            let refusal = match client.submit(transaction).await {
+                Ok(_) => None,
+                // An earlier attempt may have got through, so this refusal alone proves nothing.
+                Err(error) if !is_first && !error.is_retryable() => Some(error),
+                Err(error) => return Err(error),
+            };
+            let status = client.transaction(&id, POLL).await?;
+            match (status.status, refusal) {
+                (Fate::Pending | Fate::Unknown, Some(refusal)) => Err(not_yet(refusal.to_string())),
+                (Fate::Pending | Fate::Unknown, None) => {
+                    Err(not_yet("the transaction is not final".to_owned()))
+                }
+                _ => Ok(status),
+            }
+        })
+        .await
+    }
+}
+
+/// Makes [`Nodes::retry`] go round again without a rest, after an attempt that has waited already.
+pub(crate) fn not_yet(detail: String) -> Error {
+    Problem { retry_after: Some(0), ..Problem::new(Cause::NotYet, detail) }.into()
+}
