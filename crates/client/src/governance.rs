@@ -6,7 +6,7 @@ use crate::{Client, Error, Nodes, nodes::not_yet};
 use std::time::Duration;
 use stepwise_types::{
     Hash, Height, SecretKey,
-    api::{Cause, Governance, PendingUpgrade, Stage},
+    api::{Cause, EndedUpgrade, Ending, Governance, PendingUpgrade, Stage},
     governance::{Action, Approval, Decision, Message, Motion},
 };
 
@@ -15,6 +15,9 @@ const POLL: Duration = Duration::from_secs(10);
 
 /// The blocks for which a motion that is approved on the spot stays open.
 const PROMPT_BLOCKS: u64 = 100;
+
+/// A drafted motion expires at a multiple of this.
+const ROUND_BLOCKS: u64 = 100;
 
 /// Why a step did not take.
 #[derive(Debug, thiserror::Error)]
@@ -40,10 +43,20 @@ pub struct Tally {
     pub decision: Option<Decision>,
 }
 
-/// A motion for `action` with the next sequence number, open for `blocks` blocks. An upgrade's motion
-/// closes before the upgrade's height at the latest.
+/// A motion for `action` with the next sequence number, open for at least `blocks` blocks. An upgrade's
+/// motion closes before the upgrade's height at the latest.
+///
+/// Operators who draft the same action separately must get the same motion, or their approvals would
+/// never add up. So an open motion for the action is reused, and the expiry of a new one is rounded.
 pub fn draft(chain: &Governance, action: Action, blocks: u64) -> Motion {
-    let mut expires = chain.height.saturating_add(blocks);
+    let same = chain
+        .motions
+        .iter()
+        .filter(|open| open.motion.action == action && open.motion.expires > chain.height);
+    if let Some(open) = same.max_by_key(|open| (open.approved_by.len(), open.hash)) {
+        return open.motion.clone();
+    }
+    let mut expires = chain.height.saturating_add(blocks).div_ceil(ROUND_BLOCKS).saturating_mul(ROUND_BLOCKS);
     if let Action::Upgrade(upgrade) = &action {
         expires = expires.min(upgrade.height.saturating_sub(1));
     }
@@ -114,10 +127,12 @@ pub async fn upload(nodes: &Nodes, code: &[u8]) -> Result<PendingUpgrade, Failur
 /// Waits until a quorum of validators is ready for the pending upgrade, and fails if it lapses first.
 /// Gives nothing if the upgrade to `code_hash` has been enacted already.
 pub async fn await_ready(nodes: &Nodes, code_hash: Hash) -> Result<Option<PendingUpgrade>, Failure> {
+    let was_enacted =
+        |ended: &EndedUpgrade| ended.ending == Ending::Enacted && ended.upgrade.terms.code_hash == code_hash;
     let step = |client: Client| async move {
         let chain = client.governance().await?;
         match chain.pending.as_ref().filter(|pending| pending.terms.code_hash == code_hash) {
-            None if chain.code_hash == code_hash => Ok(Ok(None)),
+            None if chain.ended.as_ref().is_some_and(was_enacted) => Ok(Ok(None)),
             None => Ok(Err(nothing_pending(&chain))),
             Some(pending) if pending.stage >= Stage::Ready => Ok(Ok(Some(pending.clone()))),
             Some(PendingUpgrade { ready, needed, .. }) => {
@@ -131,8 +146,8 @@ pub async fn await_ready(nodes: &Nodes, code_hash: Hash) -> Result<Option<Pendin
 
 /// Says that no upgrade is pending, and what became of the last one.
 pub fn nothing_pending(chain: &Governance) -> String {
-    match &chain.last_ending {
-        Some(ending) => format!("no upgrade is pending: {ending}"),
+    match &chain.ended {
+        Some(ending) => format!("no upgrade is pending; {ending}"),
         None => "no upgrade is pending".to_owned(),
     }
 }

@@ -250,11 +250,10 @@ pub struct Status {
 }
 
 /// The progress of the latest migration.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Migration {
     /// The phase and the counters.
     #[serde(flatten)]
-    #[schema(value_type = Object)]
     pub progress: Progress,
     /// The block that opened it.
     pub enactment_height: Option<Height>,
@@ -263,7 +262,6 @@ pub struct Migration {
     /// Where the sweep goes on, while the migration is open.
     pub cursor: Option<String>,
     /// The most that a block may sweep, while the migration is open.
-    #[schema(value_type = Option<Object>)]
     pub ceiling: Option<Ceiling>,
     /// Why the sweep is paused.
     pub paused_because: Option<String>,
@@ -296,12 +294,18 @@ pub struct NodeStatus {
     pub condition: Condition,
     /// Why it does not.
     pub reason: Option<String>,
+    /// A validator's identity. Null for a follower.
+    pub identity: Option<PublicKey>,
     /// Whether it signs votes now.
     pub voting: bool,
     /// The last block on its disk, which may be old.
     pub applied_height: Height,
     /// The finalized blocks that it has heard of and not applied.
     pub lag_blocks: u64,
+    /// The time since it last applied a block.
+    pub since_last_block_ms: Option<u64>,
+    /// The blocks that took it longer than the budget since it started, apart from catching up.
+    pub over_budget_blocks: u64,
     /// The peers that it hears from.
     pub peers: usize,
     /// The transactions in its pool.
@@ -310,6 +314,8 @@ pub struct NodeStatus {
     pub peak_rss_bytes: Option<u64>,
     /// The size of its state and history.
     pub disk_bytes: u64,
+    /// The room left on its disk.
+    pub free_bytes: u64,
 }
 
 /// The wall time that one node spent on one block.
@@ -325,6 +331,8 @@ pub struct Work {
     pub commit_ms: f64,
     /// Everything that counts against the budget.
     pub total_ms: f64,
+    /// The node proposed the block.
+    pub led: bool,
     /// The node ran the block while it was behind.
     pub catching_up: bool,
 }
@@ -334,7 +342,6 @@ pub struct Work {
 pub struct BlockSummary {
     /// The header's fields.
     #[serde(flatten)]
-    #[schema(value_type = Object)]
     pub header: Header,
     /// The header's hash.
     pub hash: Hash,
@@ -346,6 +353,19 @@ pub struct BlockSummary {
     pub failed: usize,
     /// The governance messages in it. Null if the node holds only its header and receipts.
     pub governance: Option<usize>,
+    /// What this node spent on it. Null if it has not run the block since it started.
+    pub work: Option<Work>,
+}
+
+/// One of the latest blocks, as `GET /v1/blocks` lists them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RecentBlock {
+    /// The block.
+    pub height: Height,
+    /// Its stamp, in Unix milliseconds.
+    pub time_ms: u64,
+    /// The migration's counters after it.
+    pub migration: Progress,
     /// What this node spent on it. Null if it has not run the block since it started.
     pub work: Option<Work>,
 }
@@ -368,6 +388,12 @@ pub struct Governance {
     pub height: Height,
     /// The runtime in force.
     pub code_hash: Hash,
+    /// The layout that it stores.
+    pub layout: Layout,
+    /// The limit on a block's weight.
+    pub block_weight: u64,
+    /// The least number of blocks from a decision to its upgrade. It is shorter while a migration is open.
+    pub notice_blocks: u64,
     /// The sequence number that the next motion must carry.
     pub sequence: u64,
     /// The keys that govern.
@@ -378,10 +404,11 @@ pub struct Governance {
     pub motions: Vec<OpenMotion>,
     /// The authorized upgrade that is not enacted yet.
     pub pending: Option<PendingUpgrade>,
-    /// How the last authorization ended, in words.
-    pub last_ending: Option<String>,
+    /// What became of the last authorization that is no longer pending.
+    pub ended: Option<EndedUpgrade>,
+    /// The latest migration.
+    pub migration: Migration,
     /// The latest decisions, newest first. `GET /v1/decisions/SEQUENCE` has them all.
-    #[schema(value_type = Vec<Object>)]
     pub decisions: Vec<Decision>,
 }
 
@@ -391,7 +418,6 @@ pub struct OpenMotion {
     /// What its approvals sign.
     pub hash: Hash,
     /// The motion.
-    #[schema(value_type = Object)]
     pub motion: Motion,
     /// Who has approved it.
     pub approved_by: Vec<PublicKey>,
@@ -417,7 +443,6 @@ pub struct PendingUpgrade {
     /// The sequence number of the motion that authorized it.
     pub sequence: u64,
     /// What the operators approved.
-    #[schema(value_type = Object)]
     pub terms: Upgrade,
     /// How far it has come.
     pub stage: Stage,
@@ -429,6 +454,43 @@ pub struct PendingUpgrade {
     pub needed: usize,
     /// Every validator's report.
     pub validators: Vec<ValidatorReadiness>,
+}
+
+/// How an authorization ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Ending {
+    /// The code took over.
+    Enacted,
+    /// The operators withdrew it.
+    Cancelled,
+    /// Its deadline passed, and the old code went on.
+    Lapsed,
+}
+
+/// An authorization that is no longer pending.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EndedUpgrade {
+    /// How it ended.
+    pub ending: Ending,
+    /// The block in which it did.
+    pub height: Height,
+    /// Why it lapsed.
+    pub reason: Option<String>,
+    /// How it stood then.
+    pub upgrade: PendingUpgrade,
+}
+
+impl fmt::Display for EndedUpgrade {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verb = match self.ending {
+            Ending::Enacted => "was enacted",
+            Ending::Cancelled => "was cancelled",
+            Ending::Lapsed => "lapsed",
+        };
+        write!(f, "the upgrade to {} {verb} at height {}", self.upgrade.terms.code_hash, self.height)?;
+        self.reason.iter().try_for_each(|reason| write!(f, ": {reason}"))
+    }
 }
 
 /// What one validator has said about the pending upgrade.

@@ -3,9 +3,10 @@
 use crate::{Hash, Height, Progress, Transaction, encode, governance::Message};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// Names a block's content and commits to the result of running it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Header {
     /// The position in the chain.
     pub height: Height,

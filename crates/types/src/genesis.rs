@@ -4,9 +4,10 @@ use crate::{Hash, PublicKey, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, time::Duration};
+use utoipa::ToSchema;
 
 /// Everything that fixes height 0, apart from the accounts and code that it names by hash.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// The root of the first accounts.
@@ -24,21 +25,25 @@ pub struct Genesis {
 }
 
 /// A validator's public keys.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Validator {
     /// Authenticates its connections and its readiness reports.
     pub identity: PublicKey,
     /// The BLS key that signs its votes.
     #[serde(with = "hex")]
+    #[schema(value_type = String)]
     pub vote_key: Vec<u8>,
     /// Shows that it holds the private half of `vote_key`.
     #[serde(with = "hex")]
+    #[schema(value_type = String)]
     pub possession: Vec<u8>,
 }
 
 /// A chain's timing and limits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Params {
     /// The least time between two blocks.

@@ -3,14 +3,16 @@
 use crate::{Hash, Height, Layout, PublicKey, SecretKey, Signature, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// One governance entry of a block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Message {
     /// An operator's vote for a motion.
     Approval(Approval),
     /// The authorized module. It needs no signature, since its hash is already on chain.
+    #[schema(value_type = String)]
     Upload(#[serde(with = "hex")] Vec<u8>),
     /// A validator's word on whether it can run the authorized module.
     Readiness(Readiness),
@@ -24,7 +26,7 @@ impl Message {
 }
 
 /// A proposal. Its JSON form is the file that operators inspect and sign.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Motion {
     /// The chain that it is for.
@@ -38,7 +40,7 @@ pub struct Motion {
 }
 
 /// What a motion does.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Action {
     /// Authorizes new code.
@@ -62,7 +64,9 @@ pub enum Action {
 }
 
 /// The terms of an upgrade.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Upgrade {
     /// The SHA-256 of the module file.
@@ -79,7 +83,17 @@ pub struct Upgrade {
 
 /// The most that one block may sweep. The block weight bounds the steps as well.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(deny_unknown_fields)]
 pub struct Ceiling {
@@ -102,7 +116,7 @@ impl Motion {
 }
 
 /// An operator's vote for a motion.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Approval {
     /// The motion.
@@ -121,7 +135,7 @@ impl Approval {
 }
 
 /// A validator's report on one authorization. A "not ready" may later be replaced by a "ready".
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Readiness {
     /// The sequence number of the motion that authorized the upgrade.
@@ -154,13 +168,14 @@ impl Readiness {
 }
 
 /// A motion that reached the threshold, as state records it for good.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Decision {
     /// The motion.
     pub motion: Motion,
     /// The block that brought the deciding approval.
     pub height: Height,
     /// Who approved, with their signatures.
+    #[schema(value_type = Vec<Vec<String>>)]
     pub approvals: Vec<(PublicKey, Signature)>,
     /// Why the action could not be carried out, if so. It still used its sequence number.
     pub refusal: Option<String>,

@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::{VerificationKeyBytes, batch};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 const DOMAIN: &[u8] = b"stepwise-tx-v1";
 
@@ -12,7 +13,7 @@ const DOMAIN: &[u8] = b"stepwise-tx-v1";
 const BATCH: usize = 1024;
 
 /// A signed call. Its JSON form is the body of `POST /v1/transactions`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Transaction {
     /// The member key that signed.

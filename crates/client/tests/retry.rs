@@ -1,0 +1,99 @@
+//! Retry and failover, against scripted nodes.
+
+use axum::{Router, http::StatusCode, response::IntoResponse};
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+use stepwise_client::{Client, Error, Nodes};
+use stepwise_types::{
+    Hash, Nonce, Outcome, SecretKey, Transaction,
+    api::{Cause, Fate, Problem, TransactionStatus},
+};
+use tokio::net::TcpListener;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+type Reply = (u16, String);
+
+/// A node that gives these replies in turn, then the last for ever. It records when it was asked.
+async fn node(replies: Vec<Reply>) -> (Client, Arc<Mutex<Vec<Instant>>>) {
+    let asked = Arc::new(Mutex::new(Vec::new()));
+    let record = asked.clone();
+    let handler = move || {
+        let mut record = record.lock().unwrap();
+        let (status, body) = replies[record.len().min(replies.len() - 1)].clone();
+        record.push(Instant::now());
+        async move { (StatusCode::from_u16(status).unwrap(), body).into_response() }
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
+    tokio::spawn(axum::serve(listener, Router::new().fallback(handler)).into_future());
+    (client, asked)
+}
+
+fn refusal(cause: Cause) -> Reply {
+    let problem = Problem::new(cause, "scripted");
+    (problem.status, serde_json::to_string(&problem).unwrap())
+}
+
+fn answer(height: u64) -> Reply {
+    (200, format!(r#"{{"height": {height}, "result": null}}"#))
+}
+
+async fn query(clients: Vec<Client>, patience: Duration) -> Result<u64, Error> {
+    let nodes = Nodes::new(clients, patience)?;
+    Ok(nodes.retry(|client| async move { client.query("{}", 5).await }).await?.height)
+}
+
+#[tokio::test]
+async fn a_node_is_not_asked_again_before_its_retry_after() {
+    let (client, asked) = node(vec![refusal(Cause::Syncing), answer(7)]).await;
+    assert_eq!(query(vec![client], PATIENCE).await.unwrap(), 7);
+    let asked = asked.lock().unwrap();
+    assert!(asked[1] - asked[0] >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn a_request_passes_over_silent_halted_and_proxied_nodes() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let frozen = Client::new(&silent.local_addr().unwrap().to_string()).unwrap();
+    let clients = vec![
+        frozen.with_timeout(Duration::from_millis(50)),
+        node(vec![refusal(Cause::Halted)]).await.0,
+        node(vec![(502, "<html>Bad Gateway</html>".into())]).await.0,
+        node(vec![answer(9)]).await.0,
+    ];
+    assert_eq!(query(clients, PATIENCE).await.unwrap(), 9);
+}
+
+#[tokio::test]
+async fn a_final_refusal_is_not_repeated() {
+    let (first, _) = node(vec![refusal(Cause::BadQuery)]).await;
+    let (second, asked) = node(vec![answer(9)]).await;
+    assert!(query(vec![first, second], PATIENCE).await.unwrap_err().is(Cause::BadQuery));
+    assert!(asked.lock().unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn the_deadline_ends_in_a_retryable_error() {
+    let (client, _) = node(vec![refusal(Cause::PoolFull)]).await;
+    assert!(query(vec![client], Duration::from_millis(200)).await.unwrap_err().is_retryable());
+}
+
+#[tokio::test]
+async fn an_answer_below_the_minimum_height_is_an_error() {
+    let (client, _) = node(vec![answer(4)]).await;
+    assert!(matches!(query(vec![client], PATIENCE).await, Err(Error::Unexpected { .. })));
+}
+
+#[tokio::test]
+async fn a_refusal_after_a_lost_answer_does_not_hide_that_the_transaction_ran() {
+    let (chain_id, key) = (Hash::default(), SecretKey::from_seed([1; 32]));
+    let transaction = Transaction::sign(&chain_id, &key, 9, Nonce::default(), "{}".into());
+    let ran = TransactionStatus::ran(transaction.id(&chain_id), 8, Outcome::Succeeded);
+    let replies =
+        vec![(504, String::new()), refusal(Cause::Expired), (200, serde_json::to_string(&ran).unwrap())];
+    let nodes = Nodes::new(vec![node(replies).await.0], PATIENCE).unwrap();
+    assert_eq!(nodes.finalize(&chain_id, &transaction).await.unwrap().status, Fate::Succeeded);
+}
