@@ -1,5 +1,42 @@
 //! A forkable Merkle trie on an append-only store.
+//!
+//! A [`Tree`] is an immutable set of items in three [`Range`]s. Its roots depend on those items
+//! alone. Every change makes a fork that lives in memory until [`Store::commit`] writes it.
+//!
+//! - `format` holds the rules that decide a root. They are consensus rules.
+//! - `trie` reads and edits trees, and knows nothing of how they are committed.
+//! - `store` writes records to segment files and counts which bytes are still in use.
+//! - `builder` makes a trie from sorted items by a second algorithm, which checks the first.
+//!
+//! ```
+//! use std::sync::Arc;
+//! use stepwise_state::{MemDisk, Range, Store};
+//!
+//! let store = Store::create(Arc::new(MemDisk::new()))?;
+//! let (empty, _) = store.latest();
+//! let fork = empty.apply(Range::Headers, vec![(b"alice".to_vec(), Some(b"10".to_vec()))])?;
+//! store.commit(&fork, b"block 1")?;
+//! assert_eq!(fork.get(Range::Headers, b"alice")?.unwrap(), "10");
+//! assert_eq!(empty.get(Range::Headers, b"alice")?, None);
+//! # Ok::<(), stepwise_state::Fault>(())
+//! ```
 
+mod builder;
 mod disk;
+mod fault;
+mod format;
+mod store;
+mod tree;
+mod trie;
 
+pub use builder::{Builder, RootBuilder};
+pub use bytes::Bytes;
 pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk};
+pub use fault::{Fault, Result};
+pub use format::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root};
+pub use store::Store;
+pub use tree::Tree;
+pub use trie::{
+    apply::Change,
+    rewrite::{Limit, Rewriter, Rewritten, Verdict},
+};

@@ -1,0 +1,29 @@
+//! What can go wrong in a store.
+
+use std::{io, sync::Arc};
+
+/// The result of reading or changing state.
+pub type Result<T, E = Fault> = std::result::Result<T, E>;
+
+/// A failure of this node. It is never the result of a block: the node stops.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Fault {
+    /// The disk refused a read or a write.
+    #[error("state disk: {0}")]
+    Disk(Arc<io::Error>),
+    /// Stored bytes are missing, or are not the ones that were written.
+    #[error("damaged state: {0}")]
+    Damaged(String),
+    /// The caller broke a stated rule. Nothing was changed.
+    #[error("{0}")]
+    Misuse(String),
+    /// An earlier write failed, so what is on disk is unknown until the store is opened again.
+    #[error("the state store takes no more writes after an earlier failure: {0}")]
+    Retired(Box<Fault>),
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(Arc::new(error))
+    }
+}

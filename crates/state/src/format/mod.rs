@@ -1,0 +1,98 @@
+//! The rules that turn a set of items into a root. Changing any of them forks the chain.
+//!
+//! A set of items is one page if it is a single item, or if its keys and values together fit the
+//! range's page size. Otherwise it splits in two at the first bit in which its keys differ. No rule
+//! looks at how the set came to be, so equal contents have equal roots.
+
+pub mod page;
+mod prefix;
+mod summary;
+pub mod varint;
+
+use std::ops::Add;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_types::Hash;
+
+use crate::{Fault, Result};
+pub use prefix::{Prefix, bit_at, first_difference};
+pub use summary::{Summary, halves};
+
+/// The longest key. The shortest is one byte.
+pub const MAX_KEY_BYTES: usize = 128;
+
+/// The longest value.
+pub const MAX_VALUE_BYTES: usize = 4 << 20;
+
+/// One of the three separate tries in a tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Range {
+    /// One small item per account. Small pages keep a transfer cheap.
+    Headers,
+    /// The bulk data of accounts.
+    Entries,
+    /// Validators, code, and the progress of an upgrade.
+    System,
+}
+
+/// The root of each range, in the order of [`Range::ALL`].
+pub type Roots = [Hash; 3];
+
+impl Range {
+    /// Every range.
+    pub const ALL: [Self; 3] = [Self::Headers, Self::Entries, Self::System];
+
+    /// The most bytes of keys and values in a page of several items.
+    pub const fn page_bytes(self) -> u64 {
+        match self {
+            Self::Headers => 1 << 10,
+            Self::Entries | Self::System => 16 << 10,
+        }
+    }
+
+    pub(crate) fn is_page(self, totals: Totals) -> bool {
+        totals.items == 1 || totals.bytes <= self.page_bytes()
+    }
+}
+
+/// The size of a set of items.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Totals {
+    /// How many items there are.
+    pub items: u64,
+    /// The bytes of their keys and values.
+    pub bytes: u64,
+}
+
+impl Add for Totals {
+    type Output = Self;
+
+    /// Saturates, because a peer's totals are added up before their hash can be checked.
+    fn add(self, other: Self) -> Self {
+        Self { items: self.items.saturating_add(other.items), bytes: self.bytes.saturating_add(other.bytes) }
+    }
+}
+
+/// The root of all accounts, from the roots of [`Range::Headers`] and [`Range::Entries`].
+pub fn ledger_root(headers: &Hash, entries: &Hash) -> Hash {
+    Hash::of_parts(&[b"stepwise-ledger-v1", &headers.0, &entries.0])
+}
+
+/// The root of a range without items.
+pub fn empty_root() -> Hash {
+    page::hash(&[])
+}
+
+/// Checks that an item is within the limits and comes after `previous`, which is empty at first.
+pub fn check_item(previous: &[u8], key: &[u8], value: &[u8]) -> Result<()> {
+    let problem = if key.is_empty() || key.len() > MAX_KEY_BYTES {
+        format!("a key has {} bytes, and must have 1 to {MAX_KEY_BYTES}", key.len())
+    } else if value.len() > MAX_VALUE_BYTES {
+        format!("a value has {} bytes, and may have {MAX_VALUE_BYTES} at most", value.len())
+    } else if key <= previous {
+        format!("keys must ascend, but {} follows {}", hex::encode(key), hex::encode(previous))
+    } else {
+        return Ok(());
+    };
+    Err(Fault::Misuse(problem))
+}

@@ -1,0 +1,141 @@
+//! Keys as strings of bits.
+//!
+//! Each byte of a key counts as nine bits: a one, which says that the byte exists, then its own
+//! eight. Zeros follow the last byte. So any two keys differ in some bit, even if one is a prefix of
+//! the other, and the order of the bit strings is the order of the keys.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::BufMut;
+use smallvec::SmallVec;
+
+use super::{MAX_KEY_BYTES, varint::take_array};
+
+const BITS_PER_BYTE: u16 = 9;
+
+/// The bit of `key` at `position`.
+pub fn bit_at(key: &[u8], position: u16) -> bool {
+    let byte = key.get(usize::from(position / BITS_PER_BYTE));
+    byte.is_some_and(|&byte| (0x100 | u16::from(byte)) & (0x100 >> (position % BITS_PER_BYTE)) != 0)
+}
+
+/// How many leading bytes two keys share.
+pub fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
+    a.iter().zip(b).take_while(|(a, b)| a == b).count()
+}
+
+/// The position of the first bit in which two keys differ, or `u16::MAX` if there is none.
+pub fn first_difference(a: &[u8], b: &[u8]) -> u16 {
+    let shared = shared_bytes(a, b);
+    let start = shared as u16 * BITS_PER_BYTE;
+    match (a.get(shared), b.get(shared)) {
+        (Some(a), Some(b)) => start + 1 + (a ^ b).leading_zeros() as u16,
+        (None, None) => u16::MAX,
+        _ => start,
+    }
+}
+
+/// All keys that start with the same bits. Two prefixes are nested or disjoint.
+///
+/// They sort in key order, and a prefix comes before those that it contains.
+#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Prefix {
+    lowest: SmallVec<[u8; 16]>,
+    bits: u16,
+}
+
+impl Clone for Prefix {
+    /// Copies the bytes at once. The derived clone goes one by one.
+    fn clone(&self) -> Self {
+        Self { lowest: SmallVec::from_slice(&self.lowest), bits: self.bits }
+    }
+}
+
+impl Prefix {
+    /// The first `bits` bits of `key`, or the key alone if it has fewer.
+    pub fn new(key: &[u8], bits: u16) -> Self {
+        let bits = bits.min(key.len() as u16 * BITS_PER_BYTE + 1);
+        let mut lowest = SmallVec::from_slice(&key[..key.len().min(bits.div_ceil(BITS_PER_BYTE).into())]);
+        if let Some(partial) = lowest.get_mut(usize::from(bits / BITS_PER_BYTE)) {
+            *partial &= !(0xff >> (bits % BITS_PER_BYTE - 1));
+        }
+        Self { lowest, bits }
+    }
+
+    /// All keys that start with these whole bytes.
+    pub fn of_bytes(bytes: &[u8]) -> Self {
+        Self::new(bytes, bytes.len() as u16 * BITS_PER_BYTE)
+    }
+
+    /// The narrowest prefix that covers both keys.
+    pub fn spanning(first: &[u8], last: &[u8]) -> Self {
+        Self::new(first, first_difference(first, last))
+    }
+
+    /// The narrowest prefix that contains both.
+    pub fn union(&self, other: &Self) -> Self {
+        Self::new(&self.lowest, first_difference(&self.lowest, &other.lowest).min(self.bits).min(other.bits))
+    }
+
+    /// The lowest key that this prefix covers.
+    pub fn lowest(&self) -> &[u8] {
+        &self.lowest
+    }
+
+    /// Whether `key` starts with this prefix.
+    pub fn covers(&self, key: &[u8]) -> bool {
+        first_difference(&self.lowest, key) >= self.bits
+    }
+
+    /// Whether this prefix covers every key that `other` does.
+    pub fn contains(&self, other: &Self) -> bool {
+        self.bits <= other.bits && self.covers(&other.lowest)
+    }
+
+    /// Whether every key that this prefix covers is below `key`.
+    pub fn is_below(&self, key: &[u8]) -> bool {
+        self.lowest() < key && !self.covers(key)
+    }
+
+    /// Whether every key that this prefix covers is below every key that `other` does.
+    pub fn precedes(&self, other: &Self) -> bool {
+        self.is_below(&other.lowest)
+    }
+
+    /// Appends the pinned encoding.
+    pub fn put(&self, out: &mut impl BufMut) {
+        let [low, high] = self.bits.to_le_bytes();
+        out.put_slice(&[low, high, self.lowest.len() as u8]);
+        out.put_slice(&self.lowest);
+    }
+
+    /// How many bytes [`Self::put`] appends.
+    pub fn encoded_size(&self) -> usize {
+        3 + self.lowest.len()
+    }
+
+    /// Takes a prefix that this node wrote off the front of `input`.
+    pub fn take(input: &mut &[u8]) -> Option<Self> {
+        let [low, high, length] = take_array(input)?;
+        let lowest = SmallVec::from_slice(input.split_off(..usize::from(length))?);
+        Some(Self { lowest, bits: u16::from_le_bytes([low, high]) })
+    }
+}
+
+impl BorshSerialize for Prefix {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.bits, self.lowest()).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Prefix {
+    /// Accepts only what [`Prefix::new`] can make, since these bytes may come from a peer.
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (bits, lowest) = <(u16, Vec<u8>)>::deserialize_reader(reader)?;
+        (lowest.len() <= MAX_KEY_BYTES)
+            .then(|| Self::new(&lowest, bits))
+            .filter(|prefix| prefix.bits == bits && prefix.lowest() == lowest)
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "malformed key prefix"))
+    }
+}

@@ -1,0 +1,35 @@
+//! Unsigned LEB128 numbers, and cutting fields off the front of a slice.
+
+use bytes::BufMut;
+
+/// Appends a number in seven-bit groups, lowest first.
+pub fn put(out: &mut impl BufMut, mut number: u64) {
+    while number >= 0x80 {
+        out.put_u8(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.put_u8(number as u8);
+}
+
+/// How many bytes [`put`] appends.
+pub fn size(number: u64) -> usize {
+    (number | 1).ilog2() as usize / 7 + 1
+}
+
+/// Takes a number off the front of `input`.
+pub fn take(input: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for group in 0..10 {
+        let byte = *input.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << (7 * group);
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+/// Takes a fixed number of bytes off the front of `input`.
+pub fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
+    input.split_off(..N)?.try_into().ok()
+}

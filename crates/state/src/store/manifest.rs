@@ -1,0 +1,65 @@
+//! The one file that says what the latest commit is.
+//!
+//! It is replaced by a rename, after everything that it names is durable. So it is never torn, and
+//! a bad checksum always means damage.
+
+use std::{collections::BTreeMap, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_types::Hash;
+
+use super::{
+    record::Location,
+    segment::{Stream, Usage},
+};
+use crate::{Disk, Fault, Result, format::Summary, trie::tidy::Cursor};
+
+/// The name of the file.
+pub const NAME: &str = "manifest";
+const MAGIC: &[u8] = b"stepwise-state";
+const VERSION: u16 = 1;
+
+/// One commit.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    /// The top record of each range that has items.
+    pub tops: [Option<(Summary, Location)>; 3],
+    /// The segments in use.
+    pub segments: BTreeMap<u32, Usage>,
+    /// The segment that each stream appends to.
+    pub heads: BTreeMap<Stream, u32>,
+    /// The lowest segment number that has never been used.
+    pub next_segment: u32,
+    /// Where the cleaner goes on.
+    pub cursor: Cursor,
+    /// The caller's own bytes.
+    pub note: Vec<u8>,
+}
+
+impl Manifest {
+    /// Makes this the latest commit, atomically and durably.
+    pub fn save(&self, disk: &dyn Disk) -> Result<()> {
+        let mut bytes = [MAGIC, &VERSION.to_le_bytes(), &stepwise_types::encode(self)].concat();
+        bytes.extend(Hash::of(&bytes).0);
+        Ok(disk.replace(NAME, &bytes)?)
+    }
+
+    /// Reads the latest commit.
+    pub fn load(disk: &dyn Disk) -> Result<Self> {
+        let bytes = disk.read(NAME)?;
+        let damaged = |problem: &str| Fault::Damaged(format!("the manifest {problem}"));
+        let (version, body) = bytes
+            .split_last_chunk()
+            .filter(|(body, checksum)| Hash::of(body).0 == **checksum)
+            .and_then(|(body, _)| body.strip_prefix(MAGIC)?.split_first_chunk())
+            .ok_or_else(|| damaged("does not match its checksum"))?;
+        match u16::from_le_bytes(*version) {
+            VERSION => borsh::from_slice(body).map_err(|_| damaged("is malformed")),
+            other => {
+                let message =
+                    format!("the store has format {other}, and this program reads format {VERSION}");
+                Err(io::Error::new(io::ErrorKind::Unsupported, message).into())
+            }
+        }
+    }
+}

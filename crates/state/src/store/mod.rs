@@ -1,0 +1,281 @@
+//! Trees on disk: a manifest, and the segment files that it names.
+
+mod cache;
+mod commit;
+pub mod files;
+mod manifest;
+pub mod record;
+pub mod segment;
+pub mod space;
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    Builder, Disk, DiskLock, Fault, Range, Result, Tree,
+    format::Summary,
+    trie::link::{Heat, Link, Node, Stored},
+};
+use cache::Cache;
+use files::Files;
+use manifest::Manifest;
+use record::Location;
+use segment::{Segment, Segments};
+use space::{Cleaning, Tally};
+
+/// How much is copied at once.
+const COPY_BYTES: u32 = 4 << 20;
+
+/// How often a reader starts over because the writer removed a file that it was about to open.
+const OPEN_ATTEMPTS: usize = 8;
+
+/// A folder that holds the latest committed [`Tree`]. Clones share it.
+#[derive(Clone)]
+pub struct Store {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    cache: Arc<Cache>,
+    latest: RwLock<Commit>,
+    /// The writer's view of the files, or the reason why this store takes no writes.
+    segments: Mutex<Result<Segments>>,
+    next_segment: AtomicU32,
+    _lock: Option<DiskLock>,
+}
+
+#[derive(Clone)]
+struct Commit {
+    tree: Tree,
+    manifest: Manifest,
+    files: Arc<Files>,
+}
+
+impl Store {
+    /// Whether the folder holds a store.
+    pub fn exists(disk: &dyn Disk) -> Result<bool> {
+        match disk.open_read_only(manifest::NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            other => Ok(other.map(|_| true)?),
+        }
+    }
+
+    /// Makes a store with an empty tree and an empty note. It refuses to replace another.
+    pub fn create(disk: Arc<dyn Disk>) -> Result<Self> {
+        let lock = claim_new(&*disk)?;
+        Manifest::default().save(&*disk)?;
+        Self::recover(disk, lock)
+    }
+
+    /// Opens a store as its only writer, and drops whatever a crash left after the latest commit.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
+        let lock = disk.lock()?;
+        Self::recover(disk, lock)
+    }
+
+    /// Opens the latest commit without changing the folder, even while a writer is at work.
+    pub fn open_read_only(disk: Arc<dyn Disk>) -> Result<Self> {
+        let mut manifest = Manifest::load(&*disk)?;
+        let mut segments = open_segments(&*disk, &manifest, false);
+        for _ in 1..OPEN_ATTEMPTS {
+            if segments.is_err() {
+                manifest = Manifest::load(&*disk)?;
+                segments = open_segments(&*disk, &manifest, false);
+            }
+        }
+        Ok(Self::assemble(disk, manifest, segments?, None))
+    }
+
+    fn recover(disk: Arc<dyn Disk>, lock: DiskLock) -> Result<Self> {
+        let manifest = Manifest::load(&*disk)?;
+        let segments = open_segments(&*disk, &manifest, true)?;
+        // A killed writer may have renamed this manifest without syncing the folder. It must be
+        // durable before anyone relies on it, and before the older one's files are removed.
+        disk.sync()?;
+        for name in disk.list()? {
+            if segment::file_number(&name).is_some_and(|number| !segments.all.contains_key(&number)) {
+                disk.remove(&name)?;
+            }
+        }
+        for segment in segments.all.values() {
+            if segment.file.size()? > segment.usage.size.into() {
+                segment.file.truncate(segment.usage.size.into())?;
+            }
+        }
+        Ok(Self::assemble(disk, manifest, segments, Some(lock)))
+    }
+
+    fn assemble(disk: Arc<dyn Disk>, manifest: Manifest, segments: Segments, lock: Option<DiskLock>) -> Self {
+        let cache = Arc::default();
+        let files = segments.files(&cache);
+        let tree = Tree {
+            tops: stored_tops(manifest.tops.clone(), &files),
+            cursor: manifest.cursor.clone(),
+            origin: Arc::new(RwLock::new(Cleaning::after(&manifest))),
+        };
+        let read_only = || Fault::Misuse("the state store was opened read-only".into());
+        let shared = Shared {
+            disk,
+            cache,
+            segments: Mutex::new(lock.is_some().then_some(segments).ok_or_else(read_only)),
+            next_segment: AtomicU32::new(manifest.next_segment),
+            latest: RwLock::new(Commit { tree, manifest, files }),
+            _lock: lock,
+        };
+        Self { shared: Arc::new(shared) }
+    }
+
+    /// The latest committed tree, and the note that was committed with it.
+    pub fn latest(&self) -> (Tree, Vec<u8>) {
+        let latest = self.shared.latest.read();
+        (latest.tree.clone(), latest.manifest.note.clone())
+    }
+
+    /// A tree of this store without any items.
+    pub fn empty(&self) -> Tree {
+        Tree { tops: Default::default(), ..self.shared.latest.read().tree.clone() }
+    }
+
+    /// Makes `tree` and `note` the latest commit, atomically and durably.
+    ///
+    /// Any tree of this store will do, and a descendant of the latest commit is the cheapest. All
+    /// other trees stay valid. After a failure the store takes no more writes, and opening it again
+    /// gives either this commit or the one before.
+    pub fn commit(&self, tree: &Tree, note: &[u8]) -> Result<()> {
+        if !Arc::ptr_eq(&tree.origin, &self.shared.latest.read().tree.origin) {
+            return Err(Fault::Misuse(
+                "a tree can be committed only to the open store that it came from".into(),
+            ));
+        }
+        self.write(|segments| self.write_commit(segments, tree, note))
+    }
+
+    /// Starts a tree from scratch.
+    pub fn builder(&self) -> Builder {
+        Builder::new(self.clone())
+    }
+
+    /// The size of the latest commit's files. Older trees that are still held may keep more.
+    pub fn disk_bytes(&self) -> u64 {
+        self.shared.latest.read().manifest.segments.values().map(|usage| u64::from(usage.size)).sum()
+    }
+
+    /// How much of [`Self::disk_bytes`] the latest commit uses.
+    pub fn live_bytes(&self) -> u64 {
+        self.shared.latest.read().manifest.segments.values().map(|usage| u64::from(usage.live)).sum()
+    }
+
+    /// Copies the latest commit to a folder without a store. Commits may go on meanwhile, and a
+    /// half-made copy does not open.
+    pub fn copy_to(&self, disk: Arc<dyn Disk>) -> Result<()> {
+        let _lock = claim_new(&*disk)?;
+        let Commit { manifest, files, .. } = self.shared.latest.read().clone();
+        for (&segment, usage) in &manifest.segments {
+            let copy = disk.create(&segment::file_name(segment))?;
+            for offset in (0..usage.size).step_by(COPY_BYTES as usize) {
+                let size = COPY_BYTES.min(usage.size - offset);
+                copy.write_at(offset.into(), &files.read(Location { segment, offset, size })?)?;
+            }
+            copy.sync()?;
+        }
+        disk.sync()?;
+        manifest.save(&*disk)
+    }
+
+    /// Reads every record of the latest commit from disk and checks it, and checks the counts of
+    /// live bytes against a full walk.
+    pub fn audit(&self) -> Result<()> {
+        let Commit { tree, manifest, files } = self.shared.latest.read().clone();
+        let uncached = Arc::new(Files { segments: files.segments.clone(), cache: Arc::default() });
+        let tree = Tree { tops: stored_tops(manifest.tops, &uncached), ..tree };
+        let tally = Tally::new(manifest.segments.keys().copied(), &uncached.cache);
+        for range in Range::ALL {
+            tally.compare(range, &[], tree.top(range).as_slice())?;
+            let mut walk = tree.walk(range, &[]);
+            while walk.next_page()?.is_some() {}
+        }
+        if tally.finish() != Some(manifest.segments.values().map(|usage| usage.live.into()).collect()) {
+            return Err(commit::miscounted());
+        }
+        Ok(())
+    }
+
+    /// Takes over the segments of a finished build. The next commit keeps those that it uses.
+    pub(crate) fn adopt(&self, built: Segments, tops: [Option<(Summary, Location)>; 3]) -> Result<Tree> {
+        let tree = Tree { tops: stored_tops(tops, &built.files(&self.shared.cache)), ..self.empty() };
+        self.write(|segments| {
+            segments.all.extend(built.all);
+            Ok(tree)
+        })
+    }
+
+    /// The folder, if this store takes writes.
+    pub(crate) fn writable_disk(&self) -> Result<Arc<dyn Disk>> {
+        self.write(|_| Ok(self.shared.disk.clone()))
+    }
+
+    /// A segment number that has never been used.
+    pub(crate) fn claim_segment(&self) -> u32 {
+        self.shared.next_segment.fetch_add(1, Relaxed)
+    }
+
+    fn next_segment(&self) -> u32 {
+        self.shared.next_segment.load(Relaxed)
+    }
+
+    /// Runs `change` as the one writer. If it fails or panics, the store is retired.
+    fn write<T>(&self, change: impl FnOnce(&mut Segments) -> Result<T>) -> Result<T> {
+        let retired = |fault| Fault::Retired(Box::new(fault));
+        let mut state = self.shared.segments.lock();
+        state.as_ref().map_err(Fault::clone)?;
+        let mut segments =
+            std::mem::replace(&mut *state, Err(retired(Fault::Misuse("a commit panicked".into()))))?;
+        let result = change(&mut segments);
+        *state = result.as_ref().map(|_| segments).map_err(|fault| retired(fault.clone()));
+        result
+    }
+}
+
+/// Locks a folder that must not hold a store yet.
+fn claim_new(disk: &dyn Disk) -> Result<DiskLock> {
+    let lock = disk.lock()?;
+    if Store::exists(disk)? {
+        return Err(
+            io::Error::new(io::ErrorKind::AlreadyExists, "the folder already holds a state store").into()
+        );
+    }
+    Ok(lock)
+}
+
+fn open_segments(disk: &dyn Disk, manifest: &Manifest, writable: bool) -> Result<Segments> {
+    let mut segments = Segments { heads: manifest.heads.clone(), ..Segments::default() };
+    for (&number, &usage) in &manifest.segments {
+        let name = segment::file_name(number);
+        let file = match if writable { disk.open(&name) } else { disk.open_read_only(&name) } {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Err(Fault::Damaged(format!("{name} is missing")));
+            }
+            other => other?,
+        };
+        if file.size()? < usage.size.into() {
+            return Err(Fault::Damaged(format!("{name} is cut short")));
+        }
+        segments.all.insert(number, Segment { file, usage, synced: usage.size });
+    }
+    Ok(segments)
+}
+
+fn stored_tops(tops: [Option<(Summary, Location)>; 3], files: &Arc<Files>) -> [Option<Link>; 3] {
+    tops.map(|top| {
+        let (summary, location) = top?;
+        Some(Link::shared(summary, Node::Stored(Stored { location, files: files.clone() }), Heat::Hot))
+    })
+}

@@ -1,0 +1,167 @@
+//! Append-only segment files, and which one a new record goes to.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
+
+use super::{cache::Cache, files::Files, record::Location};
+use crate::{Disk, DiskFile, Range, Result, trie::link::Heat};
+
+/// Records that lie side by side are written in runs of about this size.
+const RUN_BYTES: u32 = 1 << 20;
+
+/// Less than this is written and synced by one thread, in one fixed order.
+const PARALLEL_BYTES: u64 = 2 << 20;
+
+/// Records that tend to die at the same time. Each stream appends to segments of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Stream {
+    /// Branch records, which die whenever anything below them changes.
+    Branches(Range),
+    /// Pages that transactions wrote.
+    HotPages(Range),
+    /// Pages written in key order, which the next sweep frees file by file.
+    ColdPages(Range),
+}
+
+impl Stream {
+    /// The stream for a page, or for a branch. The small system range has just one.
+    pub fn of(range: Range, is_page: bool, heat: Heat) -> Self {
+        match heat {
+            _ if range == Range::System => Self::HotPages(range),
+            _ if !is_page => Self::Branches(range),
+            Heat::Hot => Self::HotPages(range),
+            Heat::Cold => Self::ColdPages(range),
+        }
+    }
+}
+
+/// How much of a segment is written, and how much of that the latest commit uses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Usage {
+    /// The length of the file.
+    pub size: u32,
+    /// The bytes of the records in use.
+    pub live: u32,
+}
+
+/// One open segment file.
+#[derive(Clone)]
+pub struct Segment {
+    /// The file.
+    pub file: Arc<dyn DiskFile>,
+    /// Its counts.
+    pub usage: Usage,
+    /// How much of it is known to be durable.
+    pub synced: u32,
+}
+
+/// The segments of a store or of a build.
+#[derive(Clone, Default)]
+pub struct Segments {
+    /// Every segment, by number.
+    pub all: BTreeMap<u32, Segment>,
+    /// The segment that each stream appends to.
+    pub heads: BTreeMap<Stream, u32>,
+}
+
+/// The name of a segment's file.
+pub fn file_name(number: u32) -> String {
+    format!("{number:010}.segment")
+}
+
+/// The number in a segment's file name.
+pub fn file_number(name: &str) -> Option<u32> {
+    name.strip_suffix(".segment")?.parse().ok()
+}
+
+/// The size at which a segment is closed. A small store needs small files to give space back, and
+/// a large one needs large files to keep their number down.
+pub fn full_size(store_bytes: u64) -> u32 {
+    (store_bytes / 16).clamp(32 << 10, 32 << 20).max(store_bytes / 128).min(2 << 30) as u32
+}
+
+impl Segments {
+    /// Sets aside room for a record. `new_number` names a new file if the stream needs one.
+    pub fn reserve(
+        &mut self,
+        disk: &dyn Disk,
+        stream: Stream,
+        size: usize,
+        full_size: u32,
+        new_number: impl FnOnce() -> u32,
+    ) -> Result<Location> {
+        if let Some(&number) = self.heads.get(&stream)
+            && let Some(head) = self.all.get_mut(&number).filter(|head| head.usage.size < full_size)
+        {
+            let location = Location { segment: number, offset: head.usage.size, size: size as u32 };
+            head.usage.size += location.size;
+            return Ok(location);
+        }
+        let number = new_number();
+        let file = disk.create(&file_name(number))?;
+        self.all.insert(number, Segment { file, usage: Usage { size: size as u32, live: 0 }, synced: 0 });
+        self.heads.insert(stream, number);
+        Ok(Location { segment: number, offset: 0, size: size as u32 })
+    }
+
+    /// Writes records to their reserved places. `encode` appends one to a buffer.
+    pub fn write<T: Sync>(
+        &self,
+        records: &[(Location, T)],
+        encode: impl Fn(&T, &mut Vec<u8>) + Sync,
+    ) -> Result<()> {
+        let runs: Vec<_> = records
+            .chunk_by(|(a, _), (b, _)| {
+                a.segment == b.segment
+                    && a.offset + a.size == b.offset
+                    && a.offset / RUN_BYTES == b.offset / RUN_BYTES
+            })
+            .collect();
+        let write = |buffer: &mut Vec<u8>, run: &&[(Location, T)]| {
+            buffer.clear();
+            run.iter().for_each(|(_, record)| encode(record, buffer));
+            let (first, last) = (run[0].0, run[run.len() - 1].0);
+            assert_eq!(
+                buffer.len(),
+                (last.offset + last.size - first.offset) as usize,
+                "records changed size"
+            );
+            Ok(self.all[&first.segment].file.write_at(first.offset.into(), buffer)?)
+        };
+        if records.iter().map(|(location, _)| u64::from(location.size)).sum::<u64>() < PARALLEL_BYTES {
+            let mut buffer = Vec::new();
+            runs.iter().try_for_each(|run| write(&mut buffer, run))
+        } else {
+            runs.par_iter().try_for_each_init(Vec::new, write)
+        }
+    }
+
+    /// Makes everything written so far durable, with the names of new files.
+    pub fn sync(&mut self, disk: &dyn Disk) -> Result<()> {
+        let unsynced = |segment: &Segment| u64::from(segment.usage.size - segment.synced);
+        let dirty: Vec<_> = self.all.values().filter(|segment| unsynced(segment) > 0).collect();
+        if dirty.iter().copied().map(unsynced).sum::<u64>() < PARALLEL_BYTES {
+            dirty.iter().try_for_each(|segment| segment.file.sync())?;
+        } else {
+            dirty.par_iter().try_for_each(|segment| segment.file.sync())?;
+        }
+        if dirty.iter().any(|segment| segment.synced == 0) {
+            disk.sync()?;
+        }
+        self.all.values_mut().for_each(|segment| segment.synced = segment.usage.size);
+        Ok(())
+    }
+
+    /// The length of all files.
+    pub fn size(&self) -> u64 {
+        self.all.values().map(|segment| u64::from(segment.usage.size)).sum()
+    }
+
+    /// Handles for reading the files as they are now.
+    pub fn files(&self, cache: &Arc<Cache>) -> Arc<Files> {
+        let segments = self.all.iter().map(|(&number, segment)| (number, segment.file.clone())).collect();
+        Arc::new(Files { segments, cache: cache.clone() })
+    }
+}

@@ -1,0 +1,138 @@
+//! Counting the bytes in use, and choosing the segments to clean.
+
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+
+use rayon::prelude::*;
+
+use super::{cache::Cache, manifest::Manifest, record::tier, segment::Usage};
+use crate::{
+    Range, Result,
+    trie::link::{Heat, Link},
+};
+
+/// Dead bytes are left alone up to this percentage of the live ones.
+const TOLERATED_PERCENT: u64 = 15;
+
+/// Subtrees in this tier and above are compared in parallel.
+const PARALLEL_TIER: u32 = 3;
+
+/// What the cleaner should do.
+#[derive(Clone, Default)]
+pub struct Cleaning {
+    /// The segments to empty, sorted.
+    pub segments: Vec<u32>,
+    /// How much of the trie to go through for each commit.
+    pub share_per_million: u64,
+}
+
+impl Cleaning {
+    /// Picks the emptiest closed segments, until the dead bytes in the others are tolerable.
+    ///
+    /// The pace grows with the square of the excess. A large store is then walked seldom, and a
+    /// backlog raises the pace until it is gone.
+    pub fn after(manifest: &Manifest) -> Self {
+        let dead = |usage: &Usage| u64::from(usage.size - usage.live);
+        let live: u64 = manifest.segments.values().map(|usage| u64::from(usage.live)).sum();
+        let mut closed: Vec<_> = manifest
+            .segments
+            .iter()
+            .filter(|(number, _)| !manifest.heads.values().any(|head| head == *number))
+            .collect();
+        closed.sort_by_key(|(_, usage)| (u64::from(usage.live) << 20) / u64::from(usage.size).max(1));
+        let excess = closed
+            .iter()
+            .map(|(_, usage)| dead(usage))
+            .sum::<u64>()
+            .saturating_sub(live * TOLERATED_PERCENT / 100);
+
+        let (mut segments, mut freed) = (Vec::new(), 0);
+        for (&number, usage) in closed {
+            if freed >= excess {
+                break;
+            }
+            segments.push(number);
+            freed += dead(usage);
+        }
+        segments.sort_unstable();
+        let excess_per_thousand = (excess * 1000).div_ceil(live.max(1)).min(1000);
+        Self { segments, share_per_million: (4 * excess_per_thousand.pow(2)).min(1_000_000) }
+    }
+}
+
+/// How the live bytes of each segment change from one tree to another.
+///
+/// It compares the trees and skips the records that they share. No edit has to report what it
+/// replaced, so none can get the count wrong. Records that are still in memory are not counted.
+pub struct Tally<'a> {
+    /// Sorted by segment number.
+    changes: Vec<(u32, AtomicI64)>,
+    met_removed_segment: AtomicBool,
+    cache: &'a Cache,
+}
+
+impl<'a> Tally<'a> {
+    /// Starts at zero for each of the sorted `segments`. Dead records are dropped from `cache`.
+    pub fn new(segments: impl Iterator<Item = u32>, cache: &'a Cache) -> Self {
+        let changes = segments.map(|number| (number, AtomicI64::new(0))).collect();
+        Self { changes, met_removed_segment: AtomicBool::new(false), cache }
+    }
+
+    /// The change for each segment, or `None` if a tree uses a segment that is not among them.
+    pub fn finish(self) -> Option<Vec<i64>> {
+        let changes = self.changes.into_iter().map(|(_, change)| change.into_inner());
+        (!self.met_removed_segment.into_inner()).then(|| changes.collect())
+    }
+
+    /// Counts the records under `old` as dead and those under `new` as live, unless under both.
+    pub fn compare(&self, range: Range, mut old: &[Link], mut new: &[Link]) -> Result<()> {
+        let mut large = Vec::new();
+        while let Some(widest) =
+            [old.first(), new.first()].into_iter().flatten().min_by_key(|link| &link.summary.prefix)
+        {
+            if let (Some(a), Some(b)) = (old.first(), new.first())
+                && a.location().is_some_and(|location| b.location() == Some(location))
+            {
+                (old, new) = (&old[1..], &new[1..]);
+                continue;
+            }
+            let inside = |links: &[Link]| {
+                links.iter().take_while(|link| widest.summary.prefix.contains(&link.summary.prefix)).count()
+            };
+            let (old_inside, new_inside);
+            (old_inside, old) = old.split_at(inside(old));
+            (new_inside, new) = new.split_at(inside(new));
+            if tier(range, widest.summary.totals) >= PARALLEL_TIER {
+                large.push((widest, old_inside, new_inside));
+            } else {
+                self.open(range, widest, old_inside, new_inside)?;
+            }
+        }
+        large.into_par_iter().try_for_each(|(widest, old, new)| self.open(range, widest, old, new))
+    }
+
+    /// Counts the records that have the widest prefix here, and compares what is below them. A
+    /// record's descendants all have narrower prefixes, so the other side cannot share these two.
+    fn open(&self, range: Range, widest: &Link, old: &[Link], new: &[Link]) -> Result<()> {
+        let below = |links: &[Link], sign: i64| match links {
+            [link] if link.summary.prefix == widest.summary.prefix => {
+                let is_page = range.is_page(link.summary.totals);
+                let children = if is_page { Ok(Vec::new()) } else { link.children(Heat::Cold) };
+                self.count(link, sign);
+                children
+            }
+            _ => Ok(links.to_vec()),
+        };
+        self.compare(range, &below(old, -1)?, &below(new, 1)?)
+    }
+
+    fn count(&self, link: &Link, sign: i64) {
+        let Some(location) = link.location() else { return };
+        if sign < 0 {
+            self.cache.remove(location);
+        }
+        match self.changes.binary_search_by_key(&location.segment, |(number, _)| *number) {
+            Ok(index) => _ = self.changes[index].1.fetch_add(sign * i64::from(location.size), Relaxed),
+            Err(_) => self.met_removed_segment.store(true, Relaxed),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! One version of the state, and the ways to read it.
+
+use std::{fmt, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use stepwise_types::Hash;
+
+use crate::{
+    Fault, MAX_KEY_BYTES, Range, Result, Roots, Totals,
+    format::{self, Prefix, page::Reader},
+    store::space::Cleaning,
+    trie::{
+        Trie,
+        link::{Heat, Link},
+        tidy::Cursor,
+        walk::{Items, Walk},
+    },
+};
+
+/// One version of the state: immutable, cheap to clone, and readable for as long as it is held.
+///
+/// A held tree keeps the disk space of the commit that it comes from.
+#[derive(Clone)]
+pub struct Tree {
+    pub(crate) tops: [Option<Link>; 3],
+    pub(crate) cursor: Cursor,
+    /// What the store's latest commit asks of the cleaner. It also tells whose tree this is.
+    pub(crate) origin: Arc<RwLock<Cleaning>>,
+}
+
+impl Tree {
+    /// The value of `key`.
+    pub fn get(&self, range: Range, key: &[u8]) -> Result<Option<Bytes>> {
+        let mut next = self.top(range).clone();
+        while let Some(link) = next {
+            if range.is_page(link.summary.totals) {
+                let page = link.page(Heat::Hot)?;
+                return Ok(Reader::new(&page).find(key).map(|value| page.slice_ref(value)));
+            }
+            next = link.child_covering(key)?;
+        }
+        Ok(None)
+    }
+
+    /// The items from `from` on, in key order. The iterator ends after a fault.
+    pub fn items(
+        &self,
+        range: Range,
+        from: &[u8],
+    ) -> impl Iterator<Item = Result<(Vec<u8>, Bytes)>> + Send + use<> {
+        Items::new(self.walk(range, from))
+    }
+
+    /// Shows `visit` the items from `from` on until it returns false. It allocates nothing per item.
+    pub fn scan<E: From<Fault>>(
+        &self,
+        range: Range,
+        from: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        let mut walk = self.walk(range, from);
+        while let Some(page) = walk.next_page()? {
+            let mut reader = Reader::new(&page);
+            while let Some((key, value)) = reader.next_item() {
+                if key >= from && !visit(key, value)? {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The item that has `index` items before it.
+    pub fn nth(&self, range: Range, mut index: u64) -> Result<Option<(Vec<u8>, Bytes)>> {
+        let mut walk = self.walk(range, &[]);
+        while let Some(items) = walk.peek().map(|link| link.summary.totals.items) {
+            if items <= index {
+                index -= items;
+                walk.skip();
+            } else if !walk.descend()? {
+                return Items::new(walk).take(index as usize + 1).last().transpose();
+            }
+        }
+        Ok(None)
+    }
+
+    /// The starting keys of parts of roughly `part_bytes` each, for parallel scans. The first is empty.
+    pub fn cuts(&self, range: Range, part_bytes: u64) -> Result<Vec<Vec<u8>>> {
+        let mut walk = self.walk(range, &[]);
+        let (mut cuts, mut bytes) = (vec![Vec::new()], 0);
+        while let Some(link) = walk.next_subtree(part_bytes)? {
+            if bytes > 0 && bytes + link.summary.totals.bytes > part_bytes {
+                cuts.push(link.summary.prefix.lowest().to_vec());
+                bytes = 0;
+            }
+            bytes += link.summary.totals.bytes;
+        }
+        Ok(cuts)
+    }
+
+    /// The Merkle root of one range.
+    pub fn root(&self, range: Range) -> Hash {
+        self.top(range).as_ref().map_or_else(format::empty_root, |top| top.summary.hash)
+    }
+
+    /// The Merkle root of each range.
+    pub fn roots(&self) -> Roots {
+        Range::ALL.map(|range| self.root(range))
+    }
+
+    /// The root of all accounts: their headers and their entries.
+    pub fn ledger_root(&self) -> Hash {
+        format::ledger_root(&self.root(Range::Headers), &self.root(Range::Entries))
+    }
+
+    /// The size of one range.
+    pub fn totals(&self, range: Range) -> Totals {
+        self.top(range).as_ref().map(|top| top.summary.totals).unwrap_or_default()
+    }
+
+    /// The size of the items whose keys start with `prefix`, without a scan.
+    pub fn totals_under(&self, range: Range, prefix: &[u8]) -> Result<Totals> {
+        if prefix.len() > MAX_KEY_BYTES {
+            return Ok(Totals::default());
+        }
+        let subtree = Trie::cold(range).subtree(self.top(range), &Prefix::of_bytes(prefix))?;
+        Ok(subtree.map(|link| link.summary.totals).unwrap_or_default())
+    }
+
+    /// A fork with no items in `range`.
+    pub fn cleared(&self, range: Range) -> Self {
+        self.with_top(range, None)
+    }
+
+    pub(crate) fn top(&self, range: Range) -> &Option<Link> {
+        &self.tops[range as usize]
+    }
+
+    pub(crate) fn with_top(&self, range: Range, top: Option<Link>) -> Self {
+        let mut fork = self.clone();
+        fork.tops[range as usize] = top.map(Link::into_root);
+        fork
+    }
+
+    pub(crate) fn walk(&self, range: Range, from: &[u8]) -> Walk {
+        Walk::new(range, self.top(range).clone(), from)
+    }
+
+    pub(crate) fn cleaning(&self) -> Cleaning {
+        self.origin.read().clone()
+    }
+}
+
+impl fmt::Debug for Tree {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Tree").field(&self.roots()).finish()
+    }
+}

@@ -1,0 +1,129 @@
+//! Reading and editing tries.
+//!
+//! Every edit has the same shape. It takes a subtree apart into *pieces*: subtrees in key order
+//! whose prefixes are disjoint, each already in the right form for its own items. It changes some,
+//! and [`Trie::join`] puts the one possible trie back over them. So the rules for splitting and
+//! merging are written once, and no edit can make the root depend on history.
+
+pub mod apply;
+pub mod link;
+pub mod rewrite;
+pub mod splice;
+pub mod tidy;
+pub mod walk;
+
+use std::ops::Range as Span;
+
+use crate::{
+    Result,
+    format::{Range, Summary, Totals, bit_at, first_difference, halves, page::Batch},
+    store::record::tier,
+};
+use link::{Heat, Link, Node};
+
+/// Less than this is not worth handing to another thread.
+const PARALLEL_BYTES: u64 = 128 << 10;
+
+/// The range that an edit works in, and the heat of what it reads and makes.
+#[derive(Clone, Copy)]
+pub struct Trie {
+    /// Decides the size of pages.
+    pub range: Range,
+    /// Decides what is cached, and which segments new nodes go to.
+    pub heat: Heat,
+}
+
+impl Trie {
+    /// For work on behalf of transactions.
+    pub fn hot(range: Range) -> Self {
+        Self { range, heat: Heat::Hot }
+    }
+
+    /// For bulk work.
+    pub fn cold(range: Range) -> Self {
+        Self { range, heat: Heat::Cold }
+    }
+
+    /// Whether a subtree is one page.
+    pub fn is_page(self, link: &Link) -> bool {
+        self.range.is_page(link.summary.totals)
+    }
+
+    /// The trie of a batch's items.
+    pub fn build(self, batch: &Batch) -> Result<Option<Link>> {
+        let mut pieces = Vec::new();
+        self.paginate(batch, 0..batch.len(), &mut pieces);
+        self.join(&pieces)
+    }
+
+    /// Adds the pages of a run of items to `pieces`.
+    pub fn paginate(self, batch: &Batch, span: Span<usize>, pieces: &mut Vec<Link>) {
+        let totals = batch.totals(span.clone());
+        if self.range.is_page(totals) {
+            pieces.extend((!span.is_empty()).then(|| self.page(batch, span)));
+            return;
+        }
+        let position = first_difference(batch.key(span.start), batch.key(span.end - 1));
+        let middle = batch.partition_point(span.clone(), |key| !bit_at(key, position));
+        if totals.bytes < PARALLEL_BYTES {
+            self.paginate(batch, span.start..middle, pieces);
+            self.paginate(batch, middle..span.end, pieces);
+        } else {
+            let mut right = Vec::new();
+            rayon::join(
+                || self.paginate(batch, span.start..middle, pieces),
+                || self.paginate(batch, middle..span.end, &mut right),
+            );
+            pieces.append(&mut right);
+        }
+    }
+
+    /// The trie of all items in `pieces`.
+    pub fn join(self, pieces: &[Link]) -> Result<Option<Link>> {
+        (!pieces.is_empty()).then(|| self.join_some(pieces)).transpose()
+    }
+
+    fn join_some(self, pieces: &[Link]) -> Result<Link> {
+        if let [piece] = pieces {
+            return Ok(piece.clone());
+        }
+        let totals = totals(pieces);
+        if self.range.is_page(totals) {
+            let mut batch = Batch::default();
+            for piece in pieces {
+                batch.push_page(&piece.page(self.heat)?, |_| true);
+            }
+            return Ok(self.page(&batch, 0..batch.len()));
+        }
+        let mut children = Vec::with_capacity(pieces.len().min(32));
+        let summary = self.gather(pieces, tier(self.range, totals), &mut children)?;
+        Ok(Link::shared(summary, Node::Branch(children.into()), self.heat))
+    }
+
+    /// Hashes the levels above `pieces` that are in one tier, and lists the subtrees below them.
+    fn gather(self, pieces: &[Link], record_tier: u32, children: &mut Vec<Link>) -> Result<Summary> {
+        if tier(self.range, totals(pieces)) < record_tier {
+            let child = self.join_some(pieces)?;
+            let summary = child.summary.clone();
+            children.push(child);
+            return Ok(summary);
+        }
+        if let [piece] = pieces {
+            children.extend(piece.children(self.heat)?);
+            return Ok(piece.summary.clone());
+        }
+        let (left, right) = halves(pieces);
+        let left = self.gather(left, record_tier, children)?;
+        Ok(Summary::parent(&left, &self.gather(right, record_tier, children)?))
+    }
+
+    fn page(self, batch: &Batch, span: Span<usize>) -> Link {
+        let (summary, page) = batch.page(span);
+        Link::shared(summary, Node::Page(page.into()), self.heat)
+    }
+}
+
+/// The size of several subtrees together.
+pub fn totals(subtrees: &[impl AsRef<Summary>]) -> Totals {
+    subtrees.iter().fold(Totals::default(), |sum, subtree| sum + subtree.as_ref().totals)
+}

@@ -1,0 +1,254 @@
+//! Rewriting a stretch of items in key order, up to a limit.
+//!
+//! Where the stretch ends depends on the weight of every item before that point, which is known
+//! only after the work is done. So workers first run ahead on small subtrees, until the finished
+//! ones alone reach the limit. One thread then adds up their results in key order. It does again
+//! any subtree that crosses the limit or failed, this time knowing the exact sum before it. The
+//! result is that of one thread going item by item.
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use super::{Trie, link::Link, splice::Graft, walk::Walk};
+use crate::{
+    Fault, Range, Result, Tree,
+    format::{
+        check_item,
+        page::{Batch, Reader},
+    },
+};
+
+/// The most that a worker takes at once, unless one page is larger.
+const PART_BYTES: u64 = 32 << 10;
+
+/// Decides what becomes of each item. Each worker thread has its own.
+pub trait Rewriter {
+    /// What is reported about a flagged item.
+    type Note: Send;
+    /// Why a rewrite can fail.
+    type Error: From<Fault> + Send;
+
+    /// The weight of visiting one item, and what to do with it. `out` starts empty.
+    ///
+    /// This must depend on the item alone. It may be called twice for an item, or for one past the
+    /// limit, so only the counts in [`Rewritten`] say what was visited.
+    fn item(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<(u64, Verdict<Self::Note>), Self::Error>;
+}
+
+/// What becomes of one item.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict<N> {
+    /// It stays as it is.
+    Keep,
+    /// Its value becomes what was written to `out`.
+    Replace,
+    /// It stays as it is, and is reported.
+    Flag(N),
+}
+
+/// An item is visited if the weight and the count of those visited before it are both below these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limit {
+    /// The limit on the sum of the weights.
+    pub weight: u64,
+    /// The limit on the number of items.
+    pub items: u64,
+}
+
+/// The result of [`Tree::rewrite`].
+#[derive(Debug)]
+pub struct Rewritten<N> {
+    /// The fork with the new values.
+    pub tree: Tree,
+    /// The first key that was not visited, or `None` at the end of the range.
+    pub next: Option<Vec<u8>>,
+    /// The weight of the visited items.
+    pub weight: u64,
+    /// How many items were visited.
+    pub visited: u64,
+    /// How many of them got a new value.
+    pub replaced: u64,
+    /// The flagged items, in key order.
+    pub flagged: Vec<(Vec<u8>, N)>,
+}
+
+impl Limit {
+    fn is_spent(self) -> bool {
+        self.weight == 0 || self.items == 0
+    }
+
+    fn after(self, weight: u64, items: u64) -> Self {
+        Self { weight: self.weight.saturating_sub(weight), items: self.items.saturating_sub(items) }
+    }
+}
+
+/// The result for one subtree.
+struct Part<N> {
+    subtree: Option<Link>,
+    next: Option<Vec<u8>>,
+    weight: u64,
+    visited: u64,
+    replaced: u64,
+    flagged: Vec<(Vec<u8>, N)>,
+}
+
+/// What the workers share while they run ahead.
+struct Ahead<N> {
+    walk: Walk,
+    /// The limit less the finished parts. It is never below what is really left for the next one.
+    left: Limit,
+    /// Each subtree that was taken, and its result if it got through without failing.
+    parts: Vec<(Link, Option<Part<N>>)>,
+}
+
+struct Worker<'a, R> {
+    trie: Trie,
+    from: &'a [u8],
+    rewriter: R,
+    batch: Batch,
+    out: Vec<u8>,
+}
+
+impl Tree {
+    /// Visits the items from `from` on, in key order and up to `limit`, on all cores.
+    pub fn rewrite<R: Rewriter>(
+        &self,
+        range: Range,
+        from: &[u8],
+        limit: Limit,
+        worker: impl Fn() -> Result<R, R::Error> + Sync,
+    ) -> Result<Rewritten<R::Note>, R::Error> {
+        let trie = Trie::cold(range);
+        let start = || {
+            worker().map(|rewriter| Worker { trie, from, rewriter, batch: Batch::default(), out: Vec::new() })
+        };
+        let ahead = Mutex::new(Ahead { walk: self.walk(range, from), left: limit, parts: Vec::new() });
+        let threads = (self.totals(range).bytes / PART_BYTES).min(rayon::current_num_threads() as u64);
+        if threads > 1 {
+            (0..threads as usize)
+                .into_par_iter()
+                .with_max_len(1)
+                .try_for_each(|_| run_ahead(&ahead, start))?;
+        }
+        let Ahead { mut walk, parts, .. } = ahead.into_inner();
+        let untouched = std::iter::from_fn(|| walk.next_subtree(PART_BYTES).transpose());
+        let parts = parts.into_iter().map(Ok).chain(untouched.map(|link| link.map(|link| (link, None))));
+
+        let mut worker = start()?;
+        let mut grafts = Vec::new();
+        let mut sum = Rewritten {
+            tree: self.clone(),
+            next: None,
+            weight: 0,
+            visited: 0,
+            replaced: 0,
+            flagged: Vec::new(),
+        };
+        for taken in parts {
+            let (link, part) = taken?;
+            let left = limit.after(sum.weight, sum.visited);
+            let mut part = match part {
+                Some(part) if !left.after(part.weight, part.visited).is_spent() => part,
+                _ => worker.run(&link, left)?,
+            };
+            sum.weight = sum.weight.saturating_add(part.weight);
+            sum.visited += part.visited;
+            sum.replaced += part.replaced;
+            sum.flagged.append(&mut part.flagged);
+            sum.next = part.next;
+            if part.replaced > 0 {
+                grafts.push(Graft { prefix: link.summary.prefix, subtree: part.subtree });
+            }
+            if sum.next.is_some() {
+                break;
+            }
+        }
+        sum.tree = self.with_top(range, trie.splice(self.top(range).as_slice(), &grafts)?);
+        Ok(sum)
+    }
+}
+
+/// Takes subtrees until the limit is surely reached. A failure only ends the running ahead: it
+/// counts if the exact pass gets that far and meets it again.
+fn run_ahead<'a, R: Rewriter>(
+    ahead: &Mutex<Ahead<R::Note>>,
+    start: impl Fn() -> Result<Worker<'a, R>, R::Error>,
+) -> Result<(), R::Error> {
+    if ahead.lock().left.is_spent() {
+        return Ok(());
+    }
+    let mut worker = start()?;
+    let mut shared = ahead.lock();
+    while !shared.left.is_spent()
+        && let Ok(Some(link)) = shared.walk.next_subtree(PART_BYTES)
+    {
+        let (index, left) = (shared.parts.len(), shared.left);
+        shared.parts.push((link.clone(), None));
+        drop(shared);
+        let part = worker.run(&link, left).ok();
+        shared = ahead.lock();
+        shared.left = match &part {
+            Some(part) => shared.left.after(part.weight, part.visited),
+            None => Limit { weight: 0, items: 0 },
+        };
+        shared.parts[index].1 = part;
+    }
+    Ok(())
+}
+
+impl<R: Rewriter> Worker<'_, R> {
+    fn run(&mut self, subtree: &Link, limit: Limit) -> Result<Part<R::Note>, R::Error> {
+        let mut part =
+            Part { subtree: None, next: None, weight: 0, visited: 0, replaced: 0, flagged: Vec::new() };
+        let mut pieces = Vec::new();
+        let mut walk = Walk::new(self.trie.range, Some(subtree.clone()), &[]);
+        while let Some(page) = walk.next_subtree(0)? {
+            let replaced = part.replaced;
+            if part.next.is_none() && !page.summary.prefix.is_below(self.from) {
+                self.visit(&page.page(self.trie.heat)?, limit, &mut part)?;
+            }
+            if part.replaced == replaced {
+                pieces.push(page);
+            } else {
+                self.trie.paginate(&self.batch, 0..self.batch.len(), &mut pieces);
+            }
+        }
+        if part.replaced > 0 {
+            part.subtree = self.trie.join(&pieces)?;
+        }
+        Ok(part)
+    }
+
+    /// Visits the items of one page, and leaves all of them in the batch as they should be.
+    fn visit(&mut self, page: &[u8], limit: Limit, part: &mut Part<R::Note>) -> Result<(), R::Error> {
+        self.batch.clear();
+        let mut reader = Reader::new(page);
+        while let Some((key, mut value)) = reader.next_item() {
+            let is_due = part.next.is_none() && (part.visited > 0 || key >= self.from);
+            if is_due && limit.after(part.weight, part.visited).is_spent() {
+                part.next = Some(key.to_vec());
+            } else if is_due {
+                self.out.clear();
+                let (weight, verdict) = self.rewriter.item(key, value, &mut self.out)?;
+                part.weight = part.weight.saturating_add(weight);
+                part.visited += 1;
+                match verdict {
+                    Verdict::Keep => {}
+                    Verdict::Flag(note) => part.flagged.push((key.to_vec(), note)),
+                    Verdict::Replace => {
+                        check_item(&[], key, &self.out)?;
+                        part.replaced += 1;
+                        value = &self.out;
+                    }
+                }
+            }
+            self.batch.push(key, value);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! Going through a trie in key order, without filling the cache.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::{Trie, link::Link};
+use crate::{Range, Result, format::page::Reader};
+
+/// Hands out the subtrees of a trie in key order, from the one that may hold a given key.
+pub struct Walk {
+    trie: Trie,
+    from: Vec<u8>,
+    /// What is left, with the lowest keys last.
+    ahead: Vec<Link>,
+}
+
+impl Walk {
+    /// Starts at `from`. The first subtree may also hold lower keys.
+    pub fn new(range: Range, top: Option<Link>, from: &[u8]) -> Self {
+        let ahead = top.into_iter().filter(|top| !top.summary.prefix.is_below(from)).collect();
+        Self { trie: Trie::cold(range), from: from.to_vec(), ahead }
+    }
+
+    /// The next subtree, whatever its size.
+    pub fn peek(&self) -> Option<&Link> {
+        self.ahead.last()
+    }
+
+    /// Passes over the next subtree.
+    pub fn skip(&mut self) -> Option<Link> {
+        self.ahead.pop()
+    }
+
+    /// Replaces the next subtree with its children. Returns false if it has none.
+    pub fn descend(&mut self) -> Result<bool> {
+        let Some(branch) = self.peek().filter(|link| !self.trie.is_page(link)) else { return Ok(false) };
+        let children = branch.children(self.trie.heat)?;
+        self.skip();
+        self.ahead
+            .extend(children.into_iter().rev().filter(|child| !child.summary.prefix.is_below(&self.from)));
+        Ok(true)
+    }
+
+    /// The next subtree that is a page or has at most `max_bytes`. A failure loses no place.
+    pub fn next_subtree(&mut self, max_bytes: u64) -> Result<Option<Link>> {
+        while self.peek().is_some_and(|link| link.summary.totals.bytes > max_bytes) && self.descend()? {}
+        Ok(self.skip())
+    }
+
+    /// The bytes of the next page.
+    pub fn next_page(&mut self) -> Result<Option<Bytes>> {
+        self.next_subtree(0)?.map(|link| link.page(self.trie.heat)).transpose()
+    }
+}
+
+/// The items of a trie in key order. It ends after a fault.
+pub struct Items {
+    /// The pages that have not been opened.
+    pub walk: Walk,
+    /// What is left of the open page.
+    pub open: VecDeque<(Vec<u8>, Bytes)>,
+}
+
+impl Items {
+    /// The items from the walk's starting key on.
+    pub fn new(walk: Walk) -> Self {
+        Self { walk, open: VecDeque::new() }
+    }
+
+    /// Opens pages until an item is at hand or none is left.
+    pub fn fill(&mut self) -> Result<()> {
+        while self.open.is_empty() {
+            let Some(page) = self.walk.next_page().inspect_err(|_| self.walk.ahead.clear())? else { break };
+            let mut reader = Reader::new(&page);
+            while let Some((key, value)) = reader.next_item() {
+                if key >= &self.walk.from[..] {
+                    self.open.push_back((key.to_vec(), page.slice_ref(value)));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Iterator for Items {
+    type Item = Result<(Vec<u8>, Bytes)>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.fill().map(|()| self.open.pop_front()).transpose()
+    }
+}

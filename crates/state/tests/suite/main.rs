@@ -1,0 +1,4 @@
+//! The store, judged through its public interface against a plain map.
+
+mod edits;
+mod model;
