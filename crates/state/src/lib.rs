@@ -25,7 +25,9 @@ mod builder;
 mod disk;
 mod fault;
 mod format;
+mod proof;
 mod store;
+mod sync;
 mod tree;
 mod trie;
 
@@ -34,9 +36,12 @@ pub use bytes::Bytes;
 pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk};
 pub use fault::{Fault, Result};
 pub use format::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root};
+pub use proof::{FalseProof, Proof};
 pub use store::Store;
+pub use sync::{Chunk, ChunkId, ImportError, Importer, MAX_CHUNK_BYTES};
 pub use tree::Tree;
 pub use trie::{
     apply::Change,
+    difference::Difference,
     rewrite::{Limit, Rewriter, Rewritten, Verdict},
 };

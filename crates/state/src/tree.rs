@@ -4,6 +4,7 @@ use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use rayon::prelude::*;
 use stepwise_types::Hash;
 
 use crate::{
@@ -17,6 +18,9 @@ use crate::{
         walk::{Items, Walk},
     },
 };
+
+/// The most that one thread checks at once.
+const CHECK_BYTES: u64 = 4 << 20;
 
 /// One version of the state: immutable, cheap to clone, and readable for as long as it is held.
 ///
@@ -97,6 +101,22 @@ impl Tree {
             bytes += link.summary.totals.bytes;
         }
         Ok(cuts)
+    }
+
+    /// Reads and checks every record, on all cores. `progress` is told the bytes of each part done.
+    pub fn check(&self, progress: &(dyn Fn(u64) + Sync)) -> Result<()> {
+        Range::ALL.into_iter().try_for_each(|range| {
+            let mut walk = self.walk(range, &[]);
+            let parts = std::iter::from_fn(|| walk.next_subtree(CHECK_BYTES).transpose());
+            parts.par_bridge().try_for_each(|part| {
+                let part = part?;
+                let bytes = part.summary.totals.bytes;
+                let mut pages = Walk::new(range, Some(part), &[]);
+                while pages.next_page()?.is_some() {}
+                progress(bytes);
+                Ok(())
+            })
+        })
     }
 
     /// The Merkle root of one range.

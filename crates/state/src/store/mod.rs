@@ -199,13 +199,11 @@ impl Store {
         let tally = Tally::new(manifest.segments.keys().copied(), &uncached.cache);
         for range in Range::ALL {
             tally.compare(range, &[], tree.top(range).as_slice())?;
-            let mut walk = tree.walk(range, &[]);
-            while walk.next_page()?.is_some() {}
         }
         if tally.finish() != Some(manifest.segments.values().map(|usage| usage.live.into()).collect()) {
             return Err(commit::miscounted());
         }
-        Ok(())
+        tree.check(&|_| {})
     }
 
     /// Takes over the segments of a finished build. The next commit keeps those that it uses.

@@ -6,6 +6,7 @@
 //! merging are written once, and no edit can make the root depend on history.
 
 pub mod apply;
+pub mod difference;
 pub mod link;
 pub mod rewrite;
 pub mod splice;

@@ -73,6 +73,8 @@ pub struct Rewritten<N> {
     pub visited: u64,
     /// How many of them got a new value.
     pub replaced: u64,
+    /// The bytes of those items' keys and new values.
+    pub bytes: u64,
     /// The flagged items, in key order.
     pub flagged: Vec<(Vec<u8>, N)>,
 }
@@ -94,6 +96,7 @@ struct Part<N> {
     weight: u64,
     visited: u64,
     replaced: u64,
+    bytes: u64,
     flagged: Vec<(Vec<u8>, N)>,
 }
 
@@ -147,6 +150,7 @@ impl Tree {
             weight: 0,
             visited: 0,
             replaced: 0,
+            bytes: 0,
             flagged: Vec::new(),
         };
         for taken in parts {
@@ -159,6 +163,7 @@ impl Tree {
             sum.weight = sum.weight.saturating_add(part.weight);
             sum.visited += part.visited;
             sum.replaced += part.replaced;
+            sum.bytes += part.bytes;
             sum.flagged.append(&mut part.flagged);
             sum.next = part.next;
             if part.replaced > 0 {
@@ -203,8 +208,15 @@ fn run_ahead<'a, R: Rewriter>(
 
 impl<R: Rewriter> Worker<'_, R> {
     fn run(&mut self, subtree: &Link, limit: Limit) -> Result<Part<R::Note>, R::Error> {
-        let mut part =
-            Part { subtree: None, next: None, weight: 0, visited: 0, replaced: 0, flagged: Vec::new() };
+        let mut part = Part {
+            subtree: None,
+            next: None,
+            weight: 0,
+            visited: 0,
+            replaced: 0,
+            bytes: 0,
+            flagged: Vec::new(),
+        };
         let mut pieces = Vec::new();
         let mut walk = Walk::new(self.trie.range, Some(subtree.clone()), &[]);
         while let Some(page) = walk.next_subtree(0)? {
@@ -243,6 +255,7 @@ impl<R: Rewriter> Worker<'_, R> {
                     Verdict::Replace => {
                         check_item(&[], key, &self.out)?;
                         part.replaced += 1;
+                        part.bytes += (key.len() + self.out.len()) as u64;
                         value = &self.out;
                     }
                 }

@@ -106,6 +106,7 @@ impl Version {
         let result = self.tree.rewrite(range, from, limit, || Ok(resize)).unwrap();
         let mut items = self.items.clone();
         let (mut weight, mut visited, mut replaced, mut flagged, mut next) = (0, 0, 0, Vec::new(), None);
+        let mut bytes = 0;
         for (key, value) in items[range as usize].range_mut(from.to_vec()..) {
             if weight >= limit.weight || visited >= limit.items {
                 next = Some(key.clone());
@@ -116,12 +117,15 @@ impl Version {
             (weight, visited) = (weight + cost, visited + 1);
             match verdict {
                 Verdict::Keep => {}
-                Verdict::Replace => (*value, replaced) = (out, replaced + 1),
+                Verdict::Replace => {
+                    (replaced, bytes) = (replaced + 1, bytes + (key.len() + out.len()) as u64);
+                    *value = out;
+                }
                 Verdict::Flag(note) => flagged.push((key.clone(), note)),
             }
         }
         assert_eq!((result.weight, result.visited, result.replaced), (weight, visited, replaced));
-        assert_eq!((result.next, result.flagged), (next, flagged));
+        assert_eq!((result.bytes, result.next, result.flagged), (bytes, next, flagged));
         Self { tree: result.tree, items }
     }
 
