@@ -1,0 +1,75 @@
+//! The one place that lets a vote be signed.
+
+use parking_lot::Mutex;
+
+/// What may be signed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Permit {
+    /// Any vote, from this view on.
+    pub from: Option<u64>,
+    /// A vote to give up this one view.
+    pub nullify: Option<u64>,
+}
+
+/// Starts closed.
+#[derive(Debug, Default)]
+pub struct Gate(Mutex<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    permit: Permit,
+    shut: bool,
+    /// The last view given up since the start.
+    nullified: Option<u64>,
+    /// Whether any block has had a vote since the start.
+    voted: bool,
+}
+
+impl State {
+    fn allows(&self, view: u64, nullify: bool) -> bool {
+        let permit = self.permit;
+        !self.shut
+            && (permit.from.is_some_and(|from| view >= from) || nullify && permit.nullify == Some(view))
+    }
+}
+
+impl Gate {
+    /// Whether this vote may be signed. If so, it counts as signed.
+    pub fn pass(&self, view: u64, nullify: bool) -> bool {
+        let mut state = self.0.lock();
+        let allowed = state.allows(view, nullify);
+        match (allowed, nullify) {
+            (true, true) => state.nullified = Some(view),
+            (true, false) => state.voted = true,
+            (false, _) => {}
+        }
+        allowed
+    }
+
+    /// Whether every vote may be signed in `view`.
+    pub fn is_open(&self, view: u64) -> bool {
+        self.0.lock().allows(view, false)
+    }
+
+    /// Whether no vote may be signed in `view`.
+    pub fn is_silent(&self, view: u64) -> bool {
+        !self.0.lock().allows(view, true)
+    }
+
+    /// Whether the return is over: the validator has voted for a block, or has been stopped.
+    pub fn is_settled(&self) -> bool {
+        let state = self.0.lock();
+        state.voted || state.shut
+    }
+
+    /// Sets the permit, and says whether it names a view that has yet to be given up.
+    pub fn set(&self, permit: Permit) -> bool {
+        let mut state = self.0.lock();
+        state.permit = permit;
+        permit.nullify.is_some() && permit.nullify != state.nullified
+    }
+
+    pub fn lock_shut(&self) {
+        self.0.lock().shut = true;
+    }
+}

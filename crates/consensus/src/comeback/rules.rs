@@ -1,0 +1,186 @@
+//! When a validator that has just started may sign. No clock, disk or socket.
+
+use super::gate::Permit;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+use stepwise_types::Hash;
+
+/// An earlier run can have voted at most this many views above a quorum's highest certificate.
+///
+/// So nobody ever votes for a block in the first views of a chain, and anybody may give them up.
+pub const MARGIN: u64 = 2;
+
+/// How long a peer's word that it is stuck counts.
+const FRESH: Duration = Duration::from_secs(5);
+
+/// How long a new chain waits for validators beyond a quorum.
+const FOUNDING_WAIT: Duration = Duration::from_secs(2);
+
+/// A vote of ours for a block. Votes to give up a view need no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ballot {
+    pub view: u64,
+    pub finalize: bool,
+    pub proposal: Hash,
+}
+
+/// What the disk says about earlier runs. It may be an old disk.
+#[derive(Clone, Debug, Default)]
+pub struct Memory {
+    /// The disk claims to hold all our votes from this view on. `None` means that it has no record.
+    pub complete_from: Option<u64>,
+    /// The highest final view in the journal. Votes up to it may have been pruned.
+    pub finalized: u64,
+    pub ballots: BTreeSet<Ballot>,
+}
+
+/// What the validator sees now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Situation {
+    /// The time since the start.
+    pub now: Duration,
+    pub view: u64,
+    /// How long the view has lasted.
+    pub idle: Duration,
+    /// The highest view with a verified certificate, from the disk or any peer.
+    pub certified: u64,
+    pub caught_up: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Reply {
+    /// Whether the peer has a record, and so remembers the certificates behind its own votes.
+    pub informed: bool,
+    /// When it last said that it cannot sign, or that its view is overdue.
+    pub stuck_at: Option<Duration>,
+}
+
+pub struct Rules {
+    validators: usize,
+    /// A view that lasts this long has stalled.
+    patience: Duration,
+    memory: Memory,
+    replies: BTreeMap<usize, Reply>,
+    /// The highest view in which we are known to have voted for a block.
+    voted: u64,
+    /// The last view in which an earlier run may have voted, once that is known.
+    through: Option<u64>,
+    /// Whether the chain has stalled without us, so that the record has to be trusted.
+    resumed: bool,
+    /// The last view that we were allowed to give up.
+    given_up: Option<u64>,
+}
+
+impl Rules {
+    pub fn new(validators: usize, patience: Duration, memory: Memory) -> Self {
+        let voted = memory.ballots.last().map_or(0, |ballot| ballot.view);
+        Self {
+            validators,
+            patience,
+            memory,
+            replies: BTreeMap::new(),
+            voted,
+            through: None,
+            resumed: false,
+            given_up: None,
+        }
+    }
+
+    fn faults(&self) -> usize {
+        (self.validators - 1) / 3
+    }
+
+    fn quorum(&self) -> usize {
+        self.validators - self.faults()
+    }
+
+    /// What the disk must say before the next permit is used.
+    pub fn complete_from(&self) -> Option<u64> {
+        self.memory.complete_from
+    }
+
+    /// Whether a quorum, this validator included, has answered.
+    pub fn is_answered(&self) -> bool {
+        self.replies.len() + 1 >= self.quorum()
+    }
+
+    /// Notes a peer's answer to this run's nonce. Its certificates and votes come first.
+    pub fn reply(&mut self, peer: usize, reply: Reply) {
+        self.replies.insert(peer, reply);
+    }
+
+    /// Whether proof that we cast `ballot` would change anything.
+    pub fn is_news(&self, ballot: &Ballot) -> bool {
+        ballot.view > self.voted || self.contradicts(ballot)
+    }
+
+    fn contradicts(&self, ballot: &Ballot) -> bool {
+        let memory = &self.memory;
+        memory.complete_from.is_some_and(|from| ballot.view >= from)
+            && ballot.view > memory.finalized
+            && !memory.ballots.contains(ballot)
+    }
+
+    /// Notes proof that an earlier run cast `ballot`.
+    pub fn evidence(&mut self, ballot: &Ballot) {
+        if self.contradicts(ballot) {
+            tracing::warn!(
+                view = ballot.view,
+                "the vote record lacks a vote of ours: this disk is an old copy"
+            );
+            self.memory.complete_from = None;
+            // A bound from fewer peers than a quorum rested on the record.
+            if std::mem::take(&mut self.resumed) {
+                self.through = None;
+            }
+        }
+        self.voted = self.voted.max(ballot.view);
+    }
+
+    /// What may be signed now.
+    pub fn permit(&mut self, situation: &Situation) -> Permit {
+        let informed = self.replies.values().filter(|reply| reply.informed).count();
+        let bound = (situation.certified + MARGIN).max(self.voted);
+        let founding = bound == MARGIN
+            && self.is_answered()
+            && (self.replies.len() + 1 == self.validators || situation.now >= FOUNDING_WAIT);
+        self.resumed |= self.memory.complete_from.is_some()
+            && informed + 1 >= self.quorum()
+            && situation.caught_up
+            && self.is_stalled(situation);
+        if informed >= self.quorum() || founding || self.resumed {
+            self.through.get_or_insert(bound);
+        }
+        let Some(through) = self.through.map(|through| through.max(self.voted)) else {
+            return Permit::default();
+        };
+        let complete_from = *self.memory.complete_from.get_or_insert(through + 1);
+        if !situation.caught_up {
+            return Permit::default();
+        }
+        let view = situation.view;
+        let trusted =
+            self.resumed && (complete_from..=through).contains(&view) && self.may_give_up(situation);
+        if trusted || (1..=MARGIN).contains(&view) {
+            self.given_up = Some(view);
+        }
+        let nullify = (trusted || view <= MARGIN).then_some(view).filter(|_| self.given_up == Some(view));
+        Permit { from: Some((through + 1).max(complete_from)), nullify }
+    }
+
+    /// Among f + 1 peers one is honest. Our own wait serves when they do not say so.
+    fn is_stalled(&self, situation: &Situation) -> bool {
+        let is_stuck = |reply: &&Reply| reply.stuck_at.is_some_and(|at| situation.now <= at + FRESH);
+        self.replies.values().filter(is_stuck).count() > self.faults() || situation.idle >= self.patience
+    }
+
+    /// Giving up a view conflicts only with a vote to finalize it, which needs a notarization. So a
+    /// notarized view is given up only as a last resort: its block is lost or invalid.
+    fn may_give_up(&self, situation: &Situation) -> bool {
+        situation.view > situation.certified
+            || self.given_up == Some(situation.view)
+            || situation.view == situation.certified && situation.idle >= self.patience
+    }
+}

@@ -1,0 +1,164 @@
+//! A block as consensus carries it, and the library's types made concrete.
+
+use crate::scheme::Scheme;
+use bytes::{BufMut, Bytes};
+use commonware_codec::{Buf, EncodeSize, Error, RangeCfg, Read, ReadExt, Write};
+use commonware_coding::ReedSolomon;
+use commonware_consensus::{
+    BoundedBlock, CertifiableBlock, Heightable,
+    marshal::{
+        self,
+        coding::{
+            Coding,
+            types::{coding_config_for_participants, hash_context},
+        },
+    },
+    simplex::types as simplex,
+    types::{Height, Round, View, coding},
+};
+use commonware_cryptography::{Digested, Digestible, Sha256, ed25519, sha256::Digest};
+use std::sync::Arc;
+use stepwise_types::{Block, Body, Hash, Header, limits::MAX_BLOCK_BYTES};
+
+pub type Peer = ed25519::PublicKey;
+pub type Code = ReedSolomon<Sha256>;
+/// What votes sign: the envelope's digest, the root of its shards, and the hash of its context.
+pub type Commitment = coding::Commitment<Envelope, Code, Sha256>;
+/// The view, its leader and the parent's commitment.
+pub type Origin = simplex::Context<Commitment, Peer>;
+pub type Variant = Coding<Envelope, Code, Sha256, Peer>;
+pub type Marshal = marshal::core::Mailbox<Scheme, Variant>;
+pub type Vote = simplex::Vote<Scheme, Commitment>;
+pub type Certificate = simplex::Certificate<Scheme, Commitment>;
+pub type Finalization = simplex::Finalization<Scheme, Commitment>;
+
+/// The validators never change, so there is one epoch. The library accepts an epoch's last block
+/// again without asking the application, so no block may claim a height anywhere near it.
+pub const EPOCH_BLOCKS: u64 = 1 << 63;
+
+/// Covers an origin and a length.
+const OVERHEAD_BYTES: usize = 256;
+
+/// A block and where in consensus it was proposed. Its body always matches its header.
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    pub origin: Origin,
+    pub block: Arc<Block>,
+    encoded: Bytes,
+}
+
+/// The consensus digest. A commitment holds `origin_hash`, so a header and a certificate are enough
+/// to check it.
+pub fn digest(origin_hash: &Digest, header: &Header) -> Digest {
+    Digest(Hash::of_parts(&[b"stepwise-envelope-v1", &origin_hash.0, &header.hash().0]).0)
+}
+
+/// A commitment to `header` with no shards behind it.
+pub fn bare_commitment(header: &Header) -> Commitment {
+    let zero = Digest([0; 32]);
+    Commitment::from((digest(&zero, header), zero, zero, coding_config_for_participants(4)))
+}
+
+impl Envelope {
+    /// Wraps a block, or says why every peer would refuse it.
+    pub fn new(origin: Origin, block: Block) -> Result<Self, &'static str> {
+        let encoded = stepwise_types::encode(&block).into();
+        Self::checked(origin, block, encoded)
+    }
+
+    /// The anchor at height 0. Only its header counts.
+    pub fn genesis(header: Header, leader: Peer) -> Self {
+        // The library's empty commitment does not decode, so it cannot stand for "no parent".
+        let origin =
+            Origin { round: Round::zero(), leader, parent: (View::zero(), bare_commitment(&header)) };
+        let body = Body::default();
+        let block = Block { header, body };
+        Self { origin, encoded: stepwise_types::encode(&block).into(), block: Arc::new(block) }
+    }
+
+    fn checked(origin: Origin, block: Block, encoded: Bytes) -> Result<Self, &'static str> {
+        if encoded.len() > MAX_BLOCK_BYTES {
+            return Err("the block is over the size limit");
+        }
+        if block.header.height >= EPOCH_BLOCKS / 2 {
+            return Err("the height is out of range");
+        }
+        let body_matches = match block.header.height {
+            0 => block.body == Body::default(),
+            _ => block.body.hash() == block.header.body_hash,
+        };
+        if !body_matches {
+            return Err("the body does not match the header");
+        }
+        Ok(Self { origin, block: Arc::new(block), encoded })
+    }
+
+    /// Whether the header names `parent`'s header, and the next height.
+    pub fn follows(&self, parent: &Self) -> bool {
+        let (header, parent) = (&self.block.header, &parent.block.header);
+        header.parent == parent.hash() && header.height == parent.height + 1
+    }
+
+    pub fn digested(self) -> Digested<Self> {
+        let digest = self.digest();
+        Digested::precomputed(self, digest)
+    }
+}
+
+impl Write for Envelope {
+    fn write(&self, buffer: &mut impl BufMut) {
+        self.origin.write(buffer);
+        self.encoded.write(buffer);
+    }
+}
+
+impl EncodeSize for Envelope {
+    fn encode_size(&self) -> usize {
+        self.origin.encode_size() + self.encoded.encode_size()
+    }
+}
+
+impl Read for Envelope {
+    type Cfg = ();
+
+    fn read_cfg(buffer: &mut impl Buf, (): &()) -> Result<Self, Error> {
+        let origin = Origin::read(buffer)?;
+        let encoded = Bytes::read_cfg(buffer, &RangeCfg::from(..=MAX_BLOCK_BYTES))?;
+        let block = borsh::from_slice(&encoded).map_err(|_| Error::Invalid("Envelope", "not a block"))?;
+        Self::checked(origin, block, encoded).map_err(|reason| Error::Invalid("Envelope", reason))
+    }
+}
+
+impl Digestible for Envelope {
+    type Digest = Digest;
+
+    fn digest(&self) -> Digest {
+        digest(&hash_context::<Sha256, _>(&self.origin), &self.block.header)
+    }
+}
+
+impl Heightable for Envelope {
+    fn height(&self) -> Height {
+        Height::new(self.block.header.height)
+    }
+}
+
+impl commonware_consensus::Block for Envelope {
+    fn parent(&self) -> Digest {
+        self.origin.parent.1.block()
+    }
+}
+
+impl CertifiableBlock for Envelope {
+    type Context = Origin;
+
+    fn context(&self) -> Origin {
+        self.origin.clone()
+    }
+}
+
+impl BoundedBlock for Envelope {
+    fn max_encode_size((): &()) -> usize {
+        MAX_BLOCK_BYTES + OVERHEAD_BYTES
+    }
+}

@@ -1,0 +1,253 @@
+//! The one runtime type that the library is compiled against.
+//!
+//! It is commonware's tokio runtime, or one machine on its deterministic runtime. Choosing at run
+//! time compiles the generic wiring once, and makes the simulation run the shipped machine code.
+
+mod socket;
+mod storage;
+
+use crate::{sim, timing::ViewClock};
+use commonware_runtime::{
+    Clock, Error, Handle, Metrics, Name, Spawner, Supervisor, deterministic,
+    signal::Signal,
+    telemetry::metrics::{Metric, Registered},
+    tokio as real,
+};
+use futures::{FutureExt, future::BoxFuture};
+use rand::{TryCryptoRng, TryRng};
+use std::{
+    convert::Infallible,
+    sync::{Arc, LazyLock},
+    time::{Duration, Instant, SystemTime},
+};
+
+/// The label under which simplex runs the actor that owns the view deadlines.
+const VOTER_LABEL: &str = "voter";
+
+pub struct Context {
+    backend: Backend,
+    settings: Settings,
+}
+
+enum Backend {
+    Real(real::Context),
+    Simulated(deterministic::Context, Arc<sim::Boot>),
+}
+
+/// What children inherit.
+#[derive(Clone)]
+struct Settings {
+    silence: Duration,
+    view_clock: Option<Arc<ViewClock>>,
+    in_voter: bool,
+}
+
+/// Evaluates an expression on either backend's context.
+macro_rules! either {
+    ($backend:expr, $context:ident => $body:expr) => {
+        match $backend {
+            Backend::Real($context) => $body,
+            Backend::Simulated($context, _) => $body,
+        }
+    };
+}
+
+/// The wall clock at the first call, plus the time since. Timeouts and quotas use it, since a wall
+/// clock that is set back would suspend them.
+pub fn steady_clock() -> SystemTime {
+    static START: LazyLock<(SystemTime, Instant)> = LazyLock::new(|| (SystemTime::now(), Instant::now()));
+    START.0 + START.1.elapsed()
+}
+
+impl Context {
+    pub fn real(context: real::Context) -> Self {
+        Self::new(Backend::Real(context))
+    }
+
+    pub fn simulated(context: deterministic::Context, boot: Arc<sim::Boot>) -> Self {
+        Self::new(Backend::Simulated(context, boot))
+    }
+
+    fn new(backend: Backend) -> Self {
+        let settings = Settings { silence: Duration::from_secs(60), view_clock: None, in_voter: false };
+        Self { backend, settings }
+    }
+
+    /// Drops a connection that moves no data for this long.
+    pub fn with_silence(mut self, silence: Duration) -> Self {
+        self.settings.silence = silence;
+        self
+    }
+
+    /// Runs the view deadlines of a simplex engine below this context on `clock`.
+    pub fn with_view_clock(mut self, clock: Arc<ViewClock>) -> Self {
+        self.settings.view_clock = Some(clock);
+        self
+    }
+
+    pub fn boot(&self) -> Option<&Arc<sim::Boot>> {
+        match &self.backend {
+            Backend::Real(_) => None,
+            Backend::Simulated(_, boot) => Some(boot),
+        }
+    }
+
+    pub fn is_simulated(&self) -> bool {
+        self.boot().is_some()
+    }
+
+    pub fn wall_clock(&self) -> SystemTime {
+        match &self.backend {
+            Backend::Real(_) => SystemTime::now(),
+            Backend::Simulated(context, boot) => boot.wall_clock(context.current()),
+        }
+    }
+
+    fn view_clock(&self) -> Option<&Arc<ViewClock>> {
+        self.settings.view_clock.as_ref().filter(|_| self.settings.in_voter)
+    }
+
+    fn map(
+        self,
+        real: impl FnOnce(real::Context) -> real::Context,
+        simulated: impl FnOnce(deterministic::Context) -> deterministic::Context,
+    ) -> Self {
+        let backend = match self.backend {
+            Backend::Real(context) => Backend::Real(real(context)),
+            Backend::Simulated(context, boot) => Backend::Simulated(simulated(context), boot),
+        };
+        Self { backend, settings: self.settings }
+    }
+}
+
+impl Supervisor for Context {
+    fn name(&self) -> Name {
+        either!(&self.backend, context => context.name())
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        let backend = match &self.backend {
+            Backend::Real(context) => Backend::Real(context.child(label)),
+            Backend::Simulated(context, boot) => Backend::Simulated(context.child(label), boot.clone()),
+        };
+        let mut settings = self.settings.clone();
+        settings.in_voter |= label == VOTER_LABEL && settings.view_clock.is_some();
+        Self { backend, settings }
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
+        self.map(|real| real.with_attribute(key, &value), |simulated| simulated.with_attribute(key, &value))
+    }
+}
+
+impl Spawner for Context {
+    fn shared(self, blocking: bool) -> Self {
+        self.map(|real| real.shared(blocking), |simulated| simulated.shared(blocking))
+    }
+
+    fn dedicated(self) -> Self {
+        self.map(Spawner::dedicated, Spawner::dedicated)
+    }
+
+    fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        self.spawn_boxed(Box::new(|context| task(context).boxed()))
+    }
+
+    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
+        either!(self.backend, context => context.stop(value, timeout).await)
+    }
+
+    fn stopped(&self) -> Signal {
+        either!(&self.backend, context => context.stopped())
+    }
+}
+
+impl Context {
+    fn spawn_boxed<T: Send + 'static>(
+        self,
+        task: Box<dyn FnOnce(Self) -> BoxFuture<'static, T> + Send>,
+    ) -> Handle<T> {
+        let settings = self.settings;
+        match self.backend {
+            Backend::Real(context) => {
+                context.spawn(|context| task(Self { backend: Backend::Real(context), settings }))
+            }
+            Backend::Simulated(context, boot) => context.spawn(|context| {
+                let backend = Backend::Simulated(context, boot.clone());
+                boot.supervise(task(Self { backend, settings }))
+            }),
+        }
+    }
+}
+
+impl Metrics for Context {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(
+        &self,
+        name: N,
+        help: H,
+        metric: M,
+    ) -> Registered<M> {
+        either!(&self.backend, context => context.register(name, help, metric))
+    }
+
+    fn encode(&self) -> String {
+        either!(&self.backend, context => context.encode())
+    }
+}
+
+impl Clock for Context {
+    fn current(&self) -> SystemTime {
+        match (self.view_clock(), &self.backend) {
+            (Some(clock), _) => clock.current(),
+            (None, Backend::Real(_)) => steady_clock(),
+            (None, Backend::Simulated(context, boot)) => boot.steady_clock(context.current()),
+        }
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
+        either!(&self.backend, context => context.sleep(duration).boxed())
+    }
+
+    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
+        match self.view_clock() {
+            Some(clock) => clock.clone().sleep_until(deadline).boxed(),
+            None => {
+                let duration = deadline.duration_since(self.current()).unwrap_or_default();
+                either!(&self.backend, context => context.sleep(duration).boxed())
+            }
+        }
+    }
+}
+
+impl governor::clock::Clock for Context {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl governor::clock::ReasonablyRealtime for Context {}
+
+impl TryRng for Context {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        either!(&mut self.backend, context => context.try_next_u32())
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        either!(&mut self.backend, context => context.try_next_u64())
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        either!(&mut self.backend, context => context.try_fill_bytes(bytes))
+    }
+}
+
+impl TryCryptoRng for Context {}

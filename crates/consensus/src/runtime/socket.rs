@@ -1,0 +1,136 @@
+//! Connections, real or simulated, that are dropped when they fall silent.
+//!
+//! Data moves in pieces, each with its own timeout. So a large message on a slow link gets through,
+//! and a claimed length takes memory only as its bytes arrive.
+
+use super::{Backend, Context};
+use crate::sim::net;
+use commonware_runtime::{
+    self as runtime, Clock, Error, IoBufs, ListenerOf, SinkOf, StreamOf, Supervisor, tokio as real,
+};
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
+
+const PIECE_BYTES: usize = 256 << 10;
+
+enum Either<R, S> {
+    Real(R),
+    Simulated(S),
+}
+
+type Sending = Either<SinkOf<real::Context>, net::Sink>;
+type Receiving = Either<StreamOf<real::Context>, net::Stream>;
+
+pub struct Listener(Either<ListenerOf<real::Context>, net::Listener>, Arc<Context>);
+pub struct Sink(Sending, Arc<Context>);
+pub struct Stream(Receiving, Arc<Context>);
+
+async fn unless_silent<T>(
+    context: &Context,
+    work: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    tokio::select! {
+        biased;
+        result = work => result,
+        () = async { context.sleep(context.settings.silence).await } => Err(Error::Timeout),
+    }
+}
+
+impl runtime::Network for Context {
+    type Listener = Listener;
+
+    async fn bind(&self, address: SocketAddr) -> Result<Listener, Error> {
+        let listener = match &self.backend {
+            Backend::Real(context) => Either::Real(context.bind(address).await?),
+            Backend::Simulated(context, boot) => Either::Simulated(net::bind(context, boot, address)),
+        };
+        Ok(Listener(listener, Arc::new(self.child("socket"))))
+    }
+
+    async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
+        let (sink, stream) = match &self.backend {
+            Backend::Real(context) => {
+                let (sink, stream) = context.dial(address).await?;
+                (Either::Real(sink), Either::Real(stream))
+            }
+            Backend::Simulated(context, boot) => {
+                let (sink, stream) = net::dial(context, boot, address)?;
+                (Either::Simulated(sink), Either::Simulated(stream))
+            }
+        };
+        let context = Arc::new(self.child("socket"));
+        Ok((Sink(sink, context.clone()), Stream(stream, context)))
+    }
+}
+
+impl runtime::Resolver for Context {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        match &self.backend {
+            Backend::Real(context) => context.resolve(host).await,
+            Backend::Simulated(context, _) => context.resolve(host).await,
+        }
+    }
+}
+
+impl runtime::Listener for Listener {
+    type Sink = Sink;
+    type Stream = Stream;
+
+    async fn accept(&mut self) -> Result<(SocketAddr, Sink, Stream), Error> {
+        let (address, sink, stream) = match &mut self.0 {
+            Either::Real(listener) => {
+                let (address, sink, stream) = listener.accept().await?;
+                (address, Either::Real(sink), Either::Real(stream))
+            }
+            Either::Simulated(listener) => {
+                let (address, sink, stream) = listener.accept().await?;
+                (address, Either::Simulated(sink), Either::Simulated(stream))
+            }
+        };
+        Ok((address, Sink(sink, self.1.clone()), Stream(stream, self.1.clone())))
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        match &self.0 {
+            Either::Real(listener) => listener.local_addr(),
+            Either::Simulated(listener) => Ok(listener.address()),
+        }
+    }
+}
+
+impl runtime::Sink for Sink {
+    async fn send(&mut self, data: impl Into<IoBufs> + Send) -> Result<(), Error> {
+        let mut data = data.into();
+        while !data.is_empty() {
+            let piece = data.split_to(data.len().min(PIECE_BYTES));
+            match &mut self.0 {
+                Either::Real(sink) => unless_silent(&self.1, sink.send(piece)).await?,
+                Either::Simulated(sink) => sink.send(piece.coalesce()),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl runtime::Stream for Stream {
+    async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+        let mut data = IoBufs::default();
+        while data.len() < length {
+            let wanted = (length - data.len()).min(PIECE_BYTES);
+            data.append(match &mut self.0 {
+                Either::Real(stream) => unless_silent(&self.1, stream.recv(wanted)).await?.coalesce(),
+                Either::Simulated(stream) => unless_silent(&self.1, stream.recv(wanted)).await?,
+            });
+        }
+        Ok(data)
+    }
+
+    fn peek(&self, length: usize) -> &[u8] {
+        match &self.0 {
+            Either::Real(stream) => stream.peek(length),
+            Either::Simulated(stream) => stream.peek(length),
+        }
+    }
+}

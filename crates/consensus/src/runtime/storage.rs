@@ -1,0 +1,108 @@
+//! The library's files, real or simulated.
+
+use super::{Backend, Context};
+use crate::sim::disk;
+use commonware_runtime::{
+    self as runtime, BlobVersion, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Storage,
+    Supervisor, WriteOptions, tokio as real,
+};
+use std::ops::RangeInclusive;
+
+pub enum Blob {
+    Real(Box<<real::Context as Storage>::Blob>),
+    Simulated(disk::Blob),
+}
+
+impl Storage for Context {
+    type Blob = Blob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(Blob, u64, BlobVersion), Error> {
+        match &self.backend {
+            Backend::Real(context) => {
+                let (blob, size, version) = context.open_versioned(partition, name, versions).await?;
+                Ok((Blob::Real(Box::new(blob)), size, version))
+            }
+            Backend::Simulated(context, boot) => {
+                let blob = boot.disk().open(context.child("blob"), partition, name);
+                let size = blob.size();
+                Ok((Blob::Simulated(blob), size, *versions.end()))
+            }
+        }
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        match &self.backend {
+            Backend::Real(context) => context.remove(partition, name).await,
+            Backend::Simulated(_, boot) => boot.disk().remove(partition, name),
+        }
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        match &self.backend {
+            Backend::Real(context) => context.scan(partition).await,
+            Backend::Simulated(_, boot) => boot.disk().scan(partition),
+        }
+    }
+}
+
+impl runtime::Blob for Blob {
+    async fn read_at_buf(
+        &self,
+        offset: u64,
+        length: usize,
+        buffers: impl Into<IoBufsMut> + Send,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
+        match self {
+            Self::Real(blob) => blob.read_at_buf(offset, length, buffers, options).await,
+            Self::Simulated(blob) => blob.read(offset, length, buffers.into()),
+        }
+    }
+
+    async fn read_at(&self, offset: u64, length: usize, options: ReadOptions) -> Result<IoBufsMut, Error> {
+        match self {
+            Self::Real(blob) => blob.read_at(offset, length, options).await,
+            Self::Simulated(blob) => blob.read(offset, length, IoBufMut::with_capacity(length).into()),
+        }
+    }
+
+    async fn write_at(
+        &self,
+        offset: u64,
+        data: impl Into<IoBufs> + Send,
+        options: WriteOptions,
+    ) -> Result<(), Error> {
+        match self {
+            Self::Real(blob) => blob.write_at(offset, data, options).await,
+            Self::Simulated(blob) => {
+                blob.write(offset, data.into().coalesce(), options.contains(WriteOptions::SYNC)).await
+            }
+        }
+    }
+
+    async fn resize(&self, length: u64) -> Result<(), Error> {
+        match self {
+            Self::Real(blob) => blob.resize(length).await,
+            Self::Simulated(blob) => blob.resize(length),
+        }
+    }
+
+    async fn sync(&self) -> Result<(), Error> {
+        match self {
+            Self::Real(blob) => blob.sync().await,
+            Self::Simulated(blob) => blob.sync().await,
+        }
+    }
+
+    async fn start_sync(&self) -> Handle<()> {
+        match self {
+            Self::Real(blob) => blob.start_sync().await,
+            Self::Simulated(blob) => Handle::ready(blob.sync().await),
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! BLS multi-signatures behind a gate. Every vote is signed here, so the gate covers them all.
+
+use crate::{comeback::Gate, envelope::Peer};
+use commonware_codec::Read;
+use commonware_consensus::{
+    Viewable,
+    simplex::{scheme::bls12381_multisig, types::Subject},
+};
+use commonware_cryptography::{
+    Digest,
+    bls12381::primitives::variant::MinSig,
+    certificate::{self, AssemblyError, Attestation, Membership, Verification, Verifier},
+};
+use commonware_parallel::Strategy;
+use commonware_utils::{iter::NonEmpty, ordered::Set};
+use rand::CryptoRng;
+use std::sync::Arc;
+
+pub type Multisig = bls12381_multisig::Scheme<Peer, MinSig>;
+
+#[derive(Clone, Debug)]
+pub struct Scheme {
+    inner: Arc<Multisig>,
+    gate: Option<Arc<Gate>>,
+}
+
+impl Scheme {
+    pub fn new(inner: Multisig, gate: Option<Arc<Gate>>) -> Self {
+        Self { inner: Arc::new(inner), gate }
+    }
+}
+
+fn cast<A, B>(vote: Attestation<A>) -> Attestation<B>
+where
+    A: certificate::Scheme,
+    B: certificate::Scheme<Signature = A::Signature>,
+{
+    Attestation { signer: vote.signer, signature: vote.signature }
+}
+
+fn cast_all(votes: Verification<Multisig>) -> Verification<Scheme> {
+    Verification::new(votes.verified.into_iter().map(cast).collect(), votes.invalid)
+}
+
+impl Verifier for Scheme {
+    type Subject<'a, D: Digest> = Subject<'a, D>;
+    type Faults = <Multisig as Verifier>::Faults;
+    type PublicKey = Peer;
+    type Certificate = <Multisig as Verifier>::Certificate;
+
+    fn verify_certificate<R: CryptoRng, D: Digest>(
+        &self,
+        random: &mut R,
+        subject: Subject<'_, D>,
+        certificate: &Self::Certificate,
+        strategy: &impl Strategy,
+    ) -> bool {
+        self.inner.verify_certificate::<R, D>(random, subject, certificate, strategy)
+    }
+
+    fn is_batchable() -> bool {
+        Multisig::is_batchable()
+    }
+
+    fn max_certificate_size(validators: u32) -> usize {
+        Multisig::max_certificate_size(validators)
+    }
+
+    fn certificate_codec_config(&self) -> <Self::Certificate as Read>::Cfg {
+        self.inner.certificate_codec_config()
+    }
+
+    fn certificate_codec_config_unbounded() -> <Self::Certificate as Read>::Cfg {
+        Multisig::certificate_codec_config_unbounded()
+    }
+}
+
+impl certificate::Scheme for Scheme {
+    type Signature = <Multisig as certificate::Scheme>::Signature;
+
+    fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
+        let nullify = matches!(subject, Subject::Nullify { .. });
+        if self.gate.as_ref().is_some_and(|gate| !gate.pass(subject.view().get(), nullify)) {
+            return None;
+        }
+        self.inner.sign::<D>(subject).map(cast)
+    }
+
+    fn me(&self) -> Option<Membership> {
+        self.inner.me()
+    }
+
+    fn participants(&self) -> &Set<Peer> {
+        self.inner.participants()
+    }
+
+    fn verify_attestation<R: CryptoRng, D: Digest>(
+        &self,
+        random: &mut R,
+        subject: Subject<'_, D>,
+        vote: &Attestation<Self>,
+        strategy: &impl Strategy,
+    ) -> bool {
+        self.inner.verify_attestation::<R, D>(random, subject, &cast(vote.clone()), strategy)
+    }
+
+    fn verify_attestations<R, D, I>(
+        &self,
+        random: &mut R,
+        subject: Subject<'_, D>,
+        votes: I,
+        strategy: &impl Strategy,
+    ) -> Verification<Self>
+    where
+        R: CryptoRng,
+        D: Digest,
+        I: IntoIterator<Item = Attestation<Self>>,
+        I::IntoIter: Send,
+    {
+        cast_all(self.inner.verify_attestations::<R, D, _>(
+            random,
+            subject,
+            votes.into_iter().map(cast),
+            strategy,
+        ))
+    }
+
+    fn optimistic_assemble<'a, R, D, I, J>(
+        &self,
+        random: &mut R,
+        subject: Subject<'_, D>,
+        pending: I,
+        verified: J,
+        strategy: &impl Strategy,
+    ) -> Result<Self::Certificate, Verification<Self>>
+    where
+        R: CryptoRng,
+        D: Digest,
+        I: IntoIterator<Item = Attestation<Self>>,
+        I::IntoIter: ExactSizeIterator + Send,
+        J: IntoIterator<Item = &'a Attestation<Self>>,
+        J::IntoIter: Send,
+    {
+        let verified: Vec<Attestation<Multisig>> = verified.into_iter().cloned().map(cast).collect();
+        let pending = pending.into_iter().map(cast);
+        self.inner
+            .optimistic_assemble::<R, D, _, _>(random, subject, pending, &verified, strategy)
+            .map_err(cast_all)
+    }
+
+    fn assemble<I>(
+        &self,
+        votes: NonEmpty<I>,
+        strategy: &impl Strategy,
+    ) -> Result<Self::Certificate, AssemblyError>
+    where
+        I: Iterator<Item = Attestation<Self>> + Send,
+    {
+        let votes = NonEmpty::try_new(votes.into_iter().map(cast)).expect("the votes were not empty");
+        self.inner.assemble(votes, strategy)
+    }
+
+    fn is_attributable() -> bool {
+        Multisig::is_attributable()
+    }
+}

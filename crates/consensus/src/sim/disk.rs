@@ -1,0 +1,145 @@
+//! A simulated machine's consensus storage, which loses unsynced writes in a crash.
+
+use bytes::BufMut;
+use commonware_runtime::{Clock, Error, IoBuf, IoBufsMut, deterministic};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+/// Long enough for a crash to fall between a write and its sync.
+const SYNC_TIME: Duration = Duration::from_millis(1);
+
+type Partitions<T> = BTreeMap<String, BTreeMap<Vec<u8>, T>>;
+
+/// What a machine's consensus storage durably held at one moment. The default is an empty disk.
+#[derive(Clone, Default)]
+pub struct DiskImage(Partitions<Vec<u8>>);
+
+#[derive(Default)]
+pub struct Disk {
+    files: Mutex<Partitions<Arc<Mutex<File>>>>,
+    failing: Arc<AtomicBool>,
+}
+
+#[derive(Default)]
+struct File {
+    written: Vec<u8>,
+    durable: Vec<u8>,
+}
+
+pub struct Blob {
+    file: Arc<Mutex<File>>,
+    failing: Arc<AtomicBool>,
+    clock: deterministic::Context,
+}
+
+fn map_files<T, U>(partitions: &Partitions<T>, map: impl Fn(&T) -> U) -> Partitions<U> {
+    let files =
+        |files: &BTreeMap<Vec<u8>, T>| files.iter().map(|(name, file)| (name.clone(), map(file))).collect();
+    partitions.iter().map(|(name, partition)| (name.clone(), files(partition))).collect()
+}
+
+impl Disk {
+    pub fn image(&self) -> DiskImage {
+        DiskImage(map_files(&self.files.lock(), |file| file.lock().durable.clone()))
+    }
+
+    pub fn restore(&self, image: &DiskImage) {
+        *self.files.lock() = map_files(&image.0, |bytes| {
+            Arc::new(Mutex::new(File { written: bytes.clone(), durable: bytes.clone() }))
+        });
+    }
+
+    pub fn set_failing(&self, failing: bool) {
+        self.failing.store(failing, Ordering::Relaxed);
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.failing.load(Ordering::Relaxed)
+    }
+
+    pub fn open(&self, clock: deterministic::Context, partition: &str, name: &[u8]) -> Blob {
+        let mut files = self.files.lock();
+        let file = files.entry(partition.to_owned()).or_default().entry(name.to_vec()).or_default();
+        Blob { file: file.clone(), failing: self.failing.clone(), clock }
+    }
+
+    pub fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        let mut files = self.files.lock();
+        let missing = || Error::PartitionMissing(partition.to_owned());
+        let Some(name) = name else {
+            return files.remove(partition).map(drop).ok_or_else(missing);
+        };
+        let removed = files.get_mut(partition).ok_or_else(missing)?.remove(name);
+        removed.map(drop).ok_or_else(|| Error::BlobMissing(partition.to_owned(), hex::encode(name)))
+    }
+
+    pub fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        let files = self.files.lock();
+        let names = files.get(partition).ok_or_else(|| Error::PartitionMissing(partition.to_owned()))?;
+        Ok(names.keys().cloned().collect())
+    }
+}
+
+impl DiskImage {
+    /// The bytes in all files.
+    pub fn bytes(&self) -> usize {
+        self.0.values().flat_map(BTreeMap::values).map(Vec::len).sum()
+    }
+}
+
+fn overwrite(file: &mut Vec<u8>, offset: usize, data: &[u8]) {
+    file.resize(file.len().max(offset + data.len()), 0);
+    file[offset..][..data.len()].copy_from_slice(data);
+}
+
+impl Blob {
+    pub fn size(&self) -> u64 {
+        self.file.lock().written.len() as u64
+    }
+
+    pub fn read(&self, offset: u64, length: usize, mut into: IoBufsMut) -> Result<IoBufsMut, Error> {
+        let file = self.file.lock();
+        let data = file.written.get(offset as usize..offset as usize + length);
+        let data = data.ok_or(Error::BlobInsufficientLength)?;
+        if let Some(single) = into.as_single_mut() {
+            single.clear();
+        }
+        into.put_slice(data);
+        Ok(into)
+    }
+
+    pub async fn write(&self, offset: u64, data: IoBuf, sync: bool) -> Result<(), Error> {
+        self.check()?;
+        overwrite(&mut self.file.lock().written, offset as usize, data.as_ref());
+        if sync {
+            self.clock.sleep(SYNC_TIME).await;
+            overwrite(&mut self.file.lock().durable, offset as usize, data.as_ref());
+        }
+        Ok(())
+    }
+
+    pub fn resize(&self, length: u64) -> Result<(), Error> {
+        self.check()?;
+        self.file.lock().written.resize(length as usize, 0);
+        Ok(())
+    }
+
+    pub async fn sync(&self) -> Result<(), Error> {
+        self.check()?;
+        let covered = self.file.lock().written.clone();
+        self.clock.sleep(SYNC_TIME).await;
+        self.file.lock().durable = covered;
+        Ok(())
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        if self.failing.load(Ordering::Relaxed) { Err(Error::WriteFailed) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,298 @@
+//! Many machines in one thread, on simulated time, links and disks. A seed replays a run exactly.
+//!
+//! ```
+//! use std::time::Duration;
+//!
+//! stepwise_consensus::sim::run(7, |sim| async move {
+//!     let machine = sim.machine();
+//!     let host = machine.boot();
+//!     let task = host.spawn("waiter", host.sleep(Duration::from_secs(3600)));
+//!     machine.crash().await;
+//!     assert_eq!(task.await, None);
+//! });
+//! ```
+
+pub(crate) mod disk;
+pub(crate) mod net;
+mod votes;
+
+pub use disk::DiskImage;
+pub use votes::{Choice, SignedVote};
+
+use crate::{Host, runtime::Context};
+use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use std::{
+    collections::BTreeSet,
+    net::{Ipv4Addr, SocketAddr},
+    ops::RangeInclusive,
+    panic::AssertUnwindSafe,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, AtomicUsize, Ordering},
+    },
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use tokio::sync::watch;
+
+/// The time that passes each time the ready tasks have all run once.
+const CYCLE: Duration = Duration::from_micros(50);
+
+/// Every run starts at this Unix time.
+const START: Duration = Duration::from_secs(1_800_000_000);
+
+/// Runs `test` to its end. A panic in any task fails the run.
+///
+/// No [`Host`] may outlive the run, so none may be returned, or held by a cycle of `Arc`s.
+pub fn run<F: Future>(seed: u64, test: impl FnOnce(Sim) -> F) -> F::Output {
+    let config =
+        deterministic::Config::new().with_seed(seed).with_cycle(CYCLE).with_start_time(UNIX_EPOCH + START);
+    deterministic::Runner::new(config).start(|context| {
+        let world = Arc::new(World {
+            context,
+            net: Arc::new(net::Net::new(ChaCha8Rng::seed_from_u64(seed))),
+            votes: Mutex::default(),
+            machines: AtomicUsize::new(0),
+        });
+        let host = Machine::new(&world, None).boot();
+        test(Sim { world, host })
+    })
+}
+
+/// A simulated world.
+#[derive(Clone)]
+pub struct Sim {
+    world: Arc<World>,
+    host: Host,
+}
+
+struct World {
+    context: deterministic::Context,
+    net: Arc<net::Net>,
+    votes: Mutex<BTreeSet<SignedVote>>,
+    machines: AtomicUsize,
+}
+
+/// A machine with a clock, an address and consensus storage. It starts switched off.
+#[derive(Clone)]
+pub struct Machine(Arc<Hardware>);
+
+struct Hardware {
+    world: Arc<World>,
+    number: usize,
+    address: SocketAddr,
+    disk: disk::Disk,
+    clock_offset_ms: AtomicI64,
+    power: watch::Sender<Power>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Power {
+    On,
+    Failing,
+    Off,
+}
+
+/// One run of a machine, from power on to its crash.
+pub(crate) struct Boot {
+    hardware: Arc<Hardware>,
+    /// A process's steady clock starts from the wall clock.
+    clock_offset_ms: i64,
+}
+
+fn address(number: usize) -> SocketAddr {
+    SocketAddr::from((Ipv4Addr::from_bits(0x0a00_0000 + number as u32), 7000))
+}
+
+fn offset(time: SystemTime, milliseconds: i64) -> SystemTime {
+    let distance = Duration::from_millis(milliseconds.unsigned_abs());
+    if milliseconds < 0 { time - distance } else { time + distance }
+}
+
+impl Sim {
+    /// The test's own host, which has the true time and never crashes.
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
+    /// A new machine with its own address.
+    pub fn machine(&self) -> Machine {
+        Machine::new(&self.world, None)
+    }
+
+    /// A new machine at the address of `original`, to run a second validator with the same keys.
+    /// A peer talks to one of the two at a time, so use a partition to say which.
+    pub fn twin(&self, original: &Machine) -> Machine {
+        Machine::new(&self.world, Some(original.address()))
+    }
+
+    /// Stops what `from` sends to `to`.
+    pub fn cut(&self, from: &Machine, to: &Machine) {
+        self.world.net.cuts.send_modify(|cuts| {
+            cuts.insert((from.0.number, to.0.number));
+        });
+    }
+
+    /// Cuts every link between two groups, both ways.
+    pub fn partition(&self, side: &[Machine], other_side: &[Machine]) {
+        for one in side {
+            for other in other_side {
+                self.cut(one, other);
+                self.cut(other, one);
+            }
+        }
+    }
+
+    /// Ends every cut.
+    pub fn heal(&self) {
+        self.world.net.cuts.send_modify(BTreeSet::clear);
+    }
+
+    /// Sets the one-way delay of all links. It starts at 1 to 10 ms.
+    pub fn set_delay(&self, delay: RangeInclusive<Duration>) {
+        *self.world.net.delay.lock() = delay;
+    }
+
+    /// Every distinct vote sent so far, by signer and view.
+    pub fn votes(&self) -> Vec<SignedVote> {
+        self.world.votes.lock().iter().copied().collect()
+    }
+
+    /// The pairs of votes that no honest validator may cast.
+    pub fn double_votes(&self) -> Vec<(SignedVote, SignedVote)> {
+        votes::conflicts(&self.votes())
+    }
+
+    /// A digest of every scheduling decision so far. Equal seeds must give equal fingerprints.
+    pub fn fingerprint(&self) -> String {
+        self.world.context.auditor().state()
+    }
+}
+
+impl Machine {
+    fn new(world: &Arc<World>, shared_address: Option<SocketAddr>) -> Self {
+        let number = world.machines.fetch_add(1, Ordering::Relaxed);
+        Self(Arc::new(Hardware {
+            world: world.clone(),
+            number,
+            address: shared_address.unwrap_or(address(number)),
+            disk: disk::Disk::default(),
+            clock_offset_ms: AtomicI64::new(0),
+            power: watch::Sender::new(Power::Off),
+        }))
+    }
+
+    /// Where it listens, and where peers dial it.
+    pub fn address(&self) -> SocketAddr {
+        self.0.address
+    }
+
+    /// Switches it on. Everything spawned on the returned host dies in the next crash.
+    pub fn boot(&self) -> Host {
+        let hardware = self.0.clone();
+        assert!(hardware.power.send_replace(Power::On) == Power::Off, "the machine is already running");
+        let clock_offset_ms = hardware.clock_offset_ms.load(Ordering::Relaxed);
+        let boot = Arc::new(Boot { hardware: hardware.clone(), clock_offset_ms });
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let root = hardware.world.context.child("machine").with_attribute("number", hardware.number);
+        // When the root task ends, the runtime aborts every task below it.
+        root.spawn(move |context| {
+            let _ = sender.send(context.child("host"));
+            async move {
+                let _ = hardware.power.subscribe().wait_for(|power| *power == Power::Failing).await;
+                hardware.disk.restore(&hardware.disk.image());
+                hardware.power.send_replace(Power::Off);
+            }
+        });
+        Host::new(Context::simulated(receiver.try_recv().expect("spawning runs its closure at once"), boot))
+    }
+
+    /// Cuts the power: its tasks are dropped and its unsynced consensus writes are lost.
+    pub async fn crash(&self) {
+        self.0.fail();
+        let _ = self.0.power.subscribe().wait_for(|power| *power == Power::Off).await;
+        // Aborted tasks are dropped, and release what they hold, when they are next scheduled.
+        self.0.world.context.sleep(4 * CYCLE).await;
+    }
+
+    /// Whether it has been booted and has not crashed since.
+    pub fn is_running(&self) -> bool {
+        *self.0.power.borrow() != Power::Off
+    }
+
+    /// Sets how far its wall clock is ahead of the true time.
+    pub fn set_clock_offset_ms(&self, milliseconds: i64) {
+        self.0.clock_offset_ms.store(milliseconds, Ordering::Relaxed);
+    }
+
+    /// A backup of its consensus storage.
+    pub fn disk_image(&self) -> DiskImage {
+        self.0.disk.image()
+    }
+
+    /// Replaces its consensus storage while it is off.
+    pub fn restore_disk(&self, image: &DiskImage) {
+        assert!(!self.is_running(), "crash the machine first");
+        self.0.disk.restore(image);
+    }
+
+    /// Empties its consensus storage while it is off.
+    pub fn wipe_disk(&self) {
+        self.restore_disk(&DiskImage::default());
+    }
+
+    /// Makes writes to its consensus storage fail. Meanwhile a panic on it crashes only this
+    /// machine, as it would end one process, and does not fail the run.
+    pub fn set_disk_failing(&self, failing: bool) {
+        self.0.disk.set_failing(failing);
+    }
+}
+
+impl Hardware {
+    fn fail(&self) {
+        self.power.send_modify(|power| {
+            if *power == Power::On {
+                *power = Power::Failing;
+            }
+        });
+    }
+}
+
+impl Boot {
+    pub fn number(&self) -> usize {
+        self.hardware.number
+    }
+
+    pub fn disk(&self) -> &disk::Disk {
+        &self.hardware.disk
+    }
+
+    pub fn net(&self) -> &Arc<net::Net> {
+        &self.hardware.world.net
+    }
+
+    pub fn wall_clock(&self, true_time: SystemTime) -> SystemTime {
+        offset(true_time, self.hardware.clock_offset_ms.load(Ordering::Relaxed))
+    }
+
+    pub fn steady_clock(&self, true_time: SystemTime) -> SystemTime {
+        offset(true_time, self.clock_offset_ms)
+    }
+
+    pub fn observe(&self, vote: SignedVote) {
+        self.hardware.world.votes.lock().insert(vote);
+    }
+
+    /// Runs one of this machine's tasks.
+    pub async fn supervise<T>(self: Arc<Self>, task: BoxFuture<'static, T>) -> T {
+        match AssertUnwindSafe(task).catch_unwind().await {
+            Ok(output) => return output,
+            Err(_) if self.disk().is_failing() => self.hardware.fail(),
+            Err(panic) => std::panic::resume_unwind(panic),
+        }
+        std::future::pending().await
+    }
+}

@@ -1,0 +1,201 @@
+//! Timeouts, and the deadlines of each view.
+//!
+//! The library's view timeouts are fixed, and count from entering the view. We want them to count
+//! from the slot, and to grow while views fail. So its voter runs on a clock that we move.
+
+use crate::{Committee, Host};
+use parking_lot::Mutex;
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use tokio::sync::watch;
+
+/// Views may time out this often in a row before deadlines grow. Dead leaders do that too.
+const FREE_FAILURES: u32 = 2;
+
+/// Everything that follows from the block time, the budget and the number of validators.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeouts {
+    pub block_time: Duration,
+    /// The least that a leader gets to build a block.
+    pub build: Duration,
+    /// How late a proposal may be.
+    pub grace: Duration,
+    /// From a proposal's deadline to the deadline for executing it.
+    pub certify: Duration,
+    /// Between repeats of a vote to give up a view.
+    pub retry: Duration,
+    /// For one request to a peer.
+    pub fetch: Duration,
+    /// Before a silent connection is dropped.
+    pub silence: Duration,
+    /// For how long a peer that sent something invalid is refused.
+    pub ban: Duration,
+    /// Between roll calls.
+    pub roll_call: Duration,
+}
+
+impl Timeouts {
+    pub fn new(committee: &Committee) -> Self {
+        let (block_time, build) = (committee.params().block_time(), committee.params().budget());
+        // Each validator handles a few messages from every other in each step.
+        let crowd = Duration::from_millis(committee.members().len() as u64);
+        let grace = (block_time / 10).max(Duration::from_millis(500)).max(crowd);
+        Self {
+            block_time,
+            build,
+            grace,
+            certify: 2 * (build + grace) + 2 * crowd,
+            retry: (5 * crowd).max(Duration::from_secs(1)),
+            fetch: Duration::from_secs(5),
+            silence: (30 * crowd).max(Duration::from_secs(6)),
+            ban: (5 * block_time).max(Duration::from_secs(10)),
+            roll_call: (4 * crowd).max(Duration::from_millis(100)),
+        }
+    }
+
+    /// The library's leader timeout, which the view clock shortens or lengthens.
+    pub fn leader(&self) -> Duration {
+        self.block_time + self.grace
+    }
+
+    /// The library's timeout for a whole view.
+    pub fn view(&self) -> Duration {
+        self.leader() + self.certify
+    }
+
+    /// A leader that has been silent for this long is skipped at once.
+    pub fn skip(&self) -> Duration {
+        self.view() + self.retry
+    }
+}
+
+/// A clock that can jump ahead or stand still, and never runs backwards.
+pub struct ViewClock {
+    host: Host,
+    anchor: watch::Sender<Anchor>,
+}
+
+/// The clock shows `reading` until the host's steady clock reaches `from`, and then runs.
+#[derive(Clone, Copy)]
+struct Anchor {
+    from: Duration,
+    reading: Duration,
+}
+
+impl ViewClock {
+    fn new(host: Host) -> Self {
+        let now = host.elapsed();
+        Self { host, anchor: watch::Sender::new(Anchor { from: now, reading: now }) }
+    }
+
+    pub fn current(&self) -> SystemTime {
+        let anchor = self.anchor.borrow();
+        UNIX_EPOCH + anchor.reading + self.host.elapsed().saturating_sub(anchor.from)
+    }
+
+    /// Jumps ahead, and then stands still for `pause`.
+    fn shift(&self, jump: Duration, pause: Duration) {
+        self.anchor.send_modify(|anchor| {
+            let now = self.host.elapsed();
+            *anchor = Anchor {
+                reading: anchor.reading + now.saturating_sub(anchor.from) + jump,
+                from: now + pause,
+            };
+        });
+    }
+
+    pub async fn sleep_until(self: Arc<Self>, deadline: SystemTime) {
+        let deadline = deadline.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let mut changes = self.anchor.subscribe();
+        loop {
+            let anchor = *changes.borrow_and_update();
+            let Some(ahead) = deadline.checked_sub(anchor.reading).filter(|ahead| !ahead.is_zero()) else {
+                return;
+            };
+            let wait = (anchor.from + ahead).saturating_sub(self.host.elapsed());
+            if self.host.timeout(wait, changes.changed()).await.is_none() {
+                return;
+            }
+        }
+    }
+}
+
+/// Follows the views, and sets the deadlines of each.
+pub struct Pacer {
+    pub clock: Arc<ViewClock>,
+    timeouts: Timeouts,
+    pace: Mutex<Pace>,
+}
+
+/// Times are on the host's steady clock.
+#[derive(Default)]
+struct Pace {
+    view: u64,
+    entered: Duration,
+    /// The highest view whose proposal we know of, and when that block's time began.
+    proposal: (u64, Duration),
+    /// When the next block is due.
+    slot: Duration,
+    failures: u32,
+}
+
+impl Pacer {
+    pub fn new(host: Host, timeouts: Timeouts) -> Self {
+        let now = host.elapsed();
+        let pace = Pace { entered: now, slot: now + timeouts.block_time, ..Pace::default() };
+        Self { clock: Arc::new(ViewClock::new(host)), timeouts, pace: Mutex::new(pace) }
+    }
+
+    /// The current view, and for how long it has lasted.
+    pub fn view(&self) -> (u64, Duration) {
+        let pace = self.pace.lock();
+        (pace.view, self.clock.host.elapsed().saturating_sub(pace.entered))
+    }
+
+    /// Notes a proposal's stamp. If it is ahead of our clock, the next slot is later too.
+    pub fn stamped(&self, view: u64, time_ms: u64) {
+        let ahead = Duration::from_millis(time_ms.saturating_sub(self.clock.host.now_ms()));
+        self.began(view, ahead.min(self.timeouts.view()));
+    }
+
+    pub fn notarized(&self, view: u64) {
+        self.began(view, Duration::ZERO);
+    }
+
+    fn began(&self, view: u64, ahead: Duration) {
+        let mut pace = self.pace.lock();
+        pace.proposal = pace.proposal.max((view, self.clock.host.elapsed() + ahead));
+    }
+
+    pub fn finalized(&self) {
+        let mut pace = self.pace.lock();
+        pace.failures = pace.failures.saturating_sub(1);
+    }
+
+    /// Sets the deadlines of `view`, which the library has just entered, unless it is an old one.
+    pub fn enter(&self, view: u64, after_block: bool) -> bool {
+        let (now, timeouts) = (self.clock.host.elapsed(), &self.timeouts);
+        let mut pace = self.pace.lock();
+        if view <= pace.view {
+            return false;
+        }
+        if after_block {
+            let began = if pace.proposal.0 + 1 == view { pace.proposal.1.min(now) } else { now };
+            pace.slot = began + timeouts.block_time;
+        } else if now.saturating_sub(pace.entered) >= timeouts.build + timeouts.grace {
+            pace.failures = pace.failures.saturating_add(1);
+        }
+        (pace.view, pace.entered) = (view, now);
+        let allowed = pace.slot.saturating_sub(now).max(timeouts.build);
+        let patience = timeouts.leader() * pace.failures.saturating_sub(FREE_FAILURES);
+        self.clock.shift(timeouts.block_time.saturating_sub(allowed), patience);
+        true
+    }
+
+    /// Ends the current view's deadlines now.
+    pub fn expire(&self) {
+        self.clock.shift(self.timeouts.view(), Duration::ZERO);
+    }
+}
