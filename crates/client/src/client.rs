@@ -56,6 +56,10 @@ impl Client {
             // A proxy from the environment would reach its own loopback, not ours.
             builder = builder.no_proxy();
         }
+        if parsed.scheme() == "http" {
+            // Loading the system's certificates is slow, and fails on a machine that has none.
+            builder = builder.tls_certs_only([]);
+        }
         let http = builder.build().map_err(|error| refuse(error.to_string()))?;
         Ok(Self { http, url: parsed.as_str().trim_end_matches('/').into(), timeout: DEFAULT_TIMEOUT })
     }
