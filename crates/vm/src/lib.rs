@@ -1,1 +1,26 @@
 //! Metered, deterministic WebAssembly.
+//!
+//! [`check`] decides whether a module may be a runtime. [`Runtime::compile`] adds gas and stack
+//! counters and write tracking to it. Every call on an [`Instance`] then behaves as on a fresh
+//! instance: its result and gas depend only on the module, the input and what the ledger answers.
+//!
+//! A call needs [`limits::NATIVE_STACK_BYTES`] of free stack on its thread.
+
+mod check;
+pub mod gas;
+mod holdings;
+mod host;
+mod instance;
+mod instrument;
+mod ledger;
+pub mod limits;
+mod machine;
+mod outcome;
+mod runtime;
+
+pub use check::{Manifest, Refusal, check};
+pub use holdings::{Holding, decode_holdings};
+pub use instance::{Imported, Instance, Signer};
+pub use ledger::{Abort, Ledger, Place, Writes};
+pub use outcome::{Failure, Fault, Metered, Stop};
+pub use runtime::{CompileError, Runtime};

@@ -1,0 +1,207 @@
+//! The functions that a module may import. Each checks its arguments and pays before it acts.
+
+use crate::ledger::{Interrupt, Session};
+use crate::limits::{MAX_BODY_BYTES, MAX_KEY_BYTES};
+use crate::{Failure, Place, gas};
+use std::ops::Range;
+use stepwise_abi::{self as abi, ABSENT, HOST_MODULE};
+use wasmtime::{Caller, Engine, Global, Linker, Memory, Val};
+
+/// A host function's name, and how many `i32` values it takes and gives.
+pub(crate) struct Import {
+    pub name: &'static str,
+    pub parameters: usize,
+    pub results: usize,
+}
+
+pub(crate) const IMPORTS: [Import; 5] = [
+    Import { name: "get", parameters: 5, results: 1 },
+    Import { name: "next", parameters: 5, results: 1 },
+    Import { name: "put", parameters: 6, results: 0 },
+    Import { name: "delete", parameters: 4, results: 0 },
+    Import { name: "panic", parameters: 2, results: 0 },
+];
+
+pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
+    type Guest<'a> = Caller<'a, Host>;
+    let mut linker = Linker::new(engine);
+    linker.func_wrap(HOST_MODULE, "get", |guest: Guest, id, id_length, key, key_length, buffer| {
+        serve(guest, |request| request.get((id, id_length), (key, key_length), buffer))
+    })?;
+    linker.func_wrap(HOST_MODULE, "next", |guest: Guest, id, id_length, key, key_length, buffer| {
+        serve(guest, |request| request.next((id, id_length), (key, key_length), buffer))
+    })?;
+    linker.func_wrap(HOST_MODULE, "put", |guest: Guest, id, id_length, key, key_length, body, length| {
+        serve(guest, |request| request.put((id, id_length), (key, key_length), Some((body, length))))
+    })?;
+    linker.func_wrap(HOST_MODULE, "delete", |guest: Guest, id, id_length, key, key_length| {
+        serve(guest, |request| request.put((id, id_length), (key, key_length), None))
+    })?;
+    linker.func_wrap(HOST_MODULE, "panic", |guest: Guest, text, length| {
+        serve(guest, |request| request.panic((text, length)))
+    })?;
+    Ok(linker)
+}
+
+/// What an instance's host functions share.
+#[derive(Default)]
+pub(crate) struct Host {
+    /// The instance's memory and gas counter, set as soon as it exists.
+    pub exports: Option<(Memory, Global)>,
+    /// The parts of memory that the next reset restores, besides the cards that the module lists.
+    pub written: Vec<Range<usize>>,
+    pub session: lent::LentSession,
+}
+
+/// An address and a length in the module's memory.
+type Span = (u32, u32);
+
+/// The bytes that a module points to.
+#[inline]
+pub(crate) fn slice(memory: &[u8], (address, length): Span) -> Result<&[u8], Failure> {
+    let start = address as usize;
+    memory.get(start..start + length as usize).ok_or_else(outside_memory)
+}
+
+pub(crate) fn outside_memory() -> Failure {
+    Failure::trapped("memory access out of bounds")
+}
+
+/// One call of a host function.
+struct Request<'a> {
+    memory: &'a mut [u8],
+    host: &'a mut Host,
+    gas_left: i64,
+}
+
+fn serve<T>(
+    mut guest: Caller<Host>,
+    act: impl FnOnce(&mut Request) -> Result<T, Interrupt>,
+) -> wasmtime::Result<T> {
+    let (memory, gas) = guest.data().exports.expect("no code runs before the exports are set");
+    let gas_left = gas.get(&mut guest).unwrap_i64();
+    let (memory, host) = memory.data_and_store_mut(&mut guest);
+    let mut request = Request { memory, host, gas_left };
+    let result = act(&mut request);
+    let gas_left = request.gas_left;
+    gas.set(&mut guest, Val::I64(gas_left))?;
+    result.map_err(wasmtime::Error::new)
+}
+
+impl Request<'_> {
+    fn get(&mut self, account: Span, key: Span, buffer: u32) -> Result<u32, Interrupt> {
+        let place = self.place(account, key)?;
+        self.pay(gas::READ + gas::READ_BYTE * u64::from(account.1 + key.1))?;
+        match self.host.session.with(|session| session.get(&place))? {
+            Some(body) => self.deliver(buffer, &[], &body),
+            None => Ok(ABSENT),
+        }
+    }
+
+    fn next(&mut self, account: Span, after: Span, buffer: u32) -> Result<u32, Interrupt> {
+        let place = self.place(account, after)?;
+        self.pay(gas::READ + gas::READ_BYTE * u64::from(account.1 + after.1))?;
+        let after = place.entry.unwrap_or_default();
+        let Some((key, body)) =
+            self.host.session.with(|session| session.next_entry(&place.account, &after))?
+        else {
+            return Ok(ABSENT);
+        };
+        let mut head = Vec::new();
+        abi::write_short(&key, &mut head);
+        self.deliver(buffer, &head, &body)
+    }
+
+    fn put(&mut self, account: Span, key: Span, body: Option<Span>) -> Result<(), Interrupt> {
+        let place = self.place(account, key)?;
+        let length = body.map_or(0, |(_, length)| length);
+        at_most(length, MAX_BODY_BYTES, "a body")?;
+        let header_check = if place.entry.is_some() { gas::READ } else { 0 };
+        self.pay(header_check + gas::WRITE + gas::WRITE_BYTE * u64::from(account.1 + key.1 + length))?;
+        let body = body.map(|body| slice(self.memory, body)).transpose()?.map(<[u8]>::to_vec);
+        self.host.session.with(|session| session.put(place, body))
+    }
+
+    fn panic(&mut self, text: Span) -> Result<(), Interrupt> {
+        Err(Failure::Trapped(crate::outcome::message(slice(self.memory, text)?)).into())
+    }
+
+    fn place(&self, account: Span, key: Span) -> Result<Place, Failure> {
+        at_most(account.1, abi::MAX_ACCOUNT_BYTES, "an account id")?;
+        at_most(key.1, MAX_KEY_BYTES, "a sub-key")?;
+        let account = str::from_utf8(slice(self.memory, account)?);
+        let account = account.map_err(|_| Failure::trapped("an account id must be UTF-8"))?;
+        Ok(if key.1 == 0 { Place::header(account) } else { Place::entry(account, slice(self.memory, key)?) })
+    }
+
+    /// Copies what was read to the module's buffer, and gives its length.
+    fn deliver(&mut self, buffer: u32, head: &[u8], body: &[u8]) -> Result<u32, Interrupt> {
+        let length = head.len() + body.len();
+        self.pay(gas::READ_BYTE * length as u64)?;
+        let range = buffer as usize..buffer as usize + length;
+        let target = self.memory.get_mut(range.clone()).ok_or_else(outside_memory)?;
+        target[..head.len()].copy_from_slice(head);
+        target[head.len()..].copy_from_slice(body);
+        self.host.written.push(range);
+        Ok(length as u32)
+    }
+
+    fn pay(&mut self, gas: u64) -> Result<(), Failure> {
+        self.gas_left -= gas as i64;
+        if self.gas_left < 0 { Err(Failure::OutOfGas) } else { Ok(()) }
+    }
+}
+
+pub(crate) fn at_most(length: u32, limit: usize, what: &str) -> Result<(), Failure> {
+    if length as usize <= limit {
+        Ok(())
+    } else {
+        Err(Failure::Trapped(format!("{what} may have at most {limit} bytes")))
+    }
+}
+
+/// wasmtime's store can only hold `'static` data, but the ledger is borrowed for one call.
+#[allow(unsafe_code)]
+pub(crate) mod lent {
+    use super::{Failure, Host, Interrupt, Session};
+    use std::ptr::NonNull;
+    use wasmtime::Store;
+
+    /// The running call's session, if it has one.
+    #[derive(Default)]
+    pub(crate) struct LentSession(Option<NonNull<Session<'static>>>);
+
+    // SAFETY: it holds a pointer only during `lend`, which keeps the store on the lending thread.
+    unsafe impl Send for LentSession {}
+
+    /// Lets the host functions use `session` while `call` runs.
+    #[inline]
+    pub(crate) fn lend<T>(
+        store: &mut Store<Host>,
+        session: Option<&mut Session>,
+        call: impl FnOnce(&mut Store<Host>) -> T,
+    ) -> T {
+        struct Loan<'a>(&'a mut Store<Host>);
+        impl Drop for Loan<'_> {
+            fn drop(&mut self) {
+                self.0.data_mut().session.0 = None;
+            }
+        }
+        store.data_mut().session.0 = session.map(|session| NonNull::from(session).cast());
+        let loan = Loan(store);
+        call(loan.0)
+    }
+
+    impl LentSession {
+        pub(super) fn with<T>(
+            &mut self,
+            act: impl FnOnce(&mut Session) -> Result<T, Interrupt>,
+        ) -> Result<T, Interrupt> {
+            let mut session =
+                self.0.ok_or_else(|| Failure::trapped("this entry point cannot use the ledger"))?;
+            // SAFETY: `lend` holds the only reference to the session until it clears the pointer, even
+            // when unwinding. `act` must accept any lifetime, so it cannot rely on the false `'static`.
+            act(unsafe { session.as_mut() })
+        }
+    }
+}

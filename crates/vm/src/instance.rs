@@ -1,0 +1,195 @@
+//! The typed calls into a module. A module's output is checked like any other untrusted input.
+
+use crate::host::at_most;
+use crate::ledger::Session;
+use crate::limits::{MAX_BODY_BYTES, MAX_PLACES, MAX_TEXT_BYTES};
+use crate::machine::{EntryPoint, Machine};
+use crate::{Failure, Fault, Ledger, Metered, Place, Runtime, Stop, Writes, holdings};
+use stepwise_abi as abi;
+use stepwise_types::{Layout, PublicKey};
+
+/// Who authorized a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signer {
+    /// The member who signed the transaction.
+    Member(PublicKey),
+    /// The operators, by a motion.
+    Operators,
+}
+
+/// What one imported row does to its account.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Imported {
+    /// The header's body, with the row applied.
+    pub header: Vec<u8>,
+    /// The sub-key and body of the entry that the row adds.
+    pub entry: Option<(Vec<u8>, Vec<u8>)>,
+}
+
+/// A module that is ready to be called. Every call behaves as on a fresh instance.
+///
+/// Account ids and sub-keys that are passed in must be within the host's limits.
+pub struct Instance {
+    runtime: Runtime,
+    /// Taken only when the instance is dropped.
+    machine: Option<Machine>,
+    /// The start of the next input, kept to save an allocation.
+    head: Vec<u8>,
+}
+
+impl Instance {
+    pub(crate) fn new(runtime: Runtime, machine: Machine) -> Self {
+        Self { runtime, machine: Some(machine), head: Vec::new() }
+    }
+
+    /// The module that this is an instance of.
+    pub fn runtime(&self) -> &Runtime {
+        &self.runtime
+    }
+
+    /// Checks a call without any state, and names places that it may touch, as a hint for prefetching.
+    pub fn prepare(&mut self, call: &str) -> Result<Metered<Vec<Place>>, Fault> {
+        self.call_pure(EntryPoint::Prepare, call.as_bytes(), places)
+    }
+
+    /// Runs a call. It reads its own writes, which are returned only if it succeeds.
+    pub fn execute(
+        &mut self,
+        signer: Signer,
+        call: &str,
+        ledger: &mut dyn Ledger,
+    ) -> Result<Metered<Writes>, Stop> {
+        match signer {
+            Signer::Member(key) => abi::Signer::Member(key.0).write(&mut self.head),
+            Signer::Operators => abi::Signer::Operators.write(&mut self.head),
+        }
+        let mut session = Session::new(ledger, true);
+        let Metered { gas, result } =
+            self.call(EntryPoint::Execute, call.as_bytes(), Some(&mut session), |_| Ok(()))?;
+        Ok(Metered { gas, result: result.map(|()| session.into_writes()) })
+    }
+
+    /// Answers a query.
+    pub fn query(&mut self, request: &str, ledger: &mut dyn Ledger) -> Result<Metered<String>, Stop> {
+        self.call(EntryPoint::Query, request.as_bytes(), Some(&mut Session::new(ledger, false)), line)
+    }
+
+    /// Converts a body from the manifest's `converts_from`. On success, appends the new body to `out`.
+    pub fn convert(
+        &mut self,
+        entry: Option<&[u8]>,
+        settings: bool,
+        old: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<Metered<()>, Fault> {
+        let Some(layout) = self.runtime.manifest().converts_from else {
+            return Err(Fault(format!("{:?} was asked to convert, which it cannot", self.runtime)));
+        };
+        abi::Item { layout, settings, entry }.write(&mut self.head);
+        self.call_pure(EntryPoint::Convert, old, |body| {
+            at_most(body.len() as u32, MAX_BODY_BYTES, "a body")?;
+            out.extend_from_slice(body);
+            Ok(())
+        })
+    }
+
+    /// On success, appends an item's holdings to `out`. Equal holdings give equal bytes.
+    ///
+    /// `layout` is the module's own or, if it `audits_previous`, the one that it converts from.
+    pub fn holdings(
+        &mut self,
+        layout: Layout,
+        entry: Option<&[u8]>,
+        settings: bool,
+        body: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<Metered<()>, Fault> {
+        let manifest = self.runtime.manifest();
+        if layout != manifest.layout && !(manifest.audits_previous && manifest.converts_from == Some(layout))
+        {
+            return Err(Fault(format!("{:?} was asked for holdings of layout {layout}", self.runtime)));
+        }
+        abi::Item { layout, settings, entry }.write(&mut self.head);
+        self.call_pure(EntryPoint::Holdings, body, |output| holdings::append_canonical(output, out))
+    }
+
+    /// Applies one JSON row to its account's header, which is `None` if the account has none yet.
+    pub fn import(&mut self, header: Option<&[u8]>, row: &str) -> Result<Metered<Imported>, Fault> {
+        abi::write_optional(header, &mut self.head);
+        self.call_pure(EntryPoint::Import, row.as_bytes(), |output| {
+            let imported = abi::Imported::read(output).ok_or_else(|| Failure::trapped("malformed import"))?;
+            let entry = imported.entry.map(|(key, body)| (key.to_vec(), body.to_vec()));
+            Ok(Imported { header: imported.header.to_vec(), entry })
+        })
+    }
+
+    /// An item of the module's own layout as one line of JSON, or nothing if it has no row.
+    pub fn export(
+        &mut self,
+        account: &str,
+        entry: Option<&[u8]>,
+        body: &[u8],
+    ) -> Result<Metered<String>, Fault> {
+        let (layout, settings) = (self.runtime.manifest().layout, account == abi::SETTINGS_ACCOUNT);
+        abi::write_short(account.as_bytes(), &mut self.head);
+        abi::Item { layout, settings, entry }.write(&mut self.head);
+        self.call_pure(EntryPoint::Export, body, line)
+    }
+
+    #[inline]
+    fn call_pure<T>(
+        &mut self,
+        entry: EntryPoint,
+        tail: &[u8],
+        read: impl FnOnce(&[u8]) -> Result<T, Failure>,
+    ) -> Result<Metered<T>, Fault> {
+        self.call(entry, tail, None, read).map_err(|stop| match stop {
+            Stop::Fault(fault) => fault,
+            Stop::Aborted => unreachable!("only a ledger aborts a call"),
+        })
+    }
+
+    /// Calls an entry point on `self.head` and `tail`, and reads its output.
+    #[inline]
+    fn call<T>(
+        &mut self,
+        entry: EntryPoint,
+        tail: &[u8],
+        session: Option<&mut Session>,
+        read: impl FnOnce(&[u8]) -> Result<T, Failure>,
+    ) -> Result<Metered<T>, Stop> {
+        // Taken, so that a ledger's panic cannot leave it in front of the next input.
+        let mut head = std::mem::take(&mut self.head);
+        let machine = self.machine.as_mut().expect("the instance has not been dropped");
+        let Metered { gas, result } = machine.call(entry, [&head, tail], session)?;
+        head.clear();
+        self.head = head;
+        Ok(Metered { gas, result: result.and_then(read) })
+    }
+}
+
+impl Drop for Instance {
+    fn drop(&mut self) {
+        if let Some(machine) = self.machine.take() {
+            self.runtime.give_back(machine);
+        }
+    }
+}
+
+fn places(mut output: &[u8]) -> Result<Vec<Place>, Failure> {
+    let mut places = Vec::new();
+    while !output.is_empty() {
+        if places.len() == MAX_PLACES {
+            return Err(Failure::Trapped(format!("a call may name at most {MAX_PLACES} places")));
+        }
+        let place = abi::Place::read(&mut output).ok_or_else(|| Failure::trapped("malformed places"))?;
+        places.push(Place { account: place.account.to_owned(), entry: place.entry.map(<[u8]>::to_vec) });
+    }
+    Ok(places)
+}
+
+fn line(output: &[u8]) -> Result<String, Failure> {
+    at_most(output.len() as u32, MAX_TEXT_BYTES, "an answer or a row")?;
+    let line = str::from_utf8(output).ok().filter(|text| !text.contains('\n'));
+    line.map(str::to_owned).ok_or_else(|| Failure::trapped("an answer or a row must be one line of UTF-8"))
+}

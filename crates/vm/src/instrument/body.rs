@@ -1,0 +1,122 @@
+//! Rewrites one function.
+//!
+//! Gas is paid in advance for each run of instructions that no branch enters or leaves. So a call
+//! never works unpaid, and the gas left at a trap depends only on which run trapped.
+
+use super::cards::{Marker, Scratch};
+use super::{Counters, integer};
+use crate::gas;
+use wasm_encoder::{BlockType, Function, InstructionSink, ValType};
+use wasmparser::{FuncType, Operator};
+
+struct Instruction<'a> {
+    operator: Operator<'a>,
+    bytes: &'a [u8],
+    /// The height of the operand stack afterwards.
+    height: usize,
+}
+
+pub(super) fn rewrite(
+    original: &crate::check::Function,
+    signature: &FuncType,
+    memory_pages: usize,
+    counters: Counters,
+) -> wasmparser::Result<Function> {
+    let instructions = read(original)?;
+    let mut locals = Vec::new();
+    for group in original.body.get_locals_reader()? {
+        let (count, kind) = group?;
+        locals.push((count, integer(&kind)));
+    }
+    let local_count = signature.params().len() as u32 + locals.iter().map(|(count, _)| count).sum::<u32>();
+    let scratch = Scratch::after(local_count);
+    locals.extend(Scratch::LOCALS);
+    let mut function = Function::new(locals);
+    let mut marker = Marker::new(scratch, memory_pages);
+
+    let computations = instructions.iter().filter(|instruction| !names_a_local(&instruction.operator));
+    let frame = gas::frame_bytes(local_count.into(), computations.count() as u64) as i64;
+    spend(&mut function.instructions(), counters.stack, |code| code.i64_const(frame));
+    let release_frame = |function: &mut Function| {
+        function
+            .instructions()
+            .global_get(counters.stack)
+            .i64_const(frame)
+            .i64_add()
+            .global_set(counters.stack);
+    };
+
+    // The body's last `end` closes this block, so a branch out of the function releases the frame too.
+    let result: Option<ValType> = signature.results().first().map(integer);
+    function.instructions().block(result.map_or(BlockType::Empty, BlockType::Result));
+    for run in instructions.split_inclusive(|instruction| ends_a_run(&instruction.operator)) {
+        let cost: u64 = run.iter().map(|instruction| gas::instruction(&instruction.operator)).sum();
+        if cost > 0 {
+            spend(&mut function.instructions(), counters.gas, |code| code.i64_const(cost as i64));
+        }
+        for Instruction { operator, bytes, height } in run {
+            match operator {
+                Operator::Return => release_frame(&mut function),
+                Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } => {
+                    pay_for_length(&mut function.instructions(), counters.gas, scratch.length);
+                }
+                _ => {}
+            }
+            marker.before(operator, &mut function.instructions());
+            function.raw(bytes.iter().copied());
+            marker.after(operator, *height, &mut function.instructions());
+        }
+    }
+    release_frame(&mut function);
+    function.instructions().end();
+    Ok(function)
+}
+
+fn read<'a>(function: &crate::check::Function<'a>) -> wasmparser::Result<Vec<Instruction<'a>>> {
+    let (body, base) = (function.body.as_bytes(), function.body.range().start);
+    let mut operators = function.body.get_operators_reader()?;
+    let read_one = |&height: &u16| {
+        let (operator, start) = operators.read_with_offset()?;
+        let bytes = &body[start - base..operators.original_position() - base];
+        Ok(Instruction { operator, bytes, height: height.into() })
+    };
+    function.heights.iter().map(read_one).collect()
+}
+
+/// Whether the next instruction can be reached without this one, or this one without the next.
+fn ends_a_run(operator: &Operator) -> bool {
+    use Operator::*;
+    matches!(
+        operator,
+        Loop { .. }
+            | If { .. }
+            | Else
+            | End
+            | Br { .. }
+            | BrIf { .. }
+            | BrTable { .. }
+            | Return
+            | Unreachable
+    )
+}
+
+fn names_a_local(operator: &Operator) -> bool {
+    matches!(operator, Operator::LocalGet { .. } | Operator::LocalSet { .. } | Operator::LocalTee { .. })
+}
+
+/// Charges for the byte count on top of the stack, and leaves it there.
+fn pay_for_length(code: &mut InstructionSink, gas: u32, length: u32) {
+    const SHIFT: i64 = gas::COPIED_BYTES_PER_UNIT.ilog2() as i64;
+    code.local_tee(length);
+    spend(code, gas, |code| code.local_get(length).i64_extend_i32_u().i64_const(SHIFT).i64_shr_u());
+}
+
+/// Subtracts from a counter, and traps if that takes it below zero.
+fn spend<'a>(
+    code: &mut InstructionSink<'a>,
+    counter: u32,
+    amount: impl for<'b> FnOnce(&'b mut InstructionSink<'a>) -> &'b mut InstructionSink<'a>,
+) {
+    amount(code.global_get(counter)).i64_sub().global_set(counter);
+    code.global_get(counter).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
+}

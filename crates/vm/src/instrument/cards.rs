@@ -1,0 +1,187 @@
+//! Write tracking. Memory is cut into cards, and the first write to a card puts it on a list.
+//!
+//! The card memory is one page. It starts with the list's length in bytes (32 bits) and the list
+//! (16 bits a card), and ends with one flag byte a card. Since the flags end where that memory
+//! ends, marking a wild address traps just as the store itself would.
+//!
+//! None of this is protocol: it changes neither results nor gas.
+
+use crate::limits::{MAX_MEMORY_PAGES, PAGE_BYTES};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use wasm_encoder::{BlockType, InstructionSink, MemArg, ValType};
+use wasmparser::Operator;
+
+pub(super) const MEMORY_INDEX: u32 = 1;
+
+const CARD_BYTES: usize = 256;
+const CARD_SHIFT: i32 = CARD_BYTES.ilog2() as i32;
+const LIST_START: usize = 4;
+
+/// A store's constant offset is rounded down to this, so that neighbouring fields share one mark.
+const GROUP_BYTES: u64 = 64;
+
+/// How far a store can end beyond the card that it marked: the rounding, and its own width.
+const OVERHANG_BYTES: usize = GROUP_BYTES as usize + 8;
+
+const _: () = assert!(LIST_START + 3 * (MAX_MEMORY_PAGES * PAGE_BYTES / CARD_BYTES) <= PAGE_BYTES);
+
+fn flags_start(memory_bytes: usize) -> usize {
+    PAGE_BYTES - memory_bytes / CARD_BYTES
+}
+
+/// Moves the list from the card memory to `written`, as ranges of the module's memory.
+#[inline]
+pub(crate) fn drain(cards: &mut [u8], memory_bytes: usize, written: &mut Vec<Range<usize>>) {
+    let (list, flags) = cards.split_at_mut(flags_start(memory_bytes));
+    let (length, list) =
+        list.split_first_chunk_mut::<LIST_START>().expect("the flags leave room for the list");
+    for card in list[..u32::from_le_bytes(std::mem::take(length)) as usize].as_chunks().0 {
+        let card = usize::from(u16::from_le_bytes(*card));
+        flags[card] = 0;
+        written.push(card * CARD_BYTES..memory_bytes.min((card + 1) * CARD_BYTES + OVERHANG_BYTES));
+    }
+}
+
+/// The locals that added code uses.
+#[derive(Clone, Copy)]
+pub(super) struct Scratch {
+    address: u32,
+    narrow_value: u32,
+    pub length: u32,
+    wide_value: u32,
+}
+
+impl Scratch {
+    pub const LOCALS: [(u32, ValType); 2] = [(3, ValType::I32), (1, ValType::I64)];
+
+    pub fn after(locals: u32) -> Self {
+        Self { address: locals, narrow_value: locals + 1, length: locals + 2, wide_value: locals + 3 }
+    }
+}
+
+/// Adds marks to one function. It must be shown every instruction, in order.
+pub(super) struct Marker {
+    scratch: Scratch,
+    flags: MemArg,
+    values: Values,
+    /// The addresses and offset groups that every path to this instruction has marked.
+    marked: BTreeSet<(u32, u64)>,
+}
+
+impl Marker {
+    pub fn new(scratch: Scratch, memory_pages: usize) -> Self {
+        let flags = in_cards(flags_start(memory_pages * PAGE_BYTES));
+        Self { scratch, flags, values: Values::default(), marked: BTreeSet::new() }
+    }
+
+    /// These nine are the only accepted instructions that write memory.
+    pub fn before(&mut self, operator: &Operator, code: &mut InstructionSink) {
+        use Operator::*;
+        let Scratch { address, narrow_value, length, wide_value } = self.scratch;
+        match operator {
+            I32Store { memarg } | I32Store8 { memarg } | I32Store16 { memarg } => {
+                self.mark_store(memarg.offset, narrow_value, code);
+            }
+            I64Store { memarg } | I64Store8 { memarg } | I64Store16 { memarg } | I64Store32 { memarg } => {
+                self.mark_store(memarg.offset, wide_value, code);
+            }
+            MemoryCopy { .. } | MemoryFill { .. } => {
+                code.local_set(length).local_set(narrow_value).local_tee(address);
+                code.local_get(narrow_value).local_get(length);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn after(&mut self, operator: &Operator, height: usize, code: &mut InstructionSink) {
+        match operator {
+            // These write all or nothing, so the range is in bounds once they have returned.
+            Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } => self.mark_range(code),
+            // Another path joins here.
+            Operator::Loop { .. } | Operator::Else | Operator::End => {
+                self.values.forget();
+                self.marked.clear();
+            }
+            _ => {}
+        }
+        self.values.step(operator, height);
+    }
+
+    /// Runs with the address and the value on the stack, and leaves them there.
+    fn mark_store(&mut self, offset: u64, value: u32, code: &mut InstructionSink) {
+        let group = offset - offset % GROUP_BYTES;
+        if self.values.second().is_some_and(|address| !self.marked.insert((address, group))) {
+            return;
+        }
+        let address = self.scratch.address;
+        code.local_set(value).local_tee(address).local_get(address).i32_const(group as i32).i32_add();
+        code.i32_const(CARD_SHIFT).i32_shr_u().local_set(address);
+        self.mark_card(address, code);
+        code.local_get(value);
+    }
+
+    fn mark_range(&self, code: &mut InstructionSink) {
+        let Scratch { address: card, length: last, .. } = self.scratch;
+        code.local_get(last).if_(BlockType::Empty);
+        code.local_get(card).local_get(last).i32_add().i32_const(1).i32_sub();
+        code.i32_const(CARD_SHIFT).i32_shr_u().local_set(last);
+        code.local_get(card).i32_const(CARD_SHIFT).i32_shr_u().local_set(card).loop_(BlockType::Empty);
+        self.mark_card(card, code);
+        code.local_get(card).i32_const(1).i32_add().local_tee(card).local_get(last).i32_le_u().br_if(0);
+        code.end().end();
+    }
+
+    fn mark_card(&self, card: u32, code: &mut InstructionSink) {
+        let (length, list) = (in_cards(0), in_cards(LIST_START));
+        code.local_get(card).i32_load8_u(self.flags).i32_eqz().if_(BlockType::Empty);
+        code.local_get(card).i32_const(1).i32_store8(self.flags);
+        code.i32_const(0).i32_load(length).local_get(card).i32_store16(list);
+        code.i32_const(0).i32_const(0).i32_load(length).i32_const(2).i32_add().i32_store(length).end();
+    }
+}
+
+fn in_cards(offset: usize) -> MemArg {
+    MemArg { offset: offset as u64, align: 0, memory_index: MEMORY_INDEX }
+}
+
+/// Numbers the operands and locals, so that two with the same number are certainly equal.
+#[derive(Default)]
+struct Values {
+    stack: Vec<u32>,
+    locals: BTreeMap<u32, u32>,
+    last_number: u32,
+}
+
+impl Values {
+    /// The operand below the top one, which is a store's address. Dead code may have none.
+    fn second(&self) -> Option<u32> {
+        self.stack.iter().nth_back(1).copied()
+    }
+
+    fn forget(&mut self) {
+        self.stack.clear();
+        self.locals.clear();
+    }
+
+    fn step(&mut self, operator: &Operator, height: usize) {
+        let mut fresh = || {
+            self.last_number += 1;
+            self.last_number
+        };
+        let top = match *operator {
+            Operator::LocalGet { local_index } => *self.locals.entry(local_index).or_insert_with(&mut fresh),
+            Operator::LocalSet { local_index } | Operator::LocalTee { local_index } => {
+                let value = self.stack.last().copied().unwrap_or_else(&mut fresh);
+                self.locals.insert(local_index, value);
+                if matches!(operator, Operator::LocalTee { .. }) { value } else { fresh() }
+            }
+            _ => fresh(),
+        };
+        // No instruction pushes more than one value, so only the top one can be new.
+        self.stack.resize_with(height, fresh);
+        if let Some(slot) = self.stack.last_mut() {
+            *slot = top;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Rewrites an accepted module so that it counts gas and stack, and lists the memory that it writes.
+//!
+//! The additions are two globals, a second memory and a wrapper for each entry point. They come
+//! after the module's own, so no index changes, and the module cannot name them, because it was
+//! validated without them. Added code costs no gas.
+
+mod body;
+pub(crate) mod cards;
+
+use crate::check::{Constant, Outline};
+use crate::limits::STACK_BYTES;
+use crate::machine::EntryPoint;
+use wasm_encoder::{
+    CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection, GlobalSection, GlobalType,
+    MemorySection, MemoryType, Module, RawSection, SectionId, TypeSection, ValType,
+};
+
+/// The export of the module's own memory.
+pub(crate) const MEMORY: &str = "memory";
+/// The export of the memory that lists written cards.
+pub(crate) const CARDS: &str = "cards";
+/// The export of the gas that is left. It is negative after running out.
+pub(crate) const GAS: &str = "gas";
+/// The export of the stack that is left. It is negative after an overflow.
+pub(crate) const STACK: &str = "stack";
+
+/// The indices of the added globals.
+#[derive(Clone, Copy)]
+struct Counters {
+    gas: u32,
+    stack: u32,
+}
+
+/// Gives a module whose entry points have the type `(address, length, gas) -> (reply, gas left)`.
+pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<Vec<u8>> {
+    let own_globals = outline.globals.len() as u32;
+    let counters = Counters { gas: own_globals, stack: own_globals + 1 };
+    let mut functions = FunctionSection::new();
+    let mut code = CodeSection::new();
+    for (index, function) in (outline.imports..).zip(&outline.functions) {
+        functions.function(outline.function_types[index as usize]);
+        code.function(&body::rewrite(function, outline.type_of(index), outline.memory_pages, counters)?);
+    }
+
+    let mut exports = ExportSection::new();
+    exports.export(MEMORY, ExportKind::Memory, 0).export(CARDS, ExportKind::Memory, cards::MEMORY_INDEX);
+    exports.export(GAS, ExportKind::Global, counters.gas).export(STACK, ExportKind::Global, counters.stack);
+    for entry in EntryPoint::ALL {
+        let Some(target) = outline.entry_points[entry as usize] else { continue };
+        exports.export(entry.name(), ExportKind::Func, outline.imports + functions.len());
+        functions.function(outline.types.len() as u32);
+        code.function(&wrapper(outline, target, counters));
+    }
+
+    let mut module = Module::new();
+    let copy = |module: &mut Module, id: SectionId| {
+        if let Some(data) = outline.sections[id as usize] {
+            module.section(&RawSection { id: id as u8, data });
+        }
+    };
+    module.section(&types(outline));
+    copy(&mut module, SectionId::Import);
+    module.section(&functions);
+    copy(&mut module, SectionId::Table);
+    module.section(&memories(outline)).section(&globals(outline)).section(&exports);
+    copy(&mut module, SectionId::Element);
+    module.section(&code);
+    copy(&mut module, SectionId::Data);
+    Ok(module.finish())
+}
+
+/// Resets every global, which a trap may have left anywhere, and calls `target`.
+fn wrapper(outline: &Outline, target: u32, counters: Counters) -> Function {
+    let mut function = Function::new([]);
+    let mut code = function.instructions();
+    for (index, global) in (0..).zip(&outline.globals).filter(|(_, global)| global.mutable) {
+        match global.initial {
+            Constant::I32(value) => code.i32_const(value).global_set(index),
+            Constant::I64(value) => code.i64_const(value).global_set(index),
+        };
+    }
+    code.local_get(2).global_set(counters.gas).i64_const(STACK_BYTES as i64).global_set(counters.stack);
+    code.local_get(0).local_get(1).call(target).global_get(counters.gas).end();
+    function
+}
+
+fn types(outline: &Outline) -> TypeSection {
+    let mut types = TypeSection::new();
+    for signature in &outline.types {
+        types.ty().function(signature.params().iter().map(integer), signature.results().iter().map(integer));
+    }
+    types.ty().function([ValType::I32, ValType::I32, ValType::I64], [ValType::I64, ValType::I64]);
+    types
+}
+
+fn memories(outline: &Outline) -> MemorySection {
+    let mut memories = MemorySection::new();
+    for pages in [outline.memory_pages as u64, 1] {
+        let (minimum, maximum) = (pages, Some(pages));
+        memories.memory(MemoryType {
+            minimum,
+            maximum,
+            memory64: false,
+            shared: false,
+            page_size_log2: None,
+        });
+    }
+    memories
+}
+
+fn globals(outline: &Outline) -> GlobalSection {
+    let mut globals = GlobalSection::new();
+    let own = outline.globals.iter().map(|global| (global.mutable, global.initial));
+    for (mutable, initial) in own.chain([(true, Constant::I64(0)); 2]) {
+        let (val_type, value) = match initial {
+            Constant::I32(value) => (ValType::I32, ConstExpr::i32_const(value)),
+            Constant::I64(value) => (ValType::I64, ConstExpr::i64_const(value)),
+        };
+        globals.global(GlobalType { val_type, mutable, shared: false }, &value);
+    }
+    globals
+}
+
+/// An accepted module has only these two value types.
+fn integer(value: &wasmparser::ValType) -> ValType {
+    if *value == wasmparser::ValType::I64 { ValType::I64 } else { ValType::I32 }
+}

@@ -1,0 +1,130 @@
+//! The ledger as one call sees it: stored items, under the call's own writes.
+
+use crate::Failure;
+use crate::limits::{MAX_READS, MAX_WRITES};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+/// A header or one entry. A header sorts just before its account's entries.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Place {
+    /// The account's id. The empty id holds the runtime's settings.
+    pub account: String,
+    /// The entry's sub-key, or `None` for the header.
+    pub entry: Option<Vec<u8>>,
+}
+
+impl Place {
+    /// An account's header.
+    pub fn header(account: &str) -> Self {
+        Self { account: account.to_owned(), entry: None }
+    }
+
+    /// One of an account's entries.
+    pub fn entry(account: &str, key: &[u8]) -> Self {
+        Self { account: account.to_owned(), entry: Some(key.to_vec()) }
+    }
+}
+
+/// New bodies, and `None` for deletions, sorted by place. A deleted entry may never have existed.
+pub type Writes = Vec<(Place, Option<Vec<u8>>)>;
+
+/// Stops a call without a result. The ledger remembers why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Abort;
+
+/// Stored items, with their bodies in the running module's layout.
+pub trait Ledger {
+    /// An item's body.
+    fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort>;
+
+    /// The sub-key and body of the account's first entry whose sub-key is greater than `after`.
+    fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort>;
+}
+
+/// Why a host function ends the call.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Interrupt {
+    #[error(transparent)]
+    Failed(#[from] Failure),
+    #[error("the ledger stopped the call")]
+    Aborted,
+}
+
+impl From<Abort> for Interrupt {
+    fn from(_: Abort) -> Self {
+        Self::Aborted
+    }
+}
+
+/// One call's view of the ledger.
+pub(crate) struct Session<'a> {
+    ledger: &'a mut dyn Ledger,
+    writable: bool,
+    changes: BTreeMap<Place, Option<Vec<u8>>>,
+    reads: usize,
+    writes: usize,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(ledger: &'a mut dyn Ledger, writable: bool) -> Self {
+        Self { ledger, writable, changes: BTreeMap::new(), reads: 0, writes: 0 }
+    }
+
+    pub fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Interrupt> {
+        count(&mut self.reads, MAX_READS, "reads")?;
+        match self.changes.get(place) {
+            Some(body) => Ok(body.clone().map(Bytes::from)),
+            None => Ok(self.ledger.get(place)?),
+        }
+    }
+
+    pub fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Interrupt> {
+        let written = self
+            .changes
+            .range((Bound::Excluded(Place::entry(account, after)), Bound::Unbounded))
+            .take_while(|(place, _)| place.account == account)
+            .find_map(|(place, body)| Some((place.entry.clone()?, Bytes::from(body.clone()?))));
+
+        // Each stored entry that this call has changed is skipped, and counts as a read.
+        let mut after = after.to_vec();
+        let stored = loop {
+            count(&mut self.reads, MAX_READS, "reads")?;
+            match self.ledger.next_entry(account, &after)? {
+                Some((key, _)) if self.changes.contains_key(&Place::entry(account, &key)) => after = key,
+                stored => break stored,
+            }
+        };
+        Ok(written.into_iter().chain(stored).min())
+    }
+
+    /// Writes an item, or deletes it.
+    pub fn put(&mut self, place: Place, body: Option<Vec<u8>>) -> Result<(), Interrupt> {
+        if !self.writable {
+            return Err(Failure::trapped("a query cannot write").into());
+        }
+        count(&mut self.writes, MAX_WRITES, "writes")?;
+        if place.entry.is_none() && body.is_none() {
+            return Err(Failure::trapped("a header cannot be deleted").into());
+        }
+        if place.entry.is_some() && self.get(&Place::header(&place.account))?.is_none() {
+            return Err(Failure::trapped("an entry needs its account's header").into());
+        }
+        self.changes.insert(place, body);
+        Ok(())
+    }
+
+    pub fn into_writes(self) -> Writes {
+        self.changes.into_iter().collect()
+    }
+}
+
+fn count(counter: &mut usize, limit: usize, what: &str) -> Result<(), Failure> {
+    *counter += 1;
+    if *counter > limit {
+        Err(Failure::Trapped(format!("a call may make at most {limit} {what}")))
+    } else {
+        Ok(())
+    }
+}

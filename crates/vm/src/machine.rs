@@ -1,0 +1,168 @@
+//! One wasmtime instance, which is put back in its initial state before every call.
+
+use crate::host::{self, Host};
+use crate::instrument::{self, cards};
+use crate::ledger::{Interrupt, Session};
+use crate::limits::MAX_INPUT_BYTES;
+use crate::{Failure, Fault, Metered, Stop, gas};
+use std::sync::Arc;
+use stepwise_abi::Reply;
+use wasmtime::{Global, InstancePre, Memory, Store, Trap, TypedFunc};
+
+/// The functions that a module exports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EntryPoint {
+    Prepare,
+    Execute,
+    Query,
+    Convert,
+    Holdings,
+    Import,
+    Export,
+}
+
+impl EntryPoint {
+    pub const ALL: [Self; 7] = [
+        Self::Prepare,
+        Self::Execute,
+        Self::Query,
+        Self::Convert,
+        Self::Holdings,
+        Self::Import,
+        Self::Export,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Prepare => "prepare",
+            Self::Execute => "execute",
+            Self::Query => "query",
+            Self::Convert => "convert",
+            Self::Holdings => "holdings",
+            Self::Import => "import",
+            Self::Export => "export",
+        }
+    }
+
+    pub fn gas_limit(self) -> u64 {
+        match self {
+            Self::Prepare => gas::PREPARE_LIMIT,
+            Self::Execute => gas::EXECUTE_LIMIT,
+            Self::Query => gas::QUERY_LIMIT,
+            Self::Convert => gas::CONVERT_LIMIT,
+            Self::Holdings => gas::HOLDINGS_LIMIT,
+            Self::Import | Self::Export => gas::ROW_LIMIT,
+        }
+    }
+}
+
+/// Takes the input's address and length and the gas. Gives the reply and the gas left.
+type Wrapper = TypedFunc<(u32, u32, i64), (u64, i64)>;
+
+pub(crate) struct Machine {
+    store: Store<Host>,
+    memory: Memory,
+    cards: Memory,
+    gas: Global,
+    stack: Global,
+    entry_points: [Option<Wrapper>; EntryPoint::ALL.len()],
+    /// The memory of a fresh instance.
+    image: Arc<[u8]>,
+}
+
+impl Machine {
+    /// Instantiates a module. Without an `image`, it takes one from its own memory.
+    pub fn new(module: &InstancePre<Host>, image: Option<Arc<[u8]>>) -> Result<Self, Fault> {
+        let mut store = Store::new(module.module().engine(), Host::default());
+        let instance = module.instantiate(&mut store).map_err(Fault::of)?;
+        let [memory, cards] = [instrument::MEMORY, instrument::CARDS]
+            .map(|name| instance.get_memory(&mut store, name).expect("the rewriter exports both memories"));
+        let [gas, stack] = [instrument::GAS, instrument::STACK]
+            .map(|name| instance.get_global(&mut store, name).expect("the rewriter exports both counters"));
+        let entry_points =
+            EntryPoint::ALL.map(|entry| instance.get_typed_func(&mut store, entry.name()).ok());
+        let image = image.unwrap_or_else(|| memory.data(&store).into());
+        store.data_mut().exports = Some((memory, gas));
+        Ok(Self { store, memory, cards, gas, stack, entry_points, image })
+    }
+
+    pub fn image(&self) -> Arc<[u8]> {
+        self.image.clone()
+    }
+
+    /// Calls an entry point on `head` followed by `tail`, as a fresh instance would.
+    #[inline]
+    pub fn call(
+        &mut self,
+        entry: EntryPoint,
+        [head, tail]: [&[u8]; 2],
+        session: Option<&mut Session>,
+    ) -> Result<Metered<&[u8]>, Stop> {
+        let length = head.len() + tail.len();
+        if length > MAX_INPUT_BYTES {
+            let reason = format!("an input may have at most {MAX_INPUT_BYTES} bytes");
+            return Ok(Metered { gas: gas::ENTRY, result: Err(Failure::Rejected(reason)) });
+        }
+        let address = self.reset_and_load(head, tail);
+        let Some(wrapper) = &self.entry_points[entry as usize] else {
+            return Err(Fault(format!("the module has no `{}`", entry.name())).into());
+        };
+        let limit = entry.gas_limit();
+        let budget = limit - gas::ENTRY - length as u64 / gas::COPIED_BYTES_PER_UNIT;
+        let arguments = (address as u32, length as u32, budget as i64);
+        match host::lent::lend(&mut self.store, session, |store| wrapper.call(store, arguments)) {
+            Ok((reply, left)) => {
+                Ok(Metered { gas: limit - left as u64, result: self.output(Reply::unpack(reply)) })
+            }
+            Err(error) => self.explain(error, limit),
+        }
+    }
+
+    /// Undoes what the last call wrote, and puts the next input at the top of memory.
+    #[inline]
+    fn reset_and_load(&mut self, head: &[u8], tail: &[u8]) -> usize {
+        let (cards, host) = self.cards.data_and_store_mut(&mut self.store);
+        cards::drain(cards, self.image.len(), &mut host.written);
+        let (memory, host) = self.memory.data_and_store_mut(&mut self.store);
+        for range in host.written.drain(..) {
+            memory[range.clone()].copy_from_slice(&self.image[range]);
+        }
+        let address = memory.len() - head.len() - tail.len();
+        memory[address..][..head.len()].copy_from_slice(head);
+        memory[address + head.len()..].copy_from_slice(tail);
+        host.written.push(address..memory.len());
+        address
+    }
+
+    #[inline]
+    fn output(&self, reply: Reply) -> Result<&[u8], Failure> {
+        let output = host::slice(self.memory.data(&self.store), (reply.address, reply.length))?;
+        if reply.rejected { Err(Failure::Rejected(crate::outcome::message(output))) } else { Ok(output) }
+    }
+
+    /// Tells the module's failures from the node's. The texts are ours, since wasmtime's may change.
+    #[cold]
+    fn explain<T>(&mut self, error: wasmtime::Error, limit: u64) -> Result<Metered<T>, Stop> {
+        let gas_left = self.gas.get(&mut self.store).unwrap_i64();
+        let stack_left = self.stack.get(&mut self.store).unwrap_i64();
+        let failure = match (error.downcast_ref::<Interrupt>(), error.downcast_ref::<Trap>()) {
+            (Some(Interrupt::Aborted), _) => return Err(Stop::Aborted),
+            (Some(Interrupt::Failed(failure)), _) => failure.clone(),
+            (_, Some(Trap::UnreachableCodeReached)) if gas_left < 0 => Failure::OutOfGas,
+            (_, Some(Trap::UnreachableCodeReached)) if stack_left < 0 => {
+                Failure::trapped("the call stack is too deep")
+            }
+            (_, Some(Trap::UnreachableCodeReached)) => Failure::trapped("unreachable code was reached"),
+            (_, Some(Trap::MemoryOutOfBounds)) => host::outside_memory(),
+            (_, Some(Trap::IntegerDivisionByZero | Trap::IntegerOverflow)) => {
+                Failure::trapped("invalid division")
+            }
+            (_, Some(Trap::TableOutOfBounds | Trap::IndirectCallToNull | Trap::BadSignature)) => {
+                Failure::trapped("invalid indirect call")
+            }
+            _ => return Err(Fault::of(error).into()),
+        };
+        let gas_left = (gas_left - gas::TRAP as i64).max(0) as u64;
+        Ok(Metered { gas: limit - gas_left, result: Err(failure) })
+    }
+}

@@ -1,0 +1,98 @@
+//! A compiled module and its pool of instances.
+
+use crate::host::{self, Host};
+use crate::limits::NATIVE_STACK_BYTES;
+use crate::machine::Machine;
+use crate::{Fault, Instance, Manifest, Refusal, check, instrument};
+use parking_lot::Mutex;
+use std::fmt;
+use std::sync::Arc;
+use stepwise_types::Hash;
+use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
+
+/// The instances that a runtime keeps for reuse.
+const MAX_IDLE_INSTANCES: usize = 128;
+
+/// Why there is no compiled module.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CompileError {
+    /// Every node refuses this module.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The module is acceptable, but this node could not compile it.
+    #[error(transparent)]
+    Fault(#[from] Fault),
+}
+
+/// A compiled module. Clones share the code and the pool.
+#[derive(Clone)]
+pub struct Runtime(Arc<Compiled>);
+
+struct Compiled {
+    hash: Hash,
+    manifest: Manifest,
+    module: InstancePre<Host>,
+    image: Arc<[u8]>,
+    idle: Mutex<Vec<Machine>>,
+}
+
+impl Runtime {
+    /// Checks, instruments and compiles a module, on the calling thread alone.
+    pub fn compile(code: &[u8]) -> Result<Self, CompileError> {
+        let (manifest, outline) = check::outline(code)?;
+        let instrumented = instrument::instrument(&outline).map_err(|error| Fault(error.to_string()))?;
+        let module = link(&instrumented).map_err(Fault::of)?;
+        let first = Machine::new(&module, None)?;
+        let (image, idle) = (first.image(), Mutex::new(vec![first]));
+        Ok(Self(Arc::new(Compiled { hash: Hash::of(code), manifest, module, image, idle })))
+    }
+
+    /// The SHA-256 of the module as it was given.
+    pub fn hash(&self) -> Hash {
+        self.0.hash
+    }
+
+    /// What the module says about itself.
+    pub fn manifest(&self) -> &Manifest {
+        &self.0.manifest
+    }
+
+    /// An instance from the pool, or a new one. Dropping it gives it back.
+    pub fn instance(&self) -> Result<Instance, Fault> {
+        let idle = self.0.idle.lock().pop();
+        let machine = idle.map_or_else(|| self.fresh_machine(), Ok)?;
+        Ok(Instance::new(self.clone(), machine))
+    }
+
+    pub(crate) fn fresh_machine(&self) -> Result<Machine, Fault> {
+        Machine::new(&self.0.module, Some(self.0.image.clone()))
+    }
+
+    pub(crate) fn give_back(&self, machine: Machine) {
+        let mut idle = self.0.idle.lock();
+        if idle.len() < MAX_IDLE_INSTANCES {
+            idle.push(machine);
+        }
+    }
+}
+
+impl fmt::Debug for Runtime {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Runtime({}, {})", self.0.manifest.name, self.0.hash)
+    }
+}
+
+pub(crate) fn link(module: &[u8]) -> wasmtime::Result<InstancePre<Host>> {
+    let mut config = Config::new();
+    config
+        .wasm_features(WasmFeatures::all(), false)
+        .wasm_features(check::FEATURES | WasmFeatures::MULTI_MEMORY | WasmFeatures::MULTI_VALUE, true)
+        .max_wasm_stack(NATIVE_STACK_BYTES)
+        .wasm_backtrace_max_frames(None)
+        .generate_address_map(false)
+        // wasmtime would use the global rayon pool. There it would delay blocks, and could steal a
+        // job that waits for this very module.
+        .parallel_compilation(false);
+    let engine = Engine::new(&config)?;
+    host::linker(&engine)?.instantiate_pre(&Module::new(&engine, module)?)
+}

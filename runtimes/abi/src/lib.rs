@@ -1,0 +1,45 @@
+//! The constants and encodings that a node and a runtime share. `docs/runtime.md` describes them.
+//!
+//! Every entry point has the type `(address: i32, length: i32) -> i64`. The host puts the input at
+//! the top of the module's memory, and the result is a [`Reply`].
+
+#![no_std]
+
+extern crate alloc;
+
+mod manifest;
+mod wire;
+
+pub use manifest::Manifest;
+pub use wire::{Holding, Imported, Item, Place, Reply, Signer, read_optional, read_short};
+pub use wire::{write_optional, write_short};
+
+/// Covers the encodings here, the accepted modules and the gas costs.
+pub const VERSION: u8 = 1;
+
+/// The custom section that holds the [`Manifest`].
+pub const MANIFEST_SECTION: &str = "stepwise";
+
+/// The module name of the host's functions.
+pub const HOST_MODULE: &str = "stepwise";
+
+/// What `get` and `next` return if there is no such item.
+pub const ABSENT: u32 = u32::MAX;
+
+/// The id of the account that holds a runtime's settings.
+pub const SETTINGS_ACCOUNT: &str = "";
+
+/// The longest account id.
+pub const MAX_ACCOUNT_BYTES: usize = 255;
+
+/// The longest sub-key of an entry. The shortest is one byte.
+pub const MAX_KEY_BYTES: usize = 64;
+
+/// The longest body of a header or an entry.
+pub const MAX_BODY_BYTES: usize = 64 << 10;
+
+/// The most that `get` or `next` writes to its buffer.
+pub const READ_BUFFER_BYTES: usize = 1 + MAX_KEY_BYTES + MAX_BODY_BYTES;
+
+/// The longest name of an asset or a bucket.
+pub const MAX_NAME_BYTES: usize = 32;

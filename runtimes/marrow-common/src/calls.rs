@@ -1,0 +1,141 @@
+//! The four calls of v1. Each has a check without state, `prepare`, and its rules, `execute`.
+
+use crate::{AccountId, Book, HoldId, Memo, check_cents};
+use serde::Deserialize;
+use stepwise_sdk::{Integer, Ledger, Places, Result, Signer, require};
+
+/// Creates an empty account that the signer owns.
+#[derive(Deserialize)]
+pub struct Open {
+    /// An id that is not in use.
+    pub account: AccountId,
+}
+
+impl Open {
+    /// Names what the call reads.
+    pub fn prepare(&self, places: &mut Places) -> Result<()> {
+        places.header(&self.account);
+        Ok(())
+    }
+
+    /// Runs the call.
+    pub fn execute<B: Book>(self, ledger: &mut Ledger<B>, signer: Signer) -> Result<()> {
+        let Signer::Member(owner) = signer else { return Err("only a member can open an account".into()) };
+        require(ledger.header(&self.account)?.is_none(), "the account id is in use")?;
+        ledger.set_header(&self.account, &B::new_account(owner))
+    }
+}
+
+/// Moves money from one of the signer's accounts to any account.
+#[derive(Deserialize)]
+#[serde(bound = "")]
+pub struct Transfer<B: Book> {
+    from: AccountId,
+    to: AccountId,
+    amount: Integer,
+    #[serde(default)]
+    currency: B::Currency,
+}
+
+impl<B: Book> Transfer<B> {
+    /// Checks the amount and names what the call reads.
+    pub fn prepare(&self, places: &mut Places) -> Result<()> {
+        places.header(&self.from);
+        places.header(&self.to);
+        prepare_money::<B>(self.currency, self.amount, places)
+    }
+
+    /// Runs the call.
+    pub fn execute(self, ledger: &mut Ledger<B>, signer: Signer) -> Result<()> {
+        let Self { from, to, amount: Integer(amount), currency } = self;
+        let mut sender = owned_account(ledger, &from, signer)?;
+        B::check_currency(ledger, currency)?;
+        let debited = B::purse(&sender, currency).debit(amount)?;
+        if from == to {
+            return Ok(());
+        }
+        let mut receiver = ledger.header(&to)?.ok_or("the receiving account does not exist")?;
+        let credited = B::purse(&receiver, currency).credit(amount);
+        B::set_purse(&mut sender, currency, debited)?;
+        B::set_purse(&mut receiver, currency, credited)?;
+        ledger.set_header(&from, &sender)?;
+        ledger.set_header(&to, &receiver)
+    }
+}
+
+/// Sets money aside in one of the signer's accounts.
+#[derive(Deserialize)]
+#[serde(bound = "")]
+pub struct PlaceHold<B: Book> {
+    account: AccountId,
+    hold: HoldId,
+    amount: Integer,
+    #[serde(default)]
+    memo: Memo,
+    #[serde(default)]
+    currency: B::Currency,
+}
+
+impl<B: Book> PlaceHold<B> {
+    /// Checks the amount and names what the call reads.
+    pub fn prepare(&self, places: &mut Places) -> Result<()> {
+        places.header(&self.account);
+        places.entry(&self.account, &self.hold.key());
+        prepare_money::<B>(self.currency, self.amount, places)
+    }
+
+    /// Runs the call.
+    pub fn execute(self, ledger: &mut Ledger<B>, signer: Signer) -> Result<()> {
+        let Self { account: id, hold, amount: Integer(amount), memo, currency } = self;
+        let mut account = owned_account(ledger, &id, signer)?;
+        B::check_currency(ledger, currency)?;
+        require(ledger.entry(&id, &hold.key())?.is_none(), "the hold id is in use")?;
+        let purse = B::purse(&account, currency).hold(amount)?;
+        B::set_purse(&mut account, currency, purse)?;
+        ledger.set_header(&id, &account)?;
+        ledger.set_entry(&id, &hold.key(), &B::new_hold(currency, amount, memo.0))
+    }
+}
+
+/// Deletes a hold and makes its money available again.
+#[derive(Deserialize)]
+#[serde(bound = "")]
+pub struct ReleaseHold<B: Book> {
+    account: AccountId,
+    hold: HoldId,
+    #[serde(default)]
+    currency: B::Currency,
+}
+
+impl<B: Book> ReleaseHold<B> {
+    /// Names what the call reads.
+    pub fn prepare(&self, places: &mut Places) -> Result<()> {
+        places.header(&self.account);
+        places.entry(&self.account, &self.hold.key());
+        Ok(())
+    }
+
+    /// Runs the call.
+    pub fn execute(self, ledger: &mut Ledger<B>, signer: Signer) -> Result<()> {
+        let (id, key) = (&self.account, self.hold.key());
+        let mut account = owned_account(ledger, id, signer)?;
+        let (currency, amount, _) = B::read_hold(&ledger.entry(id, &key)?.ok_or("the hold does not exist")?);
+        // A client that knows only the original currency must not free money that it cannot see.
+        require(currency == self.currency, "the hold is in another currency, which the call must name")?;
+        let purse = B::purse(&account, currency).release(amount);
+        B::set_purse(&mut account, currency, purse)?;
+        ledger.set_header(id, &account)?;
+        ledger.remove_entry(id, &key)
+    }
+}
+
+fn prepare_money<B: Book>(currency: B::Currency, amount: Integer, places: &mut Places) -> Result<()> {
+    B::prefetch_currency(currency, places);
+    if currency == B::Currency::default() { check_cents(amount) } else { Ok(()) }
+}
+
+fn owned_account<B: Book>(ledger: &Ledger<B>, id: &str, signer: Signer) -> Result<B::Header> {
+    let account = ledger.header(id)?.ok_or("the account does not exist")?;
+    require(signer == Signer::Member(B::owner(&account)), "the signer does not own the account")?;
+    Ok(account)
+}

@@ -1,0 +1,62 @@
+//! The calls, queries and rules that every version of Marrow shares.
+//!
+//! They are written against a [`Book`], so a call in the original currency runs the same code, and
+//! fails with the same words, before and after an upgrade. `docs/marrow.md` is the reference.
+
+#![no_std]
+
+extern crate alloc;
+
+pub mod calls;
+mod fields;
+mod purse;
+pub mod queries;
+pub mod rows;
+
+pub use fields::{AccountId, HoldId, Memo, check_cents};
+pub use purse::Purse;
+
+use serde::{Serialize, de::DeserializeOwned};
+use stepwise_sdk::{Layout, Ledger, Places, PublicKey, Result, Text};
+
+/// The code of the original currency. Its smallest unit is a cent.
+pub const ORIGINAL: &str = "MRW";
+
+/// The bucket of a hold's own amount. It repeats what its header reports as `held`.
+pub const HOLD_BUCKET: &str = "hold";
+
+/// How one version of Marrow keeps accounts (headers) and holds (entries).
+pub trait Book: Layout + Sized {
+    /// What the `currency` field of a call holds. The default is the original currency.
+    type Currency: Copy + Default + PartialEq + DeserializeOwned;
+
+    /// An account without money.
+    fn new_account(owner: PublicKey) -> Self::Header;
+
+    /// The only key that may spend from an account.
+    fn owner(account: &Self::Header) -> PublicKey;
+
+    /// An account's money in one currency.
+    fn purse(account: &Self::Header, currency: Self::Currency) -> Purse;
+
+    /// Replaces an account's money in one currency. It can only fail for a currency new to the account.
+    fn set_purse(account: &mut Self::Header, currency: Self::Currency, purse: Purse) -> Result<()>;
+
+    /// A hold.
+    fn new_hold(currency: Self::Currency, amount: u128, memo: Text) -> Self::Entry;
+
+    /// A hold's currency, amount and memo.
+    fn read_hold(hold: &Self::Entry) -> (Self::Currency, u128, &Text);
+
+    /// Fails unless the currency exists.
+    fn check_currency(ledger: &Ledger<Self>, currency: Self::Currency) -> Result<()>;
+
+    /// Names what `check_currency` reads.
+    fn prefetch_currency(currency: Self::Currency, places: &mut Places);
+
+    /// An account as a row of an export or an answer.
+    fn account_row(id: &str, account: &Self::Header) -> impl Serialize;
+
+    /// A hold as a row of an export or an answer.
+    fn hold_row<'a>(account: &'a str, id: HoldId, hold: &'a Self::Entry) -> impl Serialize;
+}

@@ -1,0 +1,134 @@
+//! Variants of Marrow v2 for tests. A build has one feature, and is named `marrow-v2-FEATURE`.
+//!
+//! A marked item is an account with exactly 424242 cents available, or a hold of that amount.
+//!
+//! | Feature | Differs from v2 in that |
+//! |---|---|
+//! | `trap-one` | converting a marked item panics |
+//! | `loop-one` | converting a marked item never ends |
+//! | `lose-cent` | converting a marked item loses a cent |
+//! | `swap-buckets` | converting an account swaps its available and held cents |
+//! | `swap-owner` | converting an account reverses its owner's key, which holdings cannot show |
+//! | `fail-all` | every conversion fails |
+//! | `trap-transfer` | every transfer panics |
+//! | `repair` | it also audits layout 1 itself; it has no bug |
+//! | `logic` | it converts nothing, and refuses to open an id that starts with `reserved-` |
+//! | `padded` | converting an account does about 120 µs of extra work |
+//! | `slow` | every conversion does extra work, at far more time per gas for a hold than for an account |
+
+#![no_std]
+
+extern crate alloc;
+
+mod work;
+
+use alloc::string::String;
+use core::hint::black_box;
+use marrow_common::rows::Row;
+use marrow_v1::LayoutV1;
+use marrow_v2::{Account, Call, Currency, Hold, LayoutV2, MarrowV2, Query};
+use stepwise_sdk::{Imported, Integer, Ledger, Places, Record, Result, Runtime, Signer, Upgrade, require};
+
+#[cfg(feature = "logic")]
+stepwise_sdk::export_runtime!(Variant);
+#[cfg(not(feature = "logic"))]
+stepwise_sdk::export_runtime!(Variant, converts);
+
+const MARK: Integer = Integer(424_242);
+
+macro_rules! name_of {
+    ($($feature:literal),*) => {
+        $(if cfg!(feature = $feature) { concat!("marrow-v2-", $feature) } else)* { "marrow-v2-plain" }
+    };
+}
+
+/// v2, with whatever the enabled feature changes.
+pub struct Variant;
+
+impl Runtime for Variant {
+    #[rustfmt::skip]
+    const NAME: &str = name_of!(
+        "trap-one", "loop-one", "lose-cent", "swap-buckets", "swap-owner", "fail-all", "trap-transfer",
+        "repair", "logic", "padded", "slow"
+    );
+    type Layout = LayoutV2;
+    type Call = Call;
+    type Query = Query;
+    type Row = Row;
+
+    fn prepare(call: &Call, places: &mut Places) -> Result<()> {
+        MarrowV2::prepare(call, places)
+    }
+
+    fn execute(ledger: &mut Ledger<LayoutV2>, signer: Signer, call: Call) -> Result<()> {
+        match &call {
+            Call::Transfer(_) if cfg!(feature = "trap-transfer") => panic!("planted bug in transfer"),
+            Call::Open(open) if cfg!(feature = "logic") && open.account.starts_with("reserved-") => {
+                Err("ids that start with `reserved-` cannot be opened".into())
+            }
+            _ => MarrowV2::execute(ledger, signer, call),
+        }
+    }
+
+    fn query(ledger: &Ledger<LayoutV2>, query: Query) -> Result<String> {
+        MarrowV2::query(ledger, query)
+    }
+
+    fn import(header: Option<Account>, row: Row) -> Result<Imported<LayoutV2>> {
+        MarrowV2::import(header, row)
+    }
+
+    fn export(record: Record<LayoutV2>) -> Result<String> {
+        MarrowV2::export(record)
+    }
+}
+
+impl Upgrade for Variant {
+    type Previous = LayoutV1;
+    const AUDITS_PREVIOUS: bool = cfg!(feature = "repair");
+
+    fn convert_header(mut old: marrow_v1::Account) -> Result<Account> {
+        spoil(&mut old.available)?;
+        if cfg!(feature = "swap-buckets") {
+            (old.available, old.held) = (old.held, old.available);
+        }
+        if cfg!(feature = "swap-owner") {
+            old.owner.0.reverse();
+        }
+        if cfg!(feature = "padded") {
+            work::ordinary(work::PADDING_ROUNDS);
+        }
+        if cfg!(feature = "slow") {
+            work::ordinary(work::ORDINARY_ROUNDS);
+        }
+        MarrowV2::convert_header(old)
+    }
+
+    fn convert_entry(key: &[u8], mut old: marrow_v1::Hold) -> Result<Hold> {
+        spoil(&mut old.amount)?;
+        if cfg!(feature = "slow") {
+            work::slow(work::SLOW_ROUNDS);
+        }
+        MarrowV2::convert_entry(key, old)
+    }
+
+    fn convert_setting(key: &[u8], old: ()) -> Result<Currency> {
+        MarrowV2::convert_setting(key, old)
+    }
+}
+
+/// The bugs that accounts and holds share.
+fn spoil(amount: &mut Integer) -> Result<()> {
+    if *amount == MARK {
+        if cfg!(feature = "trap-one") {
+            panic!("planted bug: cannot convert {} cents", amount.0);
+        }
+        if cfg!(feature = "loop-one") {
+            while black_box(true) {}
+        }
+        if cfg!(feature = "lose-cent") {
+            amount.0 -= 1;
+        }
+    }
+    require(!cfg!(feature = "fail-all"), "planted bug: nothing converts")
+}

@@ -1,0 +1,66 @@
+//! The entry points, from text and stored bytes to an author's types and back. A module and a native
+//! test both go through here.
+
+use crate::ledger::{Storage, decode, encode};
+use crate::{Holdings, Layout, Ledger, Places, Record, Result, Runtime, Signer, Upgrade, json};
+use alloc::{string::String, vec::Vec};
+use stepwise_abi::{self as abi, Item};
+
+pub(crate) fn prepare<R: Runtime>(call: &str) -> Result<Vec<u8>> {
+    let mut places = Places(Some(Vec::with_capacity(128)));
+    R::prepare(&json::from_str(call)?, &mut places)?;
+    Ok(places.0.unwrap_or_default())
+}
+
+pub(crate) fn execute<R: Runtime>(storage: &mut dyn Storage, signer: Signer, call: &str) -> Result<()> {
+    let call = json::from_str(call)?;
+    // Operators' calls are not admitted, and a member's may have been admitted by older code.
+    R::prepare(&call, &mut Places(None))?;
+    R::execute(&mut Ledger::new(storage), signer, call)
+}
+
+pub(crate) fn query<R: Runtime>(storage: &mut dyn Storage, request: &str) -> Result<String> {
+    R::query(&Ledger::new(storage), json::from_str(request)?)
+}
+
+pub(crate) fn import<R: Runtime>(header: Option<&[u8]>, row: &str) -> Result<Vec<u8>> {
+    let imported = R::import(header.map(decode).transpose()?, json::from_row(row)?)?;
+    let header = encode(&imported.header)?;
+    let entry = imported.entry.map(|(key, entry)| encode(&entry).map(|body| (key, body))).transpose()?;
+    let mut out = Vec::with_capacity(256);
+    abi::Imported { header: &header, entry: entry.as_ref().map(|(key, body)| (&key[..], &body[..])) }
+        .write(&mut out);
+    Ok(out)
+}
+
+pub(crate) fn export<R: Runtime>(account: &str, item: Item, body: &[u8]) -> Result<String> {
+    R::export(match (item.settings, item.entry) {
+        (false, None) => Record::Header(account, decode(body)?),
+        (false, Some(key)) => Record::Entry(account, key, decode(body)?),
+        (true, None) => return Ok(String::new()),
+        (true, Some(key)) => Record::Setting(key, decode(body)?),
+    })
+}
+
+#[inline]
+pub(crate) fn convert<U: Upgrade>(item: Item, old: &[u8]) -> Result<Vec<u8>> {
+    match (item.settings, item.entry) {
+        (false, None) => encode(&U::convert_header(decode(old)?)?),
+        (false, Some(key)) => encode(&U::convert_entry(key, decode(old)?)?),
+        (true, None) => Ok(Vec::new()),
+        (true, Some(key)) => encode(&U::convert_setting(key, decode(old)?)?),
+    }
+}
+
+#[inline]
+pub(crate) fn holdings<L: Layout>(item: Item, body: &[u8]) -> Result<Vec<u8>> {
+    let mut holdings = Holdings(Vec::with_capacity(128));
+    match (item.settings, item.entry) {
+        (false, None) => L::header_holdings(&decode(body)?, &mut holdings),
+        (false, Some(key)) => L::entry_holdings(key, &decode(body)?, &mut holdings),
+        (true, None) => {}
+        // A setting holds no money, but one that cannot be read must not pass as converted.
+        (true, Some(_)) => drop(decode::<L::Setting>(body)?),
+    }
+    Ok(holdings.0)
+}

@@ -1,0 +1,104 @@
+//! Typed access to stored records.
+
+use crate::{Layout, Result, require};
+use alloc::vec::Vec;
+use borsh::{BorshDeserialize, BorshSerialize};
+use core::marker::PhantomData;
+use stepwise_abi::{Place, SETTINGS_ACCOUNT};
+
+/// Where bodies are kept: with the host, or in memory for a test.
+pub(crate) trait Storage {
+    fn get(&self, place: Place) -> Option<Vec<u8>>;
+    fn next(&self, account: &str, after: &[u8]) -> Option<(Vec<u8>, Vec<u8>)>;
+    /// Writes a body, or deletes it.
+    fn put(&mut self, place: Place, body: Option<&[u8]>);
+}
+
+/// The ledger, as one call or query sees it. A call reads its own writes.
+///
+/// Account ids have 1 to 255 bytes, and keys 1 to 64. Accounts cannot be deleted.
+pub struct Ledger<'a, L> {
+    storage: &'a mut dyn Storage,
+    layout: PhantomData<L>,
+}
+
+impl<'a, L: Layout> Ledger<'a, L> {
+    pub(crate) fn new(storage: &'a mut dyn Storage) -> Self {
+        Self { storage, layout: PhantomData }
+    }
+
+    /// An account's header, if the account exists.
+    pub fn header(&self, account: &str) -> Result<Option<L::Header>> {
+        self.read(Place { account: named(account)?, entry: None })
+    }
+
+    /// Creates an account or replaces its header.
+    pub fn set_header(&mut self, account: &str, header: &L::Header) -> Result<()> {
+        self.write(Place { account: named(account)?, entry: None }, header)
+    }
+
+    /// One of an account's entries.
+    pub fn entry(&self, account: &str, key: &[u8]) -> Result<Option<L::Entry>> {
+        self.read(entry_at(named(account)?, key)?)
+    }
+
+    /// The account's first entry whose sub-key is greater than `after`. An empty `after` starts a listing.
+    pub fn next_entry(&self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, L::Entry)>> {
+        self.storage.next(named(account)?, after).map(|(key, body)| Ok((key, decode(&body)?))).transpose()
+    }
+
+    /// Writes an entry of an existing account.
+    pub fn set_entry(&mut self, account: &str, key: &[u8], entry: &L::Entry) -> Result<()> {
+        self.write(entry_at(named(account)?, key)?, entry)
+    }
+
+    /// Deletes an entry of an existing account.
+    pub fn remove_entry(&mut self, account: &str, key: &[u8]) -> Result<()> {
+        self.storage.put(entry_at(named(account)?, key)?, None);
+        Ok(())
+    }
+
+    /// A setting.
+    pub fn setting(&self, key: &[u8]) -> Result<Option<L::Setting>> {
+        self.read(entry_at(SETTINGS_ACCOUNT, key)?)
+    }
+
+    /// Writes a setting. Settings are the entries of the account with the empty id, whose header
+    /// has an empty body and is created by the first write.
+    pub fn set_setting(&mut self, key: &[u8], setting: &L::Setting) -> Result<()> {
+        let header = Place { account: SETTINGS_ACCOUNT, entry: None };
+        if self.storage.get(header).is_none() {
+            self.storage.put(header, Some(&[]));
+        }
+        self.write(entry_at(SETTINGS_ACCOUNT, key)?, setting)
+    }
+
+    fn read<T: BorshDeserialize>(&self, place: Place) -> Result<Option<T>> {
+        self.storage.get(place).map(|body| decode(&body)).transpose()
+    }
+
+    fn write(&mut self, place: Place, record: &impl BorshSerialize) -> Result<()> {
+        self.storage.put(place, Some(&encode(record)?));
+        Ok(())
+    }
+}
+
+fn named(account: &str) -> Result<&str> {
+    require(account != SETTINGS_ACCOUNT, "an account id cannot be empty").map(|()| account)
+}
+
+fn entry_at<'a>(account: &'a str, key: &'a [u8]) -> Result<Place<'a>> {
+    require(!key.is_empty(), "a key cannot be empty").map(|()| Place { account, entry: Some(key) })
+}
+
+#[inline]
+pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T> {
+    borsh::from_slice(body).map_err(|_| "a stored record does not match its layout".into())
+}
+
+#[inline]
+pub(crate) fn encode(record: &impl BorshSerialize) -> Result<Vec<u8>> {
+    let mut body = Vec::with_capacity(128);
+    record.serialize(&mut body).map_err(|_| "a record cannot be stored")?;
+    Ok(body)
+}

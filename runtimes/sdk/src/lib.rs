@@ -1,0 +1,199 @@
+//! Write a Stepwise runtime in plain Rust.
+//!
+//! Describe the stored records with a [`Layout`] and the rules with a [`Runtime`]. If the layout is
+//! new, add an [`Upgrade`]. [`export_runtime!`] turns them into a module, and `testing` runs them
+//! natively. `docs/runtime.md` has an example.
+
+#![cfg_attr(target_arch = "wasm32", no_std)]
+
+extern crate alloc;
+
+mod dispatch;
+mod error;
+#[doc(hidden)]
+#[cfg(target_arch = "wasm32")]
+pub mod guest;
+pub mod json;
+mod ledger;
+#[cfg(not(target_arch = "wasm32"))]
+pub mod testing;
+mod values;
+
+pub use error::{Error, Result, require};
+pub use ledger::Ledger;
+pub use values::{Integer, PublicKey, Text};
+
+use alloc::{string::String, vec::Vec};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::de::DeserializeOwned;
+use stepwise_abi as abi;
+
+/// The records that a runtime stores, each in Borsh and at most 64 KiB.
+pub trait Layout {
+    /// Changes whenever a record's stored form does, and only upwards.
+    const VERSION: u16;
+    /// Every account has one.
+    type Header: BorshSerialize + BorshDeserialize;
+    /// An account has any number, each under a sub-key.
+    type Entry: BorshSerialize + BorshDeserialize;
+    /// A record that belongs to no account, under a key. Use `()` if there are none.
+    type Setting: BorshSerialize + BorshDeserialize;
+
+    /// Reports the money in a header. The host refuses a conversion that changes it.
+    fn header_holdings(header: &Self::Header, holdings: &mut Holdings);
+
+    /// Reports the money in an entry.
+    fn entry_holdings(key: &[u8], entry: &Self::Entry, holdings: &mut Holdings);
+}
+
+/// A ledger's rules. They only ever see records of their own layout.
+pub trait Runtime {
+    /// A name for people: 1 to 32 printable ASCII characters, without spaces.
+    const NAME: &str;
+    /// What is stored.
+    type Layout: Layout;
+    /// What a transaction's JSON holds.
+    type Call: DeserializeOwned;
+    /// What a query's JSON holds.
+    type Query: DeserializeOwned;
+    /// One line of an imported file.
+    type Row: DeserializeOwned;
+
+    /// Checks what can be checked without state, and names the items that the call will read.
+    /// It runs at admission, and again before `execute`.
+    fn prepare(call: &Self::Call, places: &mut Places) -> Result<()>;
+
+    /// Runs a call. If it fails, none of its writes happen.
+    fn execute(ledger: &mut Ledger<Self::Layout>, signer: Signer, call: Self::Call) -> Result<()>;
+
+    /// Answers a query with JSON text, from [`json::to_string`].
+    fn query(ledger: &Ledger<Self::Layout>, query: Self::Query) -> Result<String>;
+
+    /// Applies a row to its account's header. The host gives an account's own row before its others.
+    fn import(header: Option<Header<Self>>, row: Self::Row) -> Result<Imported<Self::Layout>>;
+
+    /// A record as a JSON row.
+    fn export(record: Record<Self::Layout>) -> Result<String>;
+}
+
+/// Converts the previous layout, one record at a time. The host decides when.
+///
+/// A record whose conversion fails, or changes its holdings, is parked intact until a repair.
+pub trait Upgrade: Runtime {
+    /// The layout that is being replaced.
+    type Previous: Layout;
+    /// For a repair: judge old records by this module's copy of `Previous`, not by the old module.
+    const AUDITS_PREVIOUS: bool = false;
+
+    /// Converts a header.
+    fn convert_header(old: <Self::Previous as Layout>::Header) -> Result<Header<Self>>;
+
+    /// Converts an entry, which keeps its sub-key.
+    fn convert_entry(key: &[u8], old: <Self::Previous as Layout>::Entry) -> Result<Entry<Self>>;
+
+    /// Converts a setting, which keeps its key.
+    fn convert_setting(key: &[u8], old: <Self::Previous as Layout>::Setting) -> Result<Setting<Self>>;
+}
+
+/// A runtime's header type.
+pub type Header<R> = <<R as Runtime>::Layout as Layout>::Header;
+/// A runtime's entry type.
+pub type Entry<R> = <<R as Runtime>::Layout as Layout>::Entry;
+/// A runtime's setting type.
+pub type Setting<R> = <<R as Runtime>::Layout as Layout>::Setting;
+
+/// Who authorized a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signer {
+    /// The member who signed the transaction.
+    Member(PublicKey),
+    /// More than two-thirds of the operators.
+    Operators,
+}
+
+/// A stored record, with its place.
+pub enum Record<'a, L: Layout> {
+    /// An account's id and header.
+    Header(&'a str, L::Header),
+    /// An account's id, a sub-key and the entry.
+    Entry(&'a str, &'a [u8], L::Entry),
+    /// A key and its setting.
+    Setting(&'a [u8], L::Setting),
+}
+
+/// What one imported row does to its account.
+pub struct Imported<L: Layout> {
+    /// The header, with the row applied.
+    pub header: L::Header,
+    /// The sub-key and entry that the row adds. The host refuses a second one with the same sub-key.
+    pub entry: Option<(Vec<u8>, L::Entry)>,
+}
+
+/// The money in one record.
+pub struct Holdings(Vec<u8>);
+
+impl Holdings {
+    /// Adds a count of the smallest unit that `asset` had when it was created.
+    /// Both names have 1 to 32 printable ASCII characters, without spaces.
+    #[inline(always)]
+    pub fn add(&mut self, asset: impl AsRef<[u8]>, bucket: &str, amount: u128) {
+        if amount != 0 {
+            abi::Holding { asset: asset.as_ref(), bucket: bucket.as_bytes(), amount }.write(&mut self.0);
+        }
+    }
+}
+
+/// The items that a call will read, so that the node can fetch them early. It is only a hint.
+pub struct Places(Option<Vec<u8>>);
+
+impl Places {
+    /// Names an account's header.
+    pub fn header(&mut self, account: &str) {
+        self.add(abi::Place { account, entry: None });
+    }
+
+    /// Names an entry.
+    pub fn entry(&mut self, account: &str, key: &[u8]) {
+        self.add(abi::Place { account, entry: Some(key) });
+    }
+
+    /// Names a setting.
+    pub fn setting(&mut self, key: &[u8]) {
+        self.entry(abi::SETTINGS_ACCOUNT, key);
+    }
+
+    fn add(&mut self, place: abi::Place) {
+        if let Some(out) = &mut self.0 {
+            place.write(out);
+        }
+    }
+}
+
+/// Makes the crate a module: `export_runtime!(Rules)`, or `export_runtime!(Rules, converts)` if
+/// `Rules` is also an [`Upgrade`]. It does nothing in a native build.
+#[macro_export]
+macro_rules! export_runtime {
+    ($runtime:ty) => {
+        $crate::export_runtime!(@ $runtime, manifest, holdings);
+    };
+    ($runtime:ty, converts) => {
+        $crate::export_runtime!(@ $runtime, upgrade_manifest, upgrade_holdings, convert);
+    };
+    (@ $runtime:ty, $manifest:ident, $holdings:ident $(, $convert:ident)?) => {
+        #[cfg(target_arch = "wasm32")]
+        const _: () = {
+            #[used]
+            #[unsafe(link_section = "stepwise")]
+            static MANIFEST: $crate::guest::ManifestBytes = $crate::guest::$manifest::<$runtime>();
+            $crate::export_runtime!(@entries $runtime: prepare = prepare, execute = execute, query = query,
+                import = import, export = export, holdings = $holdings $(, convert = $convert)?);
+        };
+    };
+    (@entries $runtime:ty: $($name:ident = $function:ident),*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(address: *const u8, length: usize) -> u64 {
+            // SAFETY: only the host calls this, as the ABI describes.
+            unsafe { $crate::guest::enter(address, length, $crate::guest::$function::<$runtime>) }
+        }
+    )*};
+}

@@ -1,0 +1,122 @@
+//! Runs a runtime natively, on a ledger in memory. It has no gas, and a panic is a panic.
+
+use crate::ledger::Storage;
+use crate::{Layout, Result, Runtime, Signer, Upgrade, dispatch, require};
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::ops::Bound;
+use stepwise_abi::{self as abi, Item, Place};
+
+/// A ledger under the rules of `R`.
+pub struct TestLedger<R> {
+    items: Items,
+    runtime: PhantomData<R>,
+}
+
+/// Bodies by account and sub-key. A header's sub-key is empty.
+#[derive(Clone, Default)]
+struct Items(BTreeMap<(String, Vec<u8>), Vec<u8>>);
+
+impl<R> Default for TestLedger<R> {
+    fn default() -> Self {
+        Self { items: Items::default(), runtime: PhantomData }
+    }
+}
+
+impl<R: Runtime> TestLedger<R> {
+    /// Imports one JSON row of `account`.
+    pub fn import(&mut self, account: &str, row: &str) -> Result<()> {
+        let header = Place { account, entry: None };
+        let output = dispatch::import::<R>(self.items.get(header).as_deref(), row)?;
+        let imported = abi::Imported::read(&output).ok_or("a key or a record is too long")?;
+        let entry = imported.entry.map(|(key, body)| (Place { account, entry: Some(key) }, body));
+        require(entry.is_none_or(|(place, _)| self.items.get(place).is_none()), "duplicate row")?;
+        for (place, body) in [(header, imported.header)].into_iter().chain(entry) {
+            self.items.put(place, Some(body));
+        }
+        Ok(())
+    }
+
+    /// Admits and runs a call. If it fails, nothing changes.
+    pub fn call(&mut self, signer: Signer, call: &str) -> Result<()> {
+        dispatch::prepare::<R>(call)?;
+        let mut items = self.items.clone();
+        dispatch::execute::<R>(&mut items, signer, call)?;
+        self.items = items;
+        Ok(())
+    }
+
+    /// Answers a query.
+    pub fn query(&self, request: &str) -> Result<String> {
+        dispatch::query::<R>(&mut self.items.clone(), request)
+    }
+
+    /// Every row, in order of account and sub-key.
+    pub fn export(&self) -> Result<Vec<String>> {
+        let rows = self.stored().map(|(account, item, body)| dispatch::export::<R>(account, item, body));
+        rows.filter(|row| !row.as_ref().is_ok_and(String::is_empty)).collect()
+    }
+
+    /// A copy of the ledger after the migration to `U`. It fails where a chain would park an item.
+    pub fn upgrade<U: Upgrade<Previous = R::Layout>>(&self) -> Result<TestLedger<U>> {
+        let mut upgraded = TestLedger::default();
+        for (account, item, old) in self.stored() {
+            let new = dispatch::convert::<U>(item, old)?;
+            if totals::<R::Layout>(item, old)? != totals::<U::Layout>(item, &new)? {
+                return Err(format!("the conversion changes holdings in account {account:?}").into());
+            }
+            upgraded.items.put(Place { account, entry: item.entry }, Some(&new));
+        }
+        Ok(upgraded)
+    }
+
+    fn stored(&self) -> impl Iterator<Item = (&str, Item<'_>, &[u8])> {
+        self.items.0.iter().map(|((account, key), body)| {
+            let entry = (!key.is_empty()).then_some(key.as_slice());
+            let item = Item { layout: R::Layout::VERSION, settings: account == abi::SETTINGS_ACCOUNT, entry };
+            (account.as_str(), item, body.as_slice())
+        })
+    }
+}
+
+/// An item's holdings by asset and bucket.
+fn totals<L: Layout>(item: Item, body: &[u8]) -> Result<BTreeMap<[Vec<u8>; 2], u128>> {
+    let output = dispatch::holdings::<L>(item, body)?;
+    let mut rest = output.as_slice();
+    let mut totals = BTreeMap::new();
+    while !rest.is_empty() {
+        let holding = abi::Holding::read(&mut rest).ok_or("an asset or a bucket has an invalid name")?;
+        *totals.entry([holding.asset.to_vec(), holding.bucket.to_vec()]).or_default() += holding.amount;
+    }
+    Ok(totals)
+}
+
+fn key_of(place: Place) -> (String, Vec<u8>) {
+    let key = place.entry.unwrap_or_default();
+    assert!(place.account.len() <= abi::MAX_ACCOUNT_BYTES, "an account id is too long");
+    assert!(key.len() <= abi::MAX_KEY_BYTES, "a sub-key is too long");
+    (place.account.to_owned(), key.to_vec())
+}
+
+/// It panics where the host would trap.
+impl Storage for Items {
+    fn get(&self, place: Place) -> Option<Vec<u8>> {
+        self.0.get(&key_of(place)).cloned()
+    }
+
+    fn next(&self, account: &str, after: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+        let start = Bound::Excluded(key_of(Place { account, entry: Some(after) }));
+        let ((owner, key), body) = self.0.range((start, Bound::Unbounded)).next()?;
+        (owner == account).then(|| (key.clone(), body.clone()))
+    }
+
+    fn put(&mut self, place: Place, body: Option<&[u8]>) {
+        let has_header = self.get(Place { entry: None, ..place }).is_some();
+        assert!(place.entry.is_none() || has_header, "an entry needs its account's header");
+        assert!(body.is_none_or(|body| body.len() <= abi::MAX_BODY_BYTES), "a record is too long");
+        match body {
+            Some(body) => self.0.insert(key_of(place), body.to_vec()),
+            None => self.0.remove(&key_of(place)),
+        };
+    }
+}
