@@ -1,1 +1,41 @@
 //! Applies a block: governance, migration and transactions.
+//!
+//! A block's result is a pure function of the parent [`State`] and the block. The crate has no clock
+//! or socket, and thread count never shows in a result. A block runs in this order:
+//!
+//! 1. If it is the authorized height, the new code takes over.
+//! 2. The sweep converts stored items, for as many steps as the header states.
+//! 3. Governance messages take effect.
+//! 4. Transactions run. An item of the old layout is converted before their logic sees it.
+//!
+//! The first two depend on the parent alone, so a [`Draft`] computes them ahead of the proposal.
+
+mod ballots;
+mod calls;
+mod conversion;
+mod draft;
+mod error;
+mod execution;
+mod governance;
+pub mod item;
+mod ledger;
+mod migration;
+mod recent;
+mod records;
+mod replay;
+mod runtimes;
+mod state;
+mod sweep;
+mod system;
+mod trial;
+pub mod weight;
+
+pub use ballots::{Ballots, OpenMotion};
+pub use conversion::{Conversion, Converted, Converter};
+pub use draft::{Applied, Draft, Proposal};
+pub use error::{ApplyError, Fault, MessageError, QueryError, Rejection};
+pub use migration::{Cursor, Migration, Parked, Pause};
+pub use replay::Replay;
+pub use runtimes::Runtimes;
+pub use state::State;
+pub use system::{Ended, Ending, Pending, System};

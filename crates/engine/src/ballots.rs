@@ -1,0 +1,105 @@
+//! Counts operators' approvals until a motion has more than two-thirds.
+
+use crate::MessageError::{self, Early, Invalid, Stale};
+use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_types::{
+    Hash, Height, PublicKey, Signature, encode,
+    governance::{Approval, Motion},
+    limits::{MAX_MOTION_BYTES, MAX_OPEN_APPROVALS},
+    quorum,
+};
+
+/// The motions that compete for the next sequence number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ballots {
+    /// The number of motions decided so far, and so the sequence number of the next.
+    pub sequence: u64,
+    /// Those with at least one approval.
+    pub open: Vec<OpenMotion>,
+}
+
+/// A motion and its approvals so far.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenMotion {
+    /// The motion.
+    pub motion: Motion,
+    /// Who approved, with their signatures.
+    pub approvals: Vec<(PublicKey, Signature)>,
+}
+
+impl OpenMotion {
+    fn is_approved_by(&self, operator: &PublicKey) -> bool {
+        self.approvals.iter().any(|(key, _)| key == operator)
+    }
+}
+
+impl Ballots {
+    /// Whether block `height` can count the approval.
+    pub(crate) fn check(
+        &self,
+        approval: &Approval,
+        chain_id: &Hash,
+        operators: &[PublicKey],
+        height: Height,
+    ) -> Result<(), MessageError> {
+        let Approval { motion, operator, .. } = approval;
+        if motion.chain_id != *chain_id {
+            return Err(Invalid(format!("the motion is for chain {}, not {chain_id}", motion.chain_id)));
+        }
+        if !operators.contains(operator) {
+            return Err(Invalid(format!("{operator} is not an operator key")));
+        }
+        if encode(motion).len() > MAX_MOTION_BYTES {
+            return Err(Invalid(format!("the motion is longer than the limit of {MAX_MOTION_BYTES} bytes")));
+        }
+        if !approval.is_signed() {
+            return Err(Invalid("the signature does not match the operator and the motion".into()));
+        }
+        if motion.sequence < self.sequence {
+            return Err(Stale(format!("motion {} is decided; the next is {}", motion.sequence, self.sequence)));
+        }
+        if motion.expires < height {
+            return Err(Stale(format!("the motion expired at height {}", motion.expires)));
+        }
+        if motion.sequence > self.sequence {
+            return Err(Early(format!("motion {} must be decided first", self.sequence)));
+        }
+        if self.find(motion).is_some_and(|index| self.open[index].is_approved_by(operator)) {
+            return Err(Stale("this approval is on chain already".into()));
+        }
+        // An operator at the limit can still join others, or no motion might ever pass again.
+        let started = self.open.iter().filter(|open| open.approvals[0].0 == *operator).count();
+        if started >= MAX_OPEN_APPROVALS && self.find(motion).is_none() {
+            return Err(Early(format!("an operator may be the first to approve {MAX_OPEN_APPROVALS} open motions")));
+        }
+        Ok(())
+    }
+
+    /// Whether a checked approval is the one that passes its motion.
+    pub(crate) fn would_decide(&self, approval: &Approval, operators: usize) -> bool {
+        self.find(&approval.motion).map_or(0, |index| self.open[index].approvals.len()) + 1 >= quorum(operators)
+    }
+
+    /// Counts a checked approval. If that passes the motion, its rivals are dropped.
+    pub(crate) fn count(&mut self, approval: &Approval, operators: usize) -> Option<OpenMotion> {
+        let decides = self.would_decide(approval, operators);
+        let index = self.find(&approval.motion).unwrap_or_else(|| {
+            self.open.push(OpenMotion { motion: approval.motion.clone(), approvals: Vec::new() });
+            self.open.len() - 1
+        });
+        self.open[index].approvals.push((approval.operator, approval.signature));
+        decides.then(|| {
+            self.sequence += 1;
+            std::mem::take(&mut self.open).swap_remove(index)
+        })
+    }
+
+    /// Drops the motions that no block after `height` can count.
+    pub(crate) fn expire(&mut self, height: Height) {
+        self.open.retain(|open| open.motion.expires > height);
+    }
+
+    fn find(&self, motion: &Motion) -> Option<usize> {
+        self.open.iter().position(|open| open.motion == *motion)
+    }
+}

@@ -1,0 +1,125 @@
+//! Runs a block's calls in order, and weighs them.
+
+use crate::{
+    Fault,
+    error::clipped,
+    ledger::{Halted, Ledger, Stored, Written},
+    weight,
+};
+use rayon::prelude::*;
+use stepwise_types::Outcome;
+use stepwise_vm::{Instance, Place, Runtime, Signer, Stop};
+
+/// Calls that are prepared together. It bounds the work between two checks of weight or time.
+pub(crate) const BATCH: usize = 1024;
+
+/// The calls of one block, on top of its stored accounts.
+pub(crate) struct Calls<'a> {
+    runtime: &'a Runtime,
+    instance: Instance,
+    ledger: Ledger<'a>,
+    /// The weight of the calls so far.
+    pub weight: u64,
+    /// The most that they may weigh.
+    room: u64,
+}
+
+/// A call whose items are loaded.
+pub(crate) struct Prepared<'c> {
+    call: &'c str,
+    gas: u64,
+    places: Vec<Place>,
+}
+
+/// Why a call stays out of the block. It has no outcome, and may run in a later one.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Deferred {
+    #[error("it needs an item of account {0:?} that waits for a repair")]
+    Parked(String),
+    #[error("its weight of {0} does not fit")]
+    TooHeavy(u64),
+}
+
+impl<'a> Calls<'a> {
+    pub fn new(runtime: &'a Runtime, stored: Stored<'a>, room: u64) -> Result<Self, Fault> {
+        Ok(Self { runtime, instance: runtime.instance()?, ledger: Ledger::new(stored), weight: 0, room })
+    }
+
+    /// Asks the runtime what each call will touch, and loads it, on all cores.
+    pub fn prepare<'c>(&mut self, calls: &[&'c str]) -> Result<Vec<Prepared<'c>>, Fault> {
+        let prepared = for_each_call(self.runtime, calls, |instance, call| {
+            let hint = instance.prepare(call)?;
+            // A call that fails here fails again when it runs, and that is its outcome.
+            Ok(Prepared { call, gas: hint.gas, places: hint.result.unwrap_or_default() })
+        })?;
+        self.ledger.prefetch(prepared.iter().flat_map(|call| &call.places))?;
+        Ok(prepared)
+    }
+
+    /// Runs a call that was not prepared.
+    pub fn run_alone(&mut self, signer: Signer, call: &str) -> Result<Result<Outcome, Deferred>, Fault> {
+        self.run(signer, &Prepared { call, gas: 0, places: Vec::new() })
+    }
+
+    /// Runs the block's next call.
+    pub fn run(&mut self, signer: Signer, prepared: &Prepared<'_>) -> Result<Result<Outcome, Deferred>, Fault> {
+        let deferred = match self.try_run(signer, prepared) {
+            Ok(Ok(outcome)) => return Ok(Ok(outcome)),
+            Ok(Err(weight)) => Deferred::TooHeavy(weight),
+            Err(Halted::Parked(account)) => Deferred::Parked(account),
+            Err(Halted::Fault(fault)) => return Err(fault),
+        };
+        self.ledger.discard();
+        Ok(Err(deferred))
+    }
+
+    pub fn finish(self) -> Result<Written, Fault> {
+        self.ledger.finish()
+    }
+
+    fn try_run(&mut self, signer: Signer, prepared: &Prepared<'_>) -> Result<Result<Outcome, u64>, Halted> {
+        // The prefetch was work too, whether or not the call goes on to use it.
+        for place in &prepared.places {
+            self.ledger.touch(place).map_err(Halted::Fault)?;
+        }
+        let ran = (self.instance.execute(signer, prepared.call, &mut self.ledger))
+            .map_err(|stop| halted(stop, &mut self.ledger))?;
+        let (outcome, writes) = match ran.result {
+            Ok(writes) => (Outcome::Succeeded, writes),
+            Err(failure) => (Outcome::Failed(clipped(failure)), Vec::new()),
+        };
+        let slots = self.ledger.reserve(&writes)?;
+        let weight = weight::TRANSACTION
+            + weight::CALL_BYTE * prepared.call.len() as u64
+            + weight::of_gas(prepared.gas + ran.gas)
+            + self.ledger.weight();
+        if weight > self.room - self.weight {
+            return Ok(Err(weight));
+        }
+        self.ledger.keep(slots, writes);
+        self.weight += weight;
+        Ok(Ok(outcome))
+    }
+}
+
+/// Why a call on `ledger` stopped without a result.
+pub(crate) fn halted(stop: Stop, ledger: &mut Ledger<'_>) -> Halted {
+    match stop {
+        Stop::Aborted => ledger.halted(),
+        Stop::Fault(fault) => Halted::Fault(fault.into()),
+    }
+}
+
+/// Does stateless work on each call, on all cores.
+pub(crate) fn for_each_call<'c, T: Send>(
+    runtime: &Runtime,
+    calls: &[&'c str],
+    work: impl Fn(&mut Instance, &'c str) -> Result<T, Fault> + Sync,
+) -> Result<Vec<T>, Fault> {
+    let chunk = |calls: &[&'c str]| {
+        let mut instance = runtime.instance()?;
+        calls.iter().map(|call| work(&mut instance, call)).collect()
+    };
+    let chunks: Vec<Vec<T>> = calls.par_chunks(64).map(chunk).collect::<Result<_, Fault>>()?;
+    Ok(chunks.into_iter().flatten().collect())
+}

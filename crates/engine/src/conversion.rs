@@ -1,0 +1,139 @@
+//! Converts one item, and checks that it holds the same money afterwards.
+//!
+//! This is all that the sweep, conversion on access and the offline migration have in common.
+
+use crate::{Fault, error::clipped, item::Item, weight};
+use stepwise_types::Layout;
+use stepwise_vm::{Instance, Metered, Runtime};
+
+/// The modules that take items from one layout to the next.
+#[derive(Clone)]
+pub struct Conversion {
+    old: Runtime,
+    converters: Vec<Runtime>,
+}
+
+impl Conversion {
+    /// `old` ran last on the old layout. `first` is the module that changed the layout.
+    pub fn new(old: Runtime, first: Runtime) -> Self {
+        Self { old, converters: vec![first] }
+    }
+
+    /// Adds a repair, which gets the items that every earlier converter fails on.
+    pub fn repaired_by(mut self, repair: Runtime) -> Self {
+        self.converters.push(repair);
+        self
+    }
+
+    /// The old layout.
+    pub fn from(&self) -> Layout {
+        self.old.manifest().layout
+    }
+
+    /// The new layout.
+    pub fn to(&self) -> Layout {
+        self.converters[0].manifest().layout
+    }
+
+    /// The instances that one thread needs.
+    pub fn converter(&self) -> Result<Converter, Fault> {
+        let attempts = self.converters.iter().enumerate().map(|(index, runtime)| {
+            // The first converter never audits itself: that would switch the check off.
+            let audits_previous = index > 0 && runtime.manifest().audits_previous;
+            Ok(Attempt { instance: runtime.instance()?, audits_previous })
+        });
+        Ok(Converter {
+            from: self.from(),
+            to: self.to(),
+            old: self.old.instance()?,
+            attempts: attempts.collect::<Result<_, Fault>>()?,
+            before: Vec::new(),
+            after: Vec::new(),
+        })
+    }
+}
+
+/// Runs a [`Conversion`] on one thread.
+pub struct Converter {
+    from: Layout,
+    to: Layout,
+    old: Instance,
+    attempts: Vec<Attempt>,
+    before: Vec<u8>,
+    after: Vec<u8>,
+}
+
+struct Attempt {
+    instance: Instance,
+    audits_previous: bool,
+}
+
+/// How one item's conversion went.
+#[derive(Debug)]
+pub struct Converted {
+    /// The work done, failed attempts included.
+    pub weight: u64,
+    /// Why the last converter failed, if all did.
+    pub failure: Option<String>,
+}
+
+impl Converter {
+    /// Appends the item's new stored value to `out`, or leaves `out` as it was on a failure.
+    pub fn convert(&mut self, item: &Item<'_>, out: &mut Vec<u8>) -> Result<Converted, Fault> {
+        if item.layout != self.from {
+            let reason = format!("an item has layout {}, not {} or {}", item.layout, self.from, self.to);
+            return Err(Fault::Inconsistent(reason));
+        }
+        let start = out.len();
+        let mut converted = Converted { weight: 0, failure: None };
+        for index in 0..self.attempts.len() {
+            let mut gas = 0;
+            converted.failure = self.attempt(index, item, out, &mut gas)?;
+            converted.weight += weight::CONVERSION + weight::of_gas(gas) + weight::of_bytes(out.len() - start);
+            if converted.failure.is_none() {
+                break;
+            }
+            converted.weight += weight::FAILED_CONVERSION;
+            out.truncate(start);
+        }
+        Ok(converted)
+    }
+
+    /// The holdings of the item converted last, for `stepwise_vm::decode_holdings`.
+    pub fn holdings(&self) -> &[u8] {
+        &self.after
+    }
+
+    fn attempt(
+        &mut self,
+        index: usize,
+        item: &Item<'_>,
+        out: &mut Vec<u8>,
+        gas: &mut u64,
+    ) -> Result<Option<String>, Fault> {
+        let mut failure = |stage: &str, call: Metered<()>| {
+            *gas += call.gas;
+            call.result.err().map(|failure| clipped(format_args!("{stage}: {failure}")))
+        };
+        let Attempt { instance, audits_previous } = &mut self.attempts[index];
+        let (entry, settings) = (item.entry, item.is_settings());
+        self.before.clear();
+        self.after.clear();
+
+        let auditor = if *audits_previous { &mut *instance } else { &mut self.old };
+        let call = auditor.holdings(self.from, entry, settings, item.body, &mut self.before)?;
+        if let Some(reason) = failure("old holdings", call) {
+            return Ok(Some(reason));
+        }
+        item.write_envelope(self.to, out);
+        let body = out.len();
+        if let Some(reason) = failure("convert", instance.convert(entry, settings, item.body, out)?) {
+            return Ok(Some(reason));
+        }
+        let call = instance.holdings(self.to, entry, settings, &out[body..], &mut self.after)?;
+        if let Some(reason) = failure("new holdings", call) {
+            return Ok(Some(reason));
+        }
+        Ok((self.before != self.after).then(|| "the conversion changes the item's holdings".to_owned()))
+    }
+}

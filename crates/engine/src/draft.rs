@@ -1,0 +1,202 @@
+//! The next block, before its content is known.
+
+use crate::{
+    ApplyError, Conversion, Fault, State,
+    calls::{BATCH, Deferred},
+    execution::{Execution, LeftOut},
+    ledger::Stored,
+    sweep::{Stage, Sweep},
+    weight,
+};
+use stepwise_state::Range;
+use stepwise_types::{Block, Body, Hash, Receipt, Transaction, all_signed, governance::Message};
+use stepwise_vm::Runtime;
+
+/// The work on a block that depends on its parent alone: enactment and the sweep.
+///
+/// It keeps the state after every step, so it serves any proposal on the same parent. Clones are cheap.
+#[derive(Clone)]
+pub struct Draft {
+    parent: State,
+    runtime: Runtime,
+    conversion: Option<Conversion>,
+    /// Indexed by the number of steps.
+    stages: Vec<Stage>,
+}
+
+/// The result of a block.
+#[derive(Clone)]
+pub struct Applied {
+    /// The state after it, which nothing has made durable yet.
+    pub state: State,
+    /// One for each transaction, in order.
+    pub receipts: Vec<Receipt>,
+    /// The sweep's part of the header's weight.
+    pub sweep_weight: u64,
+}
+
+/// A leader's block.
+pub struct Proposal {
+    /// The block.
+    pub block: Block,
+    /// Its result.
+    pub applied: Applied,
+    /// The candidates that need a parked item or are very heavy. They may run later.
+    pub set_aside: Vec<Hash>,
+}
+
+impl Draft {
+    pub(crate) fn new(parent: &State) -> Result<Self, Fault> {
+        let tree = parent.tree().tidy()?;
+        let mut system = parent.system().clone();
+        system.enact(parent.height() + 1, tree.totals(Range::Headers).items + tree.totals(Range::Entries).items);
+        Ok(Self {
+            parent: parent.clone(),
+            runtime: parent.compiled(&system.code_hash)?,
+            conversion: system.open_migration().map(|migration| parent.conversion_of(migration)).transpose()?,
+            stages: vec![Stage { tree, system, weight: 0, visited: 0, bytes: 0 }],
+        })
+    }
+
+    /// The state that it builds on.
+    pub fn parent(&self) -> &State {
+        &self.parent
+    }
+
+    /// The steps computed so far.
+    pub fn steps(&self) -> u32 {
+        self.stages.len() as u32 - 1
+    }
+
+    /// About how many bytes of items the steps so far add to the commit. For pacing only.
+    pub fn written_bytes(&self) -> u64 {
+        self.last().bytes
+    }
+
+    /// Whether a block may have one more step than was computed.
+    pub fn can_step(&self) -> bool {
+        self.sweep().is_some_and(|sweep| sweep.can_step(self.last(), self.steps()))
+    }
+
+    /// Computes one more step, if [`Self::can_step`].
+    pub fn step(&mut self) -> Result<(), Fault> {
+        if let Some(sweep) = self.sweep().filter(|_| self.can_step()) {
+            let stage = sweep.step(self.last())?;
+            self.stages.push(stage);
+        }
+        Ok(())
+    }
+
+    /// Builds a block with at most `steps` of the computed steps, and as many candidates as fit, in
+    /// order, while `in_time` holds. The candidates' signatures must have been checked.
+    pub fn propose(
+        &self,
+        steps: u32,
+        time_ms: u64,
+        governance: Vec<Message>,
+        candidates: Vec<Transaction>,
+        in_time: &dyn Fn() -> bool,
+    ) -> Result<Proposal, Fault> {
+        let block_weight = self.last().system.block_weight;
+        let steps = self.leaving_room(steps, candidates.len());
+        let mut execution = self.execution(steps)?;
+        let (mut body, mut set_aside) = (Body::default(), Vec::new());
+        for message in governance {
+            if execution.message(&message)?.is_ok() {
+                body.governance.push(message);
+            }
+        }
+
+        // One very heavy call must not close the block to those behind it.
+        let has_room = |fate: &Result<(), LeftOut>| match fate {
+            Err(LeftOut::Deferred(Deferred::TooHeavy(weight))) => *weight > block_weight / 16,
+            Err(LeftOut::NoRoom) => false,
+            _ => true,
+        };
+        let mut candidates = candidates.into_iter();
+        // The first batch runs whatever the time, so that a slow leader still makes progress.
+        loop {
+            let batch: Vec<_> = candidates.by_ref().take(BATCH).collect();
+            let fates = execution.transactions(&batch, has_room)?;
+            let goes_on = fates.last().is_some_and(|(_, fate)| has_room(fate));
+            for (transaction, (id, fate)) in batch.into_iter().zip(fates) {
+                match fate {
+                    Ok(()) => body.transactions.push(transaction),
+                    Err(LeftOut::Deferred(_)) if has_room(&fate) => set_aside.push(id),
+                    Err(_) => {}
+                }
+            }
+            if !goes_on || !in_time() {
+                break;
+            }
+        }
+        let applied = execution.finish(steps, time_ms, &body)?;
+        Ok(Proposal { block: Block { header: applied.state.header().clone(), body }, applied, set_aside })
+    }
+
+    /// Runs another node's block, and checks it against its header.
+    pub fn apply(&mut self, block: &Block) -> Result<Applied, ApplyError> {
+        if !all_signed(self.parent.chain_id(), &block.body.transactions) {
+            return Err(ApplyError::Invalid("a transaction's signature does not hold".into()));
+        }
+        self.apply_signed(block)
+    }
+
+    /// The same as [`Self::apply`], for a caller that has run `all_signed` on the block itself.
+    pub fn apply_signed(&mut self, block: &Block) -> Result<Applied, ApplyError> {
+        let Block { header, body } = block;
+        if header.parent != self.parent.header().hash() || header.height != self.parent.height() + 1 {
+            return Err(ApplyError::Invalid(format!("it does not follow block {}", self.parent.height())));
+        }
+        while self.steps() < header.sweep_steps {
+            if !self.can_step() {
+                let (asked, most) = (header.sweep_steps, self.steps());
+                return Err(ApplyError::Invalid(format!("it has {asked} sweep steps, and may have {most}")));
+            }
+            self.step()?;
+        }
+        let mut execution = self.execution(header.sweep_steps)?;
+        for message in &body.governance {
+            let added = execution.message(message)?;
+            added.map_err(|error| ApplyError::Invalid(format!("a governance message: {error}")))?;
+        }
+        for batch in body.transactions.chunks(BATCH) {
+            if let Some((id, Err(left_out))) = execution.transactions(batch, Result::is_ok)?.pop() {
+                return Err(ApplyError::Invalid(format!("transaction {id}: {left_out}")));
+            }
+        }
+        let applied = execution.finish(header.sweep_steps, header.time_ms, body)?;
+        match applied.state.header() {
+            ours if ours == header => Ok(applied),
+            ours => Err(ApplyError::Mismatch { ours: Box::new(ours.clone()) }),
+        }
+    }
+
+    /// Transactions go first: cuts `steps` until typical candidates fit, but keeps one.
+    fn leaving_room(&self, steps: u32, candidates: usize) -> u32 {
+        let wanted = weight::TYPICAL_TRANSACTION.saturating_mul(candidates as u64);
+        let room = self.last().system.block_weight.saturating_sub(wanted);
+        let fitting = self.stages.partition_point(|stage| stage.weight <= room) as u32 - 1;
+        fitting.max(1).min(steps).min(self.steps())
+    }
+
+    fn execution(&self, steps: u32) -> Result<Execution<'_>, Fault> {
+        let stage = &self.stages[steps as usize];
+        let stored = Stored {
+            tree: &stage.tree,
+            layout: stage.system.layout,
+            conversion: self.conversion.as_ref(),
+            step_weight: self.parent.params().step_weight,
+        };
+        Execution::new(&self.parent, stage, &self.runtime, stored)
+    }
+
+    fn sweep(&self) -> Option<Sweep<'_>> {
+        let (step_weight, height) = (self.parent.params().step_weight, self.parent.height() + 1);
+        Some(Sweep { conversion: self.conversion.as_ref()?, step_weight, height })
+    }
+
+    fn last(&self) -> &Stage {
+        self.stages.last().expect("stage 0 is always there")
+    }
+}

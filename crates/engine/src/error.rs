@@ -1,0 +1,107 @@
+//! The ways in which the engine says no: reject the input, retry later, or halt the node.
+
+use stepwise_types::{
+    Header, Height, PublicKey,
+    limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_ERROR_BYTES},
+};
+
+/// A failure of this node rather than of its input. It is never a result: the node must stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    /// A disk error or a damaged page.
+    #[error(transparent)]
+    Store(#[from] stepwise_state::Fault),
+    /// The machine could not run or compile a module.
+    #[error("the runtime could not run: {0}")]
+    Vm(String),
+    /// State that passed its hash checks contradicts itself, or what the caller said about it.
+    #[error("inconsistent state: {0}")]
+    Inconsistent(String),
+}
+
+impl From<stepwise_vm::Fault> for Fault {
+    fn from(fault: stepwise_vm::Fault) -> Self {
+        Self::Vm(fault.to_string())
+    }
+}
+
+/// Why a block has no result.
+#[derive(Debug, thiserror::Error)]
+pub enum ApplyError {
+    /// It breaks a rule.
+    #[error("invalid block: {0}")]
+    Invalid(String),
+    /// It ran, but not to the result that its header states.
+    #[error("block {} runs to state root {} here, which its header does not match", ours.height, ours.state_root())]
+    Mismatch {
+        /// The header that this node computed.
+        ours: Box<Header>,
+    },
+    /// This node failed.
+    #[error(transparent)]
+    Fault(#[from] Fault),
+}
+
+/// Why a transaction is not admitted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    /// The call is over the size limit.
+    #[error("the call is longer than the limit of {MAX_CALL_BYTES} bytes")]
+    TooLarge,
+    /// It can no longer run.
+    #[error("it expired: the next block is {next}")]
+    Expired {
+        /// The next block.
+        next: Height,
+    },
+    /// Its expiry is too far ahead.
+    #[error("the expiry is more than {EXPIRY_WINDOW} blocks ahead: the latest accepted now is {latest}")]
+    TooEarly {
+        /// The latest expiry that the next block takes.
+        latest: Height,
+    },
+    /// The signer is not a member.
+    #[error("{0} is not a member key")]
+    NotMember(PublicKey),
+    /// The signature does not hold.
+    #[error("the signature does not match the signer, the chain id and the content")]
+    BadSignature,
+    /// The runtime does not know the call.
+    #[error("malformed call: {0}")]
+    Malformed(String),
+}
+
+/// Why a governance message cannot go into the next block.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MessageError {
+    /// It never can.
+    #[error("{0}")]
+    Invalid(String),
+    /// It may once the chain has moved on.
+    #[error("{0}")]
+    Early(String),
+    /// It is on chain already, or its moment has passed.
+    #[error("{0}")]
+    Stale(String),
+}
+
+/// Why a query has no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum QueryError {
+    /// The runtime refused the request.
+    #[error("{0}")]
+    Rejected(String),
+    /// It needs an item that waits for a repair. Retry later.
+    #[error("an item of account {0:?} could not be converted, and waits for a repair")]
+    Parked(String),
+    /// This node failed.
+    #[error(transparent)]
+    Fault(#[from] Fault),
+}
+
+/// Shortens a reason to what a receipt or a record may hold.
+pub(crate) fn clipped(reason: impl ToString) -> String {
+    let mut text = reason.to_string();
+    text.truncate(text.floor_char_boundary(MAX_ERROR_BYTES));
+    text
+}

@@ -1,0 +1,185 @@
+//! One block being run, after its sweep. A leader and its followers use the same code: the leader
+//! drops what is left out here, and a follower refuses a block that holds any such thing.
+
+use crate::{
+    Applied, Fault, MessageError, Rejection, State, System,
+    calls::{BATCH, Calls, Deferred},
+    governance::Governance,
+    ledger::Stored,
+    records::{self, Changes},
+    sweep::Stage,
+};
+use rayon::prelude::*;
+use std::collections::HashSet;
+use stepwise_state::Range;
+use stepwise_types::{
+    Body, Hash, Header, Outcome, Receipt, Transaction, encode,
+    governance::Message,
+    limits::{MAX_GOVERNANCE_BYTES, MAX_GOVERNANCE_MESSAGES, MAX_TRANSACTIONS_BYTES},
+    receipts_hash,
+};
+use stepwise_vm::{Runtime, Signer};
+
+/// Why a transaction is not in the block.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum LeftOut {
+    #[error(transparent)]
+    Rejected(Rejection),
+    #[error("it has run already")]
+    Repeated,
+    #[error("the block's transactions would pass {MAX_TRANSACTIONS_BYTES} bytes")]
+    NoRoom,
+    #[error(transparent)]
+    Deferred(Deferred),
+}
+
+pub(crate) struct Execution<'a> {
+    parent: &'a State,
+    governance: Governance<'a>,
+    system: System,
+    changes: Changes,
+    calls: Calls<'a>,
+    sweep_weight: u64,
+    messages: usize,
+    message_bytes: usize,
+    transaction_bytes: usize,
+    ids: HashSet<Hash>,
+    receipts: Vec<Receipt>,
+}
+
+impl<'a> Execution<'a> {
+    pub fn new(parent: &'a State, stage: &Stage, runtime: &'a Runtime, stored: Stored<'a>) -> Result<Self, Fault> {
+        Ok(Self {
+            parent,
+            governance: parent.next_governance(),
+            system: stage.system.clone(),
+            changes: Changes::default(),
+            calls: Calls::new(runtime, stored, stage.system.block_weight.saturating_sub(stage.weight))?,
+            sweep_weight: stage.weight,
+            messages: 0,
+            message_bytes: 0,
+            transaction_bytes: 0,
+            ids: HashSet::new(),
+            receipts: Vec::new(),
+        })
+    }
+
+    /// Adds a governance message, or says why it is left out.
+    pub fn message(&mut self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
+        let bytes = self.message_bytes + encode(message).len();
+        if self.messages == MAX_GOVERNANCE_MESSAGES || bytes > MAX_GOVERNANCE_BYTES {
+            return Ok(Err(MessageError::Early("the block's share for governance is full".into())));
+        }
+        if let Err(error) = self.governance.check(&self.system, message) {
+            return Ok(Err(error));
+        }
+        let mut call_failure = None;
+        if let Some(call) = self.governance.call(&self.system, message) {
+            match self.calls.run_alone(Signer::Operators, call)? {
+                Ok(Outcome::Succeeded) => {}
+                Ok(Outcome::Failed(reason)) => call_failure = Some(reason),
+                Err(deferred) => return Ok(Err(MessageError::Early(deferred.to_string()))),
+            }
+        }
+        self.governance.apply(&mut self.system, &mut self.changes, message, call_failure);
+        self.messages += 1;
+        self.message_bytes = bytes;
+        Ok(Ok(()))
+    }
+
+    /// Adds up to [`BATCH`] transactions whose signatures hold, and gives each one's id and fate. It
+    /// stops early when `goes_on` says so of the fate before.
+    pub fn transactions(
+        &mut self,
+        batch: &[Transaction],
+        goes_on: impl Fn(&Result<(), LeftOut>) -> bool,
+    ) -> Result<Vec<(Hash, Result<(), LeftOut>)>, Fault> {
+        assert!(batch.len() <= BATCH);
+        let parent = self.parent;
+        let checked = (batch.par_iter().with_min_len(64))
+            .map(|transaction| {
+                let id = transaction.id(parent.chain_id());
+                let fate = match parent.check_envelope(transaction)? {
+                    Ok(()) if parent.has_run(&id, transaction.expires) => Err(LeftOut::Repeated),
+                    checked => checked.map_err(LeftOut::Rejected),
+                };
+                Ok((id, fate))
+            })
+            .collect::<Result<Vec<_>, Fault>>()?;
+        let runnable = batch.iter().zip(&checked).filter(|(_, (_, fate))| fate.is_ok());
+        let calls: Vec<_> = runnable.map(|(transaction, _)| transaction.call.as_str()).collect();
+        let mut prepared = self.calls.prepare(&calls)?.into_iter();
+
+        let mut fates = Vec::with_capacity(batch.len());
+        for (transaction, (id, mut fate)) in batch.iter().zip(checked) {
+            if fate.is_ok() {
+                let call = prepared.next().expect("one for each runnable transaction");
+                let bytes = self.transaction_bytes + transaction.encoded_size();
+                fate = if self.ids.contains(&id) {
+                    Err(LeftOut::Repeated)
+                } else if bytes > MAX_TRANSACTIONS_BYTES {
+                    Err(LeftOut::NoRoom)
+                } else {
+                    let ran = self.calls.run(Signer::Member(transaction.signer), &call)?;
+                    ran.map_err(LeftOut::Deferred).map(|outcome| {
+                        self.transaction_bytes = bytes;
+                        self.ids.insert(id);
+                        self.receipts.push(Receipt { id, expires: transaction.expires, outcome });
+                    })
+                };
+            }
+            let goes_on = goes_on(&fate);
+            fates.push((id, fate));
+            if !goes_on {
+                break;
+            }
+        }
+        Ok(fates)
+    }
+
+    /// Stores the block's writes and computes its header.
+    pub fn finish(self, sweep_steps: u32, time_ms: u64, body: &Body) -> Result<Applied, Fault> {
+        let Self { parent, governance, mut system, mut changes, calls, receipts, .. } = self;
+        let (height, calls_weight) = (governance.height, calls.weight);
+        let (written, (body_hash, receipts_hash)) =
+            rayon::join(|| calls.finish(), || (body.hash(), receipts_hash(&receipts)));
+        let written = written?;
+
+        if let Some(migration) = system.open_migration_mut() {
+            let progress = &mut migration.progress;
+            for (key, is_deleted) in &written.old {
+                // A repair can make a parked item usable before the sweep comes back to it.
+                let source = if progress.parked > 0 && records::is_parked(&written.tree, key)? {
+                    changes.parked(key, None);
+                    &mut progress.parked
+                } else {
+                    &mut progress.remaining
+                };
+                *source = (source.checked_sub(1))
+                    .ok_or_else(|| Fault::Inconsistent("more old items are stored than were counted".into()))?;
+                *(if *is_deleted { &mut progress.deleted } else { &mut progress.on_access }) += 1;
+            }
+            migration.settle(height);
+        }
+        system.ballots.expire(height);
+        system.pass_deadline(height, governance.genesis);
+        changes.system(&system);
+        let tree = changes.apply(&written.tree)?;
+
+        let header = Header {
+            height,
+            parent: parent.header().hash(),
+            time_ms,
+            sweep_steps,
+            body_hash,
+            receipts_hash,
+            system_root: tree.root(Range::System),
+            ledger_root: tree.ledger_root(),
+            code_hash: system.code_hash,
+            weight: self.sweep_weight + calls_weight,
+            migration: system.progress(),
+        };
+        let state = parent.child(tree, header, system, &receipts);
+        Ok(Applied { state, receipts, sweep_weight: self.sweep_weight })
+    }
+}

@@ -1,0 +1,190 @@
+//! What governance messages do. This is native code, so no runtime can close the path to its repair.
+
+use crate::{
+    Ending,
+    MessageError::{self, Early, Invalid, Stale},
+    OpenMotion, Pause, Pending, System,
+    records::Changes,
+};
+use stepwise_types::{
+    Genesis, Hash, Height, PublicKey,
+    governance::{Action, Ceiling, Decision, Message, Readiness, Upgrade},
+    limits::{MAX_CODE_BYTES, MAX_ERROR_BYTES},
+};
+use stepwise_vm::Manifest;
+
+/// The governance rules for one block.
+#[derive(Clone, Copy)]
+pub(crate) struct Governance<'a> {
+    pub chain_id: &'a Hash,
+    pub genesis: &'a Genesis,
+    pub height: Height,
+}
+
+impl Governance<'_> {
+    /// Whether the block can hold `message`.
+    pub fn check(&self, system: &System, message: &Message) -> Result<(), MessageError> {
+        match message {
+            Message::Approval(approval) => {
+                system.ballots.check(approval, self.chain_id, &self.genesis.operators, self.height)
+            }
+            Message::Upload(code) => self.check_upload(system, code),
+            Message::Readiness(report) => self.check_readiness(system, report),
+        }
+    }
+
+    /// The operators' call that `message` would pass. The caller runs it before [`Self::apply`].
+    pub fn call<'m>(&self, system: &System, message: &'m Message) -> Option<&'m str> {
+        let Message::Approval(approval) = message else { return None };
+        let Action::Call(call) = &approval.motion.action else { return None };
+        system.ballots.would_decide(approval, self.genesis.operators.len()).then_some(call)
+    }
+
+    /// Applies a checked message. `call_failure` says why its call failed, if it had one that did.
+    pub fn apply(&self, system: &mut System, changes: &mut Changes, message: &Message, call_failure: Option<String>) {
+        match (message, &mut system.pending) {
+            (Message::Approval(approval), _) => {
+                let passed = system.ballots.count(approval, self.genesis.operators.len());
+                if let Some(OpenMotion { motion, approvals }) = passed {
+                    let refusal = self.carry_out(system, changes, &motion.action, motion.sequence).err();
+                    let refusal = refusal.or(call_failure);
+                    changes.decision(&Decision { motion, height: self.height, approvals, refusal });
+                }
+            }
+            (Message::Upload(code), Some(pending)) => {
+                pending.code_stored = true;
+                pending.converts_from = stepwise_vm::check(code).expect("checked").converts_from;
+                changes.code(code);
+            }
+            (Message::Readiness(report), Some(pending)) => {
+                pending.reports.insert(report.validator, report.obstacle.clone());
+            }
+            (_, None) => unreachable!("uploads and reports are checked against the pending upgrade"),
+        }
+    }
+
+    fn check_upload(&self, system: &System, code: &[u8]) -> Result<(), MessageError> {
+        if code.len() > MAX_CODE_BYTES {
+            return Err(Invalid(format!("the module is larger than the limit of {MAX_CODE_BYTES} bytes")));
+        }
+        let Some(pending) = &system.pending else {
+            return Err(Invalid("no upgrade is authorized".into()));
+        };
+        let (hash, authorized) = (Hash::of(code), pending.upgrade.code_hash);
+        if hash != authorized {
+            return Err(Invalid(format!("the module's hash is {hash}, but {authorized} is authorized")));
+        }
+        if pending.code_stored {
+            return Err(Stale("the module is on chain already".into()));
+        }
+        let manifest = stepwise_vm::check(code).map_err(|refusal| Invalid(refusal.to_string()))?;
+        fits(system, &manifest, &pending.upgrade).map_err(Invalid)
+    }
+
+    fn check_readiness(&self, system: &System, report: &Readiness) -> Result<(), MessageError> {
+        if !self.genesis.validators.iter().any(|validator| validator.identity == report.validator) {
+            return Err(Invalid(format!("{} is not a validator", report.validator)));
+        }
+        if report.obstacle.as_ref().is_some_and(|obstacle| obstacle.len() > MAX_ERROR_BYTES) {
+            return Err(Invalid(format!("the obstacle is longer than the limit of {MAX_ERROR_BYTES} bytes")));
+        }
+        if !report.is_signed(self.chain_id) {
+            return Err(Invalid("the signature does not match the validator and the report".into()));
+        }
+        let pending = match &system.pending {
+            Some(pending) if pending.sequence == report.sequence => pending,
+            _ if report.sequence < system.ballots.sequence => return Err(Stale("that upgrade has ended".into())),
+            _ => return Err(Early("that upgrade is not authorized yet".into())),
+        };
+        if !pending.code_stored {
+            return Err(Early("the code is not on chain yet".into()));
+        }
+        // Reports only move towards "ready", so that replaying an old one changes nothing.
+        match pending.reports.get(&report.validator) {
+            None => Ok(()),
+            Some(Some(_)) if report.obstacle.is_none() => Ok(()),
+            Some(_) => Err(Stale("this validator has reported already".into())),
+        }
+    }
+
+    fn carry_out(&self, system: &mut System, changes: &mut Changes, action: &Action, sequence: u64) -> Result<(), String> {
+        const NO_MIGRATION: &str = "no migration is open";
+        match action {
+            Action::Upgrade(upgrade) => system.pending = Some(self.authorize(system, upgrade, sequence)?),
+            Action::Cancel => {
+                let pending = system.pending.as_ref().ok_or("no upgrade is pending")?;
+                if self.height > pending.deadline {
+                    return Err(format!("the upgrade was locked in at height {}", pending.deadline));
+                }
+                system.end(self.height, Ending::Cancelled);
+            }
+            Action::Pause => system.open_migration_mut().ok_or(NO_MIGRATION)?.pause = Some(Pause::Operators),
+            Action::Resume => system.open_migration_mut().ok_or(NO_MIGRATION)?.pause = None,
+            Action::Pace(ceiling) => system.open_migration_mut().ok_or(NO_MIGRATION)?.ceiling = moving(ceiling)?,
+            Action::BlockWeight(weight) => {
+                let least = self.genesis.params.step_weight.saturating_mul(4);
+                if *weight < least {
+                    return Err(format!("the block weight must be at least {least}, which is four steps"));
+                }
+                system.block_weight = *weight;
+            }
+            Action::AddMembers(keys) => {
+                if let Some(key) = keys.iter().find(|key| !self.can_be_member(key)) {
+                    return Err(format!("{key} is not a usable key, or is an operator's or a validator's"));
+                }
+                keys.iter().for_each(|key| changes.member(key, true));
+            }
+            Action::RemoveMembers(keys) => keys.iter().for_each(|key| changes.member(key, false)),
+            Action::Call(_) => {}
+        }
+        Ok(())
+    }
+
+    fn authorize(&self, system: &System, upgrade: &Upgrade, sequence: u64) -> Result<Pending, String> {
+        let params = &self.genesis.params;
+        if let Some(pending) = &system.pending {
+            return Err(format!("an upgrade at height {} is pending", pending.upgrade.height));
+        }
+        system.allows_layout(upgrade.layout)?;
+        let is_repair = system.open_migration().is_some();
+        let notice = if is_repair { params.repair_notice_blocks } else { params.notice_blocks };
+        let earliest = self.height.saturating_add(notice);
+        if upgrade.height < earliest {
+            return Err(format!("the notice is {notice} blocks, so the earliest height was {earliest}"));
+        }
+        moving(&upgrade.ceiling)?;
+        Ok(Pending {
+            upgrade: *upgrade,
+            sequence,
+            deadline: upgrade.height - params.lead_blocks,
+            code_stored: false,
+            converts_from: None,
+            reports: Default::default(),
+        })
+    }
+
+    fn can_be_member(&self, key: &PublicKey) -> bool {
+        key.is_sound()
+            && !self.genesis.operators.contains(key)
+            && !self.genesis.validators.iter().any(|validator| validator.identity == *key)
+    }
+}
+
+/// Whether a module can follow the current one under these terms.
+pub(crate) fn fits(system: &System, manifest: &Manifest, upgrade: &Upgrade) -> Result<(), String> {
+    if manifest.layout != upgrade.layout {
+        return Err(format!("the module stores layout {}, but {} is authorized", manifest.layout, upgrade.layout));
+    }
+    if manifest.layout != system.layout && manifest.converts_from != Some(system.layout) {
+        return Err(format!("the module does not convert from the current layout, {}", system.layout));
+    }
+    Ok(())
+}
+
+/// A ceiling of zero would be a pause that does not show as one.
+fn moving(ceiling: &Ceiling) -> Result<Ceiling, String> {
+    if ceiling.steps == Some(0) || ceiling.items == Some(0) {
+        return Err("a ceiling must be above zero; pause the sweep instead".into());
+    }
+    Ok(*ceiling)
+}

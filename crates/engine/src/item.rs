@@ -1,0 +1,122 @@
+//! How headers and entries are keyed and stored.
+//!
+//! | Item | Key | Value |
+//! |---|---|---|
+//! | Header | SHA-256 of the id | layout, generation, id length, id, body |
+//! | Entry | SHA-256 of the id, generation, sub-key | layout, body |
+//!
+//! Layout and generation are 2 bytes each, big-endian. Only a runtime can read a body.
+
+use crate::Fault;
+use stepwise_state::Range;
+use stepwise_types::{Hash, Layout};
+
+/// Which set of an account's entries is the live one.
+pub type Generation = u16;
+
+/// The id of the account that holds the runtime's settings.
+pub const SETTINGS: &str = "";
+
+/// The SHA-256 of [`SETTINGS`], spelled out because the sweep compares every key with it.
+const SETTINGS_KEY: [u8; 32] = *b"\xe3\xb0\xc4\x42\x98\xfc\x1c\x14\x9a\xfb\xf4\xc8\x99\x6f\xb9\x24\
+    \x27\xae\x41\xe4\x64\x9b\x93\x4c\xa4\x95\x99\x1b\x78\x52\xb8\x55";
+
+/// The bytes of an entry's key that come before its sub-key.
+pub const ENTRY_PREFIX_BYTES: usize = 34;
+
+/// The key of an account's header, and the start of its entries' keys.
+pub fn account_key(account: &str) -> Hash {
+    Hash::of(account.as_bytes())
+}
+
+/// The key of an entry.
+pub fn entry_key(account: &Hash, generation: Generation, sub_key: &[u8]) -> Vec<u8> {
+    [&account.0[..], &generation.to_be_bytes(), sub_key].concat()
+}
+
+/// The stored value of a header. The id must be at most `MAX_ACCOUNT_ID_BYTES` long.
+pub fn header_value(layout: Layout, generation: Generation, account: &str, body: &[u8]) -> Vec<u8> {
+    let length = u8::try_from(account.len()).expect("the vm bounds account ids");
+    [&layout.to_be_bytes()[..], &generation.to_be_bytes(), &[length], account.as_bytes(), body].concat()
+}
+
+/// The stored value of an entry.
+pub fn entry_value(layout: Layout, body: &[u8]) -> Vec<u8> {
+    [&layout.to_be_bytes()[..], body].concat()
+}
+
+/// A stored header or entry, taken apart.
+#[derive(Clone, Copy, Debug)]
+pub struct Item<'a> {
+    /// The version of `body`.
+    pub layout: Layout,
+    /// The key of its account.
+    pub account_key: &'a [u8; 32],
+    /// The sub-key, if it is an entry.
+    pub entry: Option<&'a [u8]>,
+    /// The runtime's bytes.
+    pub body: &'a [u8],
+    /// What lies between the layout and the body: a header's generation, id length and id.
+    envelope: &'a [u8],
+}
+
+impl<'a> Item<'a> {
+    /// Reads an item of `Range::Headers` or `Range::Entries`.
+    pub fn parse(range: Range, key: &'a [u8], value: &'a [u8]) -> Result<Self, Fault> {
+        Self::split(range, key, value)
+            .ok_or_else(|| Fault::Inconsistent(format!("item {} is cut short", hex::encode(key))))
+    }
+
+    fn split(range: Range, key: &'a [u8], value: &'a [u8]) -> Option<Self> {
+        let (layout, rest) = value.split_first_chunk()?;
+        let (entry, envelope_bytes) = match range {
+            Range::Headers => (None, 3 + usize::from(*rest.get(2)?)),
+            _ => (Some(key.get(ENTRY_PREFIX_BYTES..)?), 0),
+        };
+        let (envelope, body) = rest.split_at_checked(envelope_bytes)?;
+        Some(Self { layout: Layout::from_be_bytes(*layout), account_key: key.first_chunk()?, entry, body, envelope })
+    }
+
+    /// A header's account id and live generation.
+    pub fn account(&self) -> Result<(&'a str, Generation), Fault> {
+        let read = || {
+            let id = str::from_utf8(self.envelope.get(3..)?).ok()?;
+            Some((id, Generation::from_be_bytes(*self.envelope.first_chunk()?)))
+        };
+        read().ok_or_else(|| Fault::Inconsistent(format!("no account id at {}", hex::encode(self.account_key))))
+    }
+
+    /// Whether it belongs to the runtime's settings.
+    pub fn is_settings(&self) -> bool {
+        *self.account_key == SETTINGS_KEY
+    }
+
+    /// Appends all of its stored value but the body, under another layout.
+    pub(crate) fn write_envelope(&self, layout: Layout, out: &mut Vec<u8>) {
+        out.extend_from_slice(&layout.to_be_bytes());
+        out.extend_from_slice(self.envelope);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_settings_key_is_the_hash_of_the_empty_id() {
+        assert_eq!(account_key(SETTINGS).0, SETTINGS_KEY);
+    }
+
+    #[test]
+    fn stored_forms_are_pinned() {
+        assert_eq!(header_value(1, 2, "ab", b"x"), b"\0\x01\0\x02\x02abx");
+        assert_eq!(entry_value(258, b"x"), b"\x01\x02x");
+        assert_eq!(entry_key(&Hash([7; 32]), 2, b"k")[31..], *b"\x07\0\x02k");
+    }
+
+    #[test]
+    fn a_short_item_is_a_fault() {
+        assert!(Item::parse(Range::Headers, &[0; 32], b"\0\x01\0\0\x05ab").is_err());
+        assert!(Item::parse(Range::Entries, &[0; 33], b"\0\x01").is_err());
+    }
+}

@@ -1,0 +1,115 @@
+//! A migration's replicated state: its cursor, counters and brakes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_state::Range;
+use stepwise_types::{Hash, Height, Layout, Phase, Progress, governance::Ceiling};
+
+/// The latest change of layout.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Migration {
+    /// The old layout.
+    pub from: Layout,
+    /// The new layout.
+    pub to: Layout,
+    /// The code that ran last on the old layout. It says what an old item holds.
+    pub old_code: Hash,
+    /// The code that opened the migration, then each repair.
+    pub converters: Vec<Hash>,
+    /// H: the first block of the new layout.
+    pub enacted_at: Height,
+    /// F: the first block after which no old item is stored.
+    pub finished_at: Option<Height>,
+    /// The most that a block may sweep.
+    pub ceiling: Ceiling,
+    /// Why the sweep stands still, if it does.
+    pub pause: Option<Pause>,
+    /// Where the sweep goes on.
+    pub cursor: Cursor,
+    /// After a repair, the record of the next parked item to try again. These go before the cursor.
+    pub retry: Option<Vec<u8>>,
+    /// The counters.
+    pub progress: Progress,
+}
+
+/// Who stopped the sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Pause {
+    /// A motion did.
+    Operators,
+    /// It stopped itself. A repair or a motion lets it go on.
+    TooManyParked,
+}
+
+/// The first key that the sweep has not passed. It goes through all headers, then all entries.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Cursor {
+    /// Among the headers.
+    Headers(Vec<u8>),
+    /// Among the entries, possibly inside an account.
+    Entries(Vec<u8>),
+    /// Past every item.
+    End,
+}
+
+impl Cursor {
+    /// The range and key, unless it is at the end.
+    pub fn position(&self) -> Option<(Range, &[u8])> {
+        match self {
+            Self::Headers(key) => Some((Range::Headers, key)),
+            Self::Entries(key) => Some((Range::Entries, key)),
+            Self::End => None,
+        }
+    }
+
+    /// The cursor after a pass over `range` that stopped before `next`.
+    pub(crate) fn after(range: Range, next: Option<Vec<u8>>) -> Self {
+        match (range, next) {
+            (Range::Headers, Some(key)) => Self::Headers(key),
+            (Range::Headers, None) => Self::Entries(Vec::new()),
+            (_, Some(key)) => Self::Entries(key),
+            (_, None) => Self::End,
+        }
+    }
+}
+
+/// An item that stays in the old layout because no enacted conversion succeeds on it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Parked {
+    /// Its account's id.
+    pub account: String,
+    /// Its sub-key, if it is an entry.
+    pub entry: Option<Vec<u8>>,
+    /// Why the latest conversion failed.
+    pub reason: String,
+}
+
+impl Migration {
+    /// Whether two layouts are stored.
+    pub fn is_open(&self) -> bool {
+        self.finished_at.is_none()
+    }
+
+    /// Brings the phase in line with the counters, after any change in block `height`.
+    pub(crate) fn settle(&mut self, height: Height) {
+        let Progress { remaining, parked, .. } = self.progress;
+        self.progress.phase = if remaining + parked == 0 {
+            self.finished_at.get_or_insert(height);
+            (self.cursor, self.retry, self.pause) = (Cursor::End, None, None);
+            Phase::Finished
+        } else if remaining == 0 && self.retry.is_none() {
+            Phase::NeedsRepair
+        } else if self.pause.is_some() {
+            Phase::Paused
+        } else {
+            Phase::Migrating
+        };
+    }
+
+    /// Adds a converter, and has the sweep try the parked items again.
+    pub(crate) fn repair(&mut self, code_hash: Hash, ceiling: Ceiling) {
+        self.converters.push(code_hash);
+        self.ceiling = ceiling;
+        self.retry = (self.progress.parked > 0).then(Vec::new);
+        self.pause = self.pause.filter(|pause| *pause == Pause::Operators);
+    }
+}

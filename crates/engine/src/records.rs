@@ -1,0 +1,105 @@
+//! The keys of the system range, and typed access to them.
+
+use crate::{Fault, Parked, System};
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use stepwise_state::{Range, Tree};
+use stepwise_types::{Genesis, Hash, PublicKey, encode, governance::Decision};
+
+/// The key of the [`System`] record. Its name carries the version of all records here.
+const SYSTEM: &[u8] = b"system-v1";
+const GENESIS: &[u8] = b"genesis/";
+const CODE: &[u8] = b"code/";
+const MEMBER: &[u8] = b"member/";
+const DECISION: &[u8] = b"decision/";
+const PARKED: &[u8] = b"parked/";
+
+/// The genesis document lists every first member, so it is stored in parts.
+const GENESIS_PART_BYTES: usize = 1 << 20;
+
+/// Changes to the system range.
+#[derive(Default)]
+pub(crate) struct Changes(BTreeMap<Vec<u8>, Option<Vec<u8>>>);
+
+impl Changes {
+    /// Starts by deleting all that the range holds.
+    pub fn clearing(tree: &Tree) -> Result<Self, Fault> {
+        let deletions = tree.items(Range::System, &[]).map(|item| Ok((item?.0, None)));
+        Ok(Self(deletions.collect::<Result<_, Fault>>()?))
+    }
+
+    pub fn system(&mut self, system: &System) {
+        self.0.insert(SYSTEM.to_vec(), Some(encode(system)));
+    }
+
+    pub fn genesis(&mut self, genesis: &Genesis) {
+        for (index, part) in (0u32..).zip(encode(genesis).chunks(GENESIS_PART_BYTES)) {
+            self.0.insert([GENESIS, &index.to_be_bytes()].concat(), Some(part.to_vec()));
+        }
+    }
+
+    pub fn code(&mut self, code: &[u8]) {
+        self.0.insert([CODE, &Hash::of(code).0].concat(), Some(code.to_vec()));
+    }
+
+    pub fn member(&mut self, key: &PublicKey, is_member: bool) {
+        self.0.insert([MEMBER, &key.0].concat(), is_member.then(Vec::new));
+    }
+
+    pub fn decision(&mut self, decision: &Decision) {
+        self.0.insert([DECISION, &decision.motion.sequence.to_be_bytes()].concat(), Some(encode(decision)));
+    }
+
+    /// Lists the ledger item with this key as parked, or takes it off the list.
+    pub fn parked(&mut self, item_key: &[u8], parked: Option<&Parked>) {
+        self.0.insert([PARKED, item_key].concat(), parked.map(encode));
+    }
+
+    pub fn apply(self, tree: &Tree) -> Result<Tree, Fault> {
+        Ok(tree.apply(Range::System, self.0.into_iter().collect())?)
+    }
+}
+
+pub(crate) fn system(tree: &Tree) -> Result<System, Fault> {
+    decode(&tree.get(Range::System, SYSTEM)?.ok_or_else(|| Fault::Inconsistent("no system record".into()))?)
+}
+
+pub(crate) fn genesis(tree: &Tree) -> Result<Genesis, Fault> {
+    let parts = under(tree, GENESIS, &[]).map(|part| Ok(part?.1)).collect::<Result<Vec<_>, Fault>>()?;
+    decode(&parts.concat())
+}
+
+pub(crate) fn code(tree: &Tree, hash: &Hash) -> Result<Option<Bytes>, Fault> {
+    Ok(tree.get(Range::System, &[CODE, &hash.0].concat())?)
+}
+
+pub(crate) fn is_member(tree: &Tree, key: &PublicKey) -> Result<bool, Fault> {
+    Ok(tree.get(Range::System, &[MEMBER, &key.0].concat())?.is_some())
+}
+
+pub(crate) fn decision(tree: &Tree, sequence: u64) -> Result<Option<Decision>, Fault> {
+    let record = tree.get(Range::System, &[DECISION, &sequence.to_be_bytes()].concat())?;
+    record.map(|bytes| decode(&bytes)).transpose()
+}
+
+pub(crate) fn is_parked(tree: &Tree, item_key: &[u8]) -> Result<bool, Fault> {
+    Ok(tree.get(Range::System, &[PARKED, item_key].concat())?.is_some())
+}
+
+/// The parked items with their ledger keys, from that key on.
+pub(crate) fn parked(tree: &Tree, from: &[u8]) -> impl Iterator<Item = Result<(Vec<u8>, Parked), Fault>> {
+    under(tree, PARKED, from).map(|record| record.and_then(|(key, bytes)| Ok((key, decode(&bytes)?))))
+}
+
+/// The records whose keys start with `prefix`, without it.
+fn under(tree: &Tree, prefix: &[u8], from: &[u8]) -> impl Iterator<Item = Result<(Vec<u8>, Bytes), Fault>> {
+    tree.items(Range::System, &[prefix, from].concat()).map_while(move |item| match item {
+        Ok((key, value)) => Some(Ok((key.strip_prefix(prefix)?.to_vec(), value))),
+        Err(fault) => Some(Err(fault.into())),
+    })
+}
+
+fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Fault> {
+    borsh::from_slice(bytes).map_err(|error| Fault::Inconsistent(format!("a system record: {error}")))
+}

@@ -1,0 +1,265 @@
+//! The state after one block.
+
+use crate::{
+    Ballots, Conversion, Draft, Fault, MessageError, Migration, Parked, QueryError, Rejection, Runtimes, System,
+    calls::{for_each_call, halted},
+    error::clipped,
+    governance::Governance,
+    ledger::{Halted, Ledger, Stored},
+    recent::Recent,
+    records::{self, Changes},
+};
+use bytes::Bytes;
+use rayon::prelude::*;
+use std::sync::Arc;
+use stepwise_state::{Range, Tree};
+use stepwise_types::{
+    Body, Genesis, Hash, Header, Height, Params, Progress, Receipt, Transaction, all_signed,
+    governance::{Decision, Message},
+    limits::{EXPIRY_WINDOW, MAX_CALL_BYTES},
+    receipts_hash,
+};
+use stepwise_vm::Runtime;
+
+/// The state after one block, finalized or not. It never changes, and clones are cheap.
+#[derive(Clone)]
+pub struct State {
+    pub(crate) runtimes: Runtimes,
+    chain_id: Hash,
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) tree: Tree,
+    header: Arc<Header>,
+    pub(crate) system: Arc<System>,
+    recent: Arc<Recent>,
+}
+
+impl State {
+    /// Founds a chain on the accounts in `tree`, replacing any system state there.
+    pub fn genesis(runtimes: Runtimes, tree: Tree, genesis: &Genesis, code: &[u8]) -> Result<Self, Fault> {
+        if tree.ledger_root() != genesis.ledger_root || Hash::of(code) != genesis.code_hash {
+            return Err(Fault::Inconsistent("the genesis document names other accounts or other code".into()));
+        }
+        let system = System {
+            code_hash: genesis.code_hash,
+            layout: runtimes.compile(code)?.manifest().layout,
+            block_weight: genesis.params.block_weight,
+            ballots: Ballots::default(),
+            pending: None,
+            ended: None,
+            migration: None,
+        };
+        let mut changes = Changes::clearing(&tree)?;
+        changes.system(&system);
+        changes.genesis(genesis);
+        changes.code(code);
+        genesis.members.iter().for_each(|key| changes.member(key, true));
+        let tree = changes.apply(&tree)?;
+        let header = Header {
+            height: 0,
+            parent: genesis.chain_id(),
+            time_ms: 0,
+            sweep_steps: 0,
+            body_hash: Body::default().hash(),
+            receipts_hash: receipts_hash(&[]),
+            system_root: tree.root(Range::System),
+            ledger_root: genesis.ledger_root,
+            code_hash: genesis.code_hash,
+            weight: 0,
+            migration: Progress::default(),
+        };
+        Self::open(runtimes, tree, header, [])
+    }
+
+    /// The state that `header` names. `window` holds the receipts of that block and of those before
+    /// it, `EXPIRY_WINDOW` in all, which the caller has checked against their headers.
+    pub fn open(
+        runtimes: Runtimes,
+        tree: Tree,
+        header: Header,
+        window: impl IntoIterator<Item = (Height, Vec<Receipt>)>,
+    ) -> Result<Self, Fault> {
+        if (tree.root(Range::System), tree.ledger_root()) != (header.system_root, header.ledger_root) {
+            return Err(Fault::Inconsistent(format!("the stored roots are not those of block {}", header.height)));
+        }
+        let needed = header.height.saturating_sub(EXPIRY_WINDOW) + 1..=header.height;
+        let (mut recent, mut missing) = (Recent::default(), Vec::from_iter(needed));
+        for (height, receipts) in window {
+            missing.retain(|needed| *needed != height);
+            recent.add(header.height, &receipts);
+        }
+        if let Some(height) = missing.first() {
+            return Err(Fault::Inconsistent(format!("the receipts of block {height} are missing")));
+        }
+        let genesis = records::genesis(&tree)?;
+        Ok(Self {
+            runtimes,
+            chain_id: genesis.chain_id(),
+            genesis: Arc::new(genesis),
+            system: Arc::new(records::system(&tree)?),
+            tree,
+            header: Arc::new(header),
+            recent: Arc::new(recent),
+        })
+    }
+
+    pub(crate) fn child(&self, tree: Tree, header: Header, system: System, receipts: &[Receipt]) -> Self {
+        let mut recent = Recent::clone(&self.recent);
+        recent.add(header.height, receipts);
+        Self { tree, header: Arc::new(header), system: Arc::new(system), recent: Arc::new(recent), ..self.clone() }
+    }
+
+    /// All stored items.
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
+    /// The header of the block that led here.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// That block's height.
+    pub fn height(&self) -> Height {
+        self.header.height
+    }
+
+    /// The chain's id.
+    pub fn chain_id(&self) -> &Hash {
+        &self.chain_id
+    }
+
+    /// The document that founded the chain.
+    pub fn genesis_document(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The chain's timing and first limits.
+    pub fn params(&self) -> &Params {
+        &self.genesis.params
+    }
+
+    /// The rules in force, the pending upgrade and the migration.
+    pub fn system(&self) -> &System {
+        &self.system
+    }
+
+    /// The parked items, in key order.
+    pub fn parked(&self) -> impl Iterator<Item = Result<Parked, Fault>> {
+        records::parked(&self.tree, &[]).map(|record| Ok(record?.1))
+    }
+
+    /// The motion that was decided with this sequence number.
+    pub fn decision(&self, sequence: u64) -> Result<Option<Decision>, Fault> {
+        records::decision(&self.tree, sequence)
+    }
+
+    /// A module that is on chain. None is ever removed.
+    pub fn code(&self, hash: &Hash) -> Result<Option<Bytes>, Fault> {
+        records::code(&self.tree, hash)
+    }
+
+    /// A module that is on chain, compiled.
+    pub fn compiled(&self, hash: &Hash) -> Result<Runtime, Fault> {
+        if let Some(runtime) = self.runtimes.get(hash) {
+            return Ok(runtime);
+        }
+        match self.code(hash)? {
+            Some(code) if Hash::of(&code) == *hash => self.runtimes.compile(&code),
+            _ => Err(Fault::Inconsistent(format!("module {hash} is not on chain"))),
+        }
+    }
+
+    /// The code in force.
+    pub fn runtime(&self) -> Result<Runtime, Fault> {
+        self.compiled(&self.system.code_hash)
+    }
+
+    /// The enacted conversion, while a migration is open.
+    pub fn conversion(&self) -> Result<Option<Conversion>, Fault> {
+        self.system.open_migration().map(|migration| self.conversion_of(migration)).transpose()
+    }
+
+    /// The conversion of a migration whose modules are on chain.
+    pub fn conversion_of(&self, migration: &Migration) -> Result<Conversion, Fault> {
+        let first = Conversion::new(self.compiled(&migration.old_code)?, self.compiled(&migration.converters[0])?);
+        migration.converters[1..].iter().try_fold(first, |all, hash| Ok(all.repaired_by(self.compiled(hash)?)))
+    }
+
+    /// Starts the next block. If that block enacts code that is not compiled yet, this compiles it.
+    pub fn draft(&self) -> Result<Draft, Fault> {
+        Draft::new(self)
+    }
+
+    /// Whether this transaction has run. Only reliable until it expires.
+    pub fn has_run(&self, id: &Hash, expires: Height) -> bool {
+        self.recent.contains(id, expires)
+    }
+
+    /// Checks what a pool must: size, expiry, membership, signature and the call's form. Gives each
+    /// transaction's id. Whatever depends on the accounts is decided in a block.
+    pub fn admit(&self, transactions: &[Transaction]) -> Result<Vec<Result<Hash, Rejection>>, Fault> {
+        let is_batch_signed = all_signed(&self.chain_id, transactions);
+        let check = |transaction: &Transaction| {
+            Ok(self.check_envelope(transaction)?.and_then(|()| {
+                let is_signed = is_batch_signed || transaction.is_signed(&self.chain_id);
+                is_signed.then(|| transaction.id(&self.chain_id)).ok_or(Rejection::BadSignature)
+            }))
+        };
+        let mut verdicts = transactions.par_iter().with_min_len(64).map(check).collect::<Result<Vec<_>, Fault>>()?;
+
+        let signed = transactions.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
+        let calls: Vec<_> = signed.map(|(transaction, _)| transaction.call.as_str()).collect();
+        let flaws = for_each_call(&self.runtime()?, &calls, |instance, call| Ok(instance.prepare(call)?.result.err()))?;
+        for (verdict, flaw) in verdicts.iter_mut().filter(|verdict| verdict.is_ok()).zip(flaws) {
+            if let Some(failure) = flaw {
+                *verdict = Err(Rejection::Malformed(clipped(failure)));
+            }
+        }
+        Ok(verdicts)
+    }
+
+    /// Whether the next block can hold this message.
+    pub fn check_message(&self, message: &Message) -> Result<(), MessageError> {
+        self.next_governance().check(&self.system, message)
+    }
+
+    /// Has the runtime answer a request, from the fully converted state.
+    pub fn query(&self, request: &str) -> Result<String, QueryError> {
+        if request.len() > MAX_CALL_BYTES {
+            return Err(QueryError::Rejected(format!("the query is longer than the limit of {MAX_CALL_BYTES} bytes")));
+        }
+        let conversion = self.conversion()?;
+        let mut ledger = Ledger::new(Stored {
+            tree: &self.tree,
+            layout: self.system.layout,
+            conversion: conversion.as_ref(),
+            step_weight: self.params().step_weight,
+        });
+        let mut instance = self.runtime()?.instance().map_err(Fault::from)?;
+        match instance.query(request, &mut ledger).map_err(|stop| halted(stop, &mut ledger)) {
+            Ok(answer) => answer.result.map_err(|failure| QueryError::Rejected(clipped(failure))),
+            Err(Halted::Parked(account)) => Err(QueryError::Parked(account)),
+            Err(Halted::Fault(fault)) => Err(fault.into()),
+        }
+    }
+
+    /// Checks a transaction's size, expiry and signer for the next block.
+    pub(crate) fn check_envelope(&self, transaction: &Transaction) -> Result<Result<(), Rejection>, Fault> {
+        let next = self.height() + 1;
+        Ok(if transaction.call.len() > MAX_CALL_BYTES {
+            Err(Rejection::TooLarge)
+        } else if transaction.expires < next {
+            Err(Rejection::Expired { next })
+        } else if transaction.expires > next + EXPIRY_WINDOW {
+            Err(Rejection::TooEarly { latest: next + EXPIRY_WINDOW })
+        } else if !records::is_member(&self.tree, &transaction.signer)? {
+            Err(Rejection::NotMember(transaction.signer))
+        } else {
+            Ok(())
+        })
+    }
+
+    pub(crate) fn next_governance(&self) -> Governance<'_> {
+        Governance { chain_id: &self.chain_id, genesis: &self.genesis, height: self.height() + 1 }
+    }
+}

@@ -1,0 +1,90 @@
+//! Trying code before it is enacted: a validator's sample, and a rehearsal's shortcut.
+
+use crate::{
+    Conversion, Fault, Pending, State,
+    error::clipped,
+    governance::fits,
+    item::Item,
+    records::{self, Changes},
+    sweep::describe,
+};
+use std::sync::Arc;
+use stepwise_state::Range;
+use stepwise_types::{
+    Genesis, Hash, Params,
+    governance::{Ceiling, Upgrade},
+};
+
+/// The sample takes this many items of each range at each of 256 points in the key space.
+const SAMPLE_RUN: usize = 8;
+
+impl State {
+    /// Compiles the pending code and converts a sample of real items with it. Gives the reason why
+    /// this validator is not ready, if there is one.
+    pub fn trial(&self) -> Result<Option<String>, Fault> {
+        let Some(pending) = self.system.pending.as_ref().filter(|pending| pending.code_stored) else {
+            return Ok(Some("the code is not on chain".to_owned()));
+        };
+        if let Err(fault) = self.compiled(&pending.upgrade.code_hash) {
+            return if let Fault::Vm(reason) = fault { Ok(Some(clipped(reason))) } else { Err(fault) };
+        }
+        let mut system = (*self.system).clone();
+        system.enact(pending.upgrade.height, 1);
+        // Only a new migration is sampled: no item that converts today can fail for a repair's sake.
+        match system.open_migration() {
+            Some(migration) if migration.to != self.system.layout && !pending.upgrade.skip_trial => {
+                self.sample(&self.conversion_of(migration)?)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn sample(&self, conversion: &Conversion) -> Result<Option<String>, Fault> {
+        let (mut converter, mut out) = (conversion.converter()?, Vec::new());
+        for range in [Range::Headers, Range::Entries] {
+            for start in 0..=u8::MAX {
+                for stored in self.tree.items(range, &[start]).take(SAMPLE_RUN) {
+                    let (key, value) = stored?;
+                    out.clear();
+                    if let Some(reason) = converter.convert(&Item::parse(range, &key, &value)?, &mut out)?.failure {
+                        let item = describe(&self.tree, range, &key, reason)?;
+                        return Ok(Some(clipped(format_args!("{}, in account {:?}", item.reason, item.account))));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// This state, changed so that the next block enacts `code` under `params`, as if the operators
+    /// had authorized it and the validators were ready. No network has agreed to the result, so it
+    /// is for a rehearsal on a copy. The inner error says why the code could not be enacted.
+    pub fn rehearsal(&self, code: &[u8], ceiling: Ceiling, params: Params) -> Result<Result<Self, String>, Fault> {
+        let manifest = match stepwise_vm::check(code) {
+            Ok(manifest) => manifest,
+            Err(refusal) => return Ok(Err(refusal.to_string())),
+        };
+        let (height, layout) = (self.height() + 1, manifest.layout);
+        let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: true };
+        let mut system = records::system(&self.tree)?;
+        if let Err(reason) = system.allows_layout(layout).and_then(|()| fits(&system, &manifest, &upgrade)) {
+            return Ok(Err(reason));
+        }
+        system.block_weight = params.block_weight;
+        system.pending = Some(Pending {
+            upgrade,
+            sequence: system.ballots.sequence,
+            deadline: self.height(),
+            code_stored: true,
+            converts_from: manifest.converts_from,
+            reports: Default::default(),
+        });
+        let mut changes = Changes::default();
+        changes.code(code);
+        let mut state = self.clone();
+        state.tree = changes.apply(&self.tree)?;
+        state.system = Arc::new(system);
+        state.genesis = Arc::new(Genesis { params, ..Genesis::clone(&self.genesis) });
+        Ok(Ok(state))
+    }
+}

@@ -1,0 +1,47 @@
+//! The weight table. It is protocol: weights come from content only, and every node must agree.
+//!
+//! A unit is about a nanosecond of one current server core. Weight bounds what a leader may ask of
+//! the others; it is the leader's own deadline that keeps an honest block inside the budget.
+
+/// Gas that weighs one unit.
+pub const GAS_PER_UNIT: u64 = 6;
+
+/// Checking a signature, looking up the id and writing the receipt.
+pub const TRANSACTION: u64 = 20_000;
+
+/// A byte of a call, which is sent, hashed and stored.
+pub const CALL_BYTE: u64 = 20;
+
+/// The first access to an item in a block: a random read of its page.
+pub const RANDOM_READ: u64 = 4_000;
+
+/// The first write to an item in a block: its page and the path above are hashed and stored again.
+pub const RANDOM_WRITE: u64 = 8_000;
+
+/// The sweep passing an item.
+pub const SCAN: u64 = 60;
+
+/// The three calls of one conversion, apart from their gas.
+pub const CONVERSION: u64 = 200;
+
+/// A byte of an item, read or written.
+pub const ITEM_BYTE: u64 = 1;
+
+/// A conversion that fails: the trap, and the record that lists the item.
+pub const FAILED_CONVERSION: u64 = 200_000;
+
+/// A plain transfer between two cold accounts. A leader reserves this much for each candidate.
+pub const TYPICAL_TRANSACTION: u64 = 55_000;
+
+/// The most that a sweep may weigh. The rest of the block is always open to transactions.
+pub fn sweep_share(block_weight: u64) -> u64 {
+    block_weight / 4 * 3
+}
+
+pub(crate) fn of_gas(gas: u64) -> u64 {
+    gas / GAS_PER_UNIT
+}
+
+pub(crate) fn of_bytes(length: usize) -> u64 {
+    length as u64 * ITEM_BYTE
+}

@@ -1,0 +1,126 @@
+//! What a follower accepts, and that a transaction runs at most once.
+
+use crate::chain::*;
+use stepwise_engine::{ApplyError, Rejection};
+use stepwise_types::{
+    Block, Hash, Nonce, Outcome, SecretKey, Transaction,
+    governance::{Action, Ceiling},
+    limits::{EXPIRY_WINDOW, MAX_CALL_BYTES},
+};
+
+fn refusal(chain: &Chain, block: &Block) -> String {
+    match chain.state.draft().unwrap().apply(block) {
+        Err(ApplyError::Invalid(reason)) => reason,
+        other => panic!("expected an invalid block, got {:?}", other.err()),
+    }
+}
+
+fn holding(chain: &Chain, transactions: Vec<Transaction>) -> Block {
+    let mut block = chain.propose(0, Vec::new(), Vec::new()).block;
+    block.body.transactions = transactions;
+    block
+}
+
+#[test]
+fn a_header_that_misstates_any_result_is_a_mismatch() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let transaction = chain.sign(&transfer("a0", "a1", 1));
+    let good = chain.propose(0, Vec::new(), vec![transaction]).block;
+    let lies: [fn(&mut Block); 7] = [
+        |block| block.header.ledger_root = Hash::default(),
+        |block| block.header.system_root = Hash::default(),
+        |block| block.header.receipts_hash = Hash::default(),
+        |block| block.header.code_hash = Hash::default(),
+        |block| block.header.body_hash = Hash::default(),
+        |block| block.header.weight += 1,
+        |block| block.header.migration.swept += 1,
+    ];
+    for lie in lies {
+        let mut block = good.clone();
+        lie(&mut block);
+        let result = chain.state.draft().unwrap().apply(&block);
+        assert!(matches!(result, Err(ApplyError::Mismatch { ours }) if *ours == good.header));
+    }
+}
+
+#[test]
+fn an_id_runs_once_within_a_block_across_blocks_and_after_a_restart() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let mut transaction = chain.sign(&transfer("a0", "a1", 7));
+    transaction = Transaction::sign(chain.state.chain_id(), &member(), 1 + EXPIRY_WINDOW, transaction.nonce, transaction.call);
+    let twice = vec![transaction.clone(), transaction.clone()];
+    assert!(refusal(&chain, &holding(&chain, twice.clone())).contains("run already"));
+    assert_eq!(chain.finalize(chain.propose(0, Vec::new(), twice).block), [Outcome::Succeeded]);
+
+    chain.idle_until(EXPIRY_WINDOW);
+    chain.restart();
+    assert!(refusal(&chain, &holding(&chain, vec![transaction.clone()])).contains("run already"));
+    chain.block(0, &[]);
+    assert!(refusal(&chain, &holding(&chain, vec![transaction])).contains("expired"));
+    assert_eq!(chain.balance("a1"), 1007);
+}
+
+#[test]
+fn a_discarded_fork_leaves_no_trace() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let transaction = chain.sign(&transfer("a0", "a1", 7));
+    drop(chain.propose(0, Vec::new(), vec![transaction.clone()]));
+    chain.block(0, &[]);
+    assert_eq!(chain.balance("a1"), 1000);
+    assert_eq!(chain.finalize(chain.propose(0, Vec::new(), vec![transaction]).block), [Outcome::Succeeded]);
+}
+
+#[test]
+fn admission_and_blocks_refuse_the_same_envelopes() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let (good, id) = (chain.sign(&transfer("a0", "a1", 1)), *chain.state.chain_id());
+    let stranger = SecretKey::from_seed([99; 32]);
+    let sign = |key: &SecretKey, expires, call: &str| Transaction::sign(&id, key, expires, Nonce::default(), call.into());
+    let cases = [
+        (Transaction { expires: 9, ..good.clone() }, Rejection::BadSignature),
+        (Transaction::sign(&Hash::default(), &member(), 9, good.nonce, good.call.clone()), Rejection::BadSignature),
+        (sign(&stranger, 9, &good.call), Rejection::NotMember(stranger.public())),
+        (sign(&member(), 0, &good.call), Rejection::Expired { next: 1 }),
+        (sign(&member(), u64::MAX, &good.call), Rejection::TooEarly { latest: 1 + EXPIRY_WINDOW }),
+        (sign(&member(), 9, &" ".repeat(MAX_CALL_BYTES + 1)), Rejection::TooLarge),
+    ];
+    for (bad, rejection) in cases {
+        let pair = vec![bad, good.clone()];
+        assert_eq!(chain.state.admit(&pair).unwrap(), [Err(rejection), Ok(good.id(&id))]);
+        refusal(&chain, &holding(&chain, pair));
+    }
+    let unknown = chain.state.admit(&[sign(&member(), 9, r#"{"mint":{}}"#)]).unwrap();
+    assert!(matches!(unknown[..], [Err(Rejection::Malformed(_))]));
+}
+
+#[test]
+fn a_block_may_not_sweep_past_the_ceiling() {
+    let mut chain = Chain::new(&accounts(2000, 0));
+    let mut early = chain.propose(0, Vec::new(), Vec::new()).block;
+    early.header.sweep_steps = 1;
+    assert!(refusal(&chain, &early).contains("may have 0"));
+
+    chain.prepare("marrow-v2");
+    assert_eq!(chain.decide(Action::Pace(Ceiling { steps: Some(2), items: None })), None);
+    let mut block = chain.propose(9, Vec::new(), Vec::new()).block;
+    assert_eq!(block.header.sweep_steps, 2);
+    block.header.sweep_steps = u32::MAX;
+    assert!(refusal(&chain, &block).contains("may have 2"));
+}
+
+#[test]
+fn transactions_go_before_the_sweep_and_both_stay_within_the_weight() {
+    let mut chain = Chain::new(&accounts(20_000, 0));
+    chain.prepare("marrow-v2");
+    let limit = chain.state.params().block_weight;
+    let idle = chain.propose(u32::MAX, Vec::new(), Vec::new()).block.header;
+    let flood: Vec<_> = (0..600).map(|index| chain.sign(&transfer(&format!("a{index}"), "a0", 1))).collect();
+    let busy = chain.propose(u32::MAX, Vec::new(), flood.clone()).block;
+
+    assert!(idle.sweep_steps > 100 && idle.weight <= limit);
+    assert_eq!(busy.header.sweep_steps, 1);
+    assert!(busy.header.weight <= limit && busy.header.weight > limit / 10 * 9);
+    assert_eq!(busy.body.transactions, flood[..busy.body.transactions.len()]);
+    assert!(refusal(&chain, &holding(&chain, flood)).contains("does not fit"));
+    chain.finalize(busy);
+}

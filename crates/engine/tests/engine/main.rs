@@ -1,0 +1,7 @@
+//! The engine on a simulated disk, with the shipped runtimes.
+
+mod blocks;
+mod chain;
+mod migration;
+mod repair;
+mod upgrade;

@@ -1,0 +1,84 @@
+//! A bad conversion parks its items, the chain goes on, and a repair finishes the job.
+
+use crate::chain::*;
+use serde_json::json;
+use stepwise_engine::{Pause, QueryError};
+use stepwise_types::{
+    Outcome, Phase,
+    governance::{Action, Message, Upgrade},
+    limits::MAX_PARKED,
+};
+
+/// The amount on which the faulty runtimes misbehave.
+const TRIGGER: u64 = 424_242;
+
+const REPAIR: &str = "marrow-v2";
+
+fn with_bad_items() -> Vec<Account> {
+    [accounts(300, 10), vec![("bad".into(), TRIGGER, vec![]), ("holder".into(), 1, vec![3, TRIGGER])]].concat()
+}
+
+#[test]
+fn a_failing_item_is_parked_while_everyone_else_is_served() {
+    for runtime in ["faulty/trap-on-item", "faulty/loop-on-item", "faulty/lose-a-cent"] {
+        let mut chain = Chain::new(&with_bad_items());
+        chain.prepare(runtime);
+        let waiting = vec![chain.sign(&transfer("a1", "bad", 5)), chain.sign(&release_hold("holder", 1))];
+        let served = vec![chain.sign(&transfer("a1", "a2", 5)), chain.sign(&release_hold("holder", 0))];
+        let proposal = chain.propose(0, Vec::new(), [waiting.clone(), served.clone()].concat());
+        assert_eq!((proposal.set_aside.len(), &proposal.block.body.transactions), (2, &served));
+        chain.finalize(proposal.block);
+
+        assert_eq!(chain.sweep(), Phase::NeedsRepair);
+        let mut parked: Vec<_> = chain.state.parked().map(|item| item.unwrap().account).collect();
+        parked.sort();
+        assert_eq!(parked, ["bad", "holder"]);
+        let read = chain.state.query(&json!({"account": {"account": "bad"}}).to_string());
+        assert!(matches!(read, Err(QueryError::Parked(account)) if account == "bad"));
+
+        // The repair's first block does not sweep, so one parked item is converted on access.
+        chain.prepare(REPAIR);
+        let block = chain.propose(0, Vec::new(), waiting[..1].to_vec()).block;
+        assert_eq!(chain.finalize(block), [Outcome::Succeeded]);
+        assert_eq!((chain.state.header().migration.parked, chain.state.parked().count()), (1, 1));
+        assert_eq!((chain.sweep(), chain.state.parked().count()), (Phase::Finished, 0));
+        assert_eq!(chain.balance("bad"), TRIGGER + 5);
+        assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
+    }
+}
+
+#[test]
+fn a_block_that_needs_a_parked_item_is_invalid() {
+    let mut chain = Chain::new(&with_bad_items());
+    chain.prepare("faulty/trap-on-item");
+    let mut block = chain.propose(0, Vec::new(), Vec::new()).block;
+    block.body.transactions.push(chain.sign(&transfer("a1", "bad", 5)));
+    let error = chain.state.draft().unwrap().apply(&block).err().unwrap();
+    assert!(error.to_string().contains("waits for a repair"));
+}
+
+#[test]
+fn the_sweep_pauses_itself_when_everything_fails_and_a_repair_resumes_it() {
+    let mut chain = Chain::new(&accounts(1500, 0));
+    chain.prepare("faulty/fail-on-all");
+    assert_eq!(chain.sweep(), Phase::Paused);
+    let migration = chain.state.system().migration.clone().unwrap();
+    assert_eq!((migration.pause, migration.progress.parked), (Some(Pause::TooManyParked), MAX_PARKED + 1));
+
+    chain.prepare(REPAIR);
+    assert_eq!(chain.sweep(), Phase::Finished);
+    assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
+}
+
+#[test]
+fn the_trial_names_a_failing_account_unless_the_operators_skip_it() {
+    let trial = |runtime, skip_trial| {
+        let mut chain = Chain::new(&with_bad_items());
+        chain.decide(Action::Upgrade(Upgrade { skip_trial, ..chain.terms(runtime) }));
+        chain.govern(vec![Message::Upload(code(runtime))]);
+        chain.state.trial().unwrap()
+    };
+    assert!(trial("faulty/lose-a-cent", false).unwrap().contains("\"bad\""));
+    assert_eq!(trial("faulty/lose-a-cent", true), None);
+    assert_eq!(trial("marrow-v2", false), None);
+}
