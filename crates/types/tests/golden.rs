@@ -1,0 +1,128 @@
+//! Pins the signed and hashed encodings. A change here forks every chain.
+
+use std::time::Duration;
+use stepwise_types::{governance::*, *};
+
+fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+fn hash(byte: u8) -> Hash {
+    Hash([byte; 32])
+}
+
+fn transaction(seed: u8) -> Transaction {
+    Transaction::sign(&hash(1), &key(seed), 258, Nonce([3; 16]), r#"{"open":{"account":"é"}}"#.into())
+}
+
+fn genesis() -> Genesis {
+    let validator =
+        |seed| Validator { identity: key(seed).public(), vote_key: vec![seed], possession: vec![9] };
+    Genesis {
+        ledger_root: hash(1),
+        code_hash: hash(2),
+        members: vec![key(1).public()],
+        operators: vec![key(2).public(), key(3).public()],
+        validators: (4..8).map(validator).collect(),
+        params: Params {
+            block_time_ms: 6000,
+            budget_ms: 2000,
+            block_weight: 400,
+            step_weight: 100,
+            notice_blocks: 5,
+            repair_notice_blocks: 3,
+            lead_blocks: 2,
+            epoch_blocks: 1000,
+        },
+    }
+}
+
+#[test]
+fn hashes_of_every_encoded_form_are_pinned() {
+    let ceiling = Ceiling { steps: Some(4), items: None };
+    let actions = [
+        Action::Upgrade(Upgrade { code_hash: hash(2), height: 9, layout: 2, ceiling, skip_trial: false }),
+        Action::Cancel,
+        Action::Pause,
+        Action::Resume,
+        Action::Pace(ceiling),
+        Action::BlockWeight(7),
+        Action::AddMembers(vec![key(1).public()]),
+        Action::RemoveMembers(vec![key(1).public()]),
+        Action::Call("{}".into()),
+    ];
+    let approve = |action| {
+        Message::Approval(Motion { chain_id: hash(1), sequence: 3, expires: 8, action }.approve(&key(2)))
+    };
+    let report = Readiness::sign(&hash(1), &key(4), 3, Some("no".into()));
+    let governance =
+        [&actions.map(approve)[..], &[Message::Upload(vec![1, 2]), Message::Readiness(report)]].concat();
+    let receipts = [Outcome::Succeeded, Outcome::Failed("no".into())].map(|outcome| Receipt {
+        id: hash(5),
+        expires: 6,
+        outcome,
+    });
+    let header = Header {
+        height: 1,
+        parent: genesis().chain_id(),
+        time_ms: 2,
+        sweep_steps: 3,
+        body_hash: Body { governance, transactions: vec![transaction(1)] }.hash(),
+        receipts_hash: receipts_hash(&receipts),
+        system_root: hash(6),
+        ledger_root: hash(7),
+        code_hash: hash(8),
+        weight: 4,
+        migration: Progress {
+            phase: Phase::NeedsRepair,
+            total: 15,
+            swept: 1,
+            on_access: 2,
+            deleted: 3,
+            parked: 4,
+            remaining: 5,
+        },
+    };
+    let hashes = [header.parent, header.body_hash, header.receipts_hash, header.state_root(), header.hash()];
+    assert_eq!(
+        hashes.map(|hash| hash.to_string()),
+        [
+            "a6a364909d1157a5032e3eeedfee3b2ad9119eff874ab3dc1f261a011013f033",
+            "6495222662630b66b75764de4ee71ada270a824a106d73964549e0f88388fc90",
+            "622d957c2ea44e1fe416c83a7fb4de9ef529eb36936fc41019d08ee1aa18f418",
+            "3465565cfe15cf58c8ccc5ed7463c3a207cd0b61f929031956c4a640b1f8e4a9",
+            "d0b97ab81a19df5851aafd347159db921bb636a4e5dc4a9211ee5913ef312e72"
+        ]
+    );
+}
+
+#[test]
+fn the_stated_size_of_a_transaction_is_its_encoded_size() {
+    assert_eq!(transaction(1).encoded_size(), encode(&transaction(1)).len());
+}
+
+#[test]
+fn a_batch_fails_for_one_bad_signature() {
+    let mut transactions = vec![transaction(1); 1500];
+    assert!(all_signed(&hash(1), &transactions) && !all_signed(&hash(2), &transactions));
+    transactions[1499].signature = transaction(2).signature;
+    assert!(!all_signed(&hash(1), &transactions));
+}
+
+#[test]
+fn keys_that_anyone_or_nobody_can_sign_for_are_unsound() {
+    let starting = |byte| PublicKey(std::array::from_fn(|index| if index == 0 { byte } else { 0 }));
+    let (order_four, identity, not_a_point) = (starting(0), starting(1), starting(2));
+    assert!(![order_four, identity, not_a_point].iter().any(PublicKey::is_sound));
+    assert!(key(1).public().is_sound());
+}
+
+#[test]
+fn a_genesis_that_one_key_could_govern_or_that_shares_keys_is_refused() {
+    assert!(genesis().check().is_ok());
+    assert!(
+        Genesis { params: Params::for_devnet(Duration::from_millis(200), 1), ..genesis() }.check().is_ok()
+    );
+    assert!(Genesis { operators: vec![key(2).public()], ..genesis() }.check().is_err());
+    assert!(Genesis { members: vec![key(4).public()], ..genesis() }.check().is_err());
+}
