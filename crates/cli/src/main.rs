@@ -41,6 +41,9 @@ enum Command {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
+    // A store keeps its segments open, and a validator has a socket for each peer. If the limit
+    // cannot be raised, running out of files is reported where it happens.
+    let _ = rlimit::increase_nofile_limit(u64::MAX);
     let output = Output { json: cli.json };
     let result = match cli.command {
         Command::Devnet(command) => devnet::run(command, output),

@@ -56,7 +56,10 @@ impl Ballots {
             return Err(Invalid("the signature does not match the operator and the motion".into()));
         }
         if motion.sequence < self.sequence {
-            return Err(Stale(format!("motion {} is decided; the next is {}", motion.sequence, self.sequence)));
+            return Err(Stale(format!(
+                "motion {} is decided; the next is {}",
+                motion.sequence, self.sequence
+            )));
         }
         if motion.expires < height {
             return Err(Stale(format!("the motion expired at height {}", motion.expires)));
@@ -70,14 +73,17 @@ impl Ballots {
         // An operator at the limit can still join others, or no motion might ever pass again.
         let started = self.open.iter().filter(|open| open.approvals[0].0 == *operator).count();
         if started >= MAX_OPEN_APPROVALS && self.find(motion).is_none() {
-            return Err(Early(format!("an operator may be the first to approve {MAX_OPEN_APPROVALS} open motions")));
+            return Err(Early(format!(
+                "an operator may be the first to approve {MAX_OPEN_APPROVALS} open motions"
+            )));
         }
         Ok(())
     }
 
     /// Whether a checked approval is the one that passes its motion.
     pub(crate) fn would_decide(&self, approval: &Approval, operators: usize) -> bool {
-        self.find(&approval.motion).map_or(0, |index| self.open[index].approvals.len()) + 1 >= quorum(operators)
+        self.find(&approval.motion).map_or(0, |index| self.open[index].approvals.len()) + 1
+            >= quorum(operators)
     }
 
     /// Counts a checked approval. If that passes the motion, its rivals are dropped.

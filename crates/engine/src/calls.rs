@@ -62,7 +62,11 @@ impl<'a> Calls<'a> {
     }
 
     /// Runs the block's next call.
-    pub fn run(&mut self, signer: Signer, prepared: &Prepared<'_>) -> Result<Result<Outcome, Deferred>, Fault> {
+    pub fn run(
+        &mut self,
+        signer: Signer,
+        prepared: &Prepared<'_>,
+    ) -> Result<Result<Outcome, Deferred>, Fault> {
         let deferred = match self.try_run(signer, prepared) {
             Ok(Ok(outcome)) => return Ok(Ok(outcome)),
             Ok(Err(weight)) => Deferred::TooHeavy(weight),

@@ -89,7 +89,8 @@ impl Converter {
         for index in 0..self.attempts.len() {
             let mut gas = 0;
             converted.failure = self.attempt(index, item, out, &mut gas)?;
-            converted.weight += weight::CONVERSION + weight::of_gas(gas) + weight::of_bytes(out.len() - start);
+            converted.weight +=
+                weight::CONVERSION + weight::of_gas(gas) + weight::of_bytes(out.len() - start);
             if converted.failure.is_none() {
                 break;
             }

@@ -49,11 +49,17 @@ impl Draft {
     pub(crate) fn new(parent: &State) -> Result<Self, Fault> {
         let tree = parent.tree().tidy()?;
         let mut system = parent.system().clone();
-        system.enact(parent.height() + 1, tree.totals(Range::Headers).items + tree.totals(Range::Entries).items);
+        system.enact(
+            parent.height() + 1,
+            tree.totals(Range::Headers).items + tree.totals(Range::Entries).items,
+        );
         Ok(Self {
             parent: parent.clone(),
             runtime: parent.compiled(&system.code_hash)?,
-            conversion: system.open_migration().map(|migration| parent.conversion_of(migration)).transpose()?,
+            conversion: system
+                .open_migration()
+                .map(|migration| parent.conversion_of(migration))
+                .transpose()?,
             stages: vec![Stage { tree, system, weight: 0, visited: 0, bytes: 0 }],
         })
     }

@@ -48,7 +48,12 @@ pub(crate) struct Execution<'a> {
 }
 
 impl<'a> Execution<'a> {
-    pub fn new(parent: &'a State, stage: &Stage, runtime: &'a Runtime, stored: Stored<'a>) -> Result<Self, Fault> {
+    pub fn new(
+        parent: &'a State,
+        stage: &Stage,
+        runtime: &'a Runtime,
+        stored: Stored<'a>,
+    ) -> Result<Self, Fault> {
         Ok(Self {
             parent,
             governance: parent.next_governance(),
@@ -155,8 +160,9 @@ impl<'a> Execution<'a> {
                 } else {
                     &mut progress.remaining
                 };
-                *source = (source.checked_sub(1))
-                    .ok_or_else(|| Fault::Inconsistent("more old items are stored than were counted".into()))?;
+                *source = (source.checked_sub(1)).ok_or_else(|| {
+                    Fault::Inconsistent("more old items are stored than were counted".into())
+                })?;
                 *(if *is_deleted { &mut progress.deleted } else { &mut progress.on_access }) += 1;
             }
             migration.settle(height);

@@ -41,7 +41,13 @@ impl Governance<'_> {
     }
 
     /// Applies a checked message. `call_failure` says why its call failed, if it had one that did.
-    pub fn apply(&self, system: &mut System, changes: &mut Changes, message: &Message, call_failure: Option<String>) {
+    pub fn apply(
+        &self,
+        system: &mut System,
+        changes: &mut Changes,
+        message: &Message,
+        call_failure: Option<String>,
+    ) {
         match (message, &mut system.pending) {
             (Message::Approval(approval), _) => {
                 let passed = system.ballots.count(approval, self.genesis.operators.len());
@@ -93,7 +99,9 @@ impl Governance<'_> {
         }
         let pending = match &system.pending {
             Some(pending) if pending.sequence == report.sequence => pending,
-            _ if report.sequence < system.ballots.sequence => return Err(Stale("that upgrade has ended".into())),
+            _ if report.sequence < system.ballots.sequence => {
+                return Err(Stale("that upgrade has ended".into()));
+            }
             _ => return Err(Early("that upgrade is not authorized yet".into())),
         };
         if !pending.code_stored {
@@ -107,7 +115,13 @@ impl Governance<'_> {
         }
     }
 
-    fn carry_out(&self, system: &mut System, changes: &mut Changes, action: &Action, sequence: u64) -> Result<(), String> {
+    fn carry_out(
+        &self,
+        system: &mut System,
+        changes: &mut Changes,
+        action: &Action,
+        sequence: u64,
+    ) -> Result<(), String> {
         const NO_MIGRATION: &str = "no migration is open";
         match action {
             Action::Upgrade(upgrade) => system.pending = Some(self.authorize(system, upgrade, sequence)?),
@@ -120,7 +134,9 @@ impl Governance<'_> {
             }
             Action::Pause => system.open_migration_mut().ok_or(NO_MIGRATION)?.pause = Some(Pause::Operators),
             Action::Resume => system.open_migration_mut().ok_or(NO_MIGRATION)?.pause = None,
-            Action::Pace(ceiling) => system.open_migration_mut().ok_or(NO_MIGRATION)?.ceiling = moving(ceiling)?,
+            Action::Pace(ceiling) => {
+                system.open_migration_mut().ok_or(NO_MIGRATION)?.ceiling = moving(ceiling)?
+            }
             Action::BlockWeight(weight) => {
                 let least = self.genesis.params.step_weight.saturating_mul(4);
                 if *weight < least {
@@ -173,7 +189,10 @@ impl Governance<'_> {
 /// Whether a module can follow the current one under these terms.
 pub(crate) fn fits(system: &System, manifest: &Manifest, upgrade: &Upgrade) -> Result<(), String> {
     if manifest.layout != upgrade.layout {
-        return Err(format!("the module stores layout {}, but {} is authorized", manifest.layout, upgrade.layout));
+        return Err(format!(
+            "the module stores layout {}, but {} is authorized",
+            manifest.layout, upgrade.layout
+        ));
     }
     if manifest.layout != system.layout && manifest.converts_from != Some(system.layout) {
         return Err(format!("the module does not convert from the current layout, {}", system.layout));

@@ -74,7 +74,13 @@ impl<'a> Item<'a> {
             _ => (Some(key.get(ENTRY_PREFIX_BYTES..)?), 0),
         };
         let (envelope, body) = rest.split_at_checked(envelope_bytes)?;
-        Some(Self { layout: Layout::from_be_bytes(*layout), account_key: key.first_chunk()?, entry, body, envelope })
+        Some(Self {
+            layout: Layout::from_be_bytes(*layout),
+            account_key: key.first_chunk()?,
+            entry,
+            body,
+            envelope,
+        })
     }
 
     /// A header's account id and live generation.
@@ -83,7 +89,8 @@ impl<'a> Item<'a> {
             let id = str::from_utf8(self.envelope.get(3..)?).ok()?;
             Some((id, Generation::from_be_bytes(*self.envelope.first_chunk()?)))
         };
-        read().ok_or_else(|| Fault::Inconsistent(format!("no account id at {}", hex::encode(self.account_key))))
+        read()
+            .ok_or_else(|| Fault::Inconsistent(format!("no account id at {}", hex::encode(self.account_key))))
     }
 
     /// Whether it belongs to the runtime's settings.

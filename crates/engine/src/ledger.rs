@@ -76,7 +76,11 @@ pub(crate) struct Written {
 }
 
 impl Stored<'_> {
-    fn account(&self, id: &str, converter: &mut Option<Converter>) -> Result<(Hash, Generation, Slot), Fault> {
+    fn account(
+        &self,
+        id: &str,
+        converter: &mut Option<Converter>,
+    ) -> Result<(Hash, Generation, Slot), Fault> {
         let key = item::account_key(id);
         let Some(value) = self.tree.get(Range::Headers, &key.0)? else {
             return Ok((key, 0, Slot { load_weight: weight::RANDOM_READ, ..Slot::default() }));
@@ -85,7 +89,12 @@ impl Stored<'_> {
         Ok((key, generation, self.slot(Range::Headers, &key.0, value, converter)?))
     }
 
-    fn entry(&self, account: &Account, sub_key: &[u8], converter: &mut Option<Converter>) -> Result<Slot, Fault> {
+    fn entry(
+        &self,
+        account: &Account,
+        sub_key: &[u8],
+        converter: &mut Option<Converter>,
+    ) -> Result<Slot, Fault> {
         let key = item::entry_key(&account.key, account.generation, sub_key);
         match self.tree.get(Range::Entries, &key)? {
             Some(value) => self.slot(Range::Entries, &key, value, converter),
@@ -93,7 +102,13 @@ impl Stored<'_> {
         }
     }
 
-    fn slot(&self, range: Range, key: &[u8], value: Bytes, converter: &mut Option<Converter>) -> Result<Slot, Fault> {
+    fn slot(
+        &self,
+        range: Range,
+        key: &[u8],
+        value: Bytes,
+        converter: &mut Option<Converter>,
+    ) -> Result<Slot, Fault> {
         let item = Item::parse(range, key, &value)?;
         let load_weight = weight::RANDOM_READ + weight::of_bytes(value.len());
         if item.layout == self.layout {
@@ -140,10 +155,14 @@ impl<'a> Ledger<'a> {
         }
 
         let entries = places.filter_map(|place| Some((place.account.as_str(), place.entry.as_deref()?)));
-        let entries: BTreeSet<_> = entries.filter(|(id, key)| !self.accounts[*id].entries.contains_key(*key)).collect();
+        let entries: BTreeSet<_> =
+            entries.filter(|(id, key)| !self.accounts[*id].entries.contains_key(*key)).collect();
         let accounts = &self.accounts;
         let loaded = (Vec::from_iter(entries).into_par_iter())
-            .map_init(|| None, |converter, (id, key)| Ok((id, key, stored.entry(&accounts[id], key, converter)?)))
+            .map_init(
+                || None,
+                |converter, (id, key)| Ok((id, key, stored.entry(&accounts[id], key, converter)?)),
+            )
             .collect::<Result<Vec<_>, Fault>>()?;
         for (id, key, slot) in loaded {
             self.add_entry(id, key, slot);
@@ -218,7 +237,8 @@ impl<'a> Ledger<'a> {
         for (id, account) in &self.accounts {
             let slot = &self.slots[account.header];
             if slot.is_written {
-                let value = slot.body.as_ref().map(|body| item::header_value(layout, account.generation, id, body));
+                let value =
+                    slot.body.as_ref().map(|body| item::header_value(layout, account.generation, id, body));
                 headers.push(change(account.key.0.to_vec(), slot, value));
             }
             for sub_key in &account.written_entries {
@@ -269,7 +289,8 @@ impl<'a> Ledger<'a> {
     fn add_account(&mut self, id: &str, (key, generation, slot): (Hash, Generation, Slot)) -> usize {
         let header = self.slots.len();
         self.slots.push(slot);
-        let account = Account { key, generation, header, entries: HashMap::new(), written_entries: BTreeSet::new() };
+        let account =
+            Account { key, generation, header, entries: HashMap::new(), written_entries: BTreeSet::new() };
         self.accounts.insert(id.to_owned(), account);
         header
     }
@@ -310,7 +331,8 @@ impl<'a> Ledger<'a> {
         let from = item::entry_key(&account.key, account.generation, &[after, &[0]].concat());
         let stored = self.stored.tree.items(Range::Entries, &from).next().transpose()?;
         let stored = stored.as_ref().and_then(|(key, _)| key.strip_prefix(&from[..ENTRY_PREFIX_BYTES]));
-        let mut written = account.written_entries.range::<[u8], _>((Bound::Excluded(after), Bound::Unbounded));
+        let mut written =
+            account.written_entries.range::<[u8], _>((Bound::Excluded(after), Bound::Unbounded));
         Ok(stored.into_iter().chain(written.next().map(Vec::as_slice)).min().map(<[u8]>::to_vec))
     }
 
@@ -322,7 +344,8 @@ impl<'a> Ledger<'a> {
 
 impl stepwise_vm::Ledger for Ledger<'_> {
     fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort> {
-        let body = self.touch(place).map_err(Halted::Fault).and_then(|index| self.read(index, &place.account));
+        let body =
+            self.touch(place).map_err(Halted::Fault).and_then(|index| self.read(index, &place.account));
         body.map_err(|halted| self.abort(halted))
     }
 

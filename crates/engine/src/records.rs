@@ -78,6 +78,10 @@ pub(crate) fn is_member(tree: &Tree, key: &PublicKey) -> Result<bool, Fault> {
     Ok(tree.get(Range::System, &[MEMBER, &key.0].concat())?.is_some())
 }
 
+pub(crate) fn members(tree: &Tree) -> impl Iterator<Item = Result<PublicKey, Fault>> {
+    under(tree, MEMBER, &[]).map(|record| decode(&record?.0))
+}
+
 pub(crate) fn decision(tree: &Tree, sequence: u64) -> Result<Option<Decision>, Fault> {
     let record = tree.get(Range::System, &[DECISION, &sequence.to_be_bytes()].concat())?;
     record.map(|bytes| decode(&bytes)).transpose()

@@ -46,13 +46,15 @@ impl Replay {
     /// header names, and checks their receipts against the header.
     pub fn apply(&mut self, block: &Block, runtime: &Runtime) -> Result<(), ApplyError> {
         let height = block.header.height;
-        let differs = |reason: &dyn std::fmt::Display| ApplyError::Invalid(format!("block {height}: {reason}"));
+        let differs =
+            |reason: &dyn std::fmt::Display| ApplyError::Invalid(format!("block {height}: {reason}"));
         if runtime.hash() != block.header.code_hash {
             return Err(differs(&"its header names other code"));
         }
         let tree = self.tree.tidy().map_err(Fault::from)?;
         let (layout, conversion) = (runtime.manifest().layout, self.conversion.as_ref());
-        let mut calls = Calls::new(runtime, Stored { tree: &tree, layout, conversion, step_weight: 0 }, u64::MAX)?;
+        let mut calls =
+            Calls::new(runtime, Stored { tree: &tree, layout, conversion, step_weight: 0 }, u64::MAX)?;
 
         for message in &block.body.governance {
             if let Message::Approval(approval) = message

@@ -1,7 +1,8 @@
 //! The state after one block.
 
 use crate::{
-    Ballots, Conversion, Draft, Fault, MessageError, Migration, Parked, QueryError, Rejection, Runtimes, System,
+    Ballots, Conversion, Draft, Fault, MessageError, Migration, Parked, QueryError, Rejection, Runtimes,
+    System,
     calls::{for_each_call, halted},
     error::clipped,
     governance::Governance,
@@ -14,7 +15,7 @@ use rayon::prelude::*;
 use std::sync::Arc;
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
-    Body, Genesis, Hash, Header, Height, Params, Progress, Receipt, Transaction, all_signed,
+    Body, Genesis, Hash, Header, Height, Params, Progress, PublicKey, Receipt, Transaction, all_signed,
     governance::{Decision, Message},
     limits::{EXPIRY_WINDOW, MAX_CALL_BYTES},
     receipts_hash,
@@ -37,7 +38,9 @@ impl State {
     /// Founds a chain on the accounts in `tree`, replacing any system state there.
     pub fn genesis(runtimes: Runtimes, tree: Tree, genesis: &Genesis, code: &[u8]) -> Result<Self, Fault> {
         if tree.ledger_root() != genesis.ledger_root || Hash::of(code) != genesis.code_hash {
-            return Err(Fault::Inconsistent("the genesis document names other accounts or other code".into()));
+            return Err(Fault::Inconsistent(
+                "the genesis document names other accounts or other code".into(),
+            ));
         }
         let system = System {
             code_hash: genesis.code_hash,
@@ -79,7 +82,10 @@ impl State {
         window: impl IntoIterator<Item = (Height, Vec<Receipt>)>,
     ) -> Result<Self, Fault> {
         if (tree.root(Range::System), tree.ledger_root()) != (header.system_root, header.ledger_root) {
-            return Err(Fault::Inconsistent(format!("the stored roots are not those of block {}", header.height)));
+            return Err(Fault::Inconsistent(format!(
+                "the stored roots are not those of block {}",
+                header.height
+            )));
         }
         let needed = header.height.saturating_sub(EXPIRY_WINDOW) + 1..=header.height;
         let (mut recent, mut missing) = (Recent::default(), Vec::from_iter(needed));
@@ -105,7 +111,13 @@ impl State {
     pub(crate) fn child(&self, tree: Tree, header: Header, system: System, receipts: &[Receipt]) -> Self {
         let mut recent = Recent::clone(&self.recent);
         recent.add(header.height, receipts);
-        Self { tree, header: Arc::new(header), system: Arc::new(system), recent: Arc::new(recent), ..self.clone() }
+        Self {
+            tree,
+            header: Arc::new(header),
+            system: Arc::new(system),
+            recent: Arc::new(recent),
+            ..self.clone()
+        }
     }
 
     /// All stored items.
@@ -141,6 +153,11 @@ impl State {
     /// The rules in force, the pending upgrade and the migration.
     pub fn system(&self) -> &System {
         &self.system
+    }
+
+    /// The keys that may sign transactions, in order.
+    pub fn members(&self) -> impl Iterator<Item = Result<PublicKey, Fault>> {
+        records::members(&self.tree)
     }
 
     /// The parked items, in key order.
@@ -181,8 +198,11 @@ impl State {
 
     /// The conversion of a migration whose modules are on chain.
     pub fn conversion_of(&self, migration: &Migration) -> Result<Conversion, Fault> {
-        let first = Conversion::new(self.compiled(&migration.old_code)?, self.compiled(&migration.converters[0])?);
-        migration.converters[1..].iter().try_fold(first, |all, hash| Ok(all.repaired_by(self.compiled(hash)?)))
+        let first =
+            Conversion::new(self.compiled(&migration.old_code)?, self.compiled(&migration.converters[0])?);
+        migration.converters[1..]
+            .iter()
+            .try_fold(first, |all, hash| Ok(all.repaired_by(self.compiled(hash)?)))
     }
 
     /// Starts the next block. If that block enacts code that is not compiled yet, this compiles it.
@@ -205,11 +225,14 @@ impl State {
                 is_signed.then(|| transaction.id(&self.chain_id)).ok_or(Rejection::BadSignature)
             }))
         };
-        let mut verdicts = transactions.par_iter().with_min_len(64).map(check).collect::<Result<Vec<_>, Fault>>()?;
+        let mut verdicts =
+            transactions.par_iter().with_min_len(64).map(check).collect::<Result<Vec<_>, Fault>>()?;
 
         let signed = transactions.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
         let calls: Vec<_> = signed.map(|(transaction, _)| transaction.call.as_str()).collect();
-        let flaws = for_each_call(&self.runtime()?, &calls, |instance, call| Ok(instance.prepare(call)?.result.err()))?;
+        let flaws = for_each_call(&self.runtime()?, &calls, |instance, call| {
+            Ok(instance.prepare(call)?.result.err())
+        })?;
         for (verdict, flaw) in verdicts.iter_mut().filter(|verdict| verdict.is_ok()).zip(flaws) {
             if let Some(failure) = flaw {
                 *verdict = Err(Rejection::Malformed(clipped(failure)));
@@ -226,7 +249,9 @@ impl State {
     /// Has the runtime answer a request, from the fully converted state.
     pub fn query(&self, request: &str) -> Result<String, QueryError> {
         if request.len() > MAX_CALL_BYTES {
-            return Err(QueryError::Rejected(format!("the query is longer than the limit of {MAX_CALL_BYTES} bytes")));
+            return Err(QueryError::Rejected(format!(
+                "the query is longer than the limit of {MAX_CALL_BYTES} bytes"
+            )));
         }
         let conversion = self.conversion()?;
         let mut ledger = Ledger::new(Stored {

@@ -56,7 +56,8 @@ impl Sweep<'_> {
     }
 
     fn advance(&self, tree: &Tree, migration: &mut Migration, limit: Limit) -> Result<Pass, Fault> {
-        let (range, from) = migration.cursor.position().ok_or_else(|| broken("old items lie behind the cursor"))?;
+        let (range, from) =
+            migration.cursor.position().ok_or_else(|| broken("old items lie behind the cursor"))?;
         let pass = tree.rewrite(range, from, limit, || self.worker(range))?;
         migration.cursor = Cursor::after(range, pass.next);
 
@@ -74,11 +75,22 @@ impl Sweep<'_> {
         for (key, reason) in pass.flagged {
             changes.parked(&key, Some(&describe(tree, range, &key, reason)?));
         }
-        Ok(Pass { tree: changes.apply(&pass.tree)?, weight: pass.weight, visited: pass.visited, bytes: pass.bytes })
+        Ok(Pass {
+            tree: changes.apply(&pass.tree)?,
+            weight: pass.weight,
+            visited: pass.visited,
+            bytes: pass.bytes,
+        })
     }
 
     /// Gives parked items to the converters again, one by one: they are few and scattered.
-    fn retry_parked(&self, tree: &Tree, migration: &mut Migration, from: &[u8], limit: Limit) -> Result<Pass, Fault> {
+    fn retry_parked(
+        &self,
+        tree: &Tree,
+        migration: &mut Migration,
+        from: &[u8],
+        limit: Limit,
+    ) -> Result<Pass, Fault> {
         let mut pass = Pass { tree: tree.clone(), weight: 0, visited: 0, bytes: 0 };
         let mut changes = Changes::default();
         for record in records::parked(tree, from) {
@@ -101,6 +113,7 @@ impl Sweep<'_> {
             pass.tree = one.tree;
             pass.weight += (one.weight + weight::RANDOM_READ + weight::RANDOM_WRITE).min(self.step_weight);
             pass.visited += 1;
+            pass.bytes += one.bytes;
         }
         Ok(Pass { tree: changes.apply(&pass.tree)?, ..pass })
     }

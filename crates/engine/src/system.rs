@@ -102,7 +102,8 @@ impl System {
         let Some(pending) = self.pending.as_ref().filter(|pending| pending.upgrade.height == height) else {
             return;
         };
-        let (Upgrade { code_hash, layout, ceiling, .. }, converts_from) = (pending.upgrade, pending.converts_from);
+        let (Upgrade { code_hash, layout, ceiling, .. }, converts_from) =
+            (pending.upgrade, pending.converts_from);
         if layout != self.layout {
             self.migration = Some(Migration {
                 from: self.layout,

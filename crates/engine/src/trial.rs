@@ -46,9 +46,14 @@ impl State {
                 for stored in self.tree.items(range, &[start]).take(SAMPLE_RUN) {
                     let (key, value) = stored?;
                     out.clear();
-                    if let Some(reason) = converter.convert(&Item::parse(range, &key, &value)?, &mut out)?.failure {
+                    if let Some(reason) =
+                        converter.convert(&Item::parse(range, &key, &value)?, &mut out)?.failure
+                    {
                         let item = describe(&self.tree, range, &key, reason)?;
-                        return Ok(Some(clipped(format_args!("{}, in account {:?}", item.reason, item.account))));
+                        return Ok(Some(clipped(format_args!(
+                            "{}, in account {:?}",
+                            item.reason, item.account
+                        ))));
                     }
                 }
             }
@@ -57,9 +62,14 @@ impl State {
     }
 
     /// This state, changed so that the next block enacts `code` under `params`, as if the operators
-    /// had authorized it and the validators were ready. No network has agreed to the result, so it
+    /// had authorized it and lifted any pause, and the validators were ready. No network has agreed to the result, so it
     /// is for a rehearsal on a copy. The inner error says why the code could not be enacted.
-    pub fn rehearsal(&self, code: &[u8], ceiling: Ceiling, params: Params) -> Result<Result<Self, String>, Fault> {
+    pub fn rehearsal(
+        &self,
+        code: &[u8],
+        ceiling: Ceiling,
+        params: Params,
+    ) -> Result<Result<Self, String>, Fault> {
         let manifest = match stepwise_vm::check(code) {
             Ok(manifest) => manifest,
             Err(refusal) => return Ok(Err(refusal.to_string())),
@@ -69,6 +79,9 @@ impl State {
         let mut system = records::system(&self.tree)?;
         if let Err(reason) = system.allows_layout(layout).and_then(|()| fits(&system, &manifest, &upgrade)) {
             return Ok(Err(reason));
+        }
+        if let Some(migration) = system.open_migration_mut() {
+            migration.pause = None;
         }
         system.block_weight = params.block_weight;
         system.pending = Some(Pending {

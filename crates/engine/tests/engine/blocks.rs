@@ -47,7 +47,13 @@ fn a_header_that_misstates_any_result_is_a_mismatch() {
 fn an_id_runs_once_within_a_block_across_blocks_and_after_a_restart() {
     let mut chain = Chain::new(&accounts(2, 0));
     let mut transaction = chain.sign(&transfer("a0", "a1", 7));
-    transaction = Transaction::sign(chain.state.chain_id(), &member(), 1 + EXPIRY_WINDOW, transaction.nonce, transaction.call);
+    transaction = Transaction::sign(
+        chain.state.chain_id(),
+        &member(),
+        1 + EXPIRY_WINDOW,
+        transaction.nonce,
+        transaction.call,
+    );
     let twice = vec![transaction.clone(), transaction.clone()];
     assert!(refusal(&chain, &holding(&chain, twice.clone())).contains("run already"));
     assert_eq!(chain.finalize(chain.propose(0, Vec::new(), twice).block), [Outcome::Succeeded]);
@@ -75,10 +81,15 @@ fn admission_and_blocks_refuse_the_same_envelopes() {
     let mut chain = Chain::new(&accounts(2, 0));
     let (good, id) = (chain.sign(&transfer("a0", "a1", 1)), *chain.state.chain_id());
     let stranger = SecretKey::from_seed([99; 32]);
-    let sign = |key: &SecretKey, expires, call: &str| Transaction::sign(&id, key, expires, Nonce::default(), call.into());
+    let sign = |key: &SecretKey, expires, call: &str| {
+        Transaction::sign(&id, key, expires, Nonce::default(), call.into())
+    };
     let cases = [
         (Transaction { expires: 9, ..good.clone() }, Rejection::BadSignature),
-        (Transaction::sign(&Hash::default(), &member(), 9, good.nonce, good.call.clone()), Rejection::BadSignature),
+        (
+            Transaction::sign(&Hash::default(), &member(), 9, good.nonce, good.call.clone()),
+            Rejection::BadSignature,
+        ),
         (sign(&stranger, 9, &good.call), Rejection::NotMember(stranger.public())),
         (sign(&member(), 0, &good.call), Rejection::Expired { next: 1 }),
         (sign(&member(), u64::MAX, &good.call), Rejection::TooEarly { latest: 1 + EXPIRY_WINDOW }),

@@ -67,8 +67,11 @@ impl Chain {
         let disk = MemDisk::new();
         let store = Store::create(Arc::new(disk.clone())).unwrap();
         let tree = import(store.latest().0, accounts);
-        let validators = (0..4)
-            .map(|index| Validator { identity: validator(index).public(), vote_key: vec![], possession: vec![] });
+        let validators = (0..4).map(|index| Validator {
+            identity: validator(index).public(),
+            vote_key: vec![],
+            possession: vec![],
+        });
         let genesis = Genesis {
             ledger_root: tree.ledger_root(),
             code_hash: Hash::of(&code("marrow-v1")),
@@ -191,7 +194,9 @@ impl Chain {
         self.disk = self.disk.copy();
         self.store = Store::open(Arc::new(self.disk.clone())).unwrap();
         let window = self.history.iter().map(|(block, receipts, _)| (block.header.height, receipts.clone()));
-        self.state = State::open(RUNTIMES.clone(), self.store.latest().0, self.state.header().clone(), window).unwrap();
+        self.state =
+            State::open(RUNTIMES.clone(), self.store.latest().0, self.state.header().clone(), window)
+                .unwrap();
     }
 
     /// The ledger root of the offline reference, from the state before H to the latest block.
@@ -214,13 +219,17 @@ pub fn approvals(motion: &Motion, operators: std::ops::Range<u8>) -> Vec<Message
 
 fn import(tree: Tree, accounts: &[Account]) -> Tree {
     let mut instance = RUNTIMES.compile(&code("marrow-v1")).unwrap().instance().unwrap();
-    let mut import = |header: Option<&[u8]>, row: Value| instance.import(header, &row.to_string()).unwrap().result.unwrap();
+    let mut import = |header: Option<&[u8]>, row: Value| {
+        instance.import(header, &row.to_string()).unwrap().result.unwrap()
+    };
     let (mut headers, mut entries) = (BTreeMap::new(), BTreeMap::new());
     for (id, balance, holds) in accounts {
         let key = item::account_key(id);
-        let mut header = import(None, json!({"account": id, "owner": member().public(), "balance": balance})).header;
+        let mut header =
+            import(None, json!({"account": id, "owner": member().public(), "balance": balance})).header;
         for (hold, amount) in holds.iter().enumerate() {
-            let imported = import(Some(&header), json!({"account": id, "hold": hold, "amount": amount, "memo": ""}));
+            let imported =
+                import(Some(&header), json!({"account": id, "hold": hold, "amount": amount, "memo": ""}));
             let (sub_key, body) = imported.entry.unwrap();
             entries.insert(item::entry_key(&key, 0, &sub_key), Some(item::entry_value(1, &body)));
             header = imported.header;

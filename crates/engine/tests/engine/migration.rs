@@ -23,9 +23,14 @@ fn call() -> impl Strategy<Value = Value> {
 }
 
 fn ledger() -> impl Strategy<Value = Vec<Account>> {
-    let holds = prop_oneof![9 => 0..6usize, 1 => 100..400usize].prop_flat_map(|count| prop::collection::vec(1..50u64, count));
+    let holds = prop_oneof![9 => 0..6usize, 1 => 100..400usize]
+        .prop_flat_map(|count| prop::collection::vec(1..50u64, count));
     prop::collection::vec((0..1000u64, holds), 0..ACCOUNTS).prop_map(|accounts| {
-        accounts.into_iter().enumerate().map(|(index, (balance, holds))| (format!("a{index}"), balance, holds)).collect()
+        accounts
+            .into_iter()
+            .enumerate()
+            .map(|(index, (balance, holds))| (format!("a{index}"), balance, holds))
+            .collect()
     })
 }
 

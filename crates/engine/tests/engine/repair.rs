@@ -12,15 +12,16 @@ use stepwise_types::{
 /// The amount on which the faulty runtimes misbehave.
 const TRIGGER: u64 = 424_242;
 
-const REPAIR: &str = "marrow-v2";
+const REPAIR: &str = "faulty/marrow-v2-repair";
 
 fn with_bad_items() -> Vec<Account> {
-    [accounts(300, 10), vec![("bad".into(), TRIGGER, vec![]), ("holder".into(), 1, vec![3, TRIGGER])]].concat()
+    [accounts(300, 10), vec![("bad".into(), TRIGGER, vec![]), ("holder".into(), 1, vec![3, TRIGGER])]]
+        .concat()
 }
 
 #[test]
 fn a_failing_item_is_parked_while_everyone_else_is_served() {
-    for runtime in ["faulty/trap-on-item", "faulty/loop-on-item", "faulty/lose-a-cent"] {
+    for runtime in ["faulty/marrow-v2-trap-one", "faulty/marrow-v2-loop-one", "faulty/marrow-v2-lose-cent"] {
         let mut chain = Chain::new(&with_bad_items());
         chain.prepare(runtime);
         let waiting = vec![chain.sign(&transfer("a1", "bad", 5)), chain.sign(&release_hold("holder", 1))];
@@ -50,7 +51,7 @@ fn a_failing_item_is_parked_while_everyone_else_is_served() {
 #[test]
 fn a_block_that_needs_a_parked_item_is_invalid() {
     let mut chain = Chain::new(&with_bad_items());
-    chain.prepare("faulty/trap-on-item");
+    chain.prepare("faulty/marrow-v2-trap-one");
     let mut block = chain.propose(0, Vec::new(), Vec::new()).block;
     block.body.transactions.push(chain.sign(&transfer("a1", "bad", 5)));
     let error = chain.state.draft().unwrap().apply(&block).err().unwrap();
@@ -60,7 +61,7 @@ fn a_block_that_needs_a_parked_item_is_invalid() {
 #[test]
 fn the_sweep_pauses_itself_when_everything_fails_and_a_repair_resumes_it() {
     let mut chain = Chain::new(&accounts(1500, 0));
-    chain.prepare("faulty/fail-on-all");
+    chain.prepare("faulty/marrow-v2-fail-all");
     assert_eq!(chain.sweep(), Phase::Paused);
     let migration = chain.state.system().migration.clone().unwrap();
     assert_eq!((migration.pause, migration.progress.parked), (Some(Pause::TooManyParked), MAX_PARKED + 1));
@@ -78,7 +79,7 @@ fn the_trial_names_a_failing_account_unless_the_operators_skip_it() {
         chain.govern(vec![Message::Upload(code(runtime))]);
         chain.state.trial().unwrap()
     };
-    assert!(trial("faulty/lose-a-cent", false).unwrap().contains("\"bad\""));
-    assert_eq!(trial("faulty/lose-a-cent", true), None);
+    assert!(trial("faulty/marrow-v2-lose-cent", false).unwrap().contains("\"bad\""));
+    assert_eq!(trial("faulty/marrow-v2-lose-cent", true), None);
     assert_eq!(trial("marrow-v2", false), None);
 }

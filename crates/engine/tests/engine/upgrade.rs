@@ -55,7 +55,8 @@ fn an_upgrade_lapses_without_a_quorum_ready() {
     let terms = chain.terms("marrow-v2");
     chain.decide(Action::Upgrade(terms));
     chain.govern(vec![Message::Upload(code("marrow-v2"))]);
-    let report = |key, obstacle| Message::Readiness(Readiness::sign(chain.state.chain_id(), &key, 0, obstacle));
+    let report =
+        |key, obstacle| Message::Readiness(Readiness::sign(chain.state.chain_id(), &key, 0, obstacle));
     let others = vec![report(validator(2), Some("no disk".into())), report(operator(0), None)];
     assert_eq!(chain.govern([chain.ready(0..2), chain.ready(0..2), others].concat()), 3);
     assert_still_v1(&mut chain, terms);
