@@ -3,7 +3,7 @@
 use crate::{
     ApplyError, Conversion, Fault, State,
     calls::{BATCH, Deferred},
-    execution::{Execution, LeftOut},
+    execution::{Execution, Fate, LeftOut},
     ledger::Stored,
     sweep::{Stage, Sweep},
     weight,
@@ -114,7 +114,7 @@ impl Draft {
         }
 
         // One very heavy call must not close the block to those behind it.
-        let has_room = |fate: &Result<(), LeftOut>| match fate {
+        let has_room = |fate: &Fate| match fate {
             Err(LeftOut::Deferred(Deferred::TooHeavy(weight))) => *weight > block_weight / 16,
             Err(LeftOut::NoRoom) => false,
             _ => true,

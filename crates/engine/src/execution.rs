@@ -33,6 +33,9 @@ pub(crate) enum LeftOut {
     Deferred(Deferred),
 }
 
+/// Whether a transaction went into the block.
+pub(crate) type Fate = Result<(), LeftOut>;
+
 pub(crate) struct Execution<'a> {
     parent: &'a State,
     governance: Governance<'a>,
@@ -97,8 +100,8 @@ impl<'a> Execution<'a> {
     pub fn transactions(
         &mut self,
         batch: &[Transaction],
-        goes_on: impl Fn(&Result<(), LeftOut>) -> bool,
-    ) -> Result<Vec<(Hash, Result<(), LeftOut>)>, Fault> {
+        goes_on: impl Fn(&Fate) -> bool,
+    ) -> Result<Vec<(Hash, Fate)>, Fault> {
         assert!(batch.len() <= BATCH);
         let parent = self.parent;
         let checked = (batch.par_iter().with_min_len(64))
