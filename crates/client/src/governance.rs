@@ -3,7 +3,10 @@
 //! Every step is safe to repeat, and sends its message again until finalized state shows it.
 
 use crate::{Client, Error, Nodes, nodes::not_yet};
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 use stepwise_types::{
     Hash, Height, SecretKey,
     api::{Cause, EndedUpgrade, Ending, Governance, PendingUpgrade, Stage},
@@ -107,9 +110,14 @@ pub async fn submit(nodes: &Nodes, approvals: &[Approval]) -> Result<Tally, Fail
 /// Uploads the authorized module, and waits until it is on chain.
 pub async fn upload(nodes: &Nodes, code: &[u8]) -> Result<PendingUpgrade, Failure> {
     let (hash, message) = (Hash::of(code), &Message::Upload(code.to_vec()));
+    let has_waited = &AtomicBool::new(false);
     let step = |client: Client| async move {
         let chain = client.governance().await?;
         match &chain.pending {
+            // The authorization may have been seen on a node that is a moment ahead of this one.
+            None if !has_waited.swap(true, Ordering::Relaxed) => {
+                Err(after_next_block(&client, chain.height, &nothing_pending(&chain)).await)
+            }
             None => Ok(Err(nothing_pending(&chain))),
             Some(PendingUpgrade { terms, .. }) if terms.code_hash != hash => {
                 Ok(Err(format!("the module's hash is {hash}, but {} is authorized", terms.code_hash)))

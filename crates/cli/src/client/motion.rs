@@ -1,0 +1,148 @@
+//! Drafting, approving and submitting motions.
+
+use super::{connection::Connection, read_file, read_json, text, write_json};
+use crate::output::Output;
+use anyhow::{Context, bail, ensure};
+use std::{
+    io::{self, IsTerminal},
+    path::{Path, PathBuf},
+};
+use stepwise_client::{governance, keys};
+use stepwise_types::{
+    Hash, Layout,
+    api::Governance,
+    encode,
+    governance::{Action, Approval, Motion},
+    limits::MAX_MOTION_BYTES,
+};
+
+/// What to do with a new motion.
+#[derive(clap::Args)]
+pub struct Draft {
+    /// Write the motion to this new file, for operators to inspect and approve
+    #[arg(long, value_name = "FILE", required_unless_present = "key")]
+    out: Option<PathBuf>,
+    /// Approve it now with an operator's key file, or with every key in a folder
+    #[arg(long, visible_alias = "keys", value_name = "PATH")]
+    key: Option<PathBuf>,
+    /// Approvals count for at least this many blocks
+    #[arg(long, value_name = "BLOCKS", default_value_t = 14_400, value_parser = clap::value_parser!(u64).range(1..))]
+    valid_for: u64,
+    /// Sign without asking
+    #[arg(long, short)]
+    yes: bool,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
+impl Draft {
+    /// Reads the chain, and proposes the action that `choose` makes of it.
+    pub async fn run(
+        self,
+        output: Output,
+        choose: impl FnOnce(&Governance) -> anyhow::Result<Action>,
+    ) -> anyhow::Result<()> {
+        let nodes = self.connection.for_reading()?;
+        let chain = nodes.retry(|client| async move { client.governance().await }).await?;
+        let motion = governance::draft(&chain, choose(&chain)?, self.valid_for);
+        let size = encode(&motion).len();
+        ensure!(
+            size <= MAX_MOTION_BYTES,
+            "the motion takes {size} bytes, and the limit is {MAX_MOTION_BYTES}"
+        );
+        if let Some(path) = &self.out {
+            write_json(path, &motion)?;
+            eprintln!(
+                "wrote {}; {} of {} operators must approve it",
+                path.display(),
+                chain.threshold,
+                chain.operators.len()
+            );
+        }
+        match &self.key {
+            Some(key) => submit(&sign(&motion, key, self.yes)?, &self.connection, output).await,
+            None => output.print(&motion, text::motion(&motion)),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Approve {
+    /// The proposal file
+    proposal: PathBuf,
+    /// An operator's key file, or a folder of them
+    #[arg(long, visible_alias = "keys", value_name = "PATH")]
+    key: PathBuf,
+    /// Sign only if the proposal names exactly this module, such as your own build of its source
+    #[arg(long, value_name = "FILE")]
+    code: Option<PathBuf>,
+    /// Write the approval to this new file instead of submitting it. No node is contacted
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Sign without asking
+    #[arg(long, short)]
+    yes: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Approve {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let motion: Motion = read_json(&self.proposal, "a proposal")?;
+        if let Some(path) = &self.code {
+            let (hash, layout) = inspect_module(path)?;
+            let Action::Upgrade(terms) = motion.action else { bail!("the proposal names no code") };
+            ensure!(
+                terms.code_hash == hash,
+                "the proposal is for {}, but the module is {hash}",
+                terms.code_hash
+            );
+            ensure!(
+                terms.layout == layout,
+                "the proposal says layout {}, but the module stores {layout}",
+                terms.layout
+            );
+        }
+        let approvals = sign(&motion, &self.key, self.yes)?;
+        let Some(path) = &self.out else { return submit(&approvals, &self.connection, output).await };
+        write_json(path, &approvals)?;
+        output.print(
+            &approvals,
+            format!("wrote {}; anyone can send it with `stepwise upgrade submit`", path.display()),
+        )
+    }
+}
+
+/// The hash and layout of a module that the chain would accept.
+pub fn inspect_module(path: &Path) -> anyhow::Result<(Hash, Layout)> {
+    let code = read_file(path)?;
+    let manifest =
+        stepwise_vm::check(&code).with_context(|| format!("{} is not a runtime", path.display()))?;
+    Ok((Hash::of(&code), manifest.layout))
+}
+
+/// Shows what is being signed and, at a terminal, asks first.
+fn sign(motion: &Motion, key: &Path, yes: bool) -> anyhow::Result<Vec<Approval>> {
+    let keys = keys::read(key)?;
+    eprintln!("{}", text::motion(motion));
+    keys.iter().for_each(|key| eprintln!("{}", text::row("signing as", key.public())));
+    if !yes && io::stdin().is_terminal() {
+        eprint!("Sign this? [y/N] ");
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was signed");
+    }
+    Ok(keys.iter().map(|key| motion.approve(key)).collect())
+}
+
+/// Submits approvals of one motion, and reports once they are on chain.
+pub async fn submit(approvals: &[Approval], connection: &Connection, output: Output) -> anyhow::Result<()> {
+    let tally = governance::submit(&connection.for_writing()?, approvals).await?;
+    let words = match &tally.decision {
+        Some(decision) => {
+            format!("decided at height {}: {}", decision.height, text::action(&decision.motion.action))
+        }
+        None => format!("not decided yet: {} of {} approvals are on chain", tally.approvals, tally.threshold),
+    };
+    output.print(&tally, words)
+}

@@ -1,0 +1,236 @@
+//! `upgrade`: governance from the command line.
+
+use super::{
+    connection::Connection,
+    motion::{self, Approve, Draft},
+    read_file, read_json, text,
+};
+use crate::output::{Exit, Output};
+use anyhow::{Context, bail, ensure};
+use std::path::PathBuf;
+use stepwise_client::governance::{self, nothing_pending};
+use stepwise_types::{
+    Height, PublicKey,
+    api::Governance,
+    governance::{Action, Approval, Ceiling, Motion, Upgrade},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Draft a motion to run new code from a height
+    Propose(Propose),
+    /// Say what a proposal file would do. No node is contacted
+    Show {
+        /// The proposal file
+        proposal: PathBuf,
+    },
+    /// Sign a proposal as an operator, and submit the approval or write it to a file
+    Approve(Approve),
+    /// Submit approvals that were signed offline
+    Submit {
+        /// Files written by `upgrade approve --out`, all for one motion
+        #[arg(required = true)]
+        approvals: Vec<PathBuf>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Put the authorized module on chain
+    Upload {
+        /// The module
+        #[arg(long, value_name = "FILE")]
+        code: PathBuf,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Say who is ready for the pending upgrade and why not. Exits 0 only with a quorum
+    Ready(Ready),
+    /// Show open motions, the pending upgrade and the latest decisions
+    Status(Connection),
+    /// List the items whose conversion failed
+    Parked(Connection),
+    /// Draft a motion to withdraw the pending upgrade
+    Cancel(Draft),
+    /// Draft a motion to stop the sweep. Payments go on
+    Pause(Draft),
+    /// Draft a motion to let the sweep go on
+    Resume(Draft),
+    /// Draft a motion to replace the open migration's ceiling
+    #[command(group = clap::ArgGroup::new("ceiling").required(true).multiple(true).args(["items_per_block", "steps_per_block", "unlimited"]))]
+    Pace {
+        #[command(flatten)]
+        pace: Pace,
+        /// Leave the pace to the block's budget alone
+        #[arg(long, conflicts_with_all = ["items_per_block", "steps_per_block"])]
+        unlimited: bool,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Draft a motion to change the limit on a block's weight
+    BlockWeight {
+        /// The limit. A unit is about a nanosecond of one core
+        weight: u64,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Draft a motion to let keys sign transactions
+    AddMembers(Members),
+    /// Draft a motion to stop keys from signing transactions
+    RemoveMembers(Members),
+    /// Draft a motion to run a call with the operators' authority
+    Call {
+        /// The call as JSON
+        call: String,
+        #[command(flatten)]
+        draft: Draft,
+    },
+}
+
+pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
+    let (draft, action) = match command {
+        Command::Cancel(draft) => (draft, Action::Cancel),
+        Command::Pause(draft) => (draft, Action::Pause),
+        Command::Resume(draft) => (draft, Action::Resume),
+        Command::Pace { pace, draft, .. } => (draft, Action::Pace(pace.ceiling())),
+        Command::BlockWeight { weight, draft } => (draft, Action::BlockWeight(weight)),
+        Command::AddMembers(Members { members, draft }) => (draft, Action::AddMembers(members)),
+        Command::RemoveMembers(Members { members, draft }) => (draft, Action::RemoveMembers(members)),
+        Command::Call { call, draft } => {
+            serde_json::from_str::<serde_json::Value>(&call).context("the call is not JSON")?;
+            (draft, Action::Call(call))
+        }
+        Command::Propose(propose) => return propose.run(output).await,
+        Command::Approve(approve) => return approve.run(output).await,
+        Command::Ready(ready) => return ready.run(output).await,
+        Command::Show { proposal } => {
+            let motion: Motion = read_json(&proposal, "a proposal")?;
+            return output.print(&motion, text::motion(&motion));
+        }
+        Command::Submit { approvals, connection } => {
+            let files = approvals.iter().map(|path| read_json::<Vec<Approval>>(path, "an approval file"));
+            return motion::submit(&files.collect::<Result<Vec<_>, _>>()?.concat(), &connection, output)
+                .await;
+        }
+        Command::Upload { code, connection } => {
+            let pending = governance::upload(&connection.for_writing()?, &read_file(&code)?).await?;
+            return output.print(&pending, format!("the module is on chain\n{}", text::pending(&pending)));
+        }
+        Command::Status(connection) => {
+            let chain = read_chain(&connection).await?;
+            return output.print(&chain, text::governance(&chain));
+        }
+        Command::Parked(connection) => {
+            let parked =
+                connection.for_reading()?.retry(|client| async move { client.parked().await }).await?;
+            return output.print(&parked, text::parked(&parked));
+        }
+    };
+    draft.run(output, |_| Ok(action)).await
+}
+
+#[derive(clap::Args)]
+pub struct Members {
+    /// Public keys, as 64 hex digits each
+    #[arg(required = true, value_name = "MEMBER")]
+    members: Vec<PublicKey>,
+    #[command(flatten)]
+    draft: Draft,
+}
+
+#[derive(clap::Args)]
+pub struct Pace {
+    /// The most items that the sweep may pass in one block
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    items_per_block: Option<u64>,
+    /// The most sweep steps in one block
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    steps_per_block: Option<u32>,
+}
+
+impl Pace {
+    fn ceiling(&self) -> Ceiling {
+        Ceiling { steps: self.steps_per_block, items: self.items_per_block }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Propose {
+    /// The module. Its hash and layout go into the motion
+    #[arg(long, value_name = "FILE")]
+    code: PathBuf,
+    /// The first block that runs it: a height, or +N for N blocks from now
+    #[arg(long, value_parser = parse_height)]
+    height: Target,
+    #[command(flatten)]
+    pace: Pace,
+    /// Have validators report ready even if the module fails their trial on real items
+    #[arg(long)]
+    unsafe_skip_trial: bool,
+    #[command(flatten)]
+    draft: Draft,
+}
+
+#[derive(Clone, Copy)]
+enum Target {
+    At(Height),
+    Ahead(u64),
+}
+
+fn parse_height(text: &str) -> Result<Target, std::num::ParseIntError> {
+    text.parse().map(if text.starts_with('+') { Target::Ahead } else { Target::At })
+}
+
+impl Propose {
+    async fn run(self, output: Output) -> anyhow::Result<()> {
+        let (code_hash, layout) = motion::inspect_module(&self.code)?;
+        let choose = |chain: &Governance| {
+            let height = match self.height {
+                Target::At(height) => height,
+                Target::Ahead(blocks) => chain.height.saturating_add(blocks),
+            };
+            let earliest = chain.height + 1 + chain.notice_blocks;
+            ensure!(
+                height >= earliest,
+                "height {height} leaves too little notice: the earliest is {earliest}"
+            );
+            let (ceiling, skip_trial) = (self.pace.ceiling(), self.unsafe_skip_trial);
+            Ok(Action::Upgrade(Upgrade { code_hash, height, layout, ceiling, skip_trial }))
+        };
+        self.draft.run(output, choose).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Ready {
+    /// Demand this many ready validators, for a margin above the quorum
+    #[arg(long, value_name = "N")]
+    at_least: Option<usize>,
+    /// Wait until a quorum is ready, up to --timeout
+    #[arg(long, conflicts_with = "at_least")]
+    wait: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Ready {
+    async fn run(self, output: Output) -> anyhow::Result<()> {
+        let mut chain = read_chain(&self.connection).await?;
+        if let Some(pending) = chain.pending.as_ref().filter(|_| self.wait) {
+            // Whatever ended the wait, the reports on chain say more than its error would.
+            let _ = governance::await_ready(&self.connection.for_writing()?, pending.terms.code_hash).await;
+            chain = read_chain(&self.connection).await?;
+        }
+        let Some(pending) = &chain.pending else {
+            bail!(Exit::CheckFailed(text::plain(&nothing_pending(&chain))))
+        };
+        output.print(pending, format!("{}\n{}", text::pending(pending), text::validators(pending)))?;
+        let needed = pending.needed.max(self.at_least.unwrap_or(0));
+        if pending.ready < needed {
+            bail!(Exit::CheckFailed(format!("{} validators are ready, and {needed} must be", pending.ready)));
+        }
+        Ok(())
+    }
+}
+
+async fn read_chain(connection: &Connection) -> anyhow::Result<Governance> {
+    Ok(connection.for_reading()?.retry(|client| async move { client.governance().await }).await?)
+}
