@@ -1,1 +1,23 @@
 //! Finalized history, snapshots and their transfer between nodes.
+//!
+//! - [`History`] stores finalized blocks, and [`Data`] keeps it in step with a node's state.
+//! - A [`Snapshot`] is a folder with the state at one height.
+//! - A [`Server`] answers [`Request`]s from a node's data. [`Peers`] asks them over any transport, and
+//!   believes only what it can check against the genesis document.
+
+mod data;
+mod disks;
+mod error;
+mod history;
+mod snapshot;
+mod sync;
+
+pub use data::{Data, Options};
+pub use disks::Disks;
+pub use error::{Error, Result};
+pub use history::{History, Retention};
+pub use snapshot::{Snapshot, Writer};
+pub use sync::{
+    Difference, Differences, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, Peers, Request, Response,
+    Sealed, Server, Source, SourceError, Tip, Transfer, fetch_genesis,
+};

@@ -1,0 +1,127 @@
+//! Replacing a node's state in place, so that the disk never needs room for two.
+//!
+//! A marker file is written before anything is removed, and removed after the new state and its window
+//! are durable. While it exists, the node has no state. The marker says whether the state folder holds
+//! leftovers, or a download that can be resumed.
+
+use super::{Data, Leases};
+use crate::{
+    Disks, Error, Result, Snapshot,
+    disks::{commit_state, holds, resume_download, wipe},
+};
+use stepwise_engine::State;
+use stepwise_state::Store;
+
+/// The marker, in the history's folder.
+const MARKER: &str = "installing";
+const LEFTOVERS: &[u8] = b"1 leftovers\n";
+const DOWNLOAD: &[u8] = b"1 download\n";
+
+/// Clears away the history of an interrupted install, and says whether the disks hold a state.
+pub(super) fn recover(disks: &Disks) -> Result<bool> {
+    if holds(&*disks.history, MARKER)? {
+        wipe(&*disks.history, &[MARKER])?;
+        return Ok(false);
+    }
+    Ok(!disks.state.list()?.is_empty())
+}
+
+impl Data {
+    /// Empties disks that are too damaged to open.
+    pub fn reset(disks: &Disks) -> Result<()> {
+        let _lock = disks.lock()?;
+        disks.history.replace(MARKER, LEFTOVERS)?;
+        wipe(&*disks.history, &[MARKER])?;
+        wipe(&*disks.state, &[])
+    }
+
+    /// Gives up the state and the history, but not the archives. A sync or a restore must follow.
+    pub fn discard_state(&self) -> Result<()> {
+        let _writing = self.0.archive.lock();
+        self.discard()
+    }
+
+    fn discard(&self) -> Result<()> {
+        self.withdraw(LEFTOVERS)?;
+        wipe(&*self.0.disks.state, &[])
+    }
+
+    /// Marks the disks as having no state, and lets go of everything that could keep its files.
+    fn withdraw(&self, marker: &[u8]) -> Result<()> {
+        self.0.disks.history.replace(MARKER, marker)?;
+        let _previous = self.0.current.write().take();
+        *self.leases() = Leases::default();
+        self.0.history.clear()
+    }
+
+    /// Starts this node's chain at height 0, on a copy of the snapshot's accounts.
+    pub fn found(&self, snapshot: &Snapshot) -> Result<State> {
+        if let Some(state) = self.state() {
+            return Err(Error::Refused(format!("the node already has state, at height {}", state.height())));
+        }
+        self.install(snapshot, true)
+    }
+
+    /// Replaces the state with a snapshot of this chain. Unless `discard_newer`, it refuses to go back.
+    pub fn restore(&self, snapshot: &Snapshot, discard_newer: bool) -> Result<State> {
+        snapshot.check_restores(&self.0.genesis)?;
+        let height = snapshot.state().height();
+        match self.0.history.last() {
+            Some(held) if held > height && !discard_newer => Err(Error::Refused(format!(
+                "the node has blocks up to height {held}, which is newer than the snapshot's {height}"
+            ))),
+            _ => self.install(snapshot, height == 0),
+        }
+    }
+
+    fn install(&self, snapshot: &Snapshot, founding: bool) -> Result<State> {
+        let _writing = self.0.archive.lock();
+        if founding {
+            snapshot.check_founds(&self.0.genesis)?;
+        }
+        self.discard()?;
+        snapshot.store().copy_to(self.0.disks.state.clone())?;
+        let store = Store::open(self.0.disks.state.clone())?;
+        if founding {
+            let state = snapshot.found_in(&store, self.runtimes(), &self.0.genesis)?;
+            commit_state(&store, &state)?;
+            self.0.history.append_header(state.header(), &[], None)?;
+        } else {
+            self.0.history.copy_window(snapshot.history(), snapshot.state().height())?;
+        }
+        self.publish(store)
+    }
+
+    /// Gives up the state and the history, and returns the store to download into. What it holds of the
+    /// old state or of an earlier download need not be fetched again, so that stays if there is room.
+    pub(crate) fn begin_download(&self) -> Result<Store> {
+        let _writing = self.0.archive.lock();
+        let Disks { state: state_disk, history: marker_disk } = &self.0.disks;
+        let free_bytes = state_disk.free_bytes()?;
+        let base = match self.store() {
+            Some(old) => (old.disk_bytes() / 2 * 3 <= free_bytes).then_some(old),
+            None if holds(&**marker_disk, MARKER)? && marker_disk.read(MARKER)? == DOWNLOAD => {
+                resume_download(state_disk)?
+            }
+            None => None,
+        };
+        if base.is_none() {
+            self.discard()?;
+        }
+        self.withdraw(DOWNLOAD)?;
+        base.map_or_else(|| Ok(Store::create(state_disk.clone())?), Ok)
+    }
+
+    /// Ends a download whose state and window are durable.
+    pub(crate) fn finish_download(&self, store: Store) -> Result<State> {
+        let _writing = self.0.archive.lock();
+        self.publish(store)
+    }
+
+    fn publish(&self, store: Store) -> Result<State> {
+        let current = self.load(store)?;
+        self.0.disks.history.remove(MARKER)?;
+        self.0.disks.history.sync()?;
+        Ok(self.0.current.write().insert(current).state.clone())
+    }
+}

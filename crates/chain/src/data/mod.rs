@@ -1,0 +1,239 @@
+//! A node's state and history, kept in step.
+//!
+//! A block goes into the history first and into the state store second, each durably. So after a crash
+//! the history is level with the state or ahead of it, and opening replays the difference.
+
+mod archive;
+mod install;
+mod leases;
+
+use crate::{
+    Disks, Error, History, Result, Retention, Sealed,
+    disks::{commit_state, committed_state},
+    history::window_of,
+};
+use archive::Archive;
+use leases::Leases;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use std::{collections::VecDeque, path::PathBuf, sync::Arc};
+use stepwise_engine::{Applied, ApplyError, Runtimes, State};
+use stepwise_state::{DiskLock, Store, Tree};
+use stepwise_types::{Block, Genesis, Header, Seal};
+
+/// The sealed states that stay on offer to peers. With two, peers that are a block apart share one.
+const OFFERED_VERSIONS: usize = 2;
+
+/// A node's local choices. None of them changes a root.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// How much history to keep.
+    pub retention: Retention,
+    /// Where to keep the state before each migration and the migration's blocks. The commit of block H
+    /// then waits for a copy of the whole state, so this suits a follower.
+    pub archive: Option<PathBuf>,
+}
+
+/// A state that a peer can check: one with a seal, or height 0.
+#[derive(Clone)]
+pub(crate) struct Version {
+    pub tree: Tree,
+    pub header: Header,
+    pub seal: Option<Seal>,
+}
+
+/// A node's durable state and history. Calls block, and changes run one at a time.
+#[derive(Clone)]
+pub struct Data(Arc<Shared>);
+
+struct Shared {
+    disks: Disks,
+    genesis: Genesis,
+    runtimes: Runtimes,
+    history: History,
+    /// Held for every change.
+    archive: Mutex<Option<Archive>>,
+    current: RwLock<Option<Current>>,
+    leases: Mutex<Leases>,
+    _lock: DiskLock,
+}
+
+#[derive(Clone)]
+struct Current {
+    store: Store,
+    state: State,
+    sealed: Option<Sealed>,
+    offered: VecDeque<Version>,
+}
+
+impl Current {
+    fn advance(&mut self, state: State, seal: Option<Seal>) {
+        let header = state.header().clone();
+        if let Some(seal) = seal.clone() {
+            self.sealed = Some(Sealed { header: header.clone(), seal });
+        }
+        if seal.is_some() || header.height == 0 {
+            self.offered.push_front(Version { tree: state.tree().clone(), header, seal });
+            self.offered.truncate(OFFERED_VERSIONS);
+        }
+        self.state = state;
+    }
+}
+
+impl Data {
+    /// Opens a node's data and replays what a crash left unapplied. Empty disks, and those of an
+    /// unfinished sync or restore, open without a state.
+    pub fn open(disks: Disks, genesis: &Genesis, runtimes: Runtimes, options: Options) -> Result<Self> {
+        let lock = disks.lock()?;
+        let has_state = install::recover(&disks)?;
+        let history = History::open(disks.history.clone(), options.retention)?;
+        let archive = options.archive.map(|dir| Archive::open(&dir, &history)).transpose()?;
+        let data = Self(Arc::new(Shared {
+            disks,
+            genesis: genesis.clone(),
+            runtimes,
+            history,
+            archive: Mutex::new(archive),
+            current: RwLock::default(),
+            leases: Mutex::default(),
+            _lock: lock,
+        }));
+        if has_state {
+            let current = data.load(Store::open(data.0.disks.state.clone())?)?;
+            *data.0.current.write() = Some(current);
+            data.replay()?;
+        }
+        Ok(data)
+    }
+
+    /// Reads the store's latest commit, and checks it against the history and the chain.
+    fn load(&self, store: Store) -> Result<Current> {
+        let (tree, header) = committed_state(&store)?;
+        let height = header.height;
+        if self.0.history.last() < Some(height) {
+            return Err(Error::Damaged(format!(
+                "the history lacks block {height}, which the state has applied"
+            )));
+        }
+        let state = self.0.history.open_state(self.0.runtimes.clone(), tree, header)?;
+        let expected = self.0.genesis.chain_id();
+        if *state.chain_id() != expected {
+            return Err(Error::Refused(format!("the data is of chain {}, not {expected}", state.chain_id())));
+        }
+        let mut current = Current { store, state: state.clone(), sealed: None, offered: VecDeque::new() };
+        for height in window_of(height) {
+            if let Some((header, Some(seal))) = self.0.history.header_and_seal(height)? {
+                current.sealed = Some(Sealed { header, seal });
+            }
+        }
+        current.advance(state, self.0.history.seal(height)?);
+        Ok(current)
+    }
+
+    fn replay(&self) -> Result<()> {
+        let history = &self.0.history;
+        let mut archive = self.0.archive.lock();
+        for height in self.current()?.state.height() + 1..=history.last().unwrap_or(0) {
+            let failed = |reason| Error::Damaged(format!("block {height} cannot be replayed: {reason}"));
+            let block = history.block(height)?.ok_or_else(|| failed("its body is missing".into()))?;
+            let applied = self.current()?.state.draft()?.apply(&block).map_err(|error| match error {
+                ApplyError::Fault(fault) => fault.into(),
+                error => failed(error.to_string()),
+            })?;
+            self.adopt(&mut archive, applied.state, history.seal(height)?)?;
+        }
+        Ok(())
+    }
+
+    fn current(&self) -> Result<Current> {
+        self.0.current.read().clone().ok_or_else(|| Error::Refused("the node has no state yet".into()))
+    }
+
+    /// Makes the next finalized block durable. A repeat of a block that is held does nothing.
+    pub fn commit(&self, block: &Block, applied: &Applied, seal: Option<&Seal>) -> Result<()> {
+        let mut archive = self.0.archive.lock();
+        let (header, held) = (&block.header, self.current()?.state.height());
+        if applied.state.header() != header {
+            return Err(Error::Refused(format!("the result given is not that of block {}", header.height)));
+        }
+        if header.height <= held {
+            return match self.0.history.header(header.height)? {
+                Some(ours) if ours != *header => {
+                    Err(Error::Refused(format!("another block is already final at height {}", header.height)))
+                }
+                _ => Ok(()),
+            };
+        }
+        if self.0.history.last() != Some(held) {
+            return Err(Error::Fault("an earlier commit failed, so the data must be opened again".into()));
+        }
+        self.0.history.append(block, &applied.receipts, seal)?;
+        self.adopt(&mut archive, applied.state.clone(), seal.cloned())
+    }
+
+    /// Moves the state on to a block that the history holds.
+    fn adopt(&self, archive: &mut Option<Archive>, state: State, seal: Option<Seal>) -> Result<()> {
+        let mut current = self.current()?;
+        if let Some(archive) = archive {
+            archive.keep_state(&current.state, &state, &current.store, &self.0.history)?;
+            archive.keep_blocks(&self.0.history)?;
+        }
+        commit_state(&current.store, &state)?;
+        current.advance(state, seal);
+        // Dropping the old versions can remove files, which readers should not wait for.
+        let _previous = self.0.current.write().replace(current);
+        Ok(())
+    }
+
+    /// Removes old history that is over the budget. Call it after each commit.
+    pub fn prune(&self) -> Result<()> {
+        let _writing = self.0.archive.lock();
+        self.0.history.prune()
+    }
+
+    /// The latest durable state, if there is one.
+    pub fn state(&self) -> Option<State> {
+        self.0.current.read().as_ref().map(|current| current.state.clone())
+    }
+
+    /// The latest applied block that has a seal of its own.
+    pub fn sealed(&self) -> Option<Sealed> {
+        self.0.current.read().as_ref()?.sealed.clone()
+    }
+
+    /// The state store, if there is a state.
+    pub fn store(&self) -> Option<Store> {
+        self.0.current.read().as_ref().map(|current| current.store.clone())
+    }
+
+    /// The finalized blocks. The handle stays good through a sync or a restore.
+    pub fn history(&self) -> History {
+        self.0.history.clone()
+    }
+
+    /// The document that founded the chain.
+    pub fn genesis(&self) -> &Genesis {
+        &self.0.genesis
+    }
+
+    /// The size of the state and the history, without archives.
+    pub fn disk_bytes(&self) -> u64 {
+        self.store().map_or(0, |store| store.disk_bytes()) + self.0.history.disk_bytes()
+    }
+
+    pub(crate) fn disks(&self) -> &Disks {
+        &self.0.disks
+    }
+
+    pub(crate) fn runtimes(&self) -> Runtimes {
+        self.0.runtimes.clone()
+    }
+
+    pub(crate) fn leases(&self) -> MutexGuard<'_, Leases> {
+        self.0.leases.lock()
+    }
+
+    /// The states on offer to peers, newest first.
+    pub(crate) fn offered(&self) -> VecDeque<Version> {
+        self.0.current.read().as_ref().map(|current| current.offered.clone()).unwrap_or_default()
+    }
+}

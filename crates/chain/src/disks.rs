@@ -1,0 +1,85 @@
+//! The two folders that hold a chain, in a node's home and in a snapshot alike.
+
+use crate::{Error, Result};
+use std::{io, path::Path, sync::Arc};
+use stepwise_engine::State;
+use stepwise_state::{Disk, DiskLock, OsDisk, Store, Tree};
+use stepwise_types::{Header, encode};
+
+/// Where a chain's state and history are kept.
+#[derive(Clone)]
+pub struct Disks {
+    /// The state store.
+    pub state: Arc<dyn Disk>,
+    /// The finalized blocks.
+    pub history: Arc<dyn Disk>,
+}
+
+impl Disks {
+    pub(crate) const FOLDERS: [&str; 2] = ["state", "history"];
+
+    /// The folders `state` and `history` in `dir`, made if they are missing.
+    pub fn at(dir: &Path) -> Result<Self> {
+        for folder in Self::FOLDERS {
+            OsDisk::create_folder(dir.join(folder))?;
+        }
+        Ok(Self::existing(dir))
+    }
+
+    /// The latest state in the node's home or snapshot `dir`, read without locking or changing anything.
+    pub fn peek(dir: &Path) -> Result<(Tree, Header)> {
+        let disk = Self::existing(dir).state;
+        if !Store::exists(&*disk)? {
+            return Err(Error::Refused(format!("{} holds no state", dir.display())));
+        }
+        committed_state(&Store::open_read_only(disk)?)
+    }
+
+    pub(crate) fn existing(dir: &Path) -> Self {
+        let [state, history] = Self::FOLDERS.map(|folder| Arc::new(OsDisk::new(dir.join(folder))));
+        Self { state, history }
+    }
+
+    /// Keeps every other writer out of both folders.
+    pub(crate) fn lock(&self) -> Result<DiskLock> {
+        self.history.lock().map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => Error::Refused("another process is using this data".into()),
+            _ => error.into(),
+        })
+    }
+}
+
+/// Removes every file but those named in `spared`, durably.
+pub fn wipe(disk: &dyn Disk, spared: &[&str]) -> Result<()> {
+    for name in disk.list()?.iter().filter(|name| !spared.contains(&name.as_str())) {
+        disk.remove(name)?;
+    }
+    Ok(disk.sync()?)
+}
+
+/// Whether `disk` has a file called `name`.
+pub fn holds(disk: &dyn Disk, name: &str) -> Result<bool> {
+    Ok(disk.list()?.iter().any(|held| held == name))
+}
+
+/// Makes `state` the store's durable version, with its header as the note.
+pub fn commit_state(store: &Store, state: &State) -> Result<()> {
+    Ok(store.commit(state.tree(), &encode(state.header()))?)
+}
+
+/// The store of an interrupted download, unless it is damaged or its waste could fill the disk.
+pub fn resume_download(disk: &Arc<dyn Disk>) -> Result<Option<Store>> {
+    match Store::open(disk.clone()).map_err(Error::from) {
+        Ok(store) => Ok((store.disk_bytes() - store.live_bytes() <= disk.free_bytes()?).then_some(store)),
+        Err(Error::Damaged(_)) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// What [`commit_state`] last wrote.
+pub fn committed_state(store: &Store) -> Result<(Tree, Header)> {
+    let (tree, note) = store.latest();
+    let header = borsh::from_slice(&note)
+        .map_err(|_| Error::Damaged("the state is of no block: it may be half downloaded".into()))?;
+    Ok((tree, header))
+}

@@ -1,0 +1,60 @@
+//! The ways in which this crate's calls fail.
+
+use std::io;
+use stepwise_types::Height;
+
+/// A failure, by what the caller should do about it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The input is not what it should be. Nothing was changed.
+    #[error("{0}")]
+    Refused(String),
+    /// No peer gave a good answer. The same call may work later.
+    #[error("{0}")]
+    Retry(String),
+    /// The peers no longer hold this block, so only a state sync can get past it.
+    #[error("block {0} has been pruned by the nodes that were asked")]
+    Pruned(Height),
+    /// Stored data is missing or fails its check. A node must stop, and fetch it again.
+    #[error("{0}")]
+    Damaged(String),
+    /// The disk or the machine failed. A node must stop, but its data may be intact.
+    #[error("{0}")]
+    Fault(String),
+}
+
+/// The result of this crate's calls.
+pub type Result<T> = std::result::Result<T, Error>;
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
+                Self::Damaged(format!("a file is missing or cut short: {error}"))
+            }
+            _ => Self::Fault(format!("disk error: {error}")),
+        }
+    }
+}
+
+impl From<stepwise_state::Fault> for Error {
+    fn from(fault: stepwise_state::Fault) -> Self {
+        match &fault {
+            stepwise_state::Fault::Damaged(_) => Self::Damaged(fault.to_string()),
+            stepwise_state::Fault::Disk(error) if error.kind() == io::ErrorKind::NotFound => {
+                Self::Damaged(fault.to_string())
+            }
+            _ => Self::Fault(fault.to_string()),
+        }
+    }
+}
+
+impl From<stepwise_engine::Fault> for Error {
+    fn from(fault: stepwise_engine::Fault) -> Self {
+        match fault {
+            stepwise_engine::Fault::Store(fault) => fault.into(),
+            stepwise_engine::Fault::Vm(_) => Self::Fault(fault.to_string()),
+            stepwise_engine::Fault::Inconsistent(_) => Self::Damaged(fault.to_string()),
+        }
+    }
+}

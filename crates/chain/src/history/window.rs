@@ -1,0 +1,58 @@
+//! The latest blocks' receipts, which a state needs in order to run no transaction twice.
+
+use super::History;
+use crate::{Error, Result};
+use std::ops::RangeInclusive;
+use stepwise_engine::{Runtimes, State};
+use stepwise_state::Tree;
+use stepwise_types::{Header, Height, Receipt, Seal, limits::EXPIRY_WINDOW, receipts_hash};
+
+/// The blocks whose headers and receipts go with the state at `height`.
+pub fn window_of(height: Height) -> RangeInclusive<Height> {
+    height.saturating_sub(EXPIRY_WINDOW - 1)..=height
+}
+
+impl History {
+    /// Opens the state that `header` names, with the window that leads to that header.
+    pub(crate) fn open_state(&self, runtimes: Runtimes, tree: Tree, header: Header) -> Result<State> {
+        let (mut expected, mut failure) = (header.hash(), None);
+        let window = window_of(header.height).rev().map_while(|height| {
+            let checked = self.result(height).and_then(|(header, _, receipts)| {
+                if header.hash() != expected || header.receipts_hash != receipts_hash(&receipts) {
+                    return Err(Error::Damaged(format!(
+                        "the history's block {height} does not lead to the state"
+                    )));
+                }
+                expected = header.parent;
+                Ok((height, receipts))
+            });
+            checked.map_err(|error| failure = Some(error)).ok()
+        });
+        let state = State::open(runtimes, tree, header, window);
+        failure.map_or(Ok(state), Err)?.map_err(Error::from)
+    }
+
+    /// Fills an empty history with the window of `source` at `height`.
+    pub(crate) fn copy_window(&self, source: &History, height: Height) -> Result<()> {
+        window_of(height).try_for_each(|height| {
+            let (header, seal, receipts) = source.result(height)?;
+            self.append_header(&header, &receipts, seal.as_ref())
+        })
+    }
+
+    /// Whether a peer that takes the state at `height` can get its window and every later block here.
+    pub(crate) fn supports_state_at(&self, height: Height) -> bool {
+        let held = self.0.headers.heights().start.max(self.0.receipts.heights().start);
+        let has_successors =
+            self.last() == Some(height) || self.first().is_some_and(|first| first <= height + 1);
+        held <= *window_of(height).start() && has_successors
+    }
+
+    /// All of a block but its body, where its absence would be damage.
+    pub(crate) fn result(&self, height: Height) -> Result<(Header, Option<Seal>, Vec<Receipt>)> {
+        match (self.header_and_seal(height)?, self.receipts(height)?) {
+            (Some((header, seal)), Some(receipts)) => Ok((header, seal, receipts)),
+            _ => Err(Error::Damaged(format!("the history lacks block {height}"))),
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! A folder with the state at one height, and what a reader needs in order to trust and run it.
+//!
+//! | Name | Holds |
+//! |---|---|
+//! | `snapshot.json` | The format and the block. It is written last, so a half-written folder never opens |
+//! | `genesis.json` | The chain's genesis document, for people and other tools |
+//! | `state/` | A state store |
+//! | `history/` | The headers and receipts of the expiry window. An archive adds the blocks that follow |
+
+mod writer;
+
+pub use writer::Writer;
+pub(crate) use writer::{Folder, is_finished};
+
+use crate::{Disks, Error, History, Result, Sealed, disks::committed_state};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+use stepwise_consensus::Committee;
+use stepwise_engine::{Runtimes, State};
+use stepwise_state::Store;
+use stepwise_types::{Genesis, Hash, Header, Height};
+
+const MANIFEST: &str = "snapshot.json";
+const FORMAT: u32 = 1;
+
+/// The content of [`MANIFEST`].
+#[derive(Serialize, Deserialize, PartialEq, Eq)]
+struct Manifest {
+    format: u32,
+    chain_id: Hash,
+    height: Height,
+    state_root: Hash,
+    ledger_root: Hash,
+}
+
+impl Manifest {
+    fn of(state: &State) -> Self {
+        let header = state.header();
+        Self {
+            format: FORMAT,
+            chain_id: *state.chain_id(),
+            height: header.height,
+            state_root: header.state_root(),
+            ledger_root: header.ledger_root,
+        }
+    }
+
+    fn read(dir: &Path) -> Result<Self> {
+        let path = dir.join(MANIFEST);
+        if !path.is_file() {
+            let what = if dir.join(writer::UNFINISHED).exists() { "an unfinished" } else { "not a" };
+            return Err(Error::Refused(format!("{} is {what} snapshot or genesis folder", dir.display())));
+        }
+        let damaged = |error| Error::Damaged(format!("{} is unreadable: {error}", path.display()));
+        let json: serde_json::Value = serde_json::from_slice(&fs::read(&path)?).map_err(damaged)?;
+        match json["format"].as_u64() {
+            Some(format) if format != u64::from(FORMAT) => {
+                Err(Error::Refused(format!("{} has format {format}, not {FORMAT}", path.display())))
+            }
+            _ => serde_json::from_value(json).map_err(damaged),
+        }
+    }
+}
+
+/// A finished snapshot, opened read-only.
+pub struct Snapshot {
+    dir: PathBuf,
+    runtimes: Runtimes,
+    store: Store,
+    history: History,
+    state: State,
+    finality: Option<Sealed>,
+}
+
+impl Snapshot {
+    /// Opens a snapshot and checks its header, window and seal. Pages are checked as they are read.
+    pub fn open(dir: impl AsRef<Path>, runtimes: Runtimes) -> Result<Self> {
+        let dir = dir.as_ref().to_owned();
+        let manifest = Manifest::read(&dir)?;
+        let disks = Disks::existing(&dir);
+        let store = Store::open_read_only(disks.state)?;
+        let history = History::open_read_only(disks.history)?;
+        let (tree, header) = committed_state(&store)?;
+        let state = history.open_state(runtimes.clone(), tree, header)?;
+        if manifest != Manifest::of(&state) {
+            return Err(Error::Damaged(format!(
+                "{MANIFEST} does not describe the state in {}",
+                dir.display()
+            )));
+        }
+        let finality = finality(&history, state.header(), state.genesis_document())?;
+        Ok(Self { dir, runtimes, store, history, state, finality })
+    }
+
+    /// Starts a snapshot with an empty store. `dir` may hold other things, such as `keys/`.
+    pub fn create(dir: impl AsRef<Path>) -> Result<Writer> {
+        Writer::empty(dir.as_ref())
+    }
+
+    /// Its folder.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Its state.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// The document that founded its chain.
+    pub fn genesis(&self) -> &Genesis {
+        self.state.genesis_document()
+    }
+
+    /// Its store, which refuses commits.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// The blocks around its height.
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
+    /// The checked seal of its block, or of a descendant. Height 0 has none.
+    pub fn finality(&self) -> Option<&Sealed> {
+        self.finality.as_ref()
+    }
+
+    /// Reads every page and every block, and checks them against their hashes. `progress` gets the
+    /// bytes of items checked since its last call.
+    pub fn check(&self, progress: &(dyn Fn(u64) + Sync)) -> Result<()> {
+        self.state.tree().check(progress)?;
+        let written = fs::read(self.dir.join(writer::GENESIS))?;
+        if serde_json::from_slice::<Genesis>(&written).ok().as_ref() != Some(self.genesis()) {
+            return Err(Error::Damaged(format!("{} is not the state's genesis document", writer::GENESIS)));
+        }
+        for height in self.state.height() + 1..=self.history.last().unwrap_or(0) {
+            self.history.result(height)?;
+            self.history.block(height)?;
+        }
+        Ok(())
+    }
+
+    /// Writes a new snapshot in `dir`: height 0 of the chain that `genesis` founds on these accounts.
+    pub fn found(&self, dir: impl AsRef<Path>, genesis: &Genesis) -> Result<()> {
+        self.check_founds(genesis)?;
+        let writer = Writer::copying(dir.as_ref(), &self.store)?;
+        let state = self.found_in(writer.store(), self.runtimes.clone(), genesis)?;
+        writer.finish(&state)
+    }
+
+    /// Checks that this is a finalized state of the chain that `genesis` founded.
+    pub fn check_restores(&self, genesis: &Genesis) -> Result<()> {
+        let (theirs, ours) = (*self.state.chain_id(), genesis.chain_id());
+        if theirs != ours {
+            return Err(Error::Refused(format!("the snapshot is of chain {theirs}, and the node of {ours}")));
+        }
+        if self.state.height() > 0 && self.finality.is_none() {
+            return Err(Error::Refused(
+                "the snapshot has no seal, so it may not be a state of the chain".into(),
+            ));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_founds(&self, genesis: &Genesis) -> Result<()> {
+        let header = self.state.header();
+        let obstacle = if header.migration.phase.is_open() {
+            "it is in the middle of a migration"
+        } else if header.ledger_root != genesis.ledger_root {
+            "the genesis document names other accounts"
+        } else if header.code_hash != genesis.code_hash {
+            "the genesis document names other code"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Refused(format!("{} cannot found this chain: {obstacle}", self.dir.display())))
+    }
+
+    /// This snapshot's state in `copy`, a copy of its store. If `genesis` is another chain's, it is
+    /// height 0 of that chain instead, on the same accounts.
+    pub fn state_in(&self, copy: &Store, genesis: &Genesis) -> Result<State> {
+        if genesis.chain_id() == *self.state.chain_id() {
+            return self.history.open_state(
+                self.runtimes.clone(),
+                copy.latest().0,
+                self.state.header().clone(),
+            );
+        }
+        self.check_founds(genesis)?;
+        self.found_in(copy, self.runtimes.clone(), genesis)
+    }
+
+    /// Founds a chain in `copy`, a copy of this snapshot's store.
+    pub(crate) fn found_in(&self, copy: &Store, runtimes: Runtimes, genesis: &Genesis) -> Result<State> {
+        let code = self.state.code(&genesis.code_hash)?;
+        let code = code.ok_or_else(|| Error::Damaged("the snapshot lacks its own code".into()))?;
+        Ok(State::genesis(runtimes, copy.latest().0, genesis, &code)?)
+    }
+}
+
+/// The first seal at or after `header`, checked.
+fn finality(history: &History, header: &Header, genesis: &Genesis) -> Result<Option<Sealed>> {
+    let mut parent = header.parent;
+    for height in header.height..=history.last().unwrap_or(0) {
+        let (header, seal, _) = history.result(height)?;
+        let is_final = |seal| Committee::new(genesis).is_ok_and(|committee| committee.verify(&header, seal));
+        if header.parent != parent || !seal.as_ref().is_none_or(is_final) {
+            return Err(Error::Damaged(format!("the snapshot's block {height} was not finalized")));
+        }
+        parent = header.hash();
+        if let Some(seal) = seal {
+            return Ok(Some(Sealed { header, seal }));
+        }
+    }
+    Ok(None)
+}

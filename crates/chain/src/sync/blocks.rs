@@ -1,0 +1,152 @@
+//! Fetching the tip, headers, blocks and receipts.
+
+use super::{
+    Part, Peers, Request, Response, Sealed,
+    peers::{Attempt, LONG_PATIENCE, Miss, Peer, SHORT_PATIENCE},
+    protocol::{MAX_SEALS, PIECE_BYTES},
+};
+use crate::{Error, Result};
+use borsh::BorshDeserialize;
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use stepwise_types::{Block, Header, Receipt, Seal};
+
+/// The blocks that are fetched ahead of the one being used.
+const PREFETCHED_BLOCKS: usize = 4;
+
+/// The fewest peers that are asked for their tip at once.
+const TIP_PEERS: usize = 16;
+
+/// What the peers know of the end of the chain.
+#[derive(Clone, Debug, Default)]
+pub struct Tip {
+    /// The highest sealed block that any of them showed. There is none before the first is final.
+    pub sealed: Option<Sealed>,
+    /// How many peers answered.
+    pub answers: usize,
+}
+
+impl Peers {
+    /// Asks for the latest sealed block, until `enough` peers have answered or all have had their time.
+    pub async fn tip(&self, enough: usize) -> Result<Tip> {
+        let mut answers = stream::iter(self.ranked(self.everyone()))
+            .map(|peer| self.ask(peer, Request::Tip, SHORT_PATIENCE).map(move |answer| (peer, answer)))
+            .buffer_unordered(TIP_PEERS.max(enough.saturating_mul(2)))
+            .boxed();
+        let (mut tip, mut reason) = (Tip::default(), String::from("there is no peer to ask"));
+        while tip.answers < enough.max(1)
+            && let Some((peer, answer)) = answers.next().await
+        {
+            let checked = self.raise_tip(&mut tip, answer).await;
+            reason = self.judge(peer, &checked);
+        }
+        if tip.answers == 0 {
+            return Err(Error::Retry(format!("no peer gave its latest block ({reason})")));
+        }
+        Ok(tip)
+    }
+
+    async fn raise_tip(&self, tip: &mut Tip, answer: Attempt<Response>) -> Attempt<()> {
+        let best = tip.sealed.as_ref().map(|best| best.header.height);
+        match answer? {
+            Response::Tip(Some(sealed)) if Some(sealed.header.height) > best => {
+                let check = |peers: &Self| peers.is_final(&sealed.header, &sealed.seal).then_some(*sealed);
+                tip.sealed = Some(self.blocking(check).await.ok_or(Miss::False("its tip has a bad seal"))?);
+            }
+            Response::Tip(_) => {}
+            other => return Err(Miss::of(other, 0)),
+        }
+        tip.answers += 1;
+        Ok(())
+    }
+
+    /// The next finalized headers after `after`. The last has a seal, and every seal is checked. There are
+    /// none if more than a third of the peers have nothing later.
+    pub async fn headers(&self, after: &Header) -> Result<Vec<(Header, Option<Seal>)>> {
+        let from = after.height + 1;
+        let attempt = |peer| async move {
+            let headers = match self.ask(peer, Request::Headers { from }, LONG_PATIENCE).await? {
+                Response::Headers(headers) => headers,
+                other => return Err(Miss::of(other, from)),
+            };
+            let after = after.clone();
+            self.blocking(move |peers| peers.check_headers(&after, &headers).map(|()| headers)).await
+        };
+        Ok(self.first_answer(self.everyone(), |peer| attempt(peer).boxed()).await?.unwrap_or_default())
+    }
+
+    fn check_headers(&self, after: &Header, headers: &[(Header, Option<Seal>)]) -> Attempt<()> {
+        let (Some((first, _)), Some((_, Some(_)))) = (headers.first(), headers.last()) else {
+            return Err(Miss::False("its headers do not end in a seal"));
+        };
+        let is_linked = headers.windows(2).all(|pair| pair[1].0.parent == pair[0].0.hash());
+        let mut sealed = headers.iter().filter_map(|(header, seal)| Some((header, seal.as_ref()?)));
+        if first.height != after.height + 1 || !is_linked || sealed.clone().count() > MAX_SEALS {
+            return Err(Miss::False("its headers are not the run that was asked for"));
+        }
+        if !sealed.all(|(header, seal)| self.is_final(header, seal)) {
+            return Err(Miss::False("one of its headers has a bad seal"));
+        }
+        if first.parent != after.hash() {
+            let (height, ours, theirs) = (after.height, after.hash(), first.parent);
+            return Err(
+                Error::Refused(format!("the finalized block {height} is {theirs}, not {ours}")).into()
+            );
+        }
+        Ok(())
+    }
+
+    /// The finalized blocks after `after`, in order, up to the peers' tip. Stop at the first error.
+    pub fn blocks(&self, after: Header) -> BoxStream<'static, Result<(Block, Option<Seal>)>> {
+        let batches = stream::try_unfold((self.clone(), after), |(peers, after)| async move {
+            let headers = peers.headers(&after).await?;
+            let last = headers.last().map(|(header, _)| header.clone());
+            Ok::<_, Error>(last.map(|last| (stream::iter(headers).map(Ok), (peers, last))))
+        });
+        let peers = self.clone();
+        let fetch = move |next: Result<(Header, Option<Seal>)>| {
+            let peers = peers.clone();
+            async move {
+                let (header, seal) = next?;
+                let body = peers.part(Part::Body, &header).await?;
+                Ok((Block { header, body }, seal))
+            }
+        };
+        batches.try_flatten().map(fetch).buffered(PREFETCHED_BLOCKS).boxed()
+    }
+
+    /// The receipts of a finalized block.
+    pub async fn receipts(&self, header: &Header) -> Result<Vec<Receipt>> {
+        self.part(Part::Receipts, header).await
+    }
+
+    async fn part<T: BorshDeserialize + Send + 'static>(&self, part: Part, header: &Header) -> Result<T> {
+        let attempt = |peer| async move {
+            let (bytes, header) = (self.pieces(peer, part, header).await?, header.clone());
+            // The hash comes first, because hostile bytes could decode to many times their size.
+            let decode =
+                move |_: &Self| part.belongs_to(&header, &bytes).then(|| borsh::from_slice(&bytes).ok());
+            self.blocking(decode)
+                .await
+                .flatten()
+                .ok_or(Miss::False("its bytes are not those that the header names"))
+        };
+        self.require(self.everyone(), |peer| attempt(peer).boxed()).await
+    }
+
+    /// Reads pieces until one is short.
+    async fn pieces(&self, peer: Peer, part: Part, header: &Header) -> Attempt<Vec<u8>> {
+        let (height, mut bytes) = (header.height, Vec::new());
+        for index in 0..=(part.max_bytes() / PIECE_BYTES) as u32 {
+            match self.ask(peer, Request::Piece { part, height, index }, LONG_PATIENCE).await? {
+                Response::Piece(piece) if piece.len() == PIECE_BYTES => bytes.extend(piece),
+                Response::Piece(piece) if bytes.is_empty() => return Ok(piece),
+                Response::Piece(piece) => return Ok([bytes, piece].concat()),
+                other => return Err(Miss::of(other, height)),
+            }
+        }
+        Err(Miss::False("it sent more than a block can hold"))
+    }
+}

@@ -1,0 +1,144 @@
+//! Downloading a whole state, into a node's data or into a snapshot folder.
+
+use super::{
+    Peers, Request, Response, Sealed, Transfer,
+    import::interrupted_height,
+    offers::Lease,
+    peers::{LONG_PATIENCE, Miss},
+};
+use crate::{
+    Data, Error, History, Result, Snapshot,
+    disks::{commit_state, committed_state, resume_download, wipe},
+    history::window_of,
+    snapshot::Folder,
+};
+use futures::{FutureExt, StreamExt, future::try_join, stream};
+use std::path::Path;
+use stepwise_engine::{Runtimes, State};
+use stepwise_state::{Importer, Range, Store};
+use stepwise_types::{Hash, Header, encode};
+
+/// The blocks whose receipts are on their way at once.
+const PARALLEL_RECEIPTS: usize = 4;
+
+impl Peers {
+    /// Replaces a node's state and history with a later finalized state. Nothing is given up before a peer
+    /// has offered one. After [`Error::Retry`], call it again: it goes on from where it stopped.
+    pub async fn sync(&self, data: &Data, progress: &(dyn Fn(Transfer) + Sync)) -> Result<State> {
+        let disk = data.disks().state.clone();
+        let interrupted = self.blocking(|_| interrupted_height(disk)).await;
+        let least = data.state().map_or(0, |state| state.height() + 1);
+        let lease = self.lease(interrupted, least).await?;
+        let (beginning, finishing) = (data.clone(), data.clone());
+        let store = self.blocking(move |_| beginning.begin_download()).await?;
+        self.download(&lease, &store, &data.history(), data.runtimes(), progress).await?;
+        self.blocking(move |_| finishing.finish_download(store)).await
+    }
+
+    /// Writes the latest finalized state to a new snapshot in `dir`, or finishes an interrupted one.
+    pub async fn save(
+        &self,
+        dir: &Path,
+        runtimes: Runtimes,
+        progress: &(dyn Fn(Transfer) + Sync),
+    ) -> Result<Snapshot> {
+        let (claimed, dir) = (dir.to_owned(), dir.to_owned());
+        let folder = self.blocking(move |_| Folder::claim(&claimed)).await?;
+        let disk = folder.disks.state.clone();
+        let interrupted = self.blocking(|_| interrupted_height(disk)).await;
+        let tip = self.tip(self.witnesses()).await?;
+        let lease = self.lease(interrupted, tip.sealed.map_or(0, |sealed| sealed.header.height)).await?;
+
+        let disk = folder.disks.state.clone();
+        let begin = move |_: &Self| match resume_download(&disk)? {
+            Some(store) => Ok::<_, Error>(store),
+            None => wipe(&*disk, &[]).and_then(|()| Ok(Store::create(disk)?)),
+        };
+        let store = self.blocking(begin).await?;
+        self.download(&lease, &store, &folder.history, runtimes.clone(), progress).await?;
+        let finish = move |_: &Self| {
+            let (tree, header) = committed_state(&store)?;
+            let state = folder.history.open_state(runtimes.clone(), tree, header)?;
+            folder.finish(&state)?;
+            Snapshot::open(dir, runtimes)
+        };
+        self.blocking(finish).await
+    }
+
+    /// Commits the leased state to `store`, and fills the empty `history` with its window.
+    async fn download(
+        &self,
+        lease: &Lease,
+        store: &Store,
+        history: &History,
+        runtimes: Runtimes,
+        progress: &(dyn Fn(Transfer) + Sync),
+    ) -> Result<()> {
+        let (store, history, mut roots) = (store.clone(), history.clone(), lease.offer.roots);
+        if lease.offer.sealed.is_none() {
+            // Nothing vouches for the system state at height 0, so it is made here.
+            roots[Range::System as usize] = store.empty().root(Range::System);
+        }
+        let import =
+            self.import(lease, Importer::new(store.latest().0, roots), Some(store.clone()), progress);
+        if let Some(sealed) = &lease.offer.sealed {
+            let (tree, ()) = try_join(import, self.fetch_window(sealed, &history)).await?;
+            let note = encode(&sealed.header);
+            return self.blocking(move |_| Ok(store.commit(&tree, &note)?)).await;
+        }
+
+        let (tree, code) = try_join(import, self.fetch_first_code()).await?;
+        let found = move |peers: &Self| {
+            let state = State::genesis(runtimes, tree, peers.genesis(), &code)?;
+            commit_state(&store, &state)?;
+            history.append_header(state.header(), &[], None)
+        };
+        self.blocking(found).await
+    }
+
+    async fn fetch_first_code(&self) -> Result<Vec<u8>> {
+        let attempt = |peer| async move {
+            match self.ask(peer, Request::FirstCode, LONG_PATIENCE).await? {
+                Response::Piece(code) if Hash::of(&code) == self.genesis().code_hash => Ok(code),
+                Response::Piece(_) => {
+                    Err(Miss::False("its code is not the one that the genesis document names"))
+                }
+                other => Err(Miss::of(other, 0)),
+            }
+        };
+        self.require(self.everyone(), |peer| attempt(peer).boxed()).await
+    }
+
+    async fn fetch_window(&self, sealed: &Sealed, history: &History) -> Result<()> {
+        let fetch =
+            |header: Header| async move { self.receipts(&header).await.map(|receipts| (header, receipts)) };
+        let fetch_all = async {
+            let headers = self.window_headers(&sealed.header).await?;
+            let mut results = stream::iter(headers).map(fetch).buffered(PARALLEL_RECEIPTS).boxed();
+            while let Some((header, receipts)) = results.next().await.transpose()? {
+                let (history, seal) =
+                    (history.clone(), (header == sealed.header).then(|| sealed.seal.clone()));
+                self.blocking(move |_| history.append_header(&header, &receipts, seal.as_ref())).await?;
+            }
+            Ok(())
+        };
+        // The next attempt takes a later state, whose window the peers still hold.
+        fetch_all.await.map_err(|error| {
+            if let Error::Pruned(_) = error { Error::Retry(error.to_string()) } else { error }
+        })
+    }
+
+    async fn window_headers(&self, last: &Header) -> Result<Vec<Header>> {
+        let attempt = |peer| async move {
+            let headers: Vec<_> = match self.ask(peer, Request::Window(last.height), LONG_PATIENCE).await? {
+                Response::Headers(headers) => headers.into_iter().map(|(header, _)| header).collect(),
+                other => return Err(Miss::of(other, last.height)),
+            };
+            let is_window = headers.len() == window_of(last.height).count()
+                && headers.last() == Some(last)
+                && headers.windows(2).all(|pair| pair[1].parent == pair[0].hash());
+            is_window.then_some(headers).ok_or(Miss::False("its headers do not lead to the sealed one"))
+        };
+        self.require(self.everyone(), |peer| attempt(peer).boxed()).await
+    }
+}

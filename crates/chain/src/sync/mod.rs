@@ -1,0 +1,21 @@
+//! Fetching finalized blocks and state from peers, none of which is trusted.
+//!
+//! Trust starts at the genesis document, which names the validators. Their seal vouches for a header.
+//! A header vouches for its parent, its body, its receipts and its state's roots, and a root vouches for
+//! each chunk below it. Nothing is stored or returned before its link to a seal is checked.
+
+mod blocks;
+mod differences;
+mod download;
+mod import;
+mod offers;
+mod peers;
+mod protocol;
+mod server;
+
+pub use blocks::Tip;
+pub use differences::{Difference, Differences};
+pub use import::Transfer;
+pub use peers::{Peers, Source, SourceError, fetch_genesis};
+pub use protocol::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, Request, Response, Sealed};
+pub use server::Server;

@@ -1,0 +1,81 @@
+//! Finding a finalized state that peers will serve.
+
+use super::{
+    Offer, Peers, Request, Response,
+    peers::{Attempt, Miss, Peer, SHORT_PATIENCE},
+};
+use crate::{Error, Result};
+use futures::future::join_all;
+use stepwise_state::ledger_root;
+use stepwise_types::Height;
+
+/// The most peers that are asked for a lease at once.
+const LEASED_PEERS: usize = 8;
+
+/// A checked offer, and the peers that made it.
+pub(super) struct Lease {
+    pub offer: Offer,
+    pub holders: Vec<Peer>,
+}
+
+impl Peers {
+    /// Leases the state at `preferred` if a peer has it, and otherwise the latest, at `least` or above.
+    pub(super) async fn lease(&self, preferred: Option<Height>, least: Height) -> Result<Lease> {
+        let mut reason = String::from("there is no peer to ask");
+        for peers in self.ranked(self.everyone()).chunks(LEASED_PEERS) {
+            let mut offers = match preferred {
+                Some(_) => self.offers(peers, preferred, &mut reason).await,
+                None => Vec::new(),
+            };
+            if offers.is_empty() {
+                offers = self.offers(peers, None, &mut reason).await;
+                offers.retain(|(_, offer)| offer.height() >= least);
+            }
+            let Some(offer) =
+                offers.iter().map(|(_, offer)| offer).max_by_key(|offer| offer.height()).cloned()
+            else {
+                continue;
+            };
+            // Those that were a block behind have often caught up by now.
+            let behind: Vec<_> =
+                offers.extract_if(.., |(_, it)| it.height() < offer.height()).map(|(peer, _)| peer).collect();
+            offers.extend(self.offers(&behind, Some(offer.height()), &mut reason).await);
+            return Ok(Lease { offer, holders: offers.into_iter().map(|(peer, _)| peer).collect() });
+        }
+        Err(Error::Retry(format!("no peer offers a state at height {least} or later ({reason})")))
+    }
+
+    async fn offers(
+        &self,
+        peers: &[Peer],
+        height: Option<Height>,
+        reason: &mut String,
+    ) -> Vec<(Peer, Offer)> {
+        let attempts = join_all(peers.iter().map(|&peer| self.offer(peer, height))).await;
+        let mut offers = Vec::new();
+        for (&peer, attempt) in peers.iter().zip(attempts) {
+            let verdict = self.judge(peer, &attempt);
+            *reason =
+                attempt.as_ref().map_or(verdict, |offer| format!("one offered height {}", offer.height()));
+            offers.extend(attempt.map(|offer| (peer, offer)));
+        }
+        offers
+    }
+
+    async fn offer(&self, peer: Peer, height: Option<Height>) -> Attempt<Offer> {
+        let offer = match self.ask(peer, Request::Lease(height), SHORT_PATIENCE).await? {
+            Response::Offer(offer) if height.is_none_or(|height| height == offer.height()) => *offer,
+            other => return Err(Miss::of(other, 0)),
+        };
+        let check = |peers: &Self| {
+            let [headers, entries, system] = &offer.roots;
+            let ledger = ledger_root(headers, entries);
+            let is_true = offer.sealed.as_ref().map_or(ledger == peers.genesis().ledger_root, |sealed| {
+                (ledger, *system) == (sealed.header.ledger_root, sealed.header.system_root)
+                    && peers.is_final(&sealed.header, &sealed.seal)
+            });
+            is_true.then_some(offer).ok_or(Miss::False("it offered a state that was not finalized"))
+        };
+        self.blocking(check).await
+    }
+}

@@ -1,0 +1,257 @@
+//! Putting a question to several peers until one gives an answer that checks out.
+
+use super::{Request, Response};
+use crate::{Error, Result};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use stepwise_consensus::{Committee, Host};
+use stepwise_types::{Genesis, Header, Height, Seal};
+
+/// How long a peer has for a small answer.
+pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long a peer has for an answer of several megabytes.
+pub(super) const LONG_PATIENCE: Duration = Duration::from_secs(60);
+
+/// How long a question waits for one peer before it also goes to the next.
+const HEDGE_DELAY: Duration = Duration::from_secs(2);
+
+/// The most peers that work on one question at a time.
+const HEDGED_PEERS: usize = 4;
+
+/// The most peers that are asked for a block that enough others have pruned, in case one is an archive.
+const ARCHIVE_SEARCH_PEERS: usize = 16;
+
+/// One peer, over any transport.
+pub trait Source: Send + Sync {
+    /// Sends a request and waits for its answer. The caller may drop the future at any time.
+    fn ask(&self, request: Request) -> BoxFuture<'_, std::result::Result<Response, SourceError>>;
+
+    /// What to call the peer in messages.
+    fn name(&self) -> String;
+}
+
+/// Why a request got no answer.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct SourceError(pub String);
+
+/// Asks a peer for its genesis document. Nothing vouches for the answer but its chain id.
+pub async fn fetch_genesis(source: &dyn Source) -> Result<Genesis> {
+    match source.ask(Request::Genesis).await {
+        Ok(Response::Genesis(genesis)) => Ok(*genesis),
+        Ok(_) => Err(Error::Retry(format!("{} did not give its genesis document", source.name()))),
+        Err(error) => Err(Error::Retry(format!("{}: {error}", source.name()))),
+    }
+}
+
+/// Why one peer did not help.
+pub(super) enum Miss {
+    /// It says that it has not got that far.
+    Behind,
+    /// It says that it has dropped the block at this height.
+    Pruned(Height),
+    /// It is busy, silent or out of reach.
+    Failed(String),
+    /// Its answer does not check out.
+    False(&'static str),
+    /// No other peer could do better.
+    Final(Error),
+}
+
+impl From<Error> for Miss {
+    fn from(error: Error) -> Self {
+        Self::Final(error)
+    }
+}
+
+impl Miss {
+    /// The meaning of an answer other than the one wanted, to a question about `height`.
+    pub fn of(response: Response, height: Height) -> Self {
+        match response {
+            Response::Behind => Self::Behind,
+            Response::Pruned => Self::Pruned(height),
+            Response::Unavailable => Self::Failed("it cannot serve that now".into()),
+            _ => Self::False("it answered another question"),
+        }
+    }
+}
+
+/// One peer's checked answer.
+pub(super) type Attempt<T> = std::result::Result<T, Miss>;
+
+/// A peer's position in [`Peers`].
+pub(super) type Peer = usize;
+
+/// The peers of one chain. Clones share what has been learnt about them.
+#[derive(Clone)]
+pub struct Peers(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    genesis: Genesis,
+    committee: Committee,
+    sources: Vec<Arc<dyn Source>>,
+    standing: Mutex<Standing>,
+}
+
+struct Standing {
+    /// Recent failures of each peer. Those with the fewest are asked first.
+    strikes: Vec<u32>,
+    /// Moves on with each question, to spread them over the peers in equal standing.
+    turn: usize,
+    first_lie: Option<String>,
+}
+
+impl Peers {
+    /// Trusts `genesis`, and none of `sources`.
+    pub fn new(host: Host, genesis: &Genesis, sources: Vec<Arc<dyn Source>>) -> Result<Self> {
+        let committee = Committee::new(genesis).map_err(|error| Error::Refused(error.to_string()))?;
+        let standing = Standing {
+            strikes: vec![0; sources.len()],
+            first_lie: None,
+            turn: usize::from(u16::from_le_bytes(host.random())),
+        };
+        Ok(Self(Arc::new(Shared {
+            host,
+            genesis: genesis.clone(),
+            committee,
+            sources,
+            standing: standing.into(),
+        })))
+    }
+
+    /// The first answer that failed its check, and who gave it. It tells a false peer from a silent one.
+    pub fn first_lie(&self) -> Option<String> {
+        self.0.standing.lock().first_lie.clone()
+    }
+
+    pub(super) fn genesis(&self) -> &Genesis {
+        &self.0.genesis
+    }
+
+    pub(super) fn everyone(&self) -> Vec<Peer> {
+        (0..self.0.sources.len()).collect()
+    }
+
+    /// How many peers must agree before a claim that has no proof is acted on: more than a third.
+    pub(super) fn witnesses(&self) -> usize {
+        self.0.sources.len() / 3 + 1
+    }
+
+    /// Whether the validators finalized `header`. It takes a few milliseconds.
+    pub(super) fn is_final(&self, header: &Header, seal: &Seal) -> bool {
+        self.0.committee.verify(header, seal)
+    }
+
+    /// Runs a check or a write off the async threads.
+    pub(super) async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let peers = self.clone();
+        self.0.host.blocking(move || work(&peers)).await
+    }
+
+    /// Puts one request to one peer.
+    pub(super) async fn ask(&self, peer: Peer, request: Request, patience: Duration) -> Attempt<Response> {
+        match self.0.host.timeout(patience, self.0.sources[peer].ask(request)).await {
+            Some(answer) => answer.map_err(|error| Miss::Failed(error.0.escape_debug().to_string())),
+            None => Err(Miss::Failed(format!("no answer in {} s", patience.as_secs()))),
+        }
+    }
+
+    /// `among`, in the order in which to ask them.
+    pub(super) fn ranked(&self, mut among: Vec<Peer>) -> Vec<Peer> {
+        let mut standing = self.0.standing.lock();
+        standing.turn = standing.turn.wrapping_add(1);
+        let turn = standing.turn % among.len().max(1);
+        among.rotate_left(turn);
+        among.sort_by_key(|&peer| standing.strikes[peer]);
+        among
+    }
+
+    /// Notes how a peer did, and returns what to say about it if it missed.
+    pub(super) fn judge<T>(&self, peer: Peer, attempt: &Attempt<T>) -> String {
+        let name = self.0.sources[peer].name();
+        let Standing { strikes, first_lie, .. } = &mut *self.0.standing.lock();
+        let strikes = &mut strikes[peer];
+        let (added, reason) = match attempt {
+            Ok(_) => {
+                *strikes = strikes.saturating_sub(1);
+                return String::new();
+            }
+            Err(Miss::Behind) => (0, "it has not got that far"),
+            Err(Miss::Pruned(_)) => (0, "it has pruned that block"),
+            Err(Miss::Final(_)) => (0, ""),
+            Err(Miss::Failed(reason)) => (1, reason.as_str()),
+            Err(Miss::False(reason)) => {
+                tracing::warn!(peer = name, reason, "a peer gave a false answer");
+                first_lie.get_or_insert_with(|| format!("{name}: {reason}"));
+                (1000, *reason)
+            }
+        };
+        *strikes = strikes.saturating_add(added);
+        format!("{name}: {reason}")
+    }
+
+    /// Tries peers until one attempt succeeds. Gives nothing if enough of them say that they have not
+    /// got that far. A slow peer keeps its chance, while the next one is asked as well.
+    pub(super) async fn first_answer<'a, T: Send + 'a>(
+        &'a self,
+        among: Vec<Peer>,
+        attempt: impl Fn(Peer) -> BoxFuture<'a, Attempt<T>>,
+    ) -> Result<Option<T>> {
+        let mut waiting = self.ranked(among).into_iter();
+        let mut running = FuturesUnordered::new();
+        let mut asked = Vec::new();
+        let (mut behind, mut pruned, mut reason) = (0, Vec::new(), String::from("there is no peer to ask"));
+        while behind < self.witnesses() && pruned.len() < self.witnesses().max(ARCHIVE_SEARCH_PEERS) {
+            if running.len() < HEDGED_PEERS
+                && let Some(peer) = waiting.next()
+            {
+                running.push(attempt(peer).map(move |result| (peer, result)));
+                asked.push(peer);
+            }
+            let Some(finished) = self.0.host.timeout(HEDGE_DELAY, running.next()).await else { continue };
+            let Some((peer, result)) = finished else { break };
+            reason = self.judge(peer, &result);
+            let position = asked.iter().position(|&asked| asked == peer).unwrap_or(0);
+            asked.remove(position);
+            match result {
+                Ok(answer) => {
+                    for &overtaken in &asked[..position] {
+                        self.judge::<T>(overtaken, &Err(Miss::Failed(String::new())));
+                    }
+                    return Ok(Some(answer));
+                }
+                Err(Miss::Final(error)) => return Err(error),
+                Err(Miss::Behind) => behind += 1,
+                Err(Miss::Pruned(height)) => pruned.push(height),
+                Err(Miss::Failed(_) | Miss::False(_)) => {}
+            }
+        }
+        match pruned.first() {
+            Some(&height) if pruned.len() >= self.witnesses() => Err(Error::Pruned(height)),
+            _ if behind >= self.witnesses() => Ok(None),
+            _ => Err(Error::Retry(format!("no peer gave a good answer ({reason})"))),
+        }
+    }
+
+    /// Like [`Peers::first_answer`], for something that is known to exist.
+    pub(super) async fn require<'a, T: Send + 'a>(
+        &'a self,
+        among: Vec<Peer>,
+        attempt: impl Fn(Peer) -> BoxFuture<'a, Attempt<T>>,
+    ) -> Result<T> {
+        // However many peers are behind, the one that has it must be reached.
+        let attempt = |peer| {
+            let behind = |miss| {
+                if let Miss::Behind = miss { Miss::Failed("it has not got that far".into()) } else { miss }
+            };
+            attempt(peer).map(move |result| result.map_err(behind)).boxed()
+        };
+        self.first_answer(among, attempt).await?.ok_or_else(|| Error::Retry("the peers are behind".into()))
+    }
+}

@@ -1,0 +1,153 @@
+//! The messages, in Borsh. Variants are only ever appended.
+
+use crate::{Error, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_state::{Chunk, ChunkId, Roots};
+use stepwise_types::{
+    Genesis, Hash, Header, Height, Seal,
+    limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_TRANSACTIONS_BYTES},
+};
+
+/// The largest encoded [`Request`].
+pub const MAX_REQUEST_BYTES: usize = 4 << 10;
+
+/// The largest encoded [`Response`].
+pub const MAX_RESPONSE_BYTES: usize = 8 << 20;
+
+/// The size of every piece but the last. A block at 3,000 transfers a second fits in one.
+pub(super) const PIECE_BYTES: usize = 6 << 20;
+
+/// The most seals in a run of headers, which bounds the time to check it.
+pub(super) const MAX_SEALS: usize = 64;
+
+/// The most headers in a run. A longer gap between two seals takes a state sync.
+pub(super) const MAX_HEADERS: u64 = 16_384;
+
+/// A header and the proof that it is final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sealed {
+    /// The header.
+    pub header: Header,
+    /// The validators' seal on it.
+    pub seal: Seal,
+}
+
+/// A large part of a block, which travels in pieces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Part {
+    /// The encoded body.
+    Body,
+    /// The encoded receipts.
+    Receipts,
+}
+
+impl Part {
+    pub(super) fn max_bytes(self) -> usize {
+        // The least size of a transaction, and the most of a receipt.
+        const TRANSACTION: usize = 124;
+        const RECEIPT: usize = 45 + MAX_ERROR_BYTES;
+        match self {
+            Self::Body => MAX_BLOCK_BYTES,
+            Self::Receipts => (MAX_TRANSACTIONS_BYTES / TRANSACTION + 1) * RECEIPT,
+        }
+    }
+
+    /// Whether `bytes` encode this part of the block that `header` names.
+    pub(super) fn belongs_to(self, header: &Header, bytes: &[u8]) -> bool {
+        match self {
+            Self::Body => Hash::of_parts(&[b"stepwise-body-v1", bytes]) == header.body_hash,
+            Self::Receipts => Hash::of_parts(&[b"stepwise-receipts-v1", bytes]) == header.receipts_hash,
+        }
+    }
+}
+
+/// A state that a peer has agreed to serve for a while.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    /// Its block. At height 0 there is none, and the genesis document vouches for the accounts.
+    pub sealed: Option<Sealed>,
+    /// The root of each range.
+    pub roots: Roots,
+}
+
+impl Offer {
+    /// The state's height.
+    pub fn height(&self) -> Height {
+        self.sealed.as_ref().map_or(0, |sealed| sealed.header.height)
+    }
+}
+
+/// A question to a peer.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// The genesis document.
+    Genesis,
+    /// The module that the genesis document names.
+    FirstCode,
+    /// The latest sealed block.
+    Tip,
+    /// A run of headers that ends in a seal.
+    Headers {
+        /// The first height.
+        from: Height,
+    },
+    /// The headers of the expiry window that ends at a height.
+    Window(Height),
+    /// A piece of a block.
+    Piece {
+        /// Of which part.
+        part: Part,
+        /// Of which block.
+        height: Height,
+        /// Which piece, from 0.
+        index: u32,
+    },
+    /// A lease on the state at this height, or on the latest that can be had.
+    Lease(Option<Height>),
+    /// A chunk of the leased state at this height.
+    Chunk(Height, ChunkId),
+}
+
+/// A peer's answer.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// It cannot serve that now: it has no state, is busy, or no longer holds the lease.
+    Unavailable,
+    /// It has not got that far.
+    Behind,
+    /// It no longer holds that block.
+    Pruned,
+    /// Answers [`Request::Genesis`].
+    Genesis(Box<Genesis>),
+    /// Answers [`Request::Tip`]. There is none before the first block is final.
+    Tip(Option<Box<Sealed>>),
+    /// Answers [`Request::Headers`] and [`Request::Window`].
+    Headers(Vec<(Header, Option<Seal>)>),
+    /// Answers [`Request::Piece`] and [`Request::FirstCode`].
+    Piece(Vec<u8>),
+    /// Answers [`Request::Lease`].
+    Offer(Box<Offer>),
+    /// Answers [`Request::Chunk`].
+    Chunk(Chunk),
+}
+
+impl Request {
+    /// Reads a request from a peer's bytes.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        decode(bytes, "request", MAX_REQUEST_BYTES)
+    }
+}
+
+impl Response {
+    /// Reads a response from a peer's bytes.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        decode(bytes, "response", MAX_RESPONSE_BYTES)
+    }
+}
+
+fn decode<T: BorshDeserialize>(bytes: &[u8], what: &str, limit: usize) -> Result<T> {
+    if bytes.len() > limit {
+        return Err(Error::Refused(format!("a sync {what} may take at most {limit} bytes")));
+    }
+    borsh::from_slice(bytes).map_err(|error| Error::Refused(format!("malformed sync {what}: {error}")))
+}

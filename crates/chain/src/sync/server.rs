@@ -1,0 +1,124 @@
+//! Answering peers from a node's data.
+
+use super::{
+    Offer, Part, Request, Response, Sealed,
+    protocol::{MAX_HEADERS, MAX_SEALS, PIECE_BYTES},
+};
+use crate::{Data, Result, history::window_of};
+use std::time::SystemTime;
+use stepwise_state::ChunkId;
+use stepwise_types::Height;
+
+/// Answers [`Request`]s.
+#[derive(Clone)]
+pub struct Server {
+    data: Data,
+}
+
+impl Server {
+    /// Serves `data`.
+    pub fn new(data: Data) -> Self {
+        Self { data }
+    }
+
+    /// Answers one request, blocking on the disk. It fails only if this node's own disk does.
+    pub fn answer(&self, request: &Request, now: SystemTime) -> Result<Response> {
+        let genesis = self.data.genesis();
+        let Some(state) = self.data.state() else {
+            let is_genesis = matches!(request, Request::Genesis);
+            return Ok(if is_genesis {
+                Response::Genesis(genesis.clone().into())
+            } else {
+                Response::Unavailable
+            });
+        };
+        match *request {
+            Request::Genesis => Ok(Response::Genesis(genesis.clone().into())),
+            Request::FirstCode => Ok(state
+                .code(&genesis.code_hash)?
+                .map_or(Response::Unavailable, |code| Response::Piece(code.into()))),
+            Request::Tip => Ok(Response::Tip(self.data.sealed().map(Box::new))),
+            Request::Headers { from: height } | Request::Window(height) | Request::Piece { height, .. }
+                if height > state.height() =>
+            {
+                Ok(Response::Behind)
+            }
+            Request::Headers { from } => self.headers(from, state.height()),
+            Request::Window(height) => self.window(height),
+            Request::Piece { part, height, index } => self.piece(part, height, index),
+            Request::Lease(height) => self.lease(height, now),
+            Request::Chunk(height, ref id) => self.chunk(height, id, now),
+        }
+    }
+
+    /// Ends the leases that are too old, idle or costly. Call it once a block.
+    pub fn expire(&self, now: SystemTime) {
+        // A disk that cannot say what is free is taken for full.
+        let free_bytes = self.data.disks().state.free_bytes().unwrap_or(0);
+        self.data.leases().expire(now, free_bytes);
+    }
+
+    fn headers(&self, from: Height, last: Height) -> Result<Response> {
+        let history = self.data.history();
+        let (mut headers, mut sealed, mut seals) = (Vec::new(), 0, 0);
+        for height in from..=last.min(from + MAX_HEADERS - 1) {
+            let Some((header, seal)) = history.header_and_seal(height)? else { break };
+            if seal.is_some() {
+                (sealed, seals) = (headers.len() + 1, seals + 1);
+            }
+            headers.push((header, seal));
+            if seals == MAX_SEALS {
+                break;
+            }
+        }
+        let has_reached_last = from + headers.len() as u64 > last;
+        headers.truncate(sealed);
+        Ok(match sealed {
+            0 if has_reached_last => Response::Behind,
+            0 => Response::Pruned,
+            _ => Response::Headers(headers),
+        })
+    }
+
+    fn window(&self, height: Height) -> Result<Response> {
+        let history = self.data.history();
+        let headers =
+            window_of(height).map(|height| Ok(history.header(height)?.map(|header| (header, None))));
+        Ok(headers.collect::<Result<Option<_>>>()?.map_or(Response::Pruned, Response::Headers))
+    }
+
+    fn piece(&self, part: Part, height: Height, index: u32) -> Result<Response> {
+        let bytes = match part {
+            Part::Body => self.data.history().encoded_body(height)?,
+            Part::Receipts => self.data.history().encoded_receipts(height)?,
+        };
+        Ok(bytes.map_or(Response::Pruned, |bytes| {
+            Response::Piece(bytes.chunks(PIECE_BYTES).nth(index as usize).unwrap_or_default().to_vec())
+        }))
+    }
+
+    fn lease(&self, height: Option<Height>, now: SystemTime) -> Result<Response> {
+        self.expire(now);
+        let free_bytes = self.data.disks().state.free_bytes()?;
+        let current =
+            self.data.offered().into_iter().find(|it| height.is_none_or(|height| height == it.header.height));
+        let mut leases = self.data.leases();
+        let granted = current.and_then(|version| leases.grant(version, now, free_bytes));
+        let version = granted.or_else(|| {
+            let shared = height.or(leases.newest())?;
+            leases.renew(shared, now)
+        });
+        Ok(match version {
+            Some(version) if self.data.history().supports_state_at(version.header.height) => {
+                let sealed = version.seal.map(|seal| Sealed { header: version.header, seal });
+                Response::Offer(Offer { sealed, roots: version.tree.roots() }.into())
+            }
+            _ => Response::Unavailable,
+        })
+    }
+
+    fn chunk(&self, height: Height, id: &ChunkId, now: SystemTime) -> Result<Response> {
+        let Some(version) = self.data.leases().renew(height, now) else { return Ok(Response::Unavailable) };
+        Ok(version.tree.chunk(id)?.map_or(Response::Unavailable, Response::Chunk))
+    }
+}

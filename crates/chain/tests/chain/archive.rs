@@ -1,0 +1,54 @@
+//! An archive keeps H-1 to F while the rest is pruned.
+
+use crate::fixture::{CHAIN, H, LAST, Machine, RUNTIMES, advance, assert_state};
+use std::path::Path;
+use stepwise_chain::{Data, Options, Retention, Snapshot};
+use tempfile::TempDir;
+
+fn options(dir: &Path) -> Options {
+    Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive: Some(dir.to_owned()) }
+}
+
+fn assert_archived(data: &Data, dir: &Path) {
+    let finish = (H..).find(|&height| !CHAIN.header(height).migration.phase.is_open()).unwrap();
+    let snapshot = Snapshot::open(dir.join((H - 1).to_string()), RUNTIMES.clone()).unwrap();
+    snapshot.check(&|_| {}).unwrap();
+    assert_state(snapshot.state(), H - 1);
+    assert_eq!(snapshot.finality().unwrap().header.height, H, "H-1 is final only through H");
+    assert_eq!(snapshot.history().last(), (finish..).find(|&height| CHAIN.block(height).1.is_some()));
+    assert!(data.history().first() > Some(finish + 1));
+    for height in H..=finish {
+        assert_eq!(data.history().block(height).unwrap().as_ref(), Some(&CHAIN.block(height).0));
+    }
+}
+
+#[test]
+fn an_archive_survives_pruning_restarts_and_a_discarded_state() {
+    let (dir, machine) = (TempDir::new().unwrap(), Machine::at(100));
+    for height in [H - 1, H, H + 2, LAST] {
+        advance(&machine.open_with(options(dir.path())).unwrap(), height).unwrap();
+    }
+    let data = machine.open_with(options(dir.path())).unwrap();
+    assert_archived(&data, dir.path());
+    data.discard_state().unwrap();
+    assert!(data.history().block(H).unwrap().is_some());
+}
+
+#[test]
+fn a_crash_inside_the_commit_of_h_loses_no_archive() {
+    for (state_writes, history_writes) in
+        [(Some(0), None), (Some(3), None), (None, Some(4)), (None, Some(12))]
+    {
+        let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 1));
+        let data = machine.open_with(options(dir.path())).unwrap();
+        machine.state.fail_after(state_writes);
+        machine.history.fail_after(history_writes);
+        assert!(advance(&data, H).is_err());
+        drop(data);
+        machine.state.crash(1);
+        machine.history.crash(1);
+        let data = machine.open_with(options(dir.path())).unwrap();
+        advance(&data, LAST).unwrap();
+        assert_archived(&data, dir.path());
+    }
+}

@@ -1,0 +1,142 @@
+//! Fetching the tip and blocks from peers that lie, lag or say nothing.
+
+use crate::fixture::{
+    CHAIN, LARGE, LAST, Machine, advance, garbling, honest, peer, peers, silent, simulate, validators,
+};
+use futures::TryStreamExt;
+use stepwise_chain::{Error, Options, Peers, Request, Response, Retention, Sealed};
+use stepwise_consensus::{Committee, Keys};
+use stepwise_types::{Genesis, Height, receipts_hash};
+
+/// Fetches the blocks after `height`, checks each against the chain, and gives the last height.
+async fn follow(peers: &Peers, mut height: Height) -> Result<Height, Error> {
+    let mut blocks = peers.blocks(CHAIN.header(height).clone());
+    while let Some((block, seal)) = blocks.try_next().await? {
+        height += 1;
+        assert!(block == CHAIN.block(height).0 && seal == CHAIN.block(height).1, "block {height}");
+    }
+    Ok(height)
+}
+
+#[test]
+fn blocks_arrive_in_order_up_to_the_last_seal() {
+    let (whole, unsealed) = (Machine::at(LAST).open().unwrap(), Machine::at(6).open().unwrap());
+    simulate(0, async |host| {
+        let all = peers(host, [honest(host, &whole)]);
+        assert_eq!(follow(&all, 0).await, Ok(LAST));
+        let receipts = all.receipts(CHAIN.header(LARGE)).await.unwrap();
+        assert_eq!((receipts.len(), receipts_hash(&receipts)), (421, CHAIN.header(LARGE).receipts_hash));
+        assert_eq!(all.first_lie(), None);
+        assert_eq!(follow(&peers(host, [honest(host, &unsealed)]), 0).await, Ok(5));
+    });
+}
+
+#[test]
+fn a_changed_bit_never_gets_through_and_an_honest_peer_makes_up_for_it() {
+    let data = Machine::at(10).open().unwrap();
+    let targets: [fn(&Request) -> bool; 2] =
+        [|it| matches!(it, Request::Headers { .. }), |it| matches!(it, Request::Piece { .. })];
+    for (is_target, position) in targets.into_iter().flat_map(|it| (1..=40).map(move |step| (it, step * 25)))
+    {
+        simulate(position as u64, async |host| {
+            let alone = follow(&peers(host, [garbling(host, &data, position, is_target)]), 0).await;
+            assert!(matches!(alone, Err(Error::Retry(_))), "{position}: {alone:?}");
+            let sources =
+                [garbling(host, &data, position, is_target), silent(host, &data), honest(host, &data)];
+            let mixed = peers(host, sources);
+            assert_eq!(mixed.headers(CHAIN.header(0)).await.unwrap().len(), 10);
+            assert_eq!(
+                mixed.blocks(CHAIN.header(0).clone()).try_next().await.unwrap().as_ref(),
+                Some(CHAIN.block(1))
+            );
+        });
+    }
+}
+
+#[test]
+fn a_silent_peer_costs_one_short_wait() {
+    let data = Machine::at(100).open().unwrap();
+    simulate(0, async |host| {
+        let start = host.elapsed();
+        let mixed = peers(host, [silent(host, &data), honest(host, &data), honest(host, &data)]);
+        assert_eq!(follow(&mixed, 0).await, Ok(100));
+        // The clock is simulated, so this is exact.
+        assert!((host.elapsed() - start).as_secs() < 5);
+        assert!(matches!(follow(&peers(host, [silent(host, &data)]), 0).await, Err(Error::Retry(_))));
+    });
+}
+
+#[test]
+fn one_peer_of_three_cannot_hide_the_tip_or_force_a_state_sync() {
+    let data = Machine::at(10).open().unwrap();
+    for (claim, seed) in [Response::Behind, Response::Pruned]
+        .into_iter()
+        .flat_map(|it| (0..6).map(move |seed| (it.clone(), seed)))
+    {
+        simulate(seed, async |host| {
+            let liar = peer(host, &data, move |_, _| Some(claim.clone()));
+            assert_eq!(
+                follow(&peers(host, [liar.clone(), honest(host, &data), honest(host, &data)]), 0).await,
+                Ok(10)
+            );
+            let cut_off = peers(host, [liar, silent(host, &data), silent(host, &data)]);
+            assert!(matches!(follow(&cut_off, 0).await, Err(Error::Retry(_))));
+        });
+    }
+}
+
+#[test]
+fn pruned_blocks_are_reported_as_such() {
+    let options = Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive: None };
+    let pruning = Machine::at(0).open_with(options).unwrap();
+    advance(&pruning, 10).unwrap();
+    let whole = Machine::at(10).open().unwrap();
+    simulate(0, async |host| {
+        assert_eq!(follow(&peers(host, [honest(host, &pruning)]), 0).await, Err(Error::Pruned(1)));
+        let with_archive =
+            peers(host, [honest(host, &pruning), honest(host, &pruning), honest(host, &whole)]);
+        assert_eq!(follow(&with_archive, 0).await, Ok(10));
+    });
+}
+
+#[test]
+fn a_header_of_another_history_is_refused() {
+    let data = Machine::at(5).open().unwrap();
+    let mut stranger = CHAIN.header(2).clone();
+    stranger.time_ms += 1;
+    let result = simulate(0, async |host| peers(host, [honest(host, &data)]).headers(&stranger).await);
+    assert!(matches!(result, Err(Error::Refused(_))));
+}
+
+#[test]
+fn the_tip_is_the_highest_that_the_validators_sealed() {
+    let (behind, ahead) = (Machine::at(4).open().unwrap(), Machine::at(7).open().unwrap());
+    let mut impostors = validators();
+    impostors[2..].clone_from_slice(&[8, 9].map(|seed| Keys::from_seed([seed; 32])));
+    let genesis =
+        Genesis { validators: impostors.iter().map(Keys::validator).collect(), ..CHAIN.genesis.clone() };
+    let header = CHAIN.header(50).clone();
+    let forged =
+        Sealed { seal: Committee::new(&genesis).unwrap().seal(&impostors, &header).unwrap(), header };
+    simulate(0, async |host| {
+        let forger = peer(host, &ahead, move |_, _| Some(Response::Tip(Some(forged.clone().into()))));
+        let all = peers(host, [forger, honest(host, &behind), honest(host, &ahead), silent(host, &ahead)]);
+        let tip = all.tip(4).await.unwrap();
+        assert_eq!((tip.sealed.unwrap().header.height, tip.answers), (7, 2));
+        assert!(all.first_lie().unwrap().contains("bad seal"));
+    });
+}
+
+#[test]
+fn an_endless_block_is_cut_off() {
+    let data = Machine::at(1).open().unwrap();
+    simulate(0, async |host| {
+        let flood = |request: &Request, response| match request {
+            Request::Piece { .. } => Some(Response::Piece(vec![0; 6 << 20])),
+            _ => Some(response),
+        };
+        let flooder = peers(host, [peer(host, &data, flood)]);
+        assert!(matches!(follow(&flooder, 0).await, Err(Error::Retry(_))));
+        assert!(flooder.first_lie().unwrap().contains("more than a block can hold"));
+    });
+}

@@ -1,0 +1,126 @@
+//! A node's state and history through crashes, damage and restores.
+
+use crate::fixture::{
+    CHAIN, H, LAST, MIGRATING, Machine, RUNTIMES, advance, assert_state, genesis_folder, saved,
+};
+use std::cell::Cell;
+use stepwise_chain::{Data, Error, Options};
+use stepwise_state::Disk;
+
+#[test]
+fn a_crash_at_any_write_across_enactment_keeps_every_committed_block() {
+    let (committed, replays) = (Cell::new(0), Cell::new(0));
+    let job = |machine: &Machine| {
+        committed.set(H - 1);
+        let Ok(data) = machine.open() else { return false };
+        let result = advance(&data, H + 1);
+        committed.set(data.state().unwrap().height());
+        result.is_ok()
+    };
+    let runs = Machine::at(H - 1).crash_at_every_write(job, |machine, _| {
+        let data = machine.open().unwrap();
+        let height = data.state().unwrap().height();
+        assert!(height == committed.get() || height == committed.get() + 1);
+        replays.set(replays.get() + height - committed.get());
+        assert_eq!(data.history().last(), Some(height));
+        assert_eq!(data.sealed().unwrap().header.height, if height == H - 1 { H - 2 } else { height });
+        advance(&data, H + 2).unwrap();
+        assert_state(&data.state().unwrap(), H + 2);
+    });
+    assert!(runs > 30 && replays.get() > 5, "{runs} runs, {} replays", replays.get());
+}
+
+#[test]
+fn a_crash_at_any_write_of_a_founding_leaves_no_state_or_all_of_it() {
+    let (_dir, folder) = genesis_folder();
+    let found = |machine: &Machine| machine.open().and_then(|data| data.found(&folder)).is_ok();
+    Machine::default().crash_at_every_write(found, |machine, has_succeeded| {
+        let data = machine.open().unwrap();
+        assert!(data.state().is_some() || !has_succeeded);
+        assert_state(&data.state().unwrap_or_else(|| data.found(&folder).unwrap()), 0);
+    });
+}
+
+#[test]
+fn a_crash_at_any_write_of_a_restore_leaves_the_old_state_the_new_or_none() {
+    let (_dir, snapshot) = saved(4);
+    let restore = |machine: &Machine| machine.open().and_then(|data| data.restore(&snapshot, false)).is_ok();
+    Machine::at(2).crash_at_every_write(restore, |machine, has_succeeded| {
+        let data = machine.open().unwrap();
+        match data.state() {
+            Some(state) if state.height() == 2 && !has_succeeded => assert_state(&state, 2),
+            Some(state) => assert_state(&state, 4),
+            None => {
+                assert!(!has_succeeded && data.history().last().is_none());
+                data.restore(&snapshot, false).unwrap();
+            }
+        }
+        advance(&data, 5).unwrap();
+    });
+}
+
+#[test]
+fn a_restore_mid_migration_goes_on_to_the_same_roots_in_the_room_of_one_state() {
+    let (_dir, snapshot) = saved(MIGRATING);
+    let machine = Machine::at(100);
+    machine.state.set_capacity(Some(machine.state.used_bytes().max(snapshot.store().disk_bytes()) + 10_000));
+    assert_state(&machine.open().unwrap().restore(&snapshot, false).unwrap(), MIGRATING);
+    machine.state.set_capacity(None);
+    let data = machine.open().unwrap();
+    advance(&data, LAST).unwrap();
+    assert_eq!(data.history().first(), Some(MIGRATING + 1));
+}
+
+#[test]
+fn a_restore_refuses_to_go_back_or_to_change_the_chain() {
+    let ((_dir, snapshot), (_other_dir, other_chain)) = (saved(4), genesis_folder());
+    let data = Machine::at(5).open().unwrap();
+    assert!(matches!(data.restore(&snapshot, false), Err(Error::Refused(_))));
+    assert!(matches!(data.restore(&other_chain, true), Err(Error::Refused(_))));
+    assert!(matches!(data.found(&other_chain), Err(Error::Refused(_))));
+    assert_state(&data.state().unwrap(), 5);
+    assert_state(&data.restore(&snapshot, true).unwrap(), 4);
+}
+
+#[test]
+fn a_repeated_commit_changes_nothing() {
+    let machine = Machine::at(0);
+    let data = machine.open().unwrap();
+    let (block, seal) = CHAIN.block(1);
+    let applied = data.state().unwrap().draft().unwrap().apply(block).unwrap();
+    advance(&data, 2).unwrap();
+    let writes = machine.state.writes() + machine.history.writes();
+    data.commit(block, &applied, seal.as_ref()).unwrap();
+    assert!(matches!(data.commit(&CHAIN.block(3).0, &applied, None), Err(Error::Refused(_))));
+    assert_eq!(machine.state.writes() + machine.history.writes(), writes);
+}
+
+#[test]
+fn damage_to_the_last_header_is_noticed_and_a_reset_clears_it() {
+    let machine = Machine::at(5);
+    let name = machine.history.list().unwrap().into_iter().find(|name| name.starts_with("headers")).unwrap();
+    machine.history.flip(&name, machine.history.read(&name).unwrap().len() as u64 - 1);
+    assert!(matches!(machine.open(), Err(Error::Damaged(_))));
+    Data::reset(&machine.disks()).unwrap();
+    assert!(machine.open().unwrap().state().is_none());
+}
+
+#[test]
+fn a_full_disk_is_a_fault_and_not_damage() {
+    let machine = Machine::at(1);
+    machine.history.set_capacity(Some(machine.history.used_bytes()));
+    assert!(matches!(advance(&machine.open().unwrap(), 2), Err(Error::Fault(_))));
+    machine.history.set_capacity(None);
+    advance(&machine.open().unwrap(), 2).unwrap();
+}
+
+#[test]
+fn data_opens_once_and_only_for_its_own_chain() {
+    let machine = Machine::at(1);
+    let mut other = CHAIN.genesis.clone();
+    other.params.budget_ms += 1;
+    let as_other = Data::open(machine.disks(), &other, RUNTIMES.clone(), Options::default());
+    assert!(matches!(as_other, Err(Error::Refused(_))));
+    let _first = machine.open().unwrap();
+    assert!(matches!(machine.open(), Err(Error::Refused(_))));
+}

@@ -1,0 +1,258 @@
+//! State sync, leases and differences.
+
+use crate::fixture::{
+    CHAIN, LAST, MIGRATING, Machine, RUNTIMES, Target, advance, assert_state, garbling, honest, peer, peers,
+    silent, simulate,
+};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, SystemTime},
+};
+use stepwise_chain::{Data, Error, Peers, Request, Response, Server, Source};
+use stepwise_consensus::Host;
+use stepwise_engine::{State, item};
+use stepwise_state::{Disk, Range};
+use stepwise_types::{Height, encode};
+use tempfile::TempDir;
+
+const STATE_BYTES: u64 = 4_800_000;
+
+async fn sync(peers: &Peers, data: &Data) -> Result<State, Error> {
+    peers.sync(data, &|_| {}).await
+}
+
+/// An honest peer that counts the bytes of its chunks, and loses its lease after `limit` of them.
+fn metered(host: &Host, data: &Data, limit: u64) -> (Arc<dyn Source>, Arc<AtomicU64>) {
+    let sent = Arc::new(AtomicU64::new(0));
+    let counter = sent.clone();
+    let conduct = move |_: &Request, response| match response {
+        Response::Chunk(_) if counter.load(Relaxed) >= limit => Some(Response::Unavailable),
+        Response::Chunk(ref chunk) => {
+            counter.fetch_add(encode(chunk).len() as u64, Relaxed);
+            Some(response)
+        }
+        _ => Some(response),
+    };
+    (peer(host, data, conduct), sent)
+}
+
+#[test]
+fn an_empty_node_syncs_from_several_peers_and_follows_to_the_end() {
+    for height in [0, 1, MIGRATING] {
+        let (source, machine) = (Machine::at(height).open().unwrap(), Machine::default());
+        simulate(height, async |host| {
+            let (sources, sent): (Vec<_>, Vec<_>) = (0..3).map(|_| metered(host, &source, u64::MAX)).unzip();
+            assert_state(&sync(&peers(host, sources), &machine.open().unwrap()).await.unwrap(), height);
+            assert!(sent.iter().all(|sent| sent.load(Relaxed) > 0));
+        });
+        let data = machine.open().unwrap();
+        data.store().unwrap().audit().unwrap();
+        advance(&data, (height + 20).min(LAST)).unwrap();
+    }
+}
+
+#[test]
+fn a_synced_node_can_serve_the_next() {
+    let source = Machine::at(MIGRATING).open().unwrap();
+    let [second, third] = [(); 2].map(|()| Machine::default().open().unwrap());
+    simulate(0, async |host| {
+        sync(&peers(host, [honest(host, &source)]), &second).await.unwrap();
+        assert_state(&sync(&peers(host, [honest(host, &second)]), &third).await.unwrap(), MIGRATING);
+    });
+}
+
+#[test]
+fn an_old_disk_fetches_only_what_changed_unless_it_lacks_the_room() {
+    let source = Machine::at(100).open().unwrap();
+    for has_room in [true, false] {
+        let machine = Machine::at(1);
+        machine.state.set_capacity((!has_room).then(|| machine.state.used_bytes() * 11 / 10));
+        simulate(0, async |host| {
+            let (source, sent) = metered(host, &source, u64::MAX);
+            assert_state(&sync(&peers(host, [source]), &machine.open().unwrap()).await.unwrap(), 100);
+            assert_eq!(sent.load(Relaxed) < STATE_BYTES / 10, has_room);
+        });
+    }
+}
+
+#[test]
+fn a_node_keeps_its_state_until_a_later_one_is_on_offer() {
+    let (same, data) = (Machine::at(4).open().unwrap(), Machine::at(4).open().unwrap());
+    simulate(0, async |host| {
+        let result = sync(&peers(host, [honest(host, &same), silent(host, &same)]), &data).await;
+        assert!(matches!(result, Err(Error::Retry(_))));
+    });
+    assert_state(&data.state().unwrap(), 4);
+}
+
+#[test]
+fn a_changed_bit_never_gets_through_and_an_honest_peer_makes_up_for_it() {
+    let targets: [(Height, Target); 5] = [
+        (4, |it| matches!(it, Request::Lease(_))),
+        (4, |it| matches!(it, Request::Chunk(..))),
+        (4, |it| matches!(it, Request::Window(_))),
+        (4, |it| matches!(it, Request::Piece { .. })),
+        (0, |it| matches!(it, Request::FirstCode)),
+    ];
+    for (height, is_target) in targets {
+        let source = Machine::at(height).open().unwrap();
+        for position in [100, 350, 650, 900] {
+            simulate(position as u64, async |host| {
+                let (data, liar) =
+                    (Machine::default().open().unwrap(), garbling(host, &source, position, is_target));
+                assert!(matches!(sync(&peers(host, [liar.clone()]), &data).await, Err(Error::Retry(_))));
+                assert!(data.state().is_none());
+                host.sleep(Duration::from_secs(1)).await;
+                let mixed = peers(host, [liar, silent(host, &source), honest(host, &source)]);
+                assert_state(&sync(&mixed, &data).await.unwrap(), height);
+            });
+        }
+    }
+}
+
+#[test]
+fn chunks_of_another_height_are_refused() {
+    let (source, other) = (Machine::at(5).open().unwrap(), Server::new(Machine::at(4).open().unwrap()));
+    simulate(0, async |host| {
+        let now = host.now();
+        other.answer(&Request::Lease(None), now).unwrap();
+        let substitute = move |request: &Request, response| match request {
+            Request::Chunk(_, id) => other.answer(&Request::Chunk(4, id.clone()), now).ok(),
+            _ => Some(response),
+        };
+        let liar = peers(host, [peer(host, &source, substitute)]);
+        assert!(matches!(sync(&liar, &Machine::default().open().unwrap()).await, Err(Error::Retry(_))));
+        assert!(liar.first_lie().unwrap().contains("chunk"));
+    });
+}
+
+#[test]
+fn after_a_lost_lease_and_a_power_cut_a_sync_goes_on_at_a_later_height() {
+    let (early, late) = (Machine::at(4).open().unwrap(), Machine::at(100).open().unwrap());
+    let machine = Machine::default();
+    simulate(0, async |host| {
+        let (flaky, _) = metered(host, &early, STATE_BYTES / 2);
+        assert!(matches!(sync(&peers(host, [flaky]), &machine.open().unwrap()).await, Err(Error::Retry(_))));
+        machine.state.crash(1);
+        machine.history.crash(1);
+        let data = machine.open().unwrap();
+        assert!(data.state().is_none());
+        let (steady, sent) = metered(host, &late, u64::MAX);
+        assert_state(&sync(&peers(host, [steady]), &data).await.unwrap(), 100);
+        assert!(sent.load(Relaxed) < STATE_BYTES * 2 / 3);
+    });
+}
+
+#[test]
+fn an_interrupted_save_goes_on_with_its_lease_while_the_chain_moves() {
+    let (source, dir) = (Machine::at(MIGRATING).open().unwrap(), TempDir::new().unwrap());
+    simulate(0, async |host| {
+        let (flaky, _) = metered(host, &source, STATE_BYTES / 2);
+        assert!(peers(host, [flaky]).save(dir.path(), RUNTIMES.clone(), &|_| {}).await.is_err());
+        advance(&source, LAST).unwrap();
+        let (steady, sent) = metered(host, &source, u64::MAX);
+        let snapshot = peers(host, [steady]).save(dir.path(), RUNTIMES.clone(), &|_| {}).await.unwrap();
+        assert_state(snapshot.state(), MIGRATING);
+        assert!(sent.load(Relaxed) < STATE_BYTES * 2 / 3);
+    });
+}
+
+#[test]
+fn a_crash_at_any_write_of_a_sync_leaves_the_old_state_the_new_or_none() {
+    let source = Machine::at(4).open().unwrap();
+    let run = |data: &Data| simulate(0, async |host| sync(&peers(host, [honest(host, &source)]), data).await);
+    for start in [Machine::default(), Machine::at(2)] {
+        let job = |machine: &Machine| machine.open().and_then(|data| run(&data)).is_ok();
+        start.crash_at_every_write(job, |machine, has_succeeded| {
+            let data = machine.open().unwrap();
+            if data.state().is_none_or(|state| state.height() == 2) {
+                assert!(!has_succeeded);
+                run(&data).unwrap();
+            }
+            assert_state(&data.state().unwrap(), 4);
+            advance(&data, 5).unwrap();
+        });
+    }
+}
+
+fn lease(server: &Server, height: Option<Height>, seconds: u64) -> Option<Height> {
+    match server.answer(&Request::Lease(height), SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)) {
+        Ok(Response::Offer(offer)) => Some(offer.height()),
+        _ => None,
+    }
+}
+
+#[test]
+fn leases_are_bounded_in_number_and_age() {
+    let data = Machine::at(0).open().unwrap();
+    let server = Server::new(data.clone());
+    let latest = |height, seconds| advance(&data, height).map(|()| lease(&server, None, seconds)).unwrap();
+    assert_eq!([1, 2, 4, 5].map(|height| latest(height, 0)), [1, 2, 4, 5].map(Some));
+    assert_eq!(latest(7, 1), Some(5), "a fifth peer shares the newest");
+    assert_eq!([1, 2, 5].map(|height| lease(&server, Some(height), 9)), [1, 2, 5].map(Some));
+    assert_eq!(latest(10, 10), Some(10), "the idle lease gives way");
+    assert_eq!(lease(&server, Some(4), 10), None);
+
+    let renewals = (1..).take_while(|minutes| lease(&server, Some(1), minutes * 60).is_some()).count();
+    assert_eq!(renewals, 12 * 60);
+    assert_eq!(lease(&server, Some(2), 12 * 3600), None, "it was idle");
+}
+
+#[test]
+fn a_lease_ends_before_it_fills_the_disk() {
+    let machine = Machine::at(1);
+    machine.state.set_capacity(Some(machine.state.used_bytes() + 1_000_000));
+    let data = machine.open().unwrap();
+    let server = Server::new(data.clone());
+    assert_eq!(lease(&server, None, 0), Some(1));
+    advance(&data, 4).unwrap();
+    assert_eq!(lease(&server, Some(1), 0), Some(1));
+    machine.state.replace("ballast", &[0; 600_000]).unwrap();
+    assert_eq!(lease(&server, Some(1), 0), None);
+}
+
+#[test]
+fn differences_name_the_accounts_and_fetch_little() {
+    let source = Machine::at(4).open().unwrap();
+    let tree = source.state().unwrap().tree().clone();
+    let key = |id| item::account_key(id);
+    let wrong = tree.apply(Range::Headers, vec![(key("a7").0.to_vec(), None)]).unwrap();
+    let extra = (item::entry_key(&key("a9"), 0, b"extra"), Some(item::entry_value(1, b"x")));
+    let wrong = wrong.apply(Range::Entries, vec![extra]).unwrap();
+    simulate(0, async |host| {
+        let (source, sent) = metered(host, &source, u64::MAX);
+        let peers = peers(host, [source]);
+        let same = peers.differences(&tree, 4, 10).await.unwrap();
+        assert!(same.is_complete && same.listed.is_empty() && sent.load(Relaxed) == 0);
+
+        let found = peers.differences(&wrong, 4, 10).await.unwrap();
+        let named =
+            found.listed.iter().map(|it| (it.account.as_deref(), it.ours.is_some(), it.theirs.is_some()));
+        assert_eq!(Vec::from_iter(named), [(Some("a7"), false, true), (Some("a9"), true, false)]);
+        assert!(found.is_complete && sent.load(Relaxed) < STATE_BYTES / 3);
+        assert!(!peers.differences(&wrong, 4, 1).await.unwrap().is_complete);
+        assert_eq!(peers.differences(&tree, 1, 10).await.unwrap().height, CHAIN.header(4).height);
+    });
+}
+
+#[test]
+fn no_request_panics_a_server() {
+    let server = Server::new(Machine::at(4).open().unwrap());
+    lease(&server, None, 0);
+    let mut answered = 0;
+    for (variant, length, fill) in
+        (0..9u8).flat_map(|a| (0..48).flat_map(move |b| [0, 1, 255].map(|c| (a, b, c))))
+    {
+        for height in [vec![], 4u64.to_le_bytes().to_vec()] {
+            let Ok(request) = Request::decode(&[vec![variant], height, vec![fill; length]].concat()) else {
+                continue;
+            };
+            server.answer(&request, SystemTime::UNIX_EPOCH).unwrap();
+            answered += 1;
+        }
+    }
+    assert!(answered > 20);
+}

@@ -1,0 +1,81 @@
+//! Stored and sent bytes. A change here breaks existing disks, snapshots or peers.
+
+use crate::{
+    fixture::genesis_folder,
+    history::{append, entries},
+};
+use std::{fs, sync::Arc};
+use stepwise_chain::{History, Offer, Part, Request, Response, Retention, Sealed};
+use stepwise_state::{Disk, Importer, MemDisk, Store};
+use stepwise_types::{Hash, Seal, encode};
+
+#[test]
+fn history_files() {
+    let disk = MemDisk::new();
+    let history = History::open(Arc::new(disk.clone()), Retention::default()).unwrap();
+    entries(3, 2).iter().for_each(|entry| append(&history, entry).unwrap());
+    let files = disk
+        .list()
+        .unwrap()
+        .into_iter()
+        .map(|name| format!("{name} {}", Hash::of(&disk.read(&name).unwrap())));
+    assert_eq!(Vec::from_iter(files), ["A"]);
+    let first_body = &disk.read("bodies-00000000000000000001.log").unwrap()[..43];
+    assert_eq!(hex::encode(first_body), "B");
+}
+
+#[test]
+fn snapshot_folder() {
+    let (dir, snapshot) = genesis_folder();
+    let (header, chain_id) = (snapshot.state().header(), snapshot.state().chain_id());
+    let manifest: serde_json::Value =
+        serde_json::from_slice(&fs::read(dir.path().join("snapshot.json")).unwrap()).unwrap();
+    let expected = serde_json::json!({
+        "format": 1, "chain_id": chain_id, "height": 0, "state_root": header.state_root(), "ledger_root": header.ledger_root,
+    });
+    assert_eq!(manifest, expected);
+    assert_eq!(snapshot.store().latest().1, encode(header));
+    let mut names: Vec<_> =
+        fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    names.sort();
+    assert_eq!(names, ["genesis.json", "history", "snapshot.json", "state"]);
+}
+
+#[test]
+fn requests() {
+    let empty = Store::create(Arc::new(MemDisk::new())).unwrap().empty();
+    let id = Importer::new(empty, [Hash([1; 32]); 3]).wanted(1).remove(0);
+    let requests = [
+        (Request::Genesis, "00"),
+        (Request::FirstCode, "01"),
+        (Request::Tip, "02"),
+        (Request::Headers { from: 7 }, "030700000000000000"),
+        (Request::Window(7), "040700000000000000"),
+        (Request::Piece { part: Part::Receipts, height: 7, index: 2 }, "0501070000000000000002000000"),
+        (Request::Lease(Some(7)), "06010700000000000000"),
+        (Request::Chunk(7, id), "C"),
+    ];
+    for (request, expected) in requests {
+        assert_eq!(hex::encode(encode(&request)), expected);
+    }
+}
+
+#[test]
+fn responses() {
+    let header = entries(1, 2).remove(0).0.header;
+    let sealed = Sealed { header: header.clone(), seal: Seal(vec![9]) };
+    let header_hex = hex::encode(encode(&header));
+    let offer = Offer { sealed: None, roots: [Hash([1; 32]); 3] };
+    let responses = [
+        (Response::Unavailable, "00".to_owned()),
+        (Response::Behind, "01".to_owned()),
+        (Response::Pruned, "02".to_owned()),
+        (Response::Tip(Some(sealed.into())), format!("0401{header_hex}0100000009")),
+        (Response::Headers(vec![(header, None)]), format!("0501000000{header_hex}00")),
+        (Response::Piece(vec![9]), "060100000009".to_owned()),
+        (Response::Offer(offer.into()), format!("0700{}", "01".repeat(96))),
+    ];
+    for (response, expected) in responses {
+        assert_eq!(hex::encode(encode(&response)), expected);
+    }
+}

@@ -1,0 +1,196 @@
+//! The history's files under crashes, damage and pruning.
+
+use std::sync::Arc;
+use stepwise_chain::{Error, History, Retention};
+use stepwise_state::{Disk, MemDisk};
+use stepwise_types::{
+    Block, Body, Hash, Header, Height, Outcome, Progress, Receipt, Seal, governance::Message,
+    limits::EXPIRY_WINDOW, receipts_hash,
+};
+
+type Entry = (Block, Vec<Receipt>, Option<Seal>);
+
+/// Files of 2,000 bytes.
+const SMALL: Retention = Retention { max_bytes: 32_000, min_blocks: 4 };
+
+/// Linked blocks from height 1, with bodies of about `bytes`. Every third lacks a seal.
+pub fn entries(count: u64, bytes: usize) -> Vec<Entry> {
+    let mut parent = Hash::default();
+    let entry = |height: Height| {
+        let body =
+            Body { governance: vec![Message::Upload(vec![height as u8; bytes])], transactions: vec![] };
+        let receipts = vec![Receipt { id: body.hash(), expires: height, outcome: Outcome::Succeeded }];
+        let header = Header {
+            height,
+            parent,
+            time_ms: height,
+            sweep_steps: 0,
+            body_hash: body.hash(),
+            receipts_hash: receipts_hash(&receipts),
+            system_root: Hash::default(),
+            ledger_root: Hash::default(),
+            code_hash: Hash::default(),
+            weight: 0,
+            migration: Progress::default(),
+        };
+        parent = header.hash();
+        (Block { header, body }, receipts, (!height.is_multiple_of(3)).then(|| Seal(vec![height as u8; 100])))
+    };
+    (1..=count).map(entry).collect()
+}
+
+fn open(disk: &MemDisk, retention: Retention) -> Result<History, Error> {
+    History::open(Arc::new(disk.clone()), retention)
+}
+
+pub fn append(history: &History, (block, receipts, seal): &Entry) -> Result<(), Error> {
+    history.append(block, receipts, seal.as_ref())
+}
+
+fn filled(entries: &[Entry], retention: Retention) -> (MemDisk, History) {
+    let disk = MemDisk::new();
+    let history = open(&disk, retention).unwrap();
+    entries.iter().for_each(|entry| append(&history, entry).unwrap());
+    (disk, history)
+}
+
+fn read(history: &History, height: Height) -> Result<Option<Entry>, Error> {
+    let (block, receipts, seal) = (history.block(height)?, history.receipts(height)?, history.seal(height)?);
+    Ok(block.zip(receipts).map(|(block, receipts)| (block, receipts, seal)))
+}
+
+#[test]
+fn a_crash_at_any_write_loses_no_acknowledged_block() {
+    let entries = entries(14, 900);
+    let retention = Retention { max_bytes: 16_000, min_blocks: 2 };
+    let run = |history: &History, from: Height| {
+        let mut acknowledged = from;
+        for entry in &entries[from as usize..] {
+            let Ok(()) = append(history, entry) else { break };
+            acknowledged += 1;
+            let Ok(()) = history.prune() else { break };
+        }
+        acknowledged
+    };
+    let clean = MemDisk::new();
+    let history = open(&clean, retention).unwrap();
+    assert_eq!(run(&history, 0), 14);
+    assert!(history.first() > Some(1), "the run must prune");
+
+    for (writes, seed) in (0..clean.writes()).flat_map(|writes| (0..4).map(move |seed| (writes, seed))) {
+        let disk = MemDisk::new();
+        let history = open(&disk, retention).unwrap();
+        disk.fail_after(Some(writes));
+        let acknowledged = run(&history, 0);
+        disk.crash(seed);
+        // The recovery is cut short too.
+        disk.fail_after(Some(seed));
+        let _ = open(&disk, retention);
+        disk.crash(writes);
+
+        let history = open(&disk, retention).unwrap();
+        let last = history.last().unwrap_or(0);
+        assert!(last == acknowledged || last == acknowledged + 1, "{writes} writes, seed {seed}");
+        assert_eq!(run(&history, last), 14);
+        for height in history.first().unwrap()..=14 {
+            assert_eq!(read(&history, height).unwrap().as_ref(), Some(&entries[height as usize - 1]));
+        }
+    }
+}
+
+#[test]
+fn a_flipped_byte_is_damage_and_never_a_wrong_or_absent_block() {
+    let entries = entries(7, 500);
+    let (disk, _) = filled(&entries, SMALL);
+    let mut dropped_last = 0;
+    for name in disk.list().unwrap() {
+        for offset in 0..disk.read(&name).unwrap().len() as u64 {
+            let disk = disk.copy();
+            disk.flip(&name, offset);
+            let read_all = |history: History| {
+                (1..=7).map(|height| read(&history, height)).collect::<Result<Vec<_>, _>>()
+            };
+            match open(&disk, SMALL).and_then(read_all) {
+                Err(Error::Damaged(_)) => {}
+                // The last header cannot be told from a torn one. `Data` can, since the state names it.
+                Ok(read) if name.starts_with("headers") => {
+                    assert_eq!(
+                        read.into_iter().flatten().collect::<Vec<_>>(),
+                        entries[..6],
+                        "{name} at {offset}"
+                    );
+                    dropped_last += 1;
+                }
+                other => panic!("{name} at {offset}: {:?}", other.map(|_| "unnoticed")),
+            }
+        }
+    }
+    assert!(dropped_last < 450, "{dropped_last} bytes are more than one header's record");
+}
+
+#[test]
+fn a_missing_file_is_damage_unless_it_was_the_oldest() {
+    let (disk, _) = filled(&entries(12, 900), SMALL);
+    for prefix in ["bodies", "headers"] {
+        let names: Vec<_> =
+            disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect();
+        assert!(names.len() > 1);
+        for name in &names[1..] {
+            let disk = disk.copy();
+            disk.remove(name).unwrap();
+            let read_all =
+                |history: History| (1..=12).try_for_each(|height| read(&history, height).map(drop));
+            assert!(matches!(open(&disk, SMALL).and_then(read_all), Err(Error::Damaged(_))), "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_later_format_is_refused_and_left_alone() {
+    let (disk, _) = filled(&entries(1, 10), SMALL);
+    let name = &disk.list().unwrap()[0];
+    disk.open(name).unwrap().write_at(7, &[2]).unwrap();
+    assert!(matches!(open(&disk, SMALL), Err(Error::Refused(_))));
+}
+
+#[test]
+fn only_the_next_block_can_be_appended() {
+    let entries = entries(3, 10);
+    let (_, history) = filled(&entries[..1], SMALL);
+    let mut orphan = entries[1].clone();
+    orphan.0.header.parent = Hash::default();
+    for entry in [&entries[0], &entries[2], &orphan] {
+        assert!(matches!(append(&history, entry), Err(Error::Refused(_))));
+    }
+    append(&history, &entries[1]).unwrap();
+}
+
+#[test]
+fn pruning_keeps_the_budget_the_least_blocks_and_the_window() {
+    let entries = entries(400, 5000);
+    for max_bytes in [1, 300_000] {
+        let (disk, history) = filled(&[], Retention { max_bytes, min_blocks: 4 });
+        for entry in &entries {
+            append(&history, entry).unwrap();
+            history.prune().unwrap();
+            assert!(disk.used_bytes() <= max_bytes.max(100_000));
+        }
+        assert_eq!(history.disk_bytes(), disk.used_bytes());
+        let whole = 401 - history.first().unwrap();
+        assert!(if max_bytes == 1 { whole == 4 } else { whole > 30 }, "{whole} whole blocks");
+        assert_eq!(history.header(1).unwrap(), None);
+        assert_eq!(history.block(400 - whole).unwrap(), None);
+        assert!((401 - EXPIRY_WINDOW..=400).all(|height| history.receipts(height).unwrap().is_some()));
+    }
+}
+
+#[test]
+fn default_retention_leaves_room_on_a_small_disk() {
+    let (disk, history) = filled(&[], Retention::default());
+    disk.set_capacity(Some(256 << 20));
+    for entry in &entries(300, 1 << 20) {
+        append(&history, entry).unwrap();
+        history.prune().unwrap();
+        assert!(disk.used_bytes() <= 64 << 20);
+    }
+}

@@ -1,0 +1,73 @@
+//! Snapshot folders.
+
+use crate::fixture::{CHAIN, MIGRATING, RUNTIMES, assert_state, genesis_folder, saved, unadopted};
+use std::{fs, path::Path};
+use stepwise_chain::{Disks, Error, Snapshot};
+use tempfile::TempDir;
+
+fn check(dir: &Path) -> Result<(), Error> {
+    Snapshot::open(dir, RUNTIMES.clone())?.check(&|_| {})
+}
+
+#[test]
+fn a_half_written_folder_never_opens_and_can_be_written_again() {
+    let dir = TempDir::new().unwrap();
+    fs::create_dir(dir.path().join("keys")).unwrap();
+    let writer = Snapshot::create(dir.path()).unwrap();
+    writer.store().commit(unadopted(writer.store()).tree(), b"").unwrap();
+    assert!(matches!(Snapshot::create(dir.path()), Err(Error::Refused(_))), "two writers");
+    drop(writer);
+    assert!(matches!(check(dir.path()), Err(Error::Refused(_))));
+
+    let writer = Snapshot::create(dir.path()).unwrap();
+    let state = unadopted(writer.store());
+    writer.finish(&state).unwrap();
+    check(dir.path()).unwrap();
+    assert!(dir.path().join("keys").exists());
+}
+
+#[test]
+fn a_snapshot_overwrites_neither_another_nor_a_home() {
+    let (finished, _) = genesis_folder();
+    assert!(matches!(Snapshot::create(finished.path()), Err(Error::Refused(_))));
+    check(finished.path()).unwrap();
+
+    let home = TempDir::new().unwrap();
+    Disks::at(home.path()).unwrap().state.replace("manifest", b"precious").unwrap();
+    assert!(matches!(Snapshot::create(home.path()), Err(Error::Refused(_))));
+    assert_eq!(fs::read(home.path().join("state/manifest")).unwrap(), b"precious");
+}
+
+#[test]
+fn a_genesis_folder_founds_only_a_chain_that_names_its_accounts() {
+    let ((_dir, folder), out) = (genesis_folder(), TempDir::new().unwrap());
+    let mut other = CHAIN.genesis.clone();
+    other.ledger_root.0[0] ^= 1;
+    assert!(matches!(folder.found(out.path(), &other), Err(Error::Refused(_))));
+    folder.found(out.path(), &CHAIN.genesis).unwrap();
+    assert_state(Snapshot::open(out.path(), RUNTIMES.clone()).unwrap().state(), 0);
+}
+
+#[test]
+fn a_check_notices_a_changed_cut_or_missing_file() {
+    let (dir, _) = saved(MIGRATING);
+    check(dir.path()).unwrap();
+    let listing = |folder| fs::read_dir(dir.path().join(folder)).unwrap().map(|entry| entry.unwrap().path());
+    let files: Vec<_> =
+        ["", "state", "history"].into_iter().flat_map(listing).filter(|path| path.is_file()).collect();
+    assert!(files.len() >= 6);
+    for path in files {
+        let bytes = fs::read(&path).unwrap();
+        for index in [bytes.len() / 3, bytes.len() / 2, bytes.len() - 5] {
+            let mut changed = bytes.clone();
+            changed[index] ^= 1;
+            for wrong in [&changed, &bytes[..index]] {
+                fs::write(&path, wrong).unwrap();
+                assert!(matches!(check(dir.path()), Err(Error::Damaged(_))), "{path:?} at {index}");
+            }
+        }
+        fs::remove_file(&path).unwrap();
+        assert!(check(dir.path()).is_err(), "{path:?}");
+        fs::write(&path, bytes).unwrap();
+    }
+}
