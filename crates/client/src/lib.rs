@@ -8,6 +8,7 @@ mod error;
 pub mod governance;
 pub mod keys;
 mod nodes;
+mod source;
 
 pub use client::Client;
 pub use error::Error;
