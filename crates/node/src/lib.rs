@@ -1,1 +1,25 @@
-//! A validator or follower.
+//! A validator or a follower.
+//!
+//! Everything but [`home`] reaches the world only through a `Host`, `Disk`s and `Link`s, so a seeded
+//! simulation runs the same code as a real process.
+//!
+//! - `driver` executes, proposes, verifies and commits blocks, and [`pace`] sizes them.
+//! - `pool` holds transactions and governance messages, and `gossip` moves them to the leaders.
+//! - `life` starts the node, catches it up, and recovers from a halt.
+
+mod condition;
+mod driver;
+mod gossip;
+mod health;
+pub mod home;
+mod life;
+mod node;
+pub mod pace;
+mod pool;
+mod readiness;
+
+pub use condition::Failure;
+pub use gossip::Upstream;
+pub use health::{Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work};
+pub use life::{MIN_FREE_BYTES, Role, Validator};
+pub use node::{Node, Storage};

@@ -1,0 +1,137 @@
+//! Whether a node may answer clients, and what time it is.
+
+use crate::{Halt, Node, Unavailable, Work};
+use std::{collections::BTreeMap, time::Duration};
+use stepwise_engine::State;
+use stepwise_types::Height;
+
+/// A node refuses clients when it is behind by this many blocks, and by this long.
+const STALE_BLOCKS: u32 = 5;
+const STALE_AFTER: Duration = Duration::from_secs(15);
+
+/// The blocks whose [`Work`] is remembered.
+const WORK_BLOCKS: usize = 10_000;
+
+/// A fault of this machine.
+#[derive(Debug)]
+pub struct Failure {
+    reason: String,
+    damaged: bool,
+}
+
+impl Failure {
+    pub(crate) fn at(self, height: Height) -> Halt {
+        Halt::Fault { height, reason: self.reason, damaged: self.damaged }
+    }
+}
+
+impl From<stepwise_engine::Fault> for Failure {
+    fn from(fault: stepwise_engine::Fault) -> Self {
+        stepwise_chain::Error::from(fault).into()
+    }
+}
+
+impl From<stepwise_chain::Error> for Failure {
+    fn from(error: stepwise_chain::Error) -> Self {
+        Self { damaged: matches!(error, stepwise_chain::Error::Damaged(_)), reason: error.to_string() }
+    }
+}
+
+/// The stamp of the latest finalized block, and when this node saw it by its monotonic clock.
+#[derive(Clone, Copy)]
+pub struct Anchor {
+    pub time_ms: u64,
+    pub seen: Duration,
+}
+
+/// What decides whether a node serves, and what it reports.
+#[derive(Default)]
+pub struct Condition {
+    /// The latest durable state.
+    pub state: Option<State>,
+    pub anchor: Option<Anchor>,
+    /// When the node caught up, unless it has fallen far behind since.
+    pub caught_up: Option<Duration>,
+    pub halt: Option<Halt>,
+    /// Why a run that has not halted cannot start yet.
+    pub obstacle: Option<Halt>,
+    /// The highest height that is known, by a certificate, to be final.
+    pub network_height: Height,
+    /// Whether blocks have come by another way than consensus, which must be told.
+    pub has_fetched: bool,
+    pub view: u64,
+    pub voting: bool,
+    pub peers: usize,
+    pub work: BTreeMap<Height, Work>,
+    pub over_budget_blocks: u64,
+}
+
+impl Condition {
+    pub fn height(&self) -> Height {
+        self.state.as_ref().map_or(0, State::height)
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        matches!(self.halt, Some(Halt::Fault { damaged: true, .. }))
+    }
+
+    pub fn serving(&self, now: Duration, block_time: Duration) -> Result<&State, Unavailable> {
+        if let Some(halt) = self.halt.as_ref().or(self.obstacle.as_ref()) {
+            return Err(Unavailable::Halted(halt.clone()));
+        }
+        let state = self.caught_up.and(self.state.as_ref()).ok_or(Unavailable::Syncing)?;
+        if self.is_stale(now, block_time) { Err(Unavailable::Stale) } else { Ok(state) }
+    }
+
+    pub fn is_stale(&self, now: Duration, block_time: Duration) -> bool {
+        let progress = self.caught_up.max(self.anchor.map(|anchor| anchor.seen));
+        progress.is_some_and(|progress| now.saturating_sub(progress) > stale_after(block_time))
+    }
+
+    pub fn is_far_behind(&self, block_time: Duration) -> bool {
+        let blocks = u32::try_from(self.network_height.saturating_sub(self.height())).unwrap_or(u32::MAX);
+        block_time.saturating_mul(blocks) > stale_after(block_time)
+    }
+
+    pub fn record(&mut self, height: Height, work: Work, budget: Duration) {
+        self.over_budget_blocks += u64::from(!work.catching_up && work.total() > budget);
+        self.work.insert(height, work);
+        if self.work.len() > WORK_BLOCKS {
+            self.work.pop_first();
+        }
+    }
+}
+
+fn stale_after(block_time: Duration) -> Duration {
+    (block_time * STALE_BLOCKS).max(STALE_AFTER)
+}
+
+impl Node {
+    /// The time in Unix milliseconds. A quorum waited for the latest finalized stamp, so the time is
+    /// at least that plus what has passed since. A node whose clock is behind votes by this bound.
+    pub(crate) fn time_ms(&self) -> u64 {
+        let wall = self.host.now_ms();
+        let anchor = self.condition.lock().anchor;
+        let since = |seen| self.host.elapsed().saturating_sub(seen).as_millis() as u64;
+        wall.max(anchor.map_or(0, |anchor| anchor.time_ms.saturating_add(since(anchor.seen))))
+    }
+
+    /// The time left until a stamp.
+    pub(crate) fn until(&self, time_ms: u64) -> Duration {
+        Duration::from_millis(time_ms.saturating_sub(self.time_ms()))
+    }
+
+    /// Waits for a stamp. The clock may be set meanwhile, so it looks again every block.
+    pub(crate) async fn reach(&self, time_ms: u64) {
+        while let left = self.until(time_ms)
+            && !left.is_zero()
+        {
+            self.host.sleep(left.min(self.block_time())).await;
+        }
+    }
+
+    /// How often the node's loops look for work.
+    pub(crate) fn tick(&self) -> Duration {
+        (self.block_time() / 20).clamp(Duration::from_millis(20), Duration::from_millis(100))
+    }
+}

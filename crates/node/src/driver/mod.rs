@@ -1,0 +1,165 @@
+//! The node's side of consensus: proposes, verifies and commits blocks.
+
+mod commit;
+mod forks;
+mod propose;
+mod sweep;
+
+pub use forks::{Executed, Forks, timed};
+pub use propose::Reports;
+
+use crate::Node;
+use futures::{FutureExt, future::BoxFuture};
+use std::{future::pending, sync::Arc};
+use stepwise_consensus::{Ancestors, App};
+use stepwise_engine::{ApplyError, State};
+use stepwise_types::{Block, Hash, Seal};
+
+/// The ancestors that a node fetches to reach one that it has run. Past this it waits to catch up.
+const MAX_MISSING: usize = 64;
+
+/// An executed block that the next one will probably extend.
+#[derive(Clone)]
+pub struct Head {
+    pub hash: Hash,
+    pub state: State,
+}
+
+impl Head {
+    pub fn new(state: State) -> Self {
+        Self { hash: state.header().hash(), state }
+    }
+}
+
+/// Why a block has no result here.
+enum NoResult {
+    Invalid(String),
+    /// The node has halted, is too far behind, or has finalized a rival.
+    Unknown,
+}
+
+impl App for Node {
+    fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
+        async move { self.lead(self.state_after(parent, ancestors).await?).await }.boxed()
+    }
+
+    fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
+        async move {
+            match self.judge(block.clone(), ancestors).await {
+                Ok(()) => true,
+                Err(NoResult::Invalid(reason)) => {
+                    tracing::warn!(height = block.header.height, reason, "refused a proposal");
+                    false
+                }
+                Err(NoResult::Unknown) => pending().await,
+            }
+        }
+        .boxed()
+    }
+
+    fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
+        async move {
+            let mut heights = self.heights();
+            while !self.finalize(block.clone(), seal.clone()).await {
+                // The node holds the sender, so this never fails.
+                let _ = heights.changed().await;
+            }
+        }
+        .boxed()
+    }
+
+    fn entered(&self, view: u64) {
+        let mut condition = self.condition.lock();
+        condition.view = condition.view.max(view);
+    }
+}
+
+impl Node {
+    async fn judge(&self, block: Arc<Block>, ancestors: Ancestors) -> Result<(), NoResult> {
+        let (hash, header) = (block.header.hash(), &block.header);
+        let result = async {
+            let parent = self.state_after(header.parent, ancestors).await.ok_or(NoResult::Unknown)?;
+            if header.time_ms < self.slot(&Head::new(parent)) {
+                return Err(NoResult::Invalid("its stamp is before its slot".to_owned()));
+            }
+            let state = self.execute(block.clone()).await?;
+            self.reach(header.time_ms).await;
+            self.follow(Head { hash, state });
+            Ok(())
+        };
+        match result.await {
+            _ if self.is_halted() => Err(NoResult::Unknown),
+            // The block may have been committed meanwhile, which drops its parent.
+            Err(NoResult::Unknown) if self.has_committed(block.header.height, hash).await => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn has_committed(&self, height: u64, hash: Hash) -> bool {
+        let held = self.blocking(move |node| node.history().ok()?.header(height).ok()?);
+        held.await.is_some_and(|header| header.hash() == hash)
+    }
+
+    /// The state after a block, running it and its ancestors if need be. `ancestors` starts with it.
+    async fn state_after(&self, hash: Hash, mut ancestors: Ancestors) -> Option<State> {
+        // Newest first. `wanted` names the block after the last of them.
+        let (mut missing, mut wanted) = (Vec::<Arc<Block>>::new(), hash);
+        let mut heights = self.heights();
+        loop {
+            // Commits go on meanwhile, so any of them may be here by now.
+            let line: Vec<Hash> = missing.iter().map(|block| block.header.hash()).chain([wanted]).collect();
+            let (found, committed) = self
+                .blocking(move |node| {
+                    let forks = node.forks.lock();
+                    let here = |(index, hash)| Some((index, forks.state(hash)?.clone()));
+                    (line.iter().enumerate().find_map(here), forks.committed().map(State::height))
+                })
+                .await;
+            match found {
+                Some((0, state)) => return Some(state),
+                Some((index, _)) => drop(self.execute(missing[index - 1].clone()).await.ok()?),
+                None if missing.last().is_some_and(|oldest| Some(oldest.header.height) <= committed) => {
+                    return None;
+                }
+                None if missing.len() < MAX_MISSING && committed.is_some() => {
+                    // One that peers have pruned never comes, but the node may catch up past it.
+                    let block = tokio::select! {
+                        biased;
+                        block = ancestors.next() => block.filter(|block| block.header.hash() == wanted)?,
+                        _ = heights.changed() => continue,
+                    };
+                    wanted = block.header.parent;
+                    missing.push(block);
+                }
+                None => heights.changed().await.ok()?,
+            }
+        }
+    }
+
+    async fn execute(&self, block: Arc<Block>) -> Result<State, NoResult> {
+        self.blocking(move |node| {
+            let result = node.forks.lock().execute(&block);
+            match result {
+                Ok(state) => state.ok_or(NoResult::Unknown),
+                Err(ApplyError::Fault(fault)) => {
+                    node.fault(fault);
+                    Err(NoResult::Unknown)
+                }
+                Err(error) => Err(NoResult::Invalid(error.to_string())),
+            }
+        })
+        .await
+    }
+
+    /// Turns the sweep and the forwarding to a new head, unless a later block is committed already.
+    fn follow(&self, new: Head) {
+        self.head.send_if_modified(|head| {
+            let is_new = head.as_ref().is_some_and(|head| head.hash != new.hash)
+                && new.state.height() >= self.condition.lock().height();
+            if is_new {
+                *head = Some(new);
+            }
+            is_new
+        });
+    }
+}

@@ -1,0 +1,120 @@
+//! Requests and answers between validators, over the sync link.
+
+use super::leaders::receive;
+use crate::Node;
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+use stepwise_chain::{Request, Response, Source, SourceError};
+use stepwise_consensus::Link;
+use stepwise_types::{PublicKey, encode};
+use tokio::sync::oneshot;
+
+/// The requests answered at once. Each may hold a few MiB.
+const ANSWERING: usize = 4;
+
+/// The requests that one peer may have waiting.
+const WAITING_PER_PEER: usize = 16;
+
+/// A request or an answer, with the number that pairs them.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Envelope {
+    Request(u64, Vec<u8>),
+    Answer(u64, Vec<u8>),
+}
+
+/// Who waits for each peer's answer to each request.
+type Asked = BTreeMap<(PublicKey, u64), oneshot::Sender<Vec<u8>>>;
+
+/// This validator's end of the sync link.
+pub struct Exchange {
+    link: Link,
+    next_number: AtomicU64,
+    asked: Mutex<Asked>,
+}
+
+struct Peer {
+    exchange: Arc<Exchange>,
+    identity: PublicKey,
+}
+
+impl Exchange {
+    /// Numbers start at random, so that an answer to an earlier process is never taken as fresh.
+    pub fn new(link: Link, random: [u8; 8]) -> Arc<Self> {
+        Arc::new(Self { link, next_number: u64::from_le_bytes(random).into(), asked: Mutex::default() })
+    }
+
+    pub fn source(self: &Arc<Self>, identity: PublicKey) -> Arc<dyn Source> {
+        Arc::new(Peer { exchange: self.clone(), identity })
+    }
+
+    /// Answers peers, and hands their answers to those who asked.
+    pub async fn serve(&self, node: &Node) -> Infallible {
+        let mut waiting: VecDeque<(PublicKey, u64, Request)> = VecDeque::new();
+        let mut answering = FuturesUnordered::new();
+        loop {
+            while answering.len() < ANSWERING
+                && let Some((peer, number, request)) = waiting.pop_front()
+            {
+                answering.push(async move { self.answer(peer, number, &node.answer(request).await) });
+            }
+            let (peer, envelope) = tokio::select! {
+                biased;
+                Some(()) = answering.next() => continue,
+                received = receive(&self.link) => received,
+            };
+            match envelope {
+                Envelope::Answer(number, bytes) => {
+                    if let Some(asker) = self.asked.lock().remove(&(peer, number)) {
+                        // It may have stopped waiting.
+                        let _ = asker.send(bytes);
+                    }
+                }
+                Envelope::Request(number, bytes) => {
+                    let held = waiting.iter().filter(|(from, ..)| *from == peer).count();
+                    match Request::decode(&bytes) {
+                        Ok(request) if held < WAITING_PER_PEER => waiting.push_back((peer, number, request)),
+                        _ => self.answer(peer, number, &Response::Unavailable),
+                    }
+                }
+            }
+        }
+    }
+
+    fn answer(&self, peer: PublicKey, number: u64, response: &Response) {
+        self.link.send(peer, encode(&Envelope::Answer(number, encode(response))).into());
+    }
+}
+
+impl Source for Peer {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        async move {
+            let Exchange { link, next_number, asked } = &*self.exchange;
+            let number = next_number.fetch_add(1, Ordering::Relaxed);
+            let (sender, answer) = oneshot::channel();
+            {
+                let mut asked = asked.lock();
+                asked.retain(|_, asker| !asker.is_closed());
+                asked.insert((self.identity, number), sender);
+            }
+            if !link.send(self.identity, encode(&Envelope::Request(number, encode(&request))).into()) {
+                return Err(SourceError("not connected".to_owned()));
+            }
+            let bytes = answer.await.map_err(|error| SourceError(error.to_string()))?;
+            Response::decode(&bytes).map_err(|error| SourceError(error.to_string()))
+        }
+        .boxed()
+    }
+
+    fn name(&self) -> String {
+        self.identity.to_string()
+    }
+}

@@ -1,0 +1,99 @@
+//! Sends transactions, governance messages and pace reports to the coming leaders, and receives them.
+
+use super::{BATCH_COUNT, Sent};
+use crate::{
+    Node,
+    driver::Head,
+    pace::{Capacity, MAX_STEPS},
+};
+use borsh::BorshDeserialize;
+use std::{collections::BTreeMap, convert::Infallible};
+use stepwise_consensus::{Committee, Link};
+use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
+
+/// The leaders that get a pace report: this view's, and those that follow if it fails.
+const REPORT_LEADERS: u64 = 3;
+
+/// The next view's leader is served too once a proposal is late by the block time over this.
+const LATE_DIVISOR: u64 = 8;
+
+impl Node {
+    /// Sends everything that is not in the head to this view's leader, and again in every view.
+    pub(crate) async fn forward(
+        &self,
+        committee: &Committee,
+        transactions: &Link,
+        governance: &Link,
+    ) -> Infallible {
+        let mut sent: BTreeMap<u64, Sent> = BTreeMap::new();
+        loop {
+            self.host.sleep(self.tick()).await;
+            let view = self.condition.lock().view;
+            let Some(head) = self.head.borrow().clone() else { continue };
+            let late_at = self.slot(&head).saturating_add(self.genesis.params.block_time_ms / LATE_DIVISOR);
+            sent = sent.split_off(&view);
+            for view in view..=view + u64::from(self.until(late_at).is_zero()) {
+                let leader = committee.leader(view);
+                if Some(leader) != self.identity {
+                    self.send(leader, &head, sent.entry(view).or_default(), transactions, governance);
+                }
+            }
+        }
+    }
+
+    fn send(&self, leader: PublicKey, head: &Head, sent: &mut Sent, transactions: &Link, governance: &Link) {
+        let (batch, next) = self.outgoing(head, sent.transactions);
+        if batch.is_empty() || transactions.send(leader, encode(&batch).into()) {
+            sent.transactions = next;
+        }
+        let (batch, next) = self.messages.lock().outgoing(sent.messages);
+        if batch.is_empty() || governance.send(leader, encode(&batch).into()) {
+            sent.messages = next;
+        }
+    }
+
+    pub(crate) async fn receive_transactions(&self, link: &Link) -> Infallible {
+        loop {
+            let (peer, batch) = receive::<Vec<Transaction>>(link).await;
+            if batch.len() <= BATCH_COUNT {
+                self.blocking(move |node| node.admit_forwarded(peer, batch)).await;
+            }
+        }
+    }
+
+    pub(crate) async fn receive_messages(&self, link: &Link) -> Infallible {
+        loop {
+            let (_, batch) = receive::<Vec<Message>>(link).await;
+            self.blocking(move |node| node.admit_forwarded_messages(batch)).await;
+        }
+    }
+
+    pub(crate) fn report(&self, committee: &Committee, link: &Link, height: Height, capacity: &Capacity) {
+        let view = self.condition.lock().view;
+        for leader in (view..view + REPORT_LEADERS).map(|view| committee.leader(view)) {
+            if Some(leader) != self.identity {
+                link.send(leader, encode(&(height, capacity)).into());
+            }
+        }
+    }
+
+    pub(crate) async fn receive_reports(&self, link: &Link) -> Infallible {
+        loop {
+            let (peer, (height, capacity)) = receive::<(Height, Capacity)>(link).await;
+            if capacity.beside_step.len() <= MAX_STEPS {
+                self.reports.lock().insert(peer, (height, capacity));
+            }
+        }
+    }
+}
+
+/// The next message that decodes.
+pub(super) async fn receive<T: BorshDeserialize>(link: &Link) -> (PublicKey, T) {
+    loop {
+        let (peer, bytes) = link.recv().await;
+        match borsh::from_slice(&bytes) {
+            Ok(message) => return (peer, message),
+            Err(error) => tracing::debug!(%peer, %error, "dropped a malformed message"),
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! A follower passes its clients' submissions to an upstream node.
+
+use super::Sent;
+use crate::{Node, driver::Head};
+use futures::future::BoxFuture;
+use std::{convert::Infallible, sync::Arc};
+use stepwise_chain::{Source, SourceError};
+use stepwise_types::{Height, Transaction, governance::Message};
+
+/// What is still waiting after this many blocks is sent again, to the next upstream node.
+const RESEND_BLOCKS: Height = 2;
+
+/// A node that a follower reads from and relays to. A call fails only if it is worth repeating.
+pub trait Upstream: Source {
+    /// Hands over transactions.
+    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>>;
+
+    /// Hands over a governance message.
+    fn govern(&self, message: Message) -> BoxFuture<'_, Result<(), SourceError>>;
+}
+
+impl Node {
+    /// Relays everything until it is final or expired.
+    pub(crate) async fn relay(&self, upstream: &[Arc<dyn Upstream>]) -> Infallible {
+        let (mut sent, mut round, mut turn) = (Sent::default(), 0, 0);
+        loop {
+            self.host.sleep(self.tick()).await;
+            let Some(head) = self.head.borrow().clone() else { continue };
+            if head.state.height() / RESEND_BLOCKS != round {
+                (sent, round, turn) = (Sent::default(), head.state.height() / RESEND_BLOCKS, turn + 1);
+            }
+            let Some(target) = upstream.get(turn % upstream.len().max(1)) else { continue };
+            if let Err(SourceError(error)) = self.relay_batch(&**target, head, &mut sent).await {
+                tracing::debug!(upstream = target.name(), error, "could not relay");
+                turn += 1;
+            }
+        }
+    }
+
+    async fn relay_batch(
+        &self,
+        upstream: &dyn Upstream,
+        head: Head,
+        sent: &mut Sent,
+    ) -> Result<(), SourceError> {
+        let (messages, next) = self.messages.lock().outgoing(sent.messages);
+        for message in messages {
+            upstream.govern(message).await?;
+        }
+        sent.messages = next;
+        let (transactions, next) = self.outgoing(&head, sent.transactions);
+        if !transactions.is_empty() {
+            upstream.submit(transactions).await?;
+        }
+        sent.transactions = next;
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! What a node says about itself.
+
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use stepwise_engine::Rejection;
+use stepwise_types::{Hash, Header, Height, PublicKey};
+
+/// Why a node gives no answer now. Another node may.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unavailable {
+    /// It has not caught up yet.
+    #[error("the node is catching up")]
+    Syncing,
+    /// It has heard of no finalized block for too long.
+    #[error("the node has seen no finalized block for too long")]
+    Stale,
+    /// It stopped voting and serving.
+    #[error("the node has halted: {0}")]
+    Halted(Halt),
+}
+
+/// Why a node stopped voting and serving.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(tag = "cause", rename_all = "snake_case")]
+pub enum Halt {
+    /// It cannot reproduce a finalized block. It stays halted until a person has looked.
+    #[error("it cannot reproduce block {height}, finalized with root {finalized_root}: {reason}")]
+    Disagreement {
+        /// The block.
+        height: Height,
+        /// The state root that the network finalized.
+        finalized_root: Hash,
+        /// The root that this node computed, unless it refused the block outright.
+        our_root: Option<Hash>,
+        /// What differs.
+        reason: String,
+    },
+    /// A read or write failed, or a page was damaged. It recovers by itself.
+    #[error("a fault of this machine after block {height}: {reason}")]
+    Fault {
+        /// The last block that it had applied.
+        height: Height,
+        /// The error.
+        reason: String,
+        /// Whether stored data is damaged, and must be fetched again.
+        damaged: bool,
+    },
+}
+
+impl Halt {
+    /// The block at which the node halted.
+    pub fn height(&self) -> Height {
+        let (Self::Disagreement { height, .. } | Self::Fault { height, .. }) = self;
+        *height
+    }
+}
+
+/// Why a transaction or a governance message was not accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    /// The transaction cannot run.
+    #[error(transparent)]
+    Invalid(Rejection),
+    /// The governance message can never apply.
+    #[error("{0}")]
+    Rejected(String),
+    /// The governance message is on chain already, or its moment has passed.
+    #[error("{0}")]
+    Stale(String),
+    /// The governance message may apply after a later block. Retryable.
+    #[error("{0}")]
+    Early(String),
+    /// The pool, or this member's share of it, is full. Retryable.
+    #[error("the pool is full")]
+    Full,
+    /// Retryable.
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+}
+
+/// Why a query has no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Unanswered {
+    /// The runtime does not accept the request.
+    #[error("{0}")]
+    Rejected(String),
+    /// It touches an item that waits for a repair. Retryable.
+    #[error("{0}")]
+    Parked(String),
+    /// Retryable.
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+}
+
+/// What a node knows of a transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    /// It waits in this node's pool.
+    Pending,
+    /// It ran and took effect.
+    Succeeded {
+        /// The block that ran it.
+        height: Height,
+    },
+    /// It ran and changed nothing.
+    Failed {
+        /// The block that ran it.
+        height: Height,
+        /// Why.
+        error: String,
+    },
+    /// It never ran, and never can.
+    Expired,
+    /// This node has not seen it, or no longer remembers it.
+    Unknown,
+}
+
+/// The wall time that this node spent on one block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Work {
+    /// The sweep steps that the block holds, wherever in the slot they ran.
+    pub sweep: Duration,
+    /// Signature checks. On the leader, those done at admission.
+    pub signatures: Duration,
+    /// Governance, transactions and roots.
+    pub execution: Duration,
+    /// The durable writes.
+    pub commit: Duration,
+    /// Sweep steps run ahead that the block did not take. Not part of the total.
+    pub discarded: Duration,
+    /// Whether this node proposed the block.
+    pub led: bool,
+    /// Whether it ran the block while catching up.
+    pub catching_up: bool,
+}
+
+impl Work {
+    /// What counts against the budget.
+    pub fn total(&self) -> Duration {
+        self.sweep + self.signatures + self.execution + self.commit
+    }
+}
+
+/// A node's condition. It is available in every state.
+#[derive(Clone, Debug)]
+pub struct Health {
+    /// Why the node refuses clients, if it does.
+    pub unavailable: Option<Unavailable>,
+    /// A validator's identity. A follower has none.
+    pub identity: Option<PublicKey>,
+    /// The latest durable block, unless the node holds no state yet.
+    pub header: Option<Header>,
+    /// The highest finalized height that it has heard of.
+    pub network_height: Height,
+    /// The time since it last applied a block.
+    pub since_last_block: Option<Duration>,
+    /// Whether it signs votes.
+    pub voting: bool,
+    /// The consensus view.
+    pub view: u64,
+    /// The peers that it hears from.
+    pub peers: usize,
+    /// Transactions waiting.
+    pub pool_transactions: usize,
+    /// Their size.
+    pub pool_bytes: usize,
+    /// The size of the state store.
+    pub disk_bytes: u64,
+    /// The room left on its disk.
+    pub free_bytes: u64,
+    /// Blocks over the budget since the process started, apart from catching up.
+    pub over_budget_blocks: u64,
+}

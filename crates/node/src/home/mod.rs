@@ -1,0 +1,191 @@
+//! A node's folder: settings, keys, the genesis document and its data.
+
+mod config;
+mod founding;
+mod lock;
+
+pub use config::Config;
+pub use founding::{Site, found};
+pub use lock::{Lock, running_pid};
+
+use crate::Storage;
+use std::{
+    fmt::Display,
+    fs::{self, File, OpenOptions},
+    io::{ErrorKind, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use stepwise_chain::{Data, Disks, Options, Retention, Snapshot};
+use stepwise_consensus::Keys;
+use stepwise_engine::Runtimes;
+use stepwise_state::OsDisk;
+use stepwise_types::{Genesis, PublicKey};
+
+const CONFIG: &str = "config.toml";
+const GENESIS: &str = "genesis.json";
+const KEYS: &str = "validator.key";
+
+/// What is wrong with a home, and with which file.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {reason}", path.display())]
+pub struct HomeError {
+    path: PathBuf,
+    reason: String,
+}
+
+impl HomeError {
+    fn new(path: &Path, reason: impl Display) -> Self {
+        Self { path: path.to_owned(), reason: reason.to_string() }
+    }
+}
+
+/// Names the file in an error.
+fn at<E: Display>(path: &Path) -> impl Fn(E) -> HomeError {
+    move |error| HomeError::new(path, error)
+}
+
+/// A node's folder.
+#[derive(Clone)]
+pub struct Home {
+    dir: PathBuf,
+    config: Config,
+    genesis: Genesis,
+    keys: Option<Keys>,
+}
+
+impl Home {
+    /// Writes a home without any state, in a missing or empty folder. A follower has no keys.
+    pub fn create(
+        dir: &Path,
+        config: &Config,
+        genesis: &Genesis,
+        keys: Option<&Keys>,
+    ) -> Result<Self, HomeError> {
+        let home = Self {
+            dir: dir.to_owned(),
+            config: config.clone(),
+            genesis: genesis.clone(),
+            keys: keys.cloned(),
+        };
+        home.check()?;
+        check_unused(dir)?;
+        fs::create_dir_all(dir).map_err(at(dir))?;
+        if let Some(keys) = keys {
+            write(&dir.join(KEYS), 0o600, &keys.reveal())?;
+        }
+        write(&dir.join(GENESIS), 0o644, &serde_json::to_string_pretty(genesis).map_err(at(dir))?)?;
+        // Last, so that a half-written home never opens.
+        write(&dir.join(CONFIG), 0o644, &toml::to_string(config).map_err(at(dir))?)?;
+        File::open(dir).and_then(|folder| folder.sync_all()).map_err(at(dir))?;
+        Ok(home)
+    }
+
+    /// Reads a home. It creates nothing.
+    pub fn open(dir: &Path) -> Result<Self, HomeError> {
+        let (config, genesis, keys) = (dir.join(CONFIG), dir.join(GENESIS), dir.join(KEYS));
+        if !config.exists() {
+            return Err(HomeError::new(dir, "this is not a node's home: `stepwise node init` makes one"));
+        }
+        let read = |path: &Path| fs::read_to_string(path).map_err(at(path));
+        let home = Self {
+            dir: dir.to_owned(),
+            config: toml::from_str(&read(&config)?).map_err(at(&config))?,
+            genesis: serde_json::from_str(&read(&genesis)?).map_err(at(&genesis))?,
+            keys: keys.exists().then(|| read(&keys)?.parse().map_err(at(&keys))).transpose()?,
+        };
+        home.check()?;
+        Ok(home)
+    }
+
+    /// Fills a home that has no state from a genesis folder, or from a snapshot of its own chain.
+    pub fn seed(&self, snapshot: &Snapshot) -> Result<(), HomeError> {
+        let _lock = self.lock()?;
+        let Storage { disks, options, .. } = self.storage()?;
+        let data = Data::open(disks, &self.genesis, Runtimes::default(), options).map_err(at(&self.dir))?;
+        let seeded =
+            if snapshot.state().height() == 0 { data.found(snapshot) } else { data.restore(snapshot, false) };
+        seeded.map(drop).map_err(at(&self.dir))
+    }
+
+    /// The folder.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The local settings.
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    /// The document that founded the chain.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// A validator's keys.
+    pub fn keys(&self) -> Option<&Keys> {
+        self.keys.as_ref()
+    }
+
+    /// A validator's identity.
+    pub fn identity(&self) -> Option<PublicKey> {
+        self.keys.as_ref().map(|keys| keys.identity.public())
+    }
+
+    /// Where consensus keeps its votes and recent blocks.
+    pub fn consensus_dir(&self) -> PathBuf {
+        self.dir.join("consensus")
+    }
+
+    /// The disks that a node in this home runs on.
+    pub fn storage(&self) -> Result<Storage, HomeError> {
+        Ok(Storage {
+            home: Arc::new(OsDisk::new(&self.dir)),
+            disks: Disks::at(&self.dir).map_err(at(&self.dir))?,
+            options: Options {
+                retention: Retention {
+                    max_bytes: self.config.history_gib.saturating_mul(1 << 30),
+                    ..Retention::default()
+                },
+                archive: self.config.archive.then(|| self.dir.join("archive")),
+            },
+        })
+    }
+
+    fn check(&self) -> Result<(), HomeError> {
+        self.genesis.check().map_err(at(&self.dir.join(GENESIS)))?;
+        let refuse = |file: &str, reason: String| Err(HomeError::new(&self.dir.join(file), reason));
+        let is_validator = |key| self.genesis.validators.iter().any(|validator| validator.identity == key);
+        if let Some(stranger) = self.config.peers.keys().find(|&&key| !is_validator(key)) {
+            return refuse(CONFIG, format!("peer {stranger} is not a validator of this chain"));
+        }
+        let Some(keys) = &self.keys else {
+            if self.config.upstream.is_empty() {
+                return refuse(CONFIG, format!("a home without {KEYS} is a follower, and needs `upstream`"));
+            }
+            return Ok(());
+        };
+        if !self.genesis.validators.contains(&keys.validator()) {
+            return refuse(KEYS, "these keys are not a validator's of this chain".to_owned());
+        }
+        if self.config.archive || !self.config.upstream.is_empty() {
+            return refuse(CONFIG, "`archive` and `upstream` are for followers".to_owned());
+        }
+        Ok(())
+    }
+}
+
+fn check_unused(dir: &Path) -> Result<(), HomeError> {
+    match fs::read_dir(dir).map(|mut entries| entries.next()) {
+        Ok(Some(_)) => Err(HomeError::new(dir, "the folder is not empty")),
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(HomeError::new(dir, error)),
+        _ => Ok(()),
+    }
+}
+
+fn write(path: &Path, mode: u32, text: &str) -> Result<(), HomeError> {
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path).map_err(at(path))?;
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).map_err(at(path))
+}

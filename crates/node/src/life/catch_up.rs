@@ -1,0 +1,205 @@
+//! Opens a node's data, and brings it level with its peers.
+
+use crate::{
+    Halt, Node,
+    driver::Head,
+    pool::{self, Outcomes},
+};
+use futures::{StreamExt, stream::BoxStream};
+use parking_lot::Mutex;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use stepwise_chain::{Data, Error, Peers, Result, Server, Transfer};
+use stepwise_engine::{Runtimes, State};
+use stepwise_types::{Block, Height, Seal, limits::EXPIRY_WINDOW, quorum};
+
+/// The most blocks that are read for their outcomes at a start.
+const REMEMBERED_BLOCKS: Height = 5000;
+
+/// The pause before peers are asked again.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// The least time between two lines about a state sync's progress.
+const LOG_PAUSE: Duration = Duration::from_secs(5);
+
+impl Node {
+    /// Opens the data, and publishes its state if it has one.
+    pub(super) async fn open(&self) -> Result<Data> {
+        self.blocking(|node| {
+            let (disks, options) = (node.storage.disks.clone(), node.storage.options.clone());
+            let data = Data::open(disks, &node.genesis, Runtimes::default(), options)?;
+            if let Some(state) = data.state() {
+                node.install(&data, state)?;
+            }
+            Ok(node.opened.get_or_init(|| (data.clone(), Server::new(data))).0.clone())
+        })
+        .await
+    }
+
+    /// Drops damaged data, once the peers have shown that they hold as much as it did.
+    pub(super) async fn drop_damaged(&self, peers: &Peers, height: Height) -> Result<()> {
+        while self.fresh_tip(peers).await < height {
+            self.host.sleep(RETRY_PAUSE).await;
+        }
+        tracing::warn!("dropping damaged data, to fetch it again from peers");
+        self.blocking(move |node| {
+            Data::reset(&node.storage.disks)?;
+            // A restart from here on must resume the sync, and not drop it.
+            node.write_record(Halt::Fault {
+                height,
+                reason: "it dropped damaged data".to_owned(),
+                damaged: false,
+            });
+            Ok(())
+        })
+        .await
+    }
+
+    /// Continues from a state that this process did not reach block by block.
+    fn install(&self, data: &Data, state: State) -> Result<()> {
+        state.runtime()?;
+        state.conversion()?;
+        let outcomes = self.read_outcomes(data, state.height())?;
+        let mut forks = self.forks.lock();
+        forks.reset(Some(state.clone()));
+        self.messages.lock().finalized(&state);
+        self.head.send_replace(Some(Head::new(state.clone())));
+        let mut pool = self.pool.lock();
+        pool.jump(&state, outcomes);
+        self.condition.lock().state = Some(state.clone());
+        self.heights.send_replace(state.height());
+        Ok(())
+    }
+
+    fn read_outcomes(&self, data: &Data, last: Height) -> Result<Outcomes> {
+        let (history, mut outcomes) =
+            (data.history(), Outcomes::new(self.host.random(), pool::OUTCOME_BYTES));
+        let (mut blocks, mut count) = (Vec::new(), 0);
+        for height in (last.saturating_sub(REMEMBERED_BLOCKS) + 1..=last).rev() {
+            let is_wanted = count < pool::OUTCOME_COUNT || height + EXPIRY_WINDOW > last;
+            let Some(receipts) = is_wanted.then(|| history.receipts(height)).transpose()?.flatten() else {
+                break;
+            };
+            count += receipts.len();
+            blocks.push((height, outcomes.digest(&receipts, &[])));
+        }
+        for (height, block) in blocks.into_iter().rev() {
+            outcomes.add(height, block);
+        }
+        Ok(outcomes)
+    }
+
+    /// The highest sealed height that enough peers show now. For a validator that is a quorum with
+    /// itself. A follower has to trust one of its upstream nodes to be up to date.
+    pub(super) async fn fresh_tip(&self, peers: &Peers) -> Height {
+        let enough = if self.identity.is_some() { quorum(self.genesis.validators.len()) - 1 } else { 1 };
+        loop {
+            if let Ok(tip) = peers.tip(enough).await {
+                let height = tip.sealed.map_or(0, |sealed| sealed.header.height);
+                self.hear(height);
+                if tip.answers >= enough {
+                    return height;
+                }
+            }
+            self.host.sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Notes that a height is final.
+    pub(super) fn hear(&self, height: Height) {
+        let mut condition = self.condition.lock();
+        condition.network_height = condition.network_height.max(height);
+        if condition.is_far_behind(self.block_time()) {
+            condition.caught_up = None;
+        }
+    }
+
+    /// Applies the peers' blocks until they have no more, or takes their state if that is the only way.
+    /// It returns with a state, however long that takes.
+    pub(super) async fn fetch(&self, data: &Data, peers: &Peers) -> Result<()> {
+        let before = self.condition.lock().height();
+        loop {
+            let header = self.condition.lock().state.as_ref().map(|state| state.header().clone());
+            if let Some(header) = header {
+                match self.apply_blocks(peers.blocks(header)).await {
+                    Err(Error::Pruned(height)) => tracing::warn!(height, "peers have pruned the next block"),
+                    Err(Error::Retry(reason)) => {
+                        tracing::debug!(reason, "could not fetch blocks");
+                        break;
+                    }
+                    result => break result?,
+                }
+            }
+            self.sync(data, peers).await?;
+        }
+        let mut condition = self.condition.lock();
+        condition.has_fetched |= condition.height() > before;
+        Ok(())
+    }
+
+    async fn apply_blocks(&self, mut blocks: BoxStream<'_, Result<(Block, Option<Seal>)>>) -> Result<()> {
+        while let Some((block, seal)) = blocks.next().await.transpose()? {
+            self.hear(block.header.height);
+            if !self.finalize(Arc::new(block), seal).await {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn sync(&self, data: &Data, peers: &Peers) -> Result<()> {
+        self.blocking(|node| {
+            node.forks.lock().reset(None);
+            node.head.send_replace(None);
+            let mut condition = node.condition.lock();
+            (condition.state, condition.caught_up) = (None, None);
+        })
+        .await;
+        tracing::info!("fetching the state from peers");
+        let logged = Mutex::new(self.host.elapsed());
+        let progress = |Transfer { done_bytes, total_bytes, height }| {
+            let mut logged = logged.lock();
+            if self.host.elapsed() > *logged + LOG_PAUSE {
+                *logged = self.host.elapsed();
+                tracing::info!(height, done_mib = done_bytes >> 20, total_mib = total_bytes >> 20, "syncing");
+            }
+        };
+        let state = loop {
+            match peers.sync(data, &progress).await {
+                Err(error @ (Error::Retry(_) | Error::Pruned(_))) => {
+                    tracing::debug!(%error, "state sync waits")
+                }
+                result => break result?,
+            }
+            self.host.sleep(RETRY_PAUSE).await;
+        };
+        tracing::info!(height = state.height(), "fetched the state");
+        let data = data.clone();
+        self.blocking(move |node| node.install(&data, state)).await
+    }
+
+    /// Catches up to a fresh tip, and then lets clients in. It does the same whenever the node falls
+    /// far behind, and fetches blocks whenever none has come for `patience`.
+    pub(super) async fn keep_up(&self, data: &Data, peers: &Peers, patience: Duration) -> Result<Infallible> {
+        loop {
+            // Fetching may take long, so the tip that counts is one asked for after it.
+            self.fetch(data, peers).await?;
+            let tip = self.fresh_tip(peers).await;
+            while self.condition.lock().height() < tip {
+                self.fetch(data, peers).await?;
+                self.host.sleep(self.tick()).await;
+            }
+            self.condition.lock().caught_up = Some(self.host.elapsed());
+            self.heights.send_modify(|_| ());
+            tracing::info!(height = *self.heights.borrow(), "caught up");
+
+            let mut heights = self.heights();
+            while self.condition.lock().caught_up.is_some() {
+                tokio::select! {
+                    biased;
+                    _ = heights.changed() => {}
+                    () = self.host.sleep(patience) => self.fetch(data, peers).await?,
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Stopping, and the record of why.
+
+use crate::{Halt, Node, Unavailable};
+use serde::{Deserialize, Serialize};
+use std::{io::ErrorKind, time::Duration};
+
+/// The record's name in the home.
+const FILE: &str = "halted.json";
+const VERSION: u32 = 1;
+
+/// The free space without which a node does not start.
+pub const MIN_FREE_BYTES: u64 = 64 << 20;
+
+/// The pause before a restart doubles with each fault in a row, up to a minute.
+const FIRST_PAUSE: Duration = Duration::from_secs(2);
+const MAX_PAUSE: Duration = Duration::from_secs(60);
+
+/// What `halted.json` holds.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    version: u32,
+    /// The halts since the node last ran well, this one included.
+    in_a_row: u32,
+    #[serde(flatten)]
+    pub halt: Halt,
+}
+
+impl Node {
+    /// Stops voting and serving. The first reason stands, unless a later one needs more.
+    pub(crate) fn halt(&self, halt: Halt) -> Unavailable {
+        let gravity = |halt: &Halt| match halt {
+            Halt::Fault { damaged, .. } => u8::from(*damaged),
+            Halt::Disagreement { .. } => 2,
+        };
+        let mut condition = self.condition.lock();
+        if let Some(earlier) = condition.halt.as_ref().filter(|earlier| gravity(earlier) >= gravity(&halt)) {
+            return Unavailable::Halted(earlier.clone());
+        }
+        tracing::error!("halted: {halt}");
+        condition.halt = Some(halt.clone());
+        drop(condition);
+        self.heights.send_modify(|_| ());
+        Unavailable::Halted(halt)
+    }
+
+    pub(crate) fn is_halted(&self) -> bool {
+        self.condition.lock().halt.is_some()
+    }
+
+    /// Waits for a halt.
+    pub(super) async fn halted(&self) {
+        // The node holds the sender, so this never fails.
+        let mut heights = self.heights();
+        while !self.is_halted() && heights.changed().await.is_ok() {}
+    }
+
+    /// An unreadable record is dropped: the node meets the same block or page again, and halts again.
+    pub(super) fn read_record(&self) -> Option<Record> {
+        let bytes = self.storage.home.read(FILE).ok()?;
+        serde_json::from_slice(&bytes).inspect_err(|error| tracing::warn!(%error, "ignoring {FILE}")).ok()
+    }
+
+    /// Records the halt, and says how long to pause before starting again.
+    pub(super) fn write_record(&self, halt: Halt) -> Duration {
+        let earlier = self.read_record().map_or(0, |record| record.in_a_row);
+        let record = Record { version: VERSION, in_a_row: earlier.saturating_add(1), halt };
+        let text = serde_json::to_string_pretty(&record).expect("a record has only text keys") + "\n";
+        if let Err(error) = self.storage.home.replace(FILE, text.as_bytes()) {
+            tracing::warn!(%error, "could not write {FILE}");
+        }
+        FIRST_PAUSE.saturating_mul(2u32.saturating_pow(earlier)).min(MAX_PAUSE)
+    }
+
+    pub(super) fn remove_record(&self) {
+        let home = &self.storage.home;
+        match home.remove(FILE).and_then(|()| home.sync()) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                tracing::warn!(%error, "could not remove {FILE}")
+            }
+            _ => {}
+        }
+    }
+
+    /// Stays halted while the disk is full.
+    pub(super) async fn wait_for_room(&self) {
+        if self.free_bytes() >= MIN_FREE_BYTES {
+            return;
+        }
+        let reason = format!("its disk has less than {} MiB free", MIN_FREE_BYTES >> 20);
+        tracing::error!("waiting: {reason}");
+        let height = self.read_record().map_or(0, |record| record.halt.height());
+        self.condition.lock().obstacle = Some(Halt::Fault { height, reason, damaged: false });
+        while self.free_bytes() < MIN_FREE_BYTES {
+            self.host.sleep(Duration::from_secs(1)).await;
+        }
+        self.condition.lock().obstacle = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_types::Hash;
+
+    #[test]
+    fn the_record_keeps_its_format() {
+        let root = "01".repeat(32);
+        let text = format!(
+            r#"{{"version":1,"in_a_row":1,"cause":"disagreement","height":7,"finalized_root":"{root}","our_root":null,"reason":"why"}}"#
+        );
+        let halt = Halt::Disagreement {
+            height: 7,
+            finalized_root: Hash([1; 32]),
+            our_root: None,
+            reason: "why".into(),
+        };
+        let record = Record { version: VERSION, in_a_row: 1, halt };
+        assert_eq!(serde_json::to_string(&record).unwrap(), text);
+        assert_eq!(serde_json::from_str::<Record>(&text).unwrap(), record);
+    }
+}

@@ -1,0 +1,211 @@
+//! The handle that the server and the node's own tasks share.
+
+use crate::{
+    Failure, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work,
+    condition::Condition,
+    driver::{Forks, Head, Reports},
+    pace::Pace,
+    pool::{Door, Messages, Pool},
+};
+use parking_lot::Mutex;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+use stepwise_chain::{Data, Disks, History, Options, Request, Response, Server};
+use stepwise_consensus::Host;
+use stepwise_engine::{QueryError, State};
+use stepwise_state::Disk;
+use stepwise_types::{Genesis, Hash, Height, PublicKey, Transaction, governance::Message};
+use tokio::sync::watch;
+
+/// Where a node keeps its data.
+#[derive(Clone)]
+pub struct Storage {
+    /// Holds the record of a halt.
+    pub home: Arc<dyn Disk>,
+    /// Hold state and history.
+    pub disks: Disks,
+    /// What to keep.
+    pub options: Options,
+}
+
+/// A validator or follower. Clones are handles to the same node, which [`Node::run`] drives.
+#[derive(Clone)]
+pub struct Node(Arc<Shared>);
+
+/// Locks are taken in the order of these fields. Only blocking work takes `forks`.
+pub struct Shared {
+    pub(crate) host: Host,
+    pub(crate) genesis: Genesis,
+    pub(crate) chain_id: Hash,
+    pub(crate) identity: Option<PublicKey>,
+    pub(crate) storage: Storage,
+    pub(crate) opened: OnceLock<(Data, Server)>,
+    pub(crate) door: Door,
+    /// The latest durable height. It is also sent again when the node becomes available or halts.
+    pub(crate) heights: watch::Sender<Height>,
+    /// The block that the next one will probably extend.
+    pub(crate) head: watch::Sender<Option<Head>>,
+    pub(crate) forks: Mutex<Forks>,
+    pub(crate) pool: Mutex<Pool>,
+    pub(crate) messages: Mutex<Messages>,
+    pub(crate) pace: Mutex<Pace>,
+    pub(crate) reports: Mutex<Reports>,
+    pub(crate) condition: Mutex<Condition>,
+}
+
+impl std::ops::Deref for Node {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl Node {
+    /// A node that has opened nothing yet, and refuses clients. A follower has no identity.
+    pub fn new(host: Host, genesis: Genesis, identity: Option<PublicKey>, storage: Storage) -> Self {
+        Self(Arc::new(Shared {
+            chain_id: genesis.chain_id(),
+            identity,
+            storage,
+            opened: OnceLock::new(),
+            door: Door::default(),
+            heights: watch::Sender::new(0),
+            head: watch::Sender::new(None),
+            forks: Mutex::new(Forks::new(host.clone())),
+            pool: Mutex::new(Pool::new(host.random())),
+            messages: Mutex::default(),
+            pace: Mutex::new(Pace::new(genesis.params.budget())),
+            reports: Mutex::default(),
+            condition: Mutex::default(),
+            host,
+            genesis,
+        }))
+    }
+
+    /// The document that founded the chain.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The chain's id.
+    pub fn chain_id(&self) -> Hash {
+        self.chain_id
+    }
+
+    /// The latest finalized, durable state, if this node may answer clients.
+    pub fn serving(&self) -> Result<State, Unavailable> {
+        self.condition.lock().serving(self.host.elapsed(), self.block_time()).cloned()
+    }
+
+    /// The node's condition.
+    pub fn health(&self) -> Health {
+        let (pool_transactions, pool_bytes) = {
+            let pool = self.pool.lock();
+            (pool.queue.count(), pool.queue.bytes())
+        };
+        let disk_bytes = self.opened.get().map_or(0, |(data, _)| data.disk_bytes());
+        let (free_bytes, now) = (self.free_bytes(), self.host.elapsed());
+        let condition = self.condition.lock();
+        Health {
+            unavailable: condition.serving(now, self.block_time()).err(),
+            identity: self.identity,
+            header: condition.state.as_ref().map(|state| state.header().clone()),
+            network_height: condition.network_height.max(condition.height()),
+            since_last_block: condition.anchor.map(|anchor| now.saturating_sub(anchor.seen)),
+            voting: condition.voting && condition.halt.is_none(),
+            view: condition.view,
+            peers: condition.peers,
+            pool_transactions,
+            pool_bytes,
+            disk_bytes,
+            free_bytes,
+            over_budget_blocks: condition.over_budget_blocks,
+        }
+    }
+
+    /// Announces each durable height, and each change between serving and not.
+    pub fn heights(&self) -> watch::Receiver<Height> {
+        self.heights.subscribe()
+    }
+
+    /// The finalized blocks that this node holds.
+    pub fn history(&self) -> Result<History, Unavailable> {
+        self.opened.get().map(|(data, _)| data.history()).ok_or(Unavailable::Syncing)
+    }
+
+    /// Takes transactions from a client. The node forwards each until it is final or expired.
+    pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<Result<Hash, Refused>> {
+        self.door.submit(self, transactions).await
+    }
+
+    /// Takes a governance message from a client.
+    pub async fn govern(&self, message: Message) -> Result<Hash, Refused> {
+        let state = self.serving()?;
+        self.blocking(move |node| node.admit_message(&state, message, true)).await
+    }
+
+    /// What has become of a transaction.
+    pub fn transaction(&self, id: &Hash) -> Result<TransactionStatus, Unavailable> {
+        self.serving()?;
+        Ok(self.pool.lock().status(id))
+    }
+
+    /// Has the runtime answer a request from the latest finalized state, and names its height.
+    pub async fn query(&self, request: String) -> Result<(Height, String), Unanswered> {
+        self.blocking(move |node| {
+            let state = node.serving()?;
+            match state.query(&request) {
+                Ok(answer) => Ok((state.height(), answer)),
+                Err(QueryError::Rejected(reason)) => Err(Unanswered::Rejected(reason)),
+                Err(error @ QueryError::Parked(_)) => Err(Unanswered::Parked(error.to_string())),
+                Err(QueryError::Fault(fault)) => Err(node.fault(fault).into()),
+            }
+        })
+        .await
+    }
+
+    /// The time that this node spent on a recent block, if this process ran it.
+    pub fn work(&self, height: Height) -> Option<Work> {
+        self.condition.lock().work.get(&height).copied()
+    }
+
+    /// Answers another node, whether or not this one serves clients.
+    pub async fn answer(&self, request: Request) -> Response {
+        self.blocking(move |node| {
+            let Some((_, server)) = node.opened.get().filter(|_| !node.condition.lock().is_damaged()) else {
+                return Response::Unavailable;
+            };
+            server.answer(&request, node.host.now()).unwrap_or_else(|error| {
+                node.fault(error);
+                Response::Unavailable
+            })
+        })
+        .await
+    }
+
+    /// Halts the node for a fault met while reading its state or history, and gives the refusal.
+    pub fn fault(&self, failure: impl Into<Failure>) -> Unavailable {
+        let height = self.condition.lock().height();
+        self.halt(failure.into().at(height))
+    }
+
+    pub(crate) fn block_time(&self) -> Duration {
+        self.genesis.params.block_time()
+    }
+
+    pub(crate) fn free_bytes(&self) -> u64 {
+        self.storage.disks.state.free_bytes().unwrap_or(0)
+    }
+
+    /// Runs work that may block. It runs to its end even if the future is dropped.
+    pub(crate) async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> T {
+        let node = self.clone();
+        self.host.blocking(move || work(&node)).await
+    }
+}

@@ -1,0 +1,142 @@
+use super::*;
+
+const BUDGET: Duration = Duration::from_secs(2);
+const USUAL: u32 = 18_000;
+
+/// A validator whose true costs the policy does not know.
+#[derive(Clone)]
+struct Machine {
+    pace: Pace,
+    /// Multiplies every cost.
+    slowness: u32,
+    disk_mib_per_second: u64,
+}
+
+impl Machine {
+    fn new(slowness: u32, disk_mib_per_second: u64) -> Self {
+        Self { pace: Pace::new(BUDGET), slowness, disk_mib_per_second }
+    }
+
+    fn feel(&self, step: Step) -> Step {
+        Step { time: step.time * self.slowness, ..step }
+    }
+
+    fn sweep_ahead(&self, data: &dyn Fn(usize) -> Step) -> Capacity {
+        let mut done = Vec::new();
+        while self.pace.wants_step(&done) {
+            done.push(self.feel(data(done.len())));
+        }
+        self.pace.capacity(&done)
+    }
+
+    fn run(&mut self, plan: Plan, data: &dyn Fn(usize) -> Step) -> Duration {
+        let steps: Vec<Step> = (0..plan.steps as usize).map(|index| self.feel(data(index))).collect();
+        let sweep_bytes: u64 = steps.iter().map(|step| step.bytes).sum();
+        let transactions = u64::from(plan.transactions);
+        let execution = Duration::from_micros(3000 + 20 * transactions) * self.slowness;
+        let written = sweep_bytes + 1500 * transactions;
+        let commit = Duration::from_micros(5000 + written / self.disk_mib_per_second);
+        self.pace.observe(Measured { transactions, signatures: None, execution, sweep_bytes, commit });
+        steps.iter().map(|step| step.time).sum::<Duration>() + execution + commit
+    }
+}
+
+fn step(ms: u64, mib: u64) -> Step {
+    Step { time: Duration::from_millis(ms), bytes: mib << 20 }
+}
+
+/// Runs one block that the first machine leads, and gives the slowest machine's time.
+fn block(machines: &mut [Machine], waiting: u32, data: &dyn Fn(usize) -> Step) -> (Plan, Duration) {
+    let reports: Vec<Capacity> = machines.iter().map(|machine| machine.sweep_ahead(data)).collect();
+    let plan = reports[0].plan(&reports[1..], 1, waiting, 0);
+    (plan, machines.iter_mut().map(|machine| machine.run(plan, data)).max().unwrap())
+}
+
+/// Four machines that have carried the usual traffic, and no sweep.
+fn warm(last: Machine) -> Vec<Machine> {
+    let mut machines = vec![Machine::new(1, last.disk_mib_per_second); 3];
+    machines.push(last);
+    for machine in &mut machines {
+        for _ in 0..10 {
+            machine.run(Plan { steps: 0, transactions: USUAL }, &|_| Step::default());
+        }
+    }
+    machines
+}
+
+#[test]
+fn settles_near_three_quarters_of_the_budget() {
+    let mut machines = warm(Machine::new(1, 400));
+    let times: Vec<Duration> = (0..20).map(|_| block(&mut machines, USUAL, &|_| step(30, 1)).1).collect();
+    assert!(times.iter().all(|&time| time < BUDGET * 8 / 10), "{times:?}");
+    assert!(times[2..].iter().all(|&time| time > BUDGET * 65 / 100), "{times:?}");
+}
+
+#[test]
+fn holds_the_budget_when_the_data_changes_in_mid_block() {
+    for harder in [step(600, 1), step(30, 20)] {
+        let mut machines = warm(Machine::new(1, 100));
+        for _ in 0..10 {
+            block(&mut machines, USUAL, &|_| step(30, 1));
+        }
+        for first_hard in [7, 0, 0, 0] {
+            let (plan, time) =
+                block(&mut machines, USUAL, &|index| if index < first_hard { step(30, 1) } else { harder });
+            assert!(time < BUDGET && plan.steps >= 1, "{plan:?} took {time:?}");
+        }
+    }
+}
+
+#[test]
+fn does_not_trust_an_unmeasured_disk() {
+    let mut machines = vec![Machine::new(1, 30); 4];
+    for _ in 0..10 {
+        let (plan, time) = block(&mut machines, 0, &|_| step(10, 4));
+        assert!(time < BUDGET, "{plan:?} took {time:?}");
+    }
+}
+
+#[test]
+fn a_burst_takes_its_time_from_the_sweep() {
+    let mut machines = warm(Machine::new(1, 400));
+    let usual = (0..5).map(|_| block(&mut machines, USUAL, &|_| step(30, 1)).0).last().unwrap();
+    let (plan, time) = block(&mut machines, 2 * USUAL, &|_| step(30, 1));
+    assert_eq!(plan.transactions, 2 * USUAL);
+    assert!(plan.steps < usual.steps && time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
+}
+
+#[test]
+fn an_overload_is_cut_and_leaves_the_floor() {
+    let mut machines = warm(Machine::new(1, 400));
+    for _ in 0..10 {
+        let (plan, time) = block(&mut machines, 50 * USUAL, &|_| step(30, 1));
+        assert!(plan.steps == FLOOR && plan.transactions > 2 * USUAL && time < BUDGET, "{plan:?} {time:?}");
+    }
+}
+
+#[test]
+fn a_validator_half_as_fast_stays_in_budget() {
+    let mut machines = warm(Machine::new(2, 400));
+    for _ in 0..10 {
+        let (plan, time) = block(&mut machines, USUAL, &|_| step(30, 1));
+        assert!(time < BUDGET, "{plan:?} took {time:?}");
+    }
+}
+
+#[test]
+fn liars_can_only_halve_a_block() {
+    let honest = Capacity { transactions: 1000, beside_step: vec![1000; 40] };
+    let low = Capacity { transactions: 0, beside_step: Vec::new() };
+    let high = Capacity { transactions: u32::MAX, beside_step: vec![u32::MAX; MAX_STEPS] };
+    let plan = |peers: &[Capacity]| honest.plan(peers, 1, 5000, 0);
+    assert_eq!(plan(&[low.clone(), honest.clone(), honest.clone()]), Plan { steps: 20, transactions: 500 });
+    assert_eq!(plan(&[low]), Plan { steps: 20, transactions: 500 });
+    assert_eq!(plan(&[high.clone(), high.clone(), high]), Plan { steps: 40, transactions: 1000 });
+}
+
+#[test]
+fn lagging_finality_shrinks_the_sweep() {
+    let own = Capacity { transactions: 1000, beside_step: vec![1000; 40] };
+    let steps: Vec<u32> = (0..=MAX_LAG).map(|lag| own.plan(&[], 1, 10, lag).steps).collect();
+    assert_eq!(steps, [40, 40, 20, 10, 5, 2, 1, 1, 0]);
+}

@@ -1,0 +1,183 @@
+//! Admission: checks transactions in batches, away from the threads that run blocks.
+
+use super::Admitted;
+use crate::{Node, Refused, Unavailable, driver::timed};
+use std::{convert::Infallible, sync::LazyLock, time::Duration};
+use stepwise_engine::{Rejection, State};
+use stepwise_types::{Hash, PublicKey, Transaction};
+use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
+
+/// The size of the transactions that may wait to be checked.
+const WAITING_BYTES: usize = 32 << 20;
+
+/// The requests that may wait, and those checked together.
+const WAITING_REQUESTS: usize = 16_384;
+const BATCH_REQUESTS: usize = 2048;
+
+/// While requests overlap, each batch waits this long for more. A lone client never waits.
+const LINGER: Duration = Duration::from_millis(5);
+
+type Verdicts = Vec<Result<Hash, Refused>>;
+
+struct Submission {
+    transactions: Vec<Transaction>,
+    answer: oneshot::Sender<Verdicts>,
+}
+
+/// Clients' transactions that are not checked yet.
+pub struct Door {
+    room: Semaphore,
+    sender: mpsc::Sender<Submission>,
+    receiver: Mutex<mpsc::Receiver<Submission>>,
+}
+
+impl Default for Door {
+    fn default() -> Self {
+        let (sender, receiver) = mpsc::channel(WAITING_REQUESTS);
+        Self { room: Semaphore::new(WAITING_BYTES), sender, receiver: Mutex::new(receiver) }
+    }
+}
+
+impl Door {
+    pub async fn submit(&self, node: &Node, transactions: Vec<Transaction>) -> Verdicts {
+        let count = transactions.len();
+        let refuse = |refusal: Refused| vec![Err(refusal); count];
+        if let Err(unavailable) = node.serving() {
+            return refuse(unavailable.into());
+        }
+        let bytes = transactions.iter().map(Transaction::encoded_size).sum::<usize>().min(WAITING_BYTES);
+        let Ok(_room) = self.room.try_acquire_many(bytes as u32) else { return refuse(Refused::Full) };
+        let (answer, verdicts) = oneshot::channel();
+        if self.sender.try_send(Submission { transactions, answer }).is_err() {
+            return refuse(Refused::Full);
+        }
+        verdicts.await.unwrap_or_else(|_| refuse(Unavailable::Syncing.into()))
+    }
+}
+
+/// Runs parallel work on a second set of threads. On the first it would queue behind a sweep step, or
+/// be run from inside one.
+pub fn aside<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    static THREADS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
+        builder.thread_name(|index| format!("aside-{index}")).build().expect("threads can be started")
+    });
+    THREADS.install(work)
+}
+
+impl Node {
+    /// Checks what clients submit, a batch at a time.
+    pub(crate) async fn keep_door(&self) -> Infallible {
+        let mut receiver = self.door.receiver.lock().await;
+        loop {
+            let mut batch = Vec::new();
+            receiver.recv_many(&mut batch, BATCH_REQUESTS).await;
+            batch.retain(|submission| !submission.answer.is_closed());
+            let (started, is_shared) = (self.host.elapsed(), batch.len() > 1);
+            self.blocking(move |node| node.answer_batch(batch)).await;
+            if is_shared {
+                self.host.sleep((started + LINGER).saturating_sub(self.host.elapsed())).await;
+            }
+        }
+    }
+
+    fn answer_batch(&self, mut batch: Vec<Submission>) {
+        let counts: Vec<usize> = batch.iter().map(|submission| submission.transactions.len()).collect();
+        let transactions =
+            batch.iter_mut().flat_map(|submission| submission.transactions.drain(..)).collect();
+        let verdicts = self.serving().and_then(|state| self.admit_submitted(&state, transactions));
+        let refuse = |unavailable: Unavailable| vec![Err(unavailable.into()); counts.iter().sum()];
+        let mut verdicts = verdicts.unwrap_or_else(refuse).into_iter();
+        for (submission, &count) in batch.into_iter().zip(&counts) {
+            // A client that has gone needs no answer.
+            let _ = submission.answer.send(verdicts.by_ref().take(count).collect());
+        }
+    }
+
+    /// Refuses what has no room before paying for its signature, unless it is a repeat.
+    fn admit_submitted(
+        &self,
+        state: &State,
+        transactions: Vec<Transaction>,
+    ) -> Result<Verdicts, Unavailable> {
+        let wanted: Vec<bool> = {
+            let pool = self.pool.lock();
+            let is_repeat = |transaction: &Transaction| {
+                let id = transaction.id(&self.chain_id);
+                pool.queue.contains(&id) || state.has_run(&id, transaction.expires)
+            };
+            let is_wanted = |transaction: &Transaction| {
+                pool.queue.has_room(transaction, None)
+                    || transaction.expires <= state.height()
+                    || is_repeat(transaction)
+            };
+            transactions.iter().map(is_wanted).collect()
+        };
+        let checked = transactions
+            .into_iter()
+            .zip(&wanted)
+            .filter_map(|(transaction, wanted)| wanted.then_some(transaction));
+        let mut verdicts = self.admit(state, checked.collect(), None)?.into_iter();
+        Ok(wanted
+            .iter()
+            .map(|&wanted| wanted.then(|| verdicts.next()).flatten().unwrap_or(Err(Refused::Full)))
+            .collect())
+    }
+
+    /// Takes what a peer forwarded. It sends again whatever is dropped here.
+    pub(crate) fn admit_forwarded(&self, peer: PublicKey, mut transactions: Vec<Transaction>) {
+        let Some(head) = self.head.borrow().clone() else { return };
+        {
+            let pool = self.pool.lock();
+            transactions.retain(|transaction| {
+                let id = transaction.id(&self.chain_id);
+                pool.queue.has_room(transaction, Some(&peer))
+                    && !pool.queue.contains(&id)
+                    && !head.state.has_run(&id, transaction.expires)
+            });
+        }
+        // A fault has halted the node, and the peer expects no answer.
+        let _ = self.admit(&head.state, transactions, Some(peer));
+    }
+
+    fn admit(
+        &self,
+        state: &State,
+        transactions: Vec<Transaction>,
+        peer: Option<PublicKey>,
+    ) -> Result<Verdicts, Unavailable> {
+        let (verdicts, time) = aside(|| timed(&self.host, || state.admit(&transactions)));
+        let verdicts = verdicts.map_err(|fault| self.fault(fault))?;
+        let checking = time / transactions.len().max(1) as u32;
+        // A repeat of what has run is accepted even after its expiry, or its signer's removal.
+        let verdicts: Vec<_> = (transactions.iter().zip(verdicts))
+            .map(|(transaction, verdict)| {
+                verdict.map_err(|rejection| (rejection, self.repeated(transaction)))
+            })
+            .collect();
+
+        let mut pool = self.pool.lock();
+        // A block may have been committed during the checks.
+        let latest = self.condition.lock().state.clone().ok_or(Unavailable::Syncing)?;
+        let place = |(transaction, verdict)| match verdict {
+            Ok(id) => {
+                let admitted = Admitted { id, transaction, checking, peer };
+                if admitted.can_follow(&latest) {
+                    pool.queue.insert(admitted).then_some(id).ok_or(Refused::Full)
+                } else if pool.has_run(&id) {
+                    Ok(id)
+                } else {
+                    Err(Refused::Invalid(Rejection::Expired { next: latest.height() + 1 }))
+                }
+            }
+            Err((rejection, repeat)) => Option::ok_or(repeat, Refused::Invalid(rejection)),
+        };
+        Ok(transactions.into_iter().zip(verdicts).map(place).collect())
+    }
+
+    fn repeated(&self, transaction: &Transaction) -> Option<Hash> {
+        let id = transaction.id(&self.chain_id);
+        let has_run = self.pool.lock().has_run(&id);
+        (has_run && transaction.is_signed(&self.chain_id)).then_some(id)
+    }
+}

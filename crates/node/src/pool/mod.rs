@@ -1,0 +1,64 @@
+//! What waits for a block, and what became of it.
+
+mod door;
+mod messages;
+mod outcomes;
+mod queue;
+mod shares;
+
+pub use door::{Door, aside};
+pub use messages::Messages;
+pub use outcomes::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes};
+pub use queue::Admitted;
+
+use crate::TransactionStatus;
+use queue::Queue;
+use stepwise_engine::{State, weight::TYPICAL_TRANSACTION};
+use stepwise_types::{Hash, Receipt};
+
+/// Waiting transactions and recent outcomes, both as of the same finalized block.
+pub struct Pool {
+    pub queue: Queue,
+    outcomes: Outcomes,
+}
+
+impl Pool {
+    pub fn new(salt: [u8; 16]) -> Self {
+        Self { queue: Queue::default(), outcomes: Outcomes::new(salt, OUTCOME_BYTES) }
+    }
+
+    pub fn status(&self, id: &Hash) -> TransactionStatus {
+        if self.queue.contains(id) {
+            return TransactionStatus::Pending;
+        }
+        self.outcomes.get(id).unwrap_or(TransactionStatus::Unknown)
+    }
+
+    /// Whether a transaction is known to have run.
+    pub fn has_run(&self, id: &Hash) -> bool {
+        self.outcomes.get(id).is_some_and(|status| status != TransactionStatus::Expired)
+    }
+
+    /// Takes in the next finalized block. The queue holds only transactions that have not run, and it
+    /// sees every block, so what expires in it has never run.
+    pub fn finalized(&mut self, state: &State, receipts: &[Receipt], block_capacity: u32) {
+        let by_weight = state.system().block_weight / TYPICAL_TRANSACTION;
+        let expired =
+            self.queue.finalized(state.height(), receipts, by_weight.min(block_capacity.into()) as usize);
+        self.outcomes.add(state.height(), self.outcomes.digest(receipts, &expired));
+    }
+
+    /// Moves to a state whose blocks were not seen one by one. What is past its expiry may have run in
+    /// a block that this node never held, so it is forgotten and not called expired.
+    pub fn jump(&mut self, state: &State, outcomes: Outcomes) {
+        self.queue.advance(state.height(), |admitted| !admitted.can_follow(state));
+        self.outcomes = outcomes;
+    }
+}
+
+impl Admitted {
+    /// Whether it has neither run nor expired by this state.
+    pub fn can_follow(&self, state: &State) -> bool {
+        self.transaction.expires > state.height() && !state.has_run(&self.id, self.transaction.expires)
+    }
+}

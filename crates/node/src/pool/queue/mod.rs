@@ -1,0 +1,190 @@
+//! Admitted transactions, in arrival order, until they are final or expired.
+
+use super::shares::{Room, Shares};
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
+use stepwise_types::{Hash, Height, PublicKey, Receipt, Transaction, limits::MAX_TRANSACTIONS_BYTES};
+
+/// The most that clients' transactions may take. Peers' copies may take as much again.
+const MAX_COUNT: usize = 500_000;
+const MAX_BYTES: usize = 4 * MAX_TRANSACTIONS_BYTES;
+
+/// The pool holds this many full blocks, so that what it accepts runs long before it expires.
+const BLOCKS_HELD: usize = 4;
+
+/// A transaction that has waited this many blocks shows that the network is behind.
+const PATIENCE: Height = 3;
+
+/// The longest wait before a transaction that was set aside is offered again.
+const MAX_REST: Height = 8;
+
+/// A transaction that passed admission.
+pub struct Admitted {
+    pub id: Hash,
+    pub transaction: Transaction,
+    /// Its share of the time that admission took.
+    pub checking: Duration,
+    /// The peer that forwarded it, unless a client sent it here.
+    pub peer: Option<PublicKey>,
+}
+
+struct Entry {
+    admitted: Admitted,
+    arrived: Height,
+    /// How often a block left it out while taking later ones.
+    passed_over: u32,
+    /// The finalized height from which it is offered again.
+    resumes: Height,
+}
+
+/// The waiting transactions.
+#[derive(Default)]
+pub struct Queue {
+    height: Height,
+    /// By arrival number.
+    entries: BTreeMap<u64, Entry>,
+    /// Never iterated.
+    numbers: HashMap<Hash, u64>,
+    next_number: u64,
+    /// Clients' transactions, by member.
+    local: Shares,
+    /// Those of them that were passed over. They take room, but delay nobody.
+    local_passed_over: usize,
+    /// Peers' copies, by peer.
+    forwarded: Shares,
+    /// The transactions that fit in a block, once known.
+    block_capacity: Option<usize>,
+    congested: bool,
+}
+
+impl Queue {
+    pub fn contains(&self, id: &Hash) -> bool {
+        self.numbers.contains_key(id)
+    }
+
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.local.bytes() + self.forwarded.bytes()
+    }
+
+    /// Whether the transaction would be taken now.
+    pub fn has_room(&self, transaction: &Transaction, peer: Option<&PublicKey>) -> bool {
+        let capacity = self.block_capacity.unwrap_or(MAX_COUNT);
+        let count = (capacity * BLOCKS_HELD + self.local_passed_over).min(MAX_COUNT);
+        let (room, size) = (Room { count, bytes: MAX_BYTES }, transaction.encoded_size());
+        if let Some(peer) = peer {
+            return self.forwarded.has_room(peer, size, room, false);
+        }
+        let blocks_ahead = self.local.count().saturating_sub(self.local_passed_over) / capacity;
+        transaction.expires > self.height + blocks_ahead as u64
+            && self.local.has_room(&transaction.signer, size, room, self.congested)
+    }
+
+    /// Adds a transaction, and says whether it is now held.
+    pub fn insert(&mut self, admitted: Admitted) -> bool {
+        let held = self.numbers.get(&admitted.id).map(|number| &self.entries[number]);
+        // A peer's copy may be dropped, so a client's replaces it.
+        if held.is_some_and(|held| held.admitted.peer.is_none() || admitted.peer.is_some()) {
+            return true;
+        }
+        if !self.has_room(&admitted.transaction, admitted.peer.as_ref()) {
+            return false;
+        }
+        self.remove(&admitted.id);
+        let size = admitted.transaction.encoded_size();
+        match admitted.peer {
+            Some(peer) => self.forwarded.take(peer, size),
+            None => self.local.take(admitted.transaction.signer, size),
+        }
+        self.numbers.insert(admitted.id, self.next_number);
+        self.entries
+            .insert(self.next_number, Entry { admitted, arrived: self.height, passed_over: 0, resumes: 0 });
+        self.next_number += 1;
+        true
+    }
+
+    /// What a leader may propose, oldest first.
+    pub fn candidates(&self) -> impl Iterator<Item = &Admitted> {
+        self.entries.values().filter(|entry| entry.resumes <= self.height).map(|entry| &entry.admitted)
+    }
+
+    /// Clients' transactions to forward, from an arrival number on, each with its number.
+    pub fn outgoing(&self, from: u64) -> impl Iterator<Item = (u64, &Admitted)> {
+        (self.entries.range(from..))
+            .filter(|(_, entry)| entry.admitted.peer.is_none() && entry.resumes <= self.height)
+            .map(|(&number, entry)| (number, &entry.admitted))
+    }
+
+    /// Rests transactions that this node's own proposal could not run.
+    pub fn set_aside(&mut self, ids: &[Hash]) {
+        for number in ids.iter().filter_map(|id| self.numbers.get(id)) {
+            self.entries.get_mut(number).expect("the maps agree").pass_over(self.height + 1);
+        }
+    }
+
+    /// Takes out what a finalized block ran, and gives the ids that it left expired.
+    pub fn finalized(&mut self, height: Height, receipts: &[Receipt], block_capacity: usize) -> Vec<Hash> {
+        let ran = receipts.iter().filter_map(|receipt| self.remove(&receipt.id));
+        let newest_local =
+            ran.filter(|(_, entry)| entry.admitted.peer.is_none()).map(|(number, _)| number).max();
+        // Leaders keep the order, so they set these aside or never received them.
+        for (_, entry) in self.entries.range_mut(..newest_local.unwrap_or(0)) {
+            if entry.admitted.peer.is_none() && entry.resumes < height {
+                entry.pass_over(height);
+            }
+        }
+        let expired = self.advance(height, |_| false);
+
+        let local = || self.entries.values().filter(|entry| entry.admitted.peer.is_none());
+        let oldest = local().find(|entry| entry.passed_over == 0);
+        self.congested = 2 * receipts.len() >= block_capacity
+            && oldest.is_some_and(|entry| entry.arrived + PATIENCE <= height);
+        self.local_passed_over = local().filter(|entry| entry.passed_over > 0).count();
+        self.block_capacity = Some(block_capacity.max(1));
+        expired
+    }
+
+    /// Moves to a height, drops what is `done` or cannot run after it, and gives the ids past expiry.
+    pub fn advance(&mut self, height: Height, done: impl Fn(&Admitted) -> bool) -> Vec<Hash> {
+        self.height = height;
+        let (mut expired, mut dropped) = (Vec::new(), Vec::new());
+        for Entry { admitted, arrived, .. } in self.entries.values() {
+            if admitted.transaction.expires <= height {
+                expired.push(admitted.id);
+            } else if done(admitted) || (admitted.peer.is_some() && arrived + PATIENCE <= height) {
+                dropped.push(admitted.id);
+            }
+        }
+        for id in expired.iter().chain(&dropped) {
+            self.remove(id);
+        }
+        expired
+    }
+
+    fn remove(&mut self, id: &Hash) -> Option<(u64, Entry)> {
+        let (number, entry) = self.entries.remove_entry(&self.numbers.remove(id)?)?;
+        let transaction = &entry.admitted.transaction;
+        match &entry.admitted.peer {
+            Some(peer) => self.forwarded.release(peer, transaction.encoded_size()),
+            None => self.local.release(&transaction.signer, transaction.encoded_size()),
+        }
+        Some((number, entry))
+    }
+}
+
+impl Entry {
+    /// The first time costs no wait, since a lost message looks the same.
+    fn pass_over(&mut self, height: Height) {
+        let rest = (1 << self.passed_over.min(8)) - 1;
+        self.passed_over += 1;
+        self.resumes = height + MAX_REST.min(rest);
+    }
+}
+
+#[cfg(test)]
+mod tests;

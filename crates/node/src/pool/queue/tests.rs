@@ -1,0 +1,123 @@
+use super::*;
+use stepwise_types::Outcome;
+
+const CAPACITY: usize = 100;
+
+fn id(number: u64) -> Hash {
+    Hash::of(&number.to_le_bytes())
+}
+
+fn admitted(member: u8, number: u64, expires: Height) -> Admitted {
+    let transaction = Transaction {
+        signer: PublicKey([member; 32]),
+        expires,
+        nonce: Default::default(),
+        call: "{}".to_owned(),
+        signature: Default::default(),
+    };
+    Admitted { id: id(number), transaction, checking: Duration::ZERO, peer: None }
+}
+
+fn finalize(queue: &mut Queue, ids: impl IntoIterator<Item = Hash>) -> Vec<Hash> {
+    let receipts: Vec<Receipt> =
+        ids.into_iter().map(|id| Receipt { id, expires: 0, outcome: Outcome::Succeeded }).collect();
+    queue.finalized(queue.height + 1, &receipts, CAPACITY)
+}
+
+fn queue() -> Queue {
+    let mut queue = Queue::default();
+    finalize(&mut queue, []);
+    queue
+}
+
+fn offered(queue: &Queue) -> Vec<Hash> {
+    queue.candidates().map(|admitted| admitted.id).collect()
+}
+
+#[test]
+fn keeps_arrival_order_and_one_copy() {
+    let mut queue = queue();
+    for number in [5, 1, 5, 3, 1] {
+        assert!(queue.insert(admitted(0, number, 50)));
+    }
+    assert_eq!(offered(&queue), [id(5), id(1), id(3)]);
+    finalize(&mut queue, [id(5), id(1), id(3)]);
+    assert_eq!((queue.count(), queue.bytes()), (0, 0));
+}
+
+#[test]
+fn a_flooding_member_leaves_room_for_others() {
+    let mut queue = queue();
+    let taken = (0..10_000).filter(|&number| queue.insert(admitted(0, number, 50))).count();
+    assert_eq!(taken, CAPACITY * BLOCKS_HELD * 3 / 4);
+    let others = (1..=255).filter(|&member| queue.insert(admitted(member, 10_000 + u64::from(member), 50)));
+    assert_eq!(others.count(), CAPACITY * BLOCKS_HELD / 4);
+}
+
+#[test]
+fn bytes_are_bounded() {
+    let mut queue = Queue::default();
+    for number in 0..2000 {
+        let mut large = admitted(number as u8, number, 50);
+        large.transaction.call = "x".repeat(100_000);
+        queue.insert(large);
+    }
+    assert!((MAX_BYTES / 2..=MAX_BYTES).contains(&queue.bytes()));
+}
+
+#[test]
+fn nothing_accepted_expires_when_this_node_gets_a_twentieth_of_each_full_block() {
+    let (mut queue, mut number, mut refused) = (queue(), 0, 0);
+    for _ in 0..300 {
+        for _ in 0..CAPACITY / 2 {
+            number += 1;
+            refused += usize::from(!queue.insert(admitted(0, number, queue.height + 50)));
+        }
+        let mut block = offered(&queue);
+        block.truncate(CAPACITY / 20);
+        block.resize(CAPACITY, Hash::default());
+        assert_eq!(finalize(&mut queue, block), []);
+    }
+    assert!(refused > 0);
+}
+
+#[test]
+fn refuses_what_would_expire_in_the_queue() {
+    let mut queue = queue();
+    for number in 0..2 * CAPACITY as u64 {
+        queue.insert(admitted(0, number, 50));
+    }
+    assert!(!queue.insert(admitted(1, 1000, queue.height + 2)));
+    assert!(queue.insert(admitted(1, 1000, queue.height + 3)));
+}
+
+#[test]
+fn a_transaction_that_cannot_run_is_retried_less_and_less_until_it_expires() {
+    let mut queue = queue();
+    queue.insert(admitted(0, 0, 50));
+    let (mut tries, mut expired) = (Vec::new(), Vec::new());
+    for number in 1..50 {
+        assert!(queue.insert(admitted(1, number, 100)));
+        if offered(&queue).contains(&id(0)) {
+            tries.push(number);
+        }
+        expired = finalize(&mut queue, [id(number)]);
+    }
+    assert_eq!(tries, [1, 2, 4, 8, 16, 25, 34, 43]);
+    assert_eq!(expired, [id(0)]);
+}
+
+#[test]
+fn a_peers_copy_lapses_unless_a_client_sends_it_too() {
+    let mut queue = queue();
+    for number in [1, 2] {
+        queue.insert(Admitted { peer: Some(PublicKey([9; 32])), ..admitted(0, number, 50) });
+    }
+    assert_eq!(queue.outgoing(0).count(), 0);
+    queue.insert(admitted(0, 2, 50));
+    for _ in 0..PATIENCE {
+        assert_eq!(finalize(&mut queue, []), []);
+    }
+    assert_eq!(queue.outgoing(0).map(|(_, admitted)| admitted.id).collect::<Vec<_>>(), [id(2)]);
+    assert_eq!(queue.count(), 1);
+}
