@@ -1,10 +1,58 @@
 //! Commands that work on folders of state.
 
-use crate::output::Output;
+mod audit;
+mod data;
+
+use crate::output::{Exit, Output};
+use anyhow::Context;
+use std::{fs::File, io::Read, path::Path};
+use stepwise_offline::Error;
+use stepwise_types::limits::MAX_CODE_BYTES;
+use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Make the first state of a chain
+    #[command(subcommand)]
+    Genesis(data::Genesis),
+    /// Print a snapshot's accounts and holds as rows
+    Export(data::Export),
+    /// Convert a snapshot to a new layout in one pass, with no network
+    Migrate(audit::Migrate),
+    /// Run an upgrade on a copy of a snapshot, under traffic, and report what it would do
+    Rehearse(audit::Rehearse),
+    /// Check a chain's upgrades against the offline migration of a snapshot from before them
+    Verify(audit::Verify),
+}
 
-pub fn run(command: Command, _output: Output) -> anyhow::Result<()> {
-    match command {}
+pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let _entered = runtime.enter();
+    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+        let mut signals = signal(kind)?;
+        runtime.spawn(async move {
+            if signals.recv().await.is_some() {
+                stepwise_offline::discard_and_exit(128 + kind.as_raw_value());
+            }
+        });
+    }
+    let result = match command {
+        Command::Genesis(command) => data::genesis(command, output),
+        Command::Export(command) => data::export(command, output),
+        Command::Migrate(command) => audit::migrate(command, output),
+        Command::Rehearse(command) => audit::rehearse(command, output),
+        Command::Verify(command) => runtime.block_on(audit::verify(command, output)),
+    };
+    result.map_err(|error| match error.downcast_ref() {
+        Some(Error::Retry(reason)) => Exit::Retryable(reason.clone()).into(),
+        _ => error,
+    })
+}
+
+/// Reads a module, and no more of a wrong file than it takes to refuse it.
+fn read_code(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let mut code = Vec::new();
+    let read = File::open(path).and_then(|file| file.take(MAX_CODE_BYTES as u64 + 1).read_to_end(&mut code));
+    read.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(code)
 }

@@ -1,0 +1,121 @@
+//! `migrate`, `rehearse` and `verify`.
+
+use super::read_code;
+use crate::output::{Exit, Output};
+use serde::Serialize;
+use std::{fmt::Display, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
+use stepwise_chain::Source;
+use stepwise_client::Client;
+use stepwise_offline::{RehearseOptions, VerifyOptions, scratch_beside};
+use stepwise_types::{Hash, governance::Ceiling};
+
+#[derive(clap::Args)]
+pub struct Migrate {
+    /// A snapshot or genesis folder
+    #[arg(long, value_name = "DIR")]
+    snapshot: PathBuf,
+    /// The new runtime
+    #[arg(long, value_name = "FILE")]
+    code: PathBuf,
+    /// A new or empty folder
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Rehearse {
+    /// A snapshot or genesis folder; it is not changed
+    #[arg(long, value_name = "DIR")]
+    snapshot: PathBuf,
+    /// The new runtime, or a repair
+    #[arg(long, value_name = "FILE")]
+    code: PathBuf,
+    /// Transfers a second, with a tenth as many hold operations
+    #[arg(long, value_name = "R", default_value_t = 3000)]
+    rate: u64,
+    /// Seeds that traffic
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Use the calls that this node finalized after the snapshot, for as long as there are any
+    #[arg(long, value_name = "URL")]
+    recorded: Option<String>,
+    /// The cores of the validator to stand in for [default: all]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// [default: the chain's, or 6s for a genesis folder]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    block_time: Option<Duration>,
+    /// The most sweep steps in a block
+    #[arg(long, value_name = "N")]
+    steps_per_block: Option<u32>,
+    /// The most items that the sweep passes in a block
+    #[arg(long, value_name = "N")]
+    items_per_block: Option<u64>,
+    #[command(flatten)]
+    scratch: Scratch,
+}
+
+#[derive(clap::Args)]
+pub struct Verify {
+    /// A snapshot from before the upgrade, or the chain's genesis folder
+    #[arg(long, value_name = "DIR")]
+    snapshot: PathBuf,
+    /// A node that still holds the blocks after the snapshot
+    #[arg(long, value_name = "URL", env = "STEPWISE_NODE")]
+    node: String,
+    /// Fail unless the node serves this chain; a genesis folder cannot tell
+    #[arg(long, value_name = "HASH")]
+    chain_id: Option<Hash>,
+    #[command(flatten)]
+    scratch: Scratch,
+}
+
+#[derive(clap::Args)]
+struct Scratch {
+    /// Where to keep working copies, 2 to 2.5 times the snapshot's size [default: beside the snapshot]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+}
+
+pub fn migrate(Migrate { snapshot, code, out }: Migrate, output: Output) -> anyhow::Result<()> {
+    let report = stepwise_offline::migrate(&snapshot, &read_code(&code)?, &out)?;
+    conclude(output, &report, report.passed, &report.problems)
+}
+
+pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
+    let options = RehearseOptions {
+        rate: command.rate,
+        seed: command.seed,
+        recorded: command.recorded.as_deref().map(source).transpose()?,
+        threads: command.threads.map_or_else(std::thread::available_parallelism, Ok)?,
+        block_time: command.block_time,
+        ceiling: Ceiling { steps: command.steps_per_block, items: command.items_per_block },
+        scratch: command.scratch.scratch.unwrap_or_else(|| scratch_beside(&command.snapshot)),
+    };
+    let report = stepwise_offline::rehearse(&command.snapshot, &read_code(&command.code)?, &options)?;
+    conclude(output, &report, report.passed, &report.problems)
+}
+
+pub async fn verify(
+    Verify { snapshot, node, chain_id, scratch }: Verify,
+    output: Output,
+) -> anyhow::Result<()> {
+    let options =
+        VerifyOptions { scratch: scratch.scratch.unwrap_or_else(|| scratch_beside(&snapshot)), chain_id };
+    let report = stepwise_offline::verify(&snapshot, source(&node)?, &options).await?;
+    conclude(output, &report, report.passed, &report.problems)
+}
+
+fn source(url: &str) -> anyhow::Result<Arc<dyn Source>> {
+    Ok(Arc::new(Client::new(url)?))
+}
+
+fn conclude(
+    output: Output,
+    report: &(impl Serialize + Display),
+    passed: bool,
+    problems: &[String],
+) -> anyhow::Result<()> {
+    output.print(report, report)?;
+    if passed { Ok(()) } else { Err(Exit::CheckFailed(problems.join("; ")).into()) }
+}

@@ -1,0 +1,74 @@
+//! `genesis generate`, `genesis import` and `export`.
+
+use crate::output::Output;
+use std::{io, path::PathBuf};
+use stepwise_chain::Snapshot;
+use stepwise_offline::{Format, Profile, Recipe};
+
+#[derive(clap::Subcommand)]
+pub enum Genesis {
+    /// Write synthetic v1 state, with its members' keys in keys/
+    Generate {
+        /// standin: as many small holds as accounts. marrow: 7.5 KB an account, very uneven
+        #[arg(long, default_value = "standin")]
+        profile: Profile,
+        /// How many accounts
+        #[arg(long, value_name = "N")]
+        accounts: u64,
+        /// The same seed gives the same state and keys
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+        /// A new or empty folder
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Write v1 state from JSON Lines or CSV, in any row order; owners become members
+    Import {
+        /// The rows; /dev/stdin reads a pipe
+        file: PathBuf,
+        /// A new or empty folder
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Export {
+    /// A snapshot or genesis folder
+    #[arg(long, value_name = "DIR")]
+    snapshot: PathBuf,
+    /// The default is jsonl; with --json, the rows form one array
+    #[arg(long, conflicts_with = "json")]
+    format: Option<RowFormat>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum RowFormat {
+    /// One JSON object on each line
+    Jsonl,
+    /// Safe to open in a spreadsheet
+    Csv,
+}
+
+pub fn genesis(command: Genesis, output: Output) -> anyhow::Result<()> {
+    let founded = match command {
+        Genesis::Generate { profile, accounts, seed, out } => {
+            stepwise_offline::generate(Recipe { profile, accounts, seed }, &out)?
+        }
+        Genesis::Import { file, out } => stepwise_offline::import(&file, &out)?,
+    };
+    output.print(&founded, &founded)
+}
+
+pub fn export(Export { snapshot, format }: Export, output: Output) -> anyhow::Result<()> {
+    let format = match format {
+        None if output.json => Format::JsonArray,
+        None | Some(RowFormat::Jsonl) => Format::JsonLines,
+        Some(RowFormat::Csv) => Format::Csv,
+    };
+    let snapshot = Snapshot::open(snapshot, Default::default())?;
+    match stepwise_offline::export(snapshot.state(), format, &mut io::stdout().lock()) {
+        Err(error) if !error.is_closed_pipe() => Err(error.into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,76 @@
+//! Rows as CSV that a spreadsheet neither runs nor rewrites.
+//!
+//! A cell that would become a formula, a date or a rounded number gets an apostrophe in front. The
+//! last column names those cells, so import removes exactly the apostrophes that export added.
+
+use crate::{Error, import::row::Field};
+use serde_json::{Map, Value};
+
+/// Makes a spreadsheet keep a cell as text.
+pub const GUARD: char = '\'';
+
+/// Holds the fields of later layouts, as one JSON object.
+pub const OTHER_COLUMN: &str = "other";
+
+/// Names the row's cells that start with an added [`GUARD`].
+pub const GUARDED_COLUMN: &str = "guarded";
+
+/// Spreadsheets round longer numbers.
+const EXACT_DIGITS: usize = 15;
+
+const MONTHS: [&str; 12] =
+    ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+
+/// The first line. Without a byte order mark, spreadsheets misread letters outside ASCII.
+pub fn header() -> String {
+    format!("\u{feff}{},{OTHER_COLUMN},{GUARDED_COLUMN}\n", Field::ALL.map(Field::name).join(","))
+}
+
+/// Appends the line for a JSON row.
+pub fn append(out: &mut Vec<u8>, row: &str) -> Result<(), Error> {
+    let mut fields: Map<String, Value> = serde_json::from_str(row).map_err(|error| {
+        Error::Fault(format!("the runtime exported a row that is no JSON object: {error}"))
+    })?;
+    let mut guarded = Vec::new();
+    for field in Field::ALL {
+        let mut text = match fields.remove(field.name()) {
+            Some(Value::String(text)) => text,
+            Some(Value::Null) | None => String::new(),
+            Some(other) => other.to_string(),
+        };
+        if would_change(field, &text) {
+            text.insert(0, GUARD);
+            guarded.push(field.name());
+        }
+        append_cell(out, &text);
+    }
+    append_cell(out, &if fields.is_empty() { String::new() } else { Value::Object(fields).to_string() });
+    out.extend_from_slice(guarded.join(" ").as_bytes());
+    out.push(b'\n');
+    Ok(())
+}
+
+/// Whether a spreadsheet might take the cell for something else than it says.
+fn would_change(field: Field, text: &str) -> bool {
+    let Some(first) = text.chars().next() else { return false };
+    if field.is_number() && text.bytes().all(|byte| byte.is_ascii_digit()) {
+        return text.len() > EXACT_DIGITS;
+    }
+    if field == Field::Owner && text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        return text.parse::<f64>().is_ok();
+    }
+    let starts_with =
+        |word: &&str| text.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
+    let is_date = MONTHS.iter().any(starts_with) && text.bytes().any(|byte| byte.is_ascii_digit());
+    !first.is_alphabetic() || is_date || ["true", "false"].iter().any(|word| text.eq_ignore_ascii_case(word))
+}
+
+/// Quotes a cell that holds anything which some spreadsheet splits on or trims.
+fn append_cell(out: &mut Vec<u8>, text: &str) {
+    if text.contains([',', ';', '\t', '|', ' ', '"', '\r', '\n']) {
+        out.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes());
+    } else {
+        out.extend_from_slice(text.as_bytes());
+    }
+    out.push(b',');
+}

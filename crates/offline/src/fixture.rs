@@ -1,0 +1,262 @@
+//! For tests: small ledgers, and a chain of really sealed blocks without a network.
+
+use crate::{
+    Format, export, import,
+    traffic::{Traffic, sample},
+};
+use futures::{FutureExt, future::BoxFuture};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use stepwise_chain::{Data, Disks, Options, Request, Response, Server, Snapshot, Source, SourceError};
+use stepwise_consensus::{Committee, Keys};
+use stepwise_engine::{Applied, Proposal, Runtimes, State, item::account_key};
+use stepwise_state::{Range, Tree};
+use stepwise_types::{
+    Genesis, Hash, Height, Nonce, Params, Phase, SecretKey, Transaction,
+    governance::{Action, Ceiling, Message, Motion, Readiness, Upgrade},
+};
+use tempfile::TempDir;
+
+/// The account that the planted-bug runtimes fail on. Traffic leaves it alone.
+pub const MARKED: &str = "marked";
+
+/// The headers and entries of [`ledger`].
+pub const ITEMS: u64 = 202 + 300;
+
+pub fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed([number; 32])
+}
+
+pub fn faulty(name: &str) -> Vec<u8> {
+    fs::read(format!("{}/../../runtimes/dist/faulty/marrow-v2-{name}.wasm", env!("CARGO_MANIFEST_DIR")))
+        .unwrap()
+}
+
+/// A genesis folder inside a temporary one.
+pub struct Ledger {
+    pub root: TempDir,
+    pub path: PathBuf,
+}
+
+impl Ledger {
+    pub fn import(rows: impl AsRef<[u8]>) -> Result<Self, crate::Error> {
+        let root = tempfile::tempdir().unwrap();
+        let (file, path) = (root.path().join("rows"), root.path().join("genesis"));
+        fs::write(&file, rows).unwrap();
+        let imported = import(&file, &path);
+        assert_eq!(path.exists(), imported.is_ok(), "a failed import leaves nothing behind");
+        imported.map(|_| Self { root, path })
+    }
+
+    pub fn state(&self) -> State {
+        open(&self.path)
+    }
+}
+
+pub fn open(path: &Path) -> State {
+    Snapshot::open(path, Runtimes::default()).unwrap().state().clone()
+}
+
+pub fn exported(state: &State, format: Format) -> String {
+    let mut out = Vec::new();
+    export(state, format, &mut out).unwrap();
+    String::from_utf8(out).unwrap()
+}
+
+/// 200 busy accounts, 300 holds, and two accounts of another owner: [`MARKED`] and `quiet`.
+pub fn ledger() -> Ledger {
+    let account = |id: &str, owner: u8, balance: u64| {
+        format!("{{\"account\":\"{id}\",\"owner\":\"{}\",\"balance\":{balance}}}\n", key(owner).public())
+    };
+    let accounts = (0..200).map(|n| account(&format!("a{n}"), 1, 1_000_000 + n));
+    let holds = (0..300)
+        .map(|n| format!("{{\"account\":\"a{}\",\"hold\":{n},\"amount\":5,\"memo\":\"m{n}\"}}\n", n % 7));
+    Ledger::import(
+        accounts.chain(holds).collect::<String>() + &account(MARKED, 2, 424_242) + &account("quiet", 2, 77),
+    )
+    .unwrap()
+}
+
+/// `tree` with one cent less in the account `quiet`, in either layout.
+pub fn lose_a_cent(tree: &Tree) -> Tree {
+    let key = account_key("quiet").0.to_vec();
+    let mut value = tree.get(Range::Headers, &key).unwrap().unwrap().to_vec();
+    let owner = self::key(2).public().0;
+    let start = value.windows(32).position(|window| window == owner).unwrap();
+    let mut places = (0..value.len()).filter(|at| value[*at] == 77 && !(start..start + 32).contains(at));
+    let (Some(balance), None) = (places.next(), places.next()) else { panic!("the balance is not one byte") };
+    value[balance] -= 1;
+    tree.apply(Range::Headers, vec![(key, Some(value))]).unwrap()
+}
+
+/// Four validators and three operators who agree on everything.
+pub struct Chain {
+    pub ledger: Ledger,
+    pub state: State,
+    data: Data,
+    validators: Vec<Keys>,
+    committee: Committee,
+    traffic: Traffic,
+    sent: u128,
+}
+
+impl Chain {
+    pub fn new() -> Self {
+        let ledger = ledger();
+        let snapshot = Snapshot::open(&ledger.path, Runtimes::default()).unwrap();
+        let validators: Vec<_> = (20..24).map(|number| Keys::from_seed([number; 32])).collect();
+        let genesis = Genesis {
+            operators: (10..13).map(|number| key(number).public()).collect(),
+            validators: validators.iter().map(Keys::validator).collect(),
+            params: Params::for_devnet(Duration::from_secs(60), 2),
+            ..snapshot.genesis().clone()
+        };
+        let disks = Disks::at(&ledger.root.path().join("node")).unwrap();
+        let data = Data::open(disks, &genesis, Runtimes::default(), Options::default()).unwrap();
+        let state = data.found(&snapshot).unwrap();
+        let traffic = Traffic::new(1, sample(&state, 1000, &|owner| *owner == key(1).public()).unwrap());
+        Self {
+            ledger,
+            state,
+            data,
+            validators,
+            committee: Committee::new(&genesis).unwrap(),
+            traffic,
+            sent: 0,
+        }
+    }
+
+    /// The next block, with all the sweep steps allowed and 33 calls.
+    pub fn propose(&mut self, governance: Vec<Message>) -> Proposal {
+        let mut draft = self.state.draft().unwrap();
+        while draft.can_step() {
+            draft.step().unwrap();
+        }
+        let call = |_| {
+            self.sent += 1;
+            let call = self.traffic.next_call().to_json(self.traffic.accounts());
+            Transaction::sign(
+                self.state.chain_id(),
+                &key(1),
+                self.state.height() + 5,
+                Nonce(self.sent.to_be_bytes()),
+                call,
+            )
+        };
+        let (calls, messages) = ((0..33).map(call).collect(), governance.len());
+        let proposal = draft.propose(draft.steps(), 0, governance, calls, &|| true).unwrap();
+        assert_eq!(proposal.block.body.governance.len(), messages);
+        proposal
+    }
+
+    pub fn commit(&mut self, Proposal { block, applied, .. }: Proposal, is_sealed: bool) {
+        let seal = is_sealed.then(|| self.committee.seal(&self.validators, &block.header).unwrap());
+        self.data.commit(&block, &applied, seal.as_ref()).unwrap();
+        self.state = applied.state;
+    }
+
+    pub fn block(&mut self, governance: Vec<Message>) {
+        let proposal = self.propose(governance);
+        self.commit(proposal, true);
+    }
+
+    /// A block that every validator gets wrong in the same way, and seals.
+    pub fn block_that_loses_a_cent(&mut self) {
+        let mut proposal = self.propose(Vec::new());
+        let tree = lose_a_cent(proposal.applied.state.tree());
+        let header = &mut proposal.block.header;
+        header.ledger_root = tree.ledger_root();
+        let window = (1..=header.height).map(|height| (height, Vec::new()));
+        let state = State::open(Runtimes::default(), tree, header.clone(), window).unwrap();
+        proposal.applied = Applied { state, ..proposal.applied };
+        self.commit(proposal, true);
+    }
+
+    pub fn decide(&mut self, action: Action) {
+        let sequence = self.state.system().ballots.sequence;
+        let motion =
+            Motion { chain_id: *self.state.chain_id(), sequence, expires: self.state.height() + 5, action };
+        self.block((10..13).map(|number| Message::Approval(motion.approve(&key(number)))).collect());
+        assert_eq!(self.state.decision(sequence).unwrap().unwrap().refusal, None);
+    }
+
+    /// Takes `code` through governance up to H-1, and returns H. The sweep passes 100 items a block.
+    pub fn authorize(&mut self, code: &[u8]) -> Height {
+        let (height, sequence) = (self.state.height() + 6, self.state.system().ballots.sequence);
+        let (layout, ceiling) =
+            (stepwise_vm::check(code).unwrap().layout, Ceiling { steps: None, items: Some(100) });
+        self.decide(Action::Upgrade(Upgrade {
+            code_hash: Hash::of(code),
+            height,
+            layout,
+            ceiling,
+            skip_trial: true,
+        }));
+        self.block(vec![Message::Upload(code.to_vec())]);
+        let ready = |keys: &Keys| {
+            Message::Readiness(Readiness::sign(self.state.chain_id(), &keys.identity, sequence, None))
+        };
+        self.block(self.validators.iter().map(ready).collect());
+        while self.state.height() + 1 < height {
+            self.block(Vec::new());
+        }
+        height
+    }
+
+    /// Runs blocks until the sweep stops. The last of them is final only through one more.
+    pub fn sweep(&mut self) -> Height {
+        loop {
+            let proposal = self.propose(Vec::new());
+            let goes_on = proposal.block.header.migration.phase == Phase::Migrating;
+            self.commit(proposal, goes_on);
+            if !goes_on {
+                self.block(Vec::new());
+                return self.state.height() - 1;
+            }
+        }
+    }
+
+    /// Saves the latest state, as `snapshot save` does.
+    pub async fn save(&self) -> PathBuf {
+        let path = self.ledger.root.path().join(format!("snapshot-{}", self.state.height()));
+        let (host, genesis) = (stepwise_consensus::Host::current(), self.state.genesis_document());
+        let peers = stepwise_chain::Peers::new(host, genesis, vec![self.node()]).unwrap();
+        peers.save(&path, Runtimes::default(), &|_| {}).await.unwrap();
+        path
+    }
+
+    pub fn node(&self) -> Arc<dyn Source> {
+        self.lying_node(|_, _| {})
+    }
+
+    /// A node whose answers pass through `tamper`.
+    pub fn lying_node(
+        &self,
+        tamper: impl Fn(&Request, &mut Response) + Send + Sync + 'static,
+    ) -> Arc<dyn Source> {
+        Arc::new(Node { server: Server::new(self.data.clone()), tamper: Box::new(tamper) })
+    }
+}
+
+type Tamper = dyn Fn(&Request, &mut Response) + Send + Sync;
+
+struct Node {
+    server: Server,
+    tamper: Box<Tamper>,
+}
+
+impl Source for Node {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        let mut response = self.server.answer(&request, SystemTime::now()).unwrap();
+        (self.tamper)(&request, &mut response);
+        async { Ok(response) }.boxed()
+    }
+
+    fn name(&self) -> String {
+        "the test node".to_owned()
+    }
+}

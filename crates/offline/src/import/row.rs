@@ -1,0 +1,182 @@
+//! The fields of a row, and the checks that do not depend on the file's format.
+
+use serde::de::{Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+use std::fmt;
+use stepwise_types::{PublicKey, limits::MAX_ACCOUNT_ID_BYTES};
+
+/// A field that a row may have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Field {
+    Account,
+    Owner,
+    Balance,
+    Hold,
+    Amount,
+    Memo,
+}
+
+impl Field {
+    pub const ALL: [Self; 6] =
+        [Self::Account, Self::Owner, Self::Balance, Self::Hold, Self::Amount, Self::Memo];
+
+    pub fn name(self) -> &'static str {
+        ["account", "owner", "balance", "hold", "amount", "memo"][self as usize]
+    }
+
+    /// The field with this name, in any case.
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|field| field.name().eq_ignore_ascii_case(name.trim()))
+    }
+
+    /// Whether every byte of the value counts.
+    pub fn is_text(self) -> bool {
+        matches!(self, Self::Account | Self::Memo)
+    }
+
+    pub fn is_number(self) -> bool {
+        matches!(self, Self::Balance | Self::Hold | Self::Amount)
+    }
+}
+
+/// A row's values as the file spells them, indexed by [`Field`].
+#[derive(Default)]
+pub struct Values(pub [Option<String>; 6]);
+
+/// A checked row.
+pub struct Row {
+    pub account: String,
+    pub kind: Kind,
+}
+
+pub enum Kind {
+    Account { owner: PublicKey, balance: u64 },
+    Hold { id: u64, amount: u64, memo: String },
+}
+
+impl Values {
+    /// Reads one line of JSON Lines. A null counts as a missing field.
+    pub fn from_json(line: &str) -> Result<Self, String> {
+        let mut reader = serde_json::Deserializer::from_str(line);
+        let pairs = reader.deserialize_map(Pairs).and_then(|pairs| reader.end().map(|()| pairs));
+        let pairs = pairs.map_err(|error| {
+            let cause = error.to_string().replace(" at line 1 column", " at column");
+            format!("it is not one whole JSON object ({cause})")
+        })?;
+        let mut values = Self::default();
+        let mut seen = [false; 6];
+        for (name, raw) in pairs {
+            let field = Field::named(&name).ok_or_else(|| unknown("field", &name))?;
+            if std::mem::replace(&mut seen[field as usize], true) {
+                return Err(format!("`{}` appears twice", field.name()));
+            }
+            values.0[field as usize] = match raw.get() {
+                "null" => None,
+                text if text.starts_with('"') => Some(
+                    serde_json::from_str(text)
+                        .map_err(|_| format!("`{}` holds an escape that is no character", field.name()))?,
+                ),
+                number if field.is_number() => Some(number.to_owned()),
+                other => {
+                    return Err(format!("`{}` must be a JSON string, not {}", field.name(), shown(other)));
+                }
+            };
+        }
+        Ok(values)
+    }
+
+    /// Decides what kind of row this is, and reads its numbers.
+    pub fn check(self) -> Result<Row, String> {
+        let [account, rest @ ..] = self.0;
+        let account = account.filter(|id| !id.is_empty()).ok_or("`account` is missing or empty")?;
+        if account.len() > MAX_ACCOUNT_ID_BYTES {
+            return Err(format!("the account id is too long: {} bytes", account.len()));
+        }
+        let [owner, balance, hold, amount, memo] = rest;
+        let filled = |value: Option<String>| value.filter(|text| !text.trim().is_empty());
+        let memo = memo.filter(|memo| !memo.is_empty());
+        let kind = match (filled(owner), filled(balance), filled(hold), filled(amount), memo) {
+            (Some(owner), Some(balance), None, None, None) => Kind::Account {
+                owner: (owner.trim().parse())
+                    .map_err(|_| format!("`owner` must be 64 hex digits, not {}", shown(&owner)))?,
+                balance: number(Field::Balance, &balance)?,
+            },
+            (None, None, Some(hold), Some(amount), memo) => Kind::Hold {
+                id: number(Field::Hold, &hold)?,
+                amount: number(Field::Amount, &amount)?,
+                memo: memo.unwrap_or_default(),
+            },
+            (owner, balance, hold, amount, memo) => {
+                let fields = Field::ALL[1..].iter().zip([owner, balance, hold, amount, memo]);
+                let given = fields.filter_map(|(field, value)| value.map(|_| field.name()));
+                return Err(format!(
+                    "an account needs `owner` and `balance`, and a hold needs `hold` and `amount` and may \
+                     have `memo`; this row has {}",
+                    std::iter::once("account").chain(given).collect::<Vec<_>>().join(", ")
+                ));
+            }
+        };
+        Ok(Row { account, kind })
+    }
+}
+
+impl Row {
+    /// The one spelling that the runtime is given.
+    pub fn to_json(&self) -> String {
+        let account = quoted(&self.account);
+        match &self.kind {
+            Kind::Account { owner, balance } => {
+                format!(r#"{{"account":{account},"owner":"{owner}","balance":"{balance}"}}"#)
+            }
+            Kind::Hold { id, amount, memo } => {
+                format!(
+                    r#"{{"account":{account},"hold":"{id}","amount":"{amount}","memo":{}}}"#,
+                    quoted(memo)
+                )
+            }
+        }
+    }
+}
+
+fn quoted(text: &str) -> String {
+    serde_json::to_string(text).expect("any string has a JSON form")
+}
+
+/// Digits only. `12.00` may be euros and `1,000` may be one, so neither is guessed at.
+fn number(field: Field, text: &str) -> Result<u64, String> {
+    let (name, digits) = (field.name(), text.trim());
+    if !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+        let unit = if field == Field::Hold { "" } else { " of cents" };
+        return Err(format!(
+            "`{name}` is {}; write a whole number{unit} in digits, with no sign, separator, decimals or exponent",
+            shown(text)
+        ));
+    }
+    digits.parse().map_err(|_| format!("`{name}` is over the limit of 2^63-1: {}", shown(text)))
+}
+
+/// The refusal of a field or column that would otherwise be lost.
+pub fn unknown(what: &str, name: &str) -> String {
+    format!("unknown {what} {}; a row has {}", shown(name), Field::ALL.map(Field::name).join(", "))
+}
+
+/// A user's value in a message: quoted, escaped and short.
+pub fn shown(text: &str) -> String {
+    let start: String = text.chars().take(70).collect();
+    format!("{start:?}{}", if start.len() < text.len() { "..." } else { "" })
+}
+
+/// Reads an object's members as written, keeping repeats and the spelling of numbers.
+struct Pairs;
+
+impl<'de> Visitor<'de> for Pairs {
+    type Value = Vec<(String, &'de RawValue)>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+        std::iter::from_fn(|| map.next_entry().transpose()).collect()
+    }
+}

@@ -1,0 +1,170 @@
+use super::*;
+use crate::{
+    Format, Profile, Recipe,
+    fixture::{Ledger, exported, key, open},
+    generate,
+};
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+const HEADER: &str = "account,owner,balance,hold,amount,memo\n";
+
+/// Fills in `KEY`, and the same in upper case for `UPPER`.
+fn filled(text: &str) -> String {
+    let owner = key(1).public().to_string();
+    text.replace("KEY", &owner).replace("UPPER", &owner.to_uppercase())
+}
+
+fn rows_of(bytes: impl AsRef<[u8]>) -> Vec<Value> {
+    let text = exported(&Ledger::import(bytes).unwrap().state(), Format::JsonLines);
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn files_as_people_save_them_give_the_same_rows() {
+    let expected = [
+        json!({"account": "Zoë 1", "owner": key(1).public(), "balance": "9223372036854775807"}),
+        json!({"account": "Zoë 1", "hold": "7", "amount": "5", "memo": " a,\"b\";\nc"}),
+    ];
+    let account = r#"{"account":"Zoë 1","owner":"KEY","balance":9223372036854775807}"#;
+    let hold = r#"{"account":"Zoë 1","hold":7,"amount":5,"memo":" a,\"b\";\nc"}"#;
+    let memo = "\" a,\"\"b\"\";\nc\"";
+    let table = format!("{HEADER}Zoë 1,KEY,9223372036854775807,,,\nZoë 1,,,7,5,{memo}\n");
+    let files = [
+        format!("{hold}\n{account}"),
+        format!("\u{feff}\r\n{account}\r\n \r\n{hold}\r\n\r\n"),
+        format!(
+            "{hold}\n{}",
+            r#"{"Balance":"9223372036854775807","OWNER":"UPPER","account":"Zo\u00eb 1","memo":null}"#
+        ),
+        format!("\u{feff}{table}"),
+        format!("Ledger, January\n,,,,,\n\n{table},,,,,\n{HEADER}"),
+        format!(
+            "sep=;\r\nMemo;AMOUNT;Hold;Account;Owner;Balance;\r\n{memo};5;007;Zoë 1;;;\r\n;;;Zoë 1;UPPER;9223372036854775807;"
+        ),
+        format!(
+            "\"account\"\t\"owner\"\tbalance\thold\tamount\tmemo\rZoë 1\tKEY\t\"9223372036854775807\"\r\"Zoë 1\"\t\t\t7\t 5 \t{memo}\r"
+        ),
+    ];
+    for file in files {
+        assert_eq!(rows_of(filled(&file)), expected, "{file}");
+    }
+    let utf16: Vec<u8> =
+        format!("\u{feff}{}", filled(&table)).encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(rows_of(utf16), expected);
+}
+
+#[test]
+fn ids_are_neither_trimmed_nor_merged() {
+    let ids = ["a", "a ", " a", "A", "é", "e\u{301}", "007", "7", "'7"];
+    let rows = rows_of(filled(&ids.iter().fold(HEADER.to_owned(), |text, id| text + id + ",KEY,1,,,\n")));
+    let found: BTreeSet<_> = rows.iter().map(|row| row["account"].as_str().unwrap()).collect();
+    assert_eq!(found, ids.into());
+}
+
+#[test]
+fn a_bad_row_is_refused_with_its_line_and_cause() {
+    let check = |file: String, line: u64, cause: &str| match Ledger::import(filled(&file)) {
+        Err(Error::Line { line: found, cause: text }) => {
+            assert!(found == line && text.contains(cause), "{file}: line {found}: {text}")
+        }
+        other => panic!("{file}: {:?}", other.map(|_| ())),
+    };
+    let long = |bytes| "x".repeat(bytes);
+    for (row, cause) in [
+        ("a,KEY,2,,,", "duplicate of line 2"),
+        ("a,,,1,9,", "duplicate of line 3"),
+        ("a ,,,2,9,", "has no account row"),
+        ("b,KEY,1.5,,,", "whole number of cents"),
+        ("b,KEY,12.00,,,", "whole number of cents"),
+        ("b,KEY,1e3,,,", "whole number of cents"),
+        ("b,KEY,-1,,,", "whole number of cents"),
+        ("b,KEY,\"1,000\",,,", "whole number of cents"),
+        ("b,KEY,1,000,,", "this row has account, owner, balance, hold"),
+        ("b,KEY,9223372036854775808,,,", "2^63-1"),
+        ("b,KEY,99999999999999999999999,,,", "2^63-1"),
+        ("b,KEY,,,,", "this row has account, owner"),
+        (",KEY,1,,,", "`account` is missing"),
+        ("b,12ab,1,,,", "64 hex digits"),
+        (&format!("b,{},1,,,", "0".repeat(64)), "not a usable Ed25519 key"),
+        ("a,,,2,9,one,two", "belongs to no field"),
+        ("a,,,2,9,\"open\nb,KEY,1,,,", "never closed"),
+        ("a,,,2,9,\"open\nb,KEY,1,,,\na,,,3,9,\"again\"", "follows a closing quote"),
+        (&format!("{},KEY,1,,,", long(129)), "128 bytes"),
+        (&format!("a,,,2,9,{}", long(16_385)), "16384 bytes"),
+        (&long(1 << 20), "longer than"),
+    ] {
+        check(format!("{HEADER}a,KEY,1,,,\na,,,1,5,\"two\nlines\"\n\n{row}\n"), 6, cause);
+    }
+    for (row, cause) in [
+        (r#"{"account":"b","owner":"KEY","balance":1.0}"#, "whole number of cents"),
+        (r#"{"account":"b","owner":"KEY","balance":1,"currency":"USD"}"#, "unknown field \"currency\""),
+        (r#"{"account":"b","owner":"KEY","balance":1,"balance":2}"#, "appears twice"),
+        (r#"{"account":7,"owner":"KEY","balance":1}"#, "must be a JSON string"),
+        (r#"{"account":"\ud800","owner":"KEY","balance":1}"#, "no character"),
+        (r#"{"account":"b","owner":"KEY","bal"#, "not one whole JSON object"),
+    ] {
+        check(format!("{}\n{row}", r#"{"account":"a","owner":"KEY","balance":1}"#), 2, cause);
+    }
+    check("account,owner,balance,currency\na,KEY,1,USD\n".to_owned(), 1, "unknown column");
+    check(format!("b,KEY,1,,,\n{HEADER}a,KEY,1,,,\n"), 1, "may be data");
+    check("a,KEY,1\n".to_owned(), 1, "CSV header");
+    check(format!("{HEADER}a,KEY,1,,,\na,,,1,5"), 3, "cut short");
+    check("account, owner, balance\n a, KEY, 1\n".to_owned(), 2, "spaces");
+    check("[\n{}\n]".to_owned(), 1, "JSON array");
+    assert!(matches!(Ledger::import(b"account,owner,balance\n\xe9,1,1\n"), Err(Error::Line { line: 2, .. })));
+    assert!(matches!(Ledger::import(HEADER), Err(Error::Refused(_))));
+}
+
+#[test]
+fn an_endless_line_is_refused_unread() {
+    let out = tempfile::tempdir().unwrap();
+    let refusal = import_from(std::io::repeat(b'x'), 0, out.path(), SORT_BYTES);
+    assert!(matches!(refusal, Err(Error::Line { line: 1, .. })));
+    assert_eq!(out.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn generated_state_survives_export_shuffle_and_an_import_that_spills() {
+    for (profile, accounts) in [(Profile::Standin, 5000), (Profile::Marrow, 200)] {
+        let root = tempfile::tempdir().unwrap();
+        let founded = generate(Recipe { profile, accounts, seed: 3 }, &root.path().join("first")).unwrap();
+        for format in [Format::JsonLines, Format::Csv] {
+            let text = exported(&open(&root.path().join("first")), format);
+            let mut lines: Vec<_> = text.lines().collect();
+            lines[1..].sort_by_key(|line| Hash::of(line.as_bytes()));
+            let out = root.path().join(format!("{format:?}"));
+            let again = import_from(lines.join("\n").as_bytes(), 0, &out, 50_000).unwrap();
+            assert_eq!((again.ledger_root, again.members), (founded.ledger_root, founded.members));
+        }
+    }
+}
+
+#[test]
+fn csv_keeps_text_from_a_spreadsheet() {
+    let rows = filled(
+        r#"{"account":"007","owner":"KEY","balance":1234567890123456}
+        {"account":"007","hold":1,"amount":2,"memo":"=1+1"}"#,
+    );
+    let expected = "\u{feff}account,owner,balance,hold,amount,memo,other,guarded\n\
+        '007,KEY,'1234567890123456,,,,,account balance\n'007,,,1,2,'=1+1,,account memo\n";
+    assert_eq!(exported(&Ledger::import(rows).unwrap().state(), Format::Csv), filled(expected));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(12))]
+
+    #[test]
+    fn any_text_survives_both_formats(texts in prop::collection::btree_map("[-=+@'\",;|\t\r\n\\x00 a1é\u{feff}]{1,6}", "(?s).{0,9}", 1..60)) {
+        let rows = texts.iter().flat_map(|(id, memo)| [
+            json!({"account": id, "owner": key(1).public(), "balance": "1"}),
+            json!({"account": id, "hold": "0", "amount": "1", "memo": format!("{id}{memo}")}),
+        ]);
+        let text: String = rows.clone().map(|row| format!("{row}\n")).collect();
+        let state = Ledger::import(&text).unwrap();
+        for format in [Format::JsonLines, Format::Csv] {
+            let found: BTreeSet<_> = rows_of(exported(&state.state(), format)).iter().map(Value::to_string).collect();
+            prop_assert_eq!(found, rows.clone().map(|row| row.to_string()).collect());
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Puts the same queries and calls to the old and the new logic.
+//!
+//! The holdings check sees only money. A conversion that swaps two other fields passes it, and so does
+//! a new rule that misplaces a cent. Both show in what clients are told.
+
+use crate::{
+    Error, Finding, Findings,
+    meter::Meter,
+    reader::Logic,
+    scan::{LEDGER, Stored, ledger_items, scan},
+};
+use rayon::prelude::*;
+use serde_json::{Map, Value, json};
+use std::collections::BTreeSet;
+use stepwise_engine::{Proposal, QueryError, State};
+use stepwise_types::{Outcome, Transaction};
+
+/// The characters of a value that a finding shows.
+const SHOWN_CHARACTERS: usize = 120;
+
+/// What the comparison found so far.
+#[derive(Default)]
+pub struct Comparison {
+    pub checked: u64,
+    pub refused: u64,
+    pub answers: Findings,
+    pub outcomes: Findings,
+}
+
+impl Comparison {
+    fn merge(&mut self, other: Self) {
+        self.checked += other.checked;
+        self.refused += other.refused;
+        self.answers.merge(other.answers);
+        self.outcomes.merge(other.outcomes);
+    }
+
+    /// Asks both states for every account and every hold of `old`.
+    pub fn every_item(&mut self, old: &State, new: &State) -> Result<(), Error> {
+        let (tree, logic) = (old.tree(), Logic::of(old)?);
+        let meter = Meter::new("comparing answers", ledger_items(tree), "items");
+        for range in LEDGER {
+            let work = |items: Vec<Stored>| {
+                let (mut reader, mut found) = (logic.reader(tree)?, Self::default());
+                for (key, value) in &items {
+                    let row = reader.row(range, key, value)?;
+                    if let Ok(Address { account, hold }) = serde_json::from_str(&row) {
+                        found.ask([old, new], &account, hold.as_ref(), Some(&row), "")?;
+                    }
+                }
+                meter.add(items.len() as u64);
+                Ok(found)
+            };
+            scan(tree, range, work, |found| {
+                self.merge(found);
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Runs the same calls on forks of both states. Compares their outcomes, and then the accounts that
+    /// they named.
+    pub fn same_calls(&mut self, old: &State, new: &State, calls: Vec<Transaction>) -> Result<(), Error> {
+        let run = |state: &State, calls| state.draft()?.propose(0, 0, Vec::new(), calls, &|| true);
+        // Either side may leave some out, for a parked item or for lack of room.
+        let (mut before, mut after): (Proposal, Proposal);
+        let mut calls = calls;
+        loop {
+            before = run(old, calls)?;
+            after = run(new, before.block.body.transactions.clone())?;
+            calls = std::mem::take(&mut after.block.body.transactions);
+            if calls.len() == before.block.body.transactions.len() {
+                break;
+            }
+        }
+        let mut accounts = BTreeSet::new();
+        let mut instance = old.runtime()?.instance()?;
+        for (call, (was, is)) in calls.iter().zip(before.applied.receipts.iter().zip(&after.applied.receipts))
+        {
+            let places = instance.prepare(&call.call)?.result.unwrap_or_default();
+            let named = places.into_iter().map(|place| place.account).filter(|account| !account.is_empty());
+            let named: Vec<String> = named.collect();
+            let reason = match (&was.outcome, &is.outcome) {
+                (Outcome::Succeeded, Outcome::Failed(reason)) => {
+                    Some(format!("succeeded, and now fails: {reason}"))
+                }
+                (Outcome::Failed(reason), Outcome::Succeeded) => {
+                    Some(format!("now succeeds, and failed: {reason}"))
+                }
+                _ => None,
+            };
+            if let Some(reason) = reason {
+                let account = named.first().cloned().unwrap_or_default();
+                self.outcomes.push(Finding { account, item: shortened(&call.call), reason });
+            }
+            accounts.extend(named);
+        }
+        let states = [&before.applied.state, &after.applied.state];
+        let ask = |account: &String| {
+            let mut found = Self::default();
+            found.ask(states, account, None, None, " after one block of calls").map(|()| found)
+        };
+        accounts
+            .par_iter()
+            .map(ask)
+            .collect::<Result<Vec<_>, _>>()?
+            .into_iter()
+            .for_each(|found| self.merge(found));
+        Ok(())
+    }
+
+    /// If the item is parked in the old state, its `row` stands in for the old answer.
+    fn ask(
+        &mut self,
+        [old, new]: [&State; 2],
+        account: &str,
+        hold: Option<&Value>,
+        row: Option<&str>,
+        when: &str,
+    ) -> Result<(), Error> {
+        let request = match hold {
+            Some(hold) => json!({"hold": {"account": account, "hold": hold}}),
+            None => json!({"account": {"account": account}}),
+        }
+        .to_string();
+        let Some(was) = answer(old, &request)?.or(row.map(|row| Ok(row.to_owned()))) else { return Ok(()) };
+        let Some(is) = answer(new, &request)? else {
+            self.refused += 1;
+            return Ok(());
+        };
+        self.checked += 1;
+        let reason = match (was, is) {
+            (Ok(was), Ok(is)) => difference(&was, &is),
+            (Err(_), Err(_)) => None,
+            (Ok(_), Err(reason)) => Some(format!("was answered, and is now rejected: {reason}")),
+            (Err(reason), Ok(_)) => Some(format!("is now answered, and was rejected: {reason}")),
+        };
+        if let Some(reason) = reason {
+            let item = hold.map_or("query".to_owned(), |hold| format!("query of hold {hold}")) + when;
+            self.answers.push(Finding { account: account.to_owned(), item, reason });
+        }
+        Ok(())
+    }
+}
+
+/// The fields of a row that say how to ask for it.
+#[derive(serde::Deserialize)]
+struct Address {
+    account: String,
+    hold: Option<Value>,
+}
+
+/// An answer or a rejection, or nothing if the item is parked.
+fn answer(state: &State, request: &str) -> Result<Option<Result<String, String>>, Error> {
+    match state.query(request) {
+        Ok(answer) => Ok(Some(Ok(answer))),
+        Err(QueryError::Rejected(reason)) => Ok(Some(Err(reason))),
+        Err(QueryError::Parked(_)) => Ok(None),
+        Err(QueryError::Fault(fault)) => Err(fault.into()),
+    }
+}
+
+/// The first old field that the new answer drops or changes. Added fields do not break an old client.
+fn difference(was: &str, is: &str) -> Option<String> {
+    if was == is {
+        return None;
+    }
+    let object = |text| serde_json::from_str::<Map<String, Value>>(text).ok();
+    let (Some(old), Some(new)) = (object(was), object(is)) else {
+        return Some(format!("was {}, and is {}", shortened(was), shortened(is)));
+    };
+    let (name, value) = old.iter().find(|(name, value)| !keeps(value, new.get(*name)))?;
+    let now = new.get(name).map_or("missing".to_owned(), |value| shortened(&value.to_string()));
+    Some(format!("`{name}` was {}, and is {now}", shortened(&value.to_string())))
+}
+
+fn keeps(old: &Value, new: Option<&Value>) -> bool {
+    match (old, new) {
+        (Value::Object(old), Some(Value::Object(new))) => {
+            old.iter().all(|(name, value)| keeps(value, new.get(name)))
+        }
+        _ => Some(old) == new,
+    }
+}
+
+/// The start of a long text.
+pub fn shortened(text: &str) -> String {
+    match text.char_indices().nth(SHOWN_CHARACTERS) {
+        Some((end, _)) => format!("{}...", &text[..end]),
+        None => text.to_owned(),
+    }
+}

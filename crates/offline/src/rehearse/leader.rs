@@ -1,0 +1,202 @@
+//! Makes blocks back to back, as a leader without peers would, and times each as a validator does.
+
+use super::{
+    BlockCost, Writes,
+    calls::{check_twins, twins},
+    compare::shortened,
+};
+use crate::{Error, Finding, Findings, reader::Names};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::{Duration, Instant},
+};
+use stepwise_chain::History;
+use stepwise_engine::{Draft, Proposal, State, item::Item};
+use stepwise_node::pace::{Measured, Pace, Step};
+use stepwise_state::Store;
+use stepwise_types::{Outcome, Transaction};
+use stepwise_vm::Failure;
+
+/// Calls that have waited this many blocks are turned away, as a full pool would.
+const PATIENCE_BLOCKS: usize = 8;
+
+/// One validator's disk, pace and pool.
+pub struct Leader {
+    pub state: State,
+    store: Store,
+    history: History,
+    pace: Pace,
+    /// The calls that wait, by the block for which they arrived.
+    waiting: VecDeque<Vec<Transaction>>,
+    twins: Vec<Transaction>,
+    pub writes: Writes,
+    pub traps: Findings,
+    pub peak_disk_bytes: u64,
+    pub peak_rss_bytes: Option<u64>,
+}
+
+impl Leader {
+    /// Starts after `state`, which is stored in `store`.
+    pub fn new(state: State, store: Store, history: History) -> Self {
+        Self {
+            pace: Pace::new(state.params().budget()),
+            peak_disk_bytes: store.disk_bytes(),
+            state,
+            store,
+            history,
+            waiting: VecDeque::new(),
+            twins: Vec::new(),
+            writes: Writes::default(),
+            traps: Findings::default(),
+            peak_rss_bytes: None,
+        }
+    }
+
+    /// Lets the pace learn from a block that is thrown away, as a node's has from the blocks before H.
+    pub fn warm_up(&mut self, old: &State, calls: Vec<Transaction>) -> Result<(), Error> {
+        let signatures = Some(self.signature_time(&calls)?);
+        let (draft, started) = (old.draft()?, Instant::now());
+        let transactions = draft.propose(0, 0, Vec::new(), calls, &|| true)?.applied.receipts.len() as u64;
+        self.pace.observe(Measured {
+            transactions,
+            signatures,
+            execution: started.elapsed(),
+            ..Measured::default()
+        });
+        Ok(())
+    }
+
+    /// Makes and commits the next block.
+    pub fn block(&mut self, arriving: Vec<Transaction>) -> Result<BlockCost, Error> {
+        self.writes.submitted += arriving.len() as u64;
+        self.waiting.push_back(arriving);
+        if self.waiting.len() > PATIENCE_BLOCKS {
+            self.writes.refused += self.waiting.pop_front().map_or(0, |calls| calls.len() as u64);
+        }
+        let started = Instant::now();
+        let mut draft = self.state.draft()?;
+        let preparing = started.elapsed();
+        let steps = self.sweep(&mut draft)?;
+
+        let waiting = self.waiting.iter().flatten();
+        let plan = self.pace.capacity(&steps).plan(&[], 0, waiting.clone().count() as u32, 0);
+        let candidates: Vec<_> = waiting.take(plan.transactions as usize).cloned().collect();
+        let time_ms = self.state.header().time_ms + self.state.params().block_time_ms;
+        let started = Instant::now();
+        let proposal = draft.propose(plan.steps, time_ms, Vec::new(), candidates, &|| true)?;
+        let execution = started.elapsed();
+        let Proposal { block, applied, .. } = &proposal;
+        let signatures = self.signature_time(&block.body.transactions)?;
+        self.sample_memory();
+
+        let started = Instant::now();
+        let (history, tree) = (&self.history, applied.state.tree());
+        let (appended, committed) =
+            rayon::join(|| history.append(block, &applied.receipts, None), || self.store.commit(tree, &[]));
+        let commit = started.elapsed();
+        appended?;
+        committed?;
+        drop(draft);
+
+        let taken = &steps[..block.header.sweep_steps as usize];
+        let sweep = preparing + taken.iter().map(|step| step.time).sum::<Duration>();
+        let transactions = applied.receipts.len() as u64;
+        let sweep_bytes = taken.iter().map(|step| step.bytes).sum();
+        self.pace.observe(Measured {
+            transactions,
+            signatures: Some(signatures),
+            execution,
+            sweep_bytes,
+            commit,
+        });
+        let before = if self.state.system().open_migration().is_some() {
+            self.state.system().progress().done()
+        } else {
+            0
+        };
+        let cost = BlockCost {
+            height: block.header.height,
+            total_ms: milliseconds(sweep + signatures + execution + commit),
+            sweep_ms: milliseconds(sweep),
+            signatures_ms: milliseconds(signatures),
+            execution_ms: milliseconds(execution),
+            commit_ms: milliseconds(commit),
+            steps: block.header.sweep_steps,
+            items: if taken.is_empty() { 0 } else { block.header.migration.done() - before },
+            transactions,
+            slowest_step_ms: milliseconds(taken.iter().map(|step| step.time).max().unwrap_or_default()),
+            first_account: account_at_cursor(&self.state)?,
+            last_account: account_at_cursor(&applied.state)?,
+        };
+        self.settle(proposal)?;
+        Ok(cost)
+    }
+
+    fn sweep(&self, draft: &mut Draft) -> Result<Vec<Step>, Error> {
+        let mut steps = Vec::new();
+        while draft.can_step() && self.pace.wants_step(&steps) {
+            let (started, written) = (Instant::now(), draft.written_bytes());
+            draft.step()?;
+            steps.push(Step { time: started.elapsed(), bytes: draft.written_bytes() - written });
+        }
+        Ok(steps)
+    }
+
+    fn signature_time(&mut self, transactions: &[Transaction]) -> Result<Duration, Error> {
+        let chain_id = self.state.chain_id();
+        if let Some(more) = transactions.get(self.twins.len()..) {
+            self.twins.extend(twins(chain_id, more));
+        }
+        let started = Instant::now();
+        check_twins(chain_id, &self.twins[..transactions.len()])?;
+        Ok(started.elapsed())
+    }
+
+    /// Counts a committed block's calls, and takes them out of the pool.
+    fn settle(&mut self, Proposal { block, applied, set_aside }: Proposal) -> Result<(), Error> {
+        let trapped = [Failure::Trapped(String::new()), Failure::OutOfGas].map(|failure| failure.to_string());
+        let mut instance = applied.state.runtime()?.instance()?;
+        for (transaction, receipt) in block.body.transactions.iter().zip(&applied.receipts) {
+            let Outcome::Failed(reason) = &receipt.outcome else { continue };
+            self.writes.failed += 1;
+            if trapped.iter().any(|start| reason.starts_with(start)) {
+                let places = instance.prepare(&transaction.call)?.result.unwrap_or_default();
+                let account =
+                    places.into_iter().map(|place| place.account).find(|account| !account.is_empty());
+                let item = shortened(&transaction.call);
+                self.traps.push(Finding {
+                    account: account.unwrap_or_default(),
+                    item,
+                    reason: reason.clone(),
+                });
+            }
+        }
+        self.writes.finalized += applied.receipts.len() as u64;
+        self.writes.refused += set_aside.len() as u64;
+        let gone: BTreeSet<_> = applied.receipts.iter().map(|receipt| receipt.id).chain(set_aside).collect();
+        for calls in &mut self.waiting {
+            calls.retain(|call| !gone.contains(&call.id(applied.state.chain_id())));
+        }
+        self.writes.pending = self.waiting.iter().map(|calls| calls.len() as u64).sum();
+        self.peak_disk_bytes = self.peak_disk_bytes.max(self.store.disk_bytes() + self.history.disk_bytes());
+        self.sample_memory();
+        self.state = applied.state;
+        Ok(())
+    }
+
+    fn sample_memory(&mut self) {
+        self.peak_rss_bytes =
+            self.peak_rss_bytes.max(memory_stats::memory_stats().map(|memory| memory.physical_mem as u64));
+    }
+}
+
+fn account_at_cursor(state: &State) -> Result<Option<String>, Error> {
+    let position = state.system().open_migration().and_then(|migration| migration.cursor.position());
+    let Some((range, from)) = position else { return Ok(None) };
+    let Some((key, value)) = state.tree().items(range, from).next().transpose()? else { return Ok(None) };
+    Ok(Some(Names::new(state.tree()).of(&Item::parse(range, &key, &value)?)?.to_owned()))
+}
+
+fn milliseconds(time: Duration) -> f64 {
+    time.as_micros() as f64 / 1000.0
+}

@@ -1,0 +1,255 @@
+//! The live migration on a copy: the node's engine, store and pace, without the waits between blocks.
+
+mod calls;
+mod compare;
+mod leader;
+mod report;
+#[cfg(test)]
+mod tests;
+
+pub use report::{BlockCost, Reads, Rehearsal, Spread, Writes};
+
+use crate::{
+    Converted, Error,
+    folder::Folder,
+    meter::Meter,
+    reader::Logic,
+    reference::{self, Reference},
+    remote::{Blocks, Remote, Unusable},
+    scan::ledger_items,
+};
+use calls::Calls;
+use compare::Comparison;
+use leader::Leader;
+use std::{
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+use stepwise_chain::{History, Retention, Snapshot, Source};
+use stepwise_engine::{Runtimes, State};
+use stepwise_state::Store;
+use stepwise_types::{Header, Params, Phase, governance::Ceiling};
+
+/// The highest rate of transfers. No block holds a slot's worth of more.
+pub const MAX_RATE: u64 = 100_000;
+
+/// The blocks of traffic for code that converts nothing.
+const LOGIC_ONLY_BLOCKS: usize = 10;
+
+/// The block time for a genesis folder, which has none of its own.
+const DEFAULT_BLOCK_TIME: Duration = Duration::from_secs(6);
+
+/// The settings of [`rehearse`].
+#[derive(Clone)]
+pub struct RehearseOptions {
+    /// Synthetic transfers a second, with the standard share of hold operations.
+    pub rate: u64,
+    /// Seeds that traffic.
+    pub seed: u64,
+    /// A node whose blocks after the snapshot's height are the traffic, until they run out. With one,
+    /// the caller must be in a tokio runtime's context, on a thread that may block.
+    pub recorded: Option<Arc<dyn Source>>,
+    /// The threads that run blocks, as on a validator with so many cores. The checks use all.
+    pub threads: NonZeroUsize,
+    /// Replaces the chain's own timing and limits by a devnet's for this block time.
+    pub block_time: Option<Duration>,
+    /// Bounds each block's sweep.
+    pub ceiling: Ceiling,
+    /// Where it makes and removes a folder of about twice the snapshot's size.
+    pub scratch: PathBuf,
+}
+
+/// Enacts `code` on a copy of a snapshot and migrates it under traffic. A failed check is in the
+/// report, and an error means that the rehearsal could not run.
+pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Result<Rehearsal, Error> {
+    let runtimes = Runtimes::default();
+    let snapshot = Snapshot::open(snapshot, runtimes.clone())?;
+    let logic = Logic::of(snapshot.state())?.upgraded(crate::compile(&runtimes, code)?)?;
+    let params = params(snapshot.state(), options)?;
+    let scratch = Folder::scratch(&options.scratch, snapshot.store().disk_bytes() * 2)?;
+    let history = History::open(scratch.disk("history")?, Retention::default())?;
+    let (leader, comparison, costs) = run_live(&snapshot, code, params, options, &scratch, &history)?;
+    let Leader { state, writes, traps, peak_disk_bytes, peak_rss_bytes, .. } = { leader };
+    let last = state.header().clone();
+    drop(state);
+    scratch.remove("live")?;
+    let (conversion, disagreement) = run_offline(snapshot.state(), &logic, &last, &history, &scratch)?;
+
+    let over_budget_blocks =
+        costs.iter().filter(|cost| cost.total_ms > params.budget_ms as f64).count() as u64;
+    let is_finished = !last.migration.phase.is_open();
+    let mut problems = conversion.problems();
+    if !is_finished {
+        let (phase, parked) = (last.migration.phase, last.migration.parked);
+        problems
+            .push(format!("the migration does not finish: it ends in {phase}, with {parked} items parked"));
+    }
+    problems.extend(comparison.answers.problem("answers that differ"));
+    problems.extend(comparison.outcomes.problem("calls that end differently"));
+    problems.extend(traps.problem("calls that trap"));
+    problems.extend(disagreement.clone());
+    if over_budget_blocks > 0 {
+        problems.push(format!(
+            "{over_budget_blocks} blocks took longer than the budget of {} ms",
+            params.budget_ms
+        ));
+    }
+    if is_finished && writes.refused > 0 {
+        problems.push(format!(
+            "{} calls were refused: the blocks do not keep up with this traffic",
+            writes.refused
+        ));
+    }
+    let worst = costs.iter().max_by(|a, b| a.total_ms.total_cmp(&b.total_ms));
+    Ok(Rehearsal {
+        passed: problems.is_empty(),
+        problems,
+        code_hash: logic.current.hash(),
+        threads: options.threads.get(),
+        block_time_ms: params.block_time_ms,
+        budget_ms: params.budget_ms,
+        enactment_height: snapshot.state().height() + 1,
+        finish_height: is_finished.then_some(last.height),
+        blocks: costs.len() as u64,
+        migration_seconds: costs
+            .iter()
+            .map(|cost| cost.total_ms.max(params.block_time_ms as f64))
+            .sum::<f64>()
+            / 1000.0,
+        work_seconds: costs.iter().map(|cost| cost.total_ms).sum::<f64>().round() / 1000.0,
+        items: last.migration,
+        block_ms: spread(&costs),
+        over_budget_blocks,
+        worst_block: worst.cloned().unwrap_or_default(),
+        ceiling_to_propose: ceiling(&costs, params.budget_ms as f64),
+        writes,
+        reads: Reads {
+            checked: comparison.checked,
+            wrong: comparison.answers.count,
+            refused: comparison.refused,
+        },
+        different_answers: comparison.answers,
+        different_outcomes: comparison.outcomes,
+        traps,
+        conversion,
+        offline_root_matches: is_finished && disagreement.is_none(),
+        ledger_root: is_finished.then_some(last.ledger_root),
+        peak_rss_bytes,
+        disk_bytes_before: snapshot.store().disk_bytes(),
+        peak_disk_bytes,
+    })
+}
+
+/// The chain's own timing and limits, unless there is no chain yet or the caller sets others.
+fn params(state: &State, options: &RehearseOptions) -> Result<Params, Error> {
+    if options.rate > MAX_RATE {
+        return Err(Error::Refused(format!("the rate must be at most {MAX_RATE} transfers a second")));
+    }
+    if options.ceiling.steps == Some(0) || options.ceiling.items == Some(0) {
+        return Err(Error::Refused("a ceiling must be above zero".to_owned()));
+    }
+    let is_adopted = !state.genesis_document().validators.is_empty();
+    match options.block_time.or((!is_adopted).then_some(DEFAULT_BLOCK_TIME)) {
+        None => Ok(Params { block_weight: state.system().block_weight, ..*state.params() }),
+        Some(time) if (Duration::from_millis(50)..=Duration::from_secs(60)).contains(&time) => {
+            Ok(Params::for_devnet(time, options.threads.get() as u64))
+        }
+        Some(_) => Err(Error::Refused("the block time must be from 50ms to 60s".to_owned())),
+    }
+}
+
+/// Compares the two logics, then runs blocks on a copy until the sweep has nothing more to do.
+fn run_live(
+    snapshot: &Snapshot,
+    code: &[u8],
+    params: Params,
+    options: &RehearseOptions,
+    scratch: &Folder,
+    history: &History,
+) -> Result<(Leader, Comparison, Vec<BlockCost>), Error> {
+    let store = reference::copy(snapshot, scratch, "live")?;
+    let old = snapshot.state_in(&store, snapshot.genesis())?;
+    let start = old.rehearsal(code, options.ceiling, params)?.map_err(Error::Refused)?;
+    let recorded = options.recorded.clone().map(|node| recorded(node, snapshot, &store)).transpose()?;
+    let mut calls = Calls::new(&old, recorded, options.rate, options.seed, params.block_time_ms)?;
+    let mut arriving = calls.arriving(old.height() + 1)?;
+
+    let mut comparison = Comparison::default();
+    let enacted = start.draft()?.propose(0, 0, Vec::new(), Vec::new(), &|| true)?.applied.state;
+    comparison.every_item(&old, &enacted)?;
+    comparison.same_calls(&old, &start, arriving.clone())?;
+
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads.get()).build();
+    let pool = pool.map_err(|error| Error::Fault(format!("cannot start threads: {error}")))?;
+    let least_blocks = if enacted.system().open_migration().is_some() { 1 } else { LOGIC_ONLY_BLOCKS };
+    let meter = Meter::new("migrating", ledger_items(old.tree()), "items");
+    let mut leader = Leader::new(start, store, history.clone());
+    pool.install(|| leader.warm_up(&old, arriving.clone()))?;
+    // A held state would keep the old layout's pages on disk.
+    drop((old, enacted));
+    let mut costs = Vec::new();
+    loop {
+        costs.push(pool.install(|| leader.block(arriving))?);
+        let progress = leader.state.system().progress();
+        meter.set(progress.done() + progress.parked);
+        if progress.phase != Phase::Migrating && costs.len() >= least_blocks {
+            return Ok((leader, comparison, costs));
+        }
+        arriving = calls.arriving(leader.state.height() + 1)?;
+    }
+}
+
+/// The blocks that the snapshot's chain finalized after it.
+fn recorded(node: Arc<dyn Source>, snapshot: &Snapshot, copy: &Store) -> Result<Blocks, Error> {
+    let remote = Remote::connect(node)?;
+    remote.check_origin(snapshot).map_err(Unusable::into_error)?;
+    Ok(remote.blocks(snapshot.state_in(copy, remote.genesis())?.header().clone()))
+}
+
+/// Converts in one shot and replays the rehearsal's calls. Says how the result differs from `last`.
+fn run_offline(
+    before: &State,
+    logic: &Logic,
+    last: &Header,
+    history: &History,
+    scratch: &Folder,
+) -> Result<(Converted, Option<String>), Error> {
+    let (mut reference, converted) = Reference::build(before, before.tree(), logic, scratch)?;
+    if last.migration.phase.is_open() {
+        return Ok((converted, None));
+    }
+    let meter = Meter::new("replaying", last.height - before.height(), "blocks");
+    for height in before.height() + 1..=last.height {
+        let block =
+            history.block(height)?.ok_or_else(|| Error::Fault(format!("block {height} is missing")))?;
+        if let Err(reason) = reference.apply(&block, &logic.current)? {
+            return Ok((converted, Some(reason)));
+        }
+        meter.add(1);
+    }
+    drop(meter);
+    let root = reference.root()?;
+    Ok((
+        converted,
+        (root != last.ledger_root).then(|| format!("the offline root is {root}, not {}", last.ledger_root)),
+    ))
+}
+
+fn spread(costs: &[BlockCost]) -> Spread {
+    let mut times: Vec<f64> = costs.iter().map(|cost| cost.total_ms).collect();
+    times.sort_by(f64::total_cmp);
+    let percentile = |percent: usize| times[(times.len() * percent).div_ceil(100) - 1];
+    Spread { p50: percentile(50), p99: percentile(99), max: percentile(100) }
+}
+
+/// The most steps of any block that kept the budget, and fewer than those of any that did not.
+fn ceiling(costs: &[BlockCost], budget_ms: f64) -> Ceiling {
+    let steps = |kept: bool| {
+        costs.iter().filter(move |cost| (cost.total_ms <= budget_ms) == kept).map(|cost| cost.steps)
+    };
+    let below_overrun = steps(false).min().map_or(u32::MAX, |steps| steps.saturating_sub(1));
+    let most = steps(true).max().unwrap_or(0).min(below_overrun).max(1);
+    Ceiling { steps: costs.iter().any(|cost| cost.steps > 0).then_some(most), items: None }
+}

@@ -1,0 +1,213 @@
+//! What a rehearsal found.
+
+use crate::{
+    Converted, Findings,
+    findings::{counters, show_verdict},
+};
+use indicatif::{DecimalBytes, HumanCount};
+use serde::Serialize;
+use std::fmt;
+use stepwise_types::{Hash, Height, Progress, governance::Ceiling};
+
+/// The report of [`rehearse`](super::rehearse).
+#[derive(Clone, Debug, Serialize)]
+pub struct Rehearsal {
+    /// Whether every check held.
+    pub passed: bool,
+    /// The checks that did not.
+    pub problems: Vec<String>,
+    /// The rehearsed module.
+    pub code_hash: Hash,
+    /// The threads that ran the blocks.
+    pub threads: usize,
+    /// The least time between two live blocks.
+    pub block_time_ms: u64,
+    /// The wall time that one block may take.
+    pub budget_ms: u64,
+    /// H: the block after the snapshot.
+    pub enactment_height: Height,
+    /// F, if it came.
+    pub finish_height: Option<Height>,
+    /// The blocks that ran.
+    pub blocks: u64,
+    /// What they would take live, at one block in each slot. It is a projection.
+    pub migration_seconds: f64,
+    /// What they took here, back to back.
+    pub work_seconds: f64,
+    /// The counters after the last block.
+    pub items: Progress,
+    /// The wall time of a block: sweep, signatures, execution and synced commit.
+    pub block_ms: Spread,
+    /// The blocks that took longer than the budget.
+    pub over_budget_blocks: u64,
+    /// The slowest block.
+    pub worst_block: BlockCost,
+    /// The most steps that were seen to fit in the budget.
+    pub ceiling_to_propose: Ceiling,
+    /// What became of the calls.
+    pub writes: Writes,
+    /// How the old and the new logic's answers compare.
+    pub reads: Reads,
+    /// The queries that the two answer differently.
+    pub different_answers: Findings,
+    /// The first block's calls that succeed under only one of the two.
+    pub different_outcomes: Findings,
+    /// The calls on which the new logic trapped or ran out of gas.
+    pub traps: Findings,
+    /// The one-shot conversion: totals, and the heaviest and failing items.
+    #[serde(rename = "offline")]
+    pub conversion: Converted,
+    /// Whether that conversion, followed by the same calls, ends in the same receipts and root.
+    pub offline_root_matches: bool,
+    /// The ledger root at F.
+    pub ledger_root: Option<Hash>,
+    /// The most memory that this process held while blocks ran, where the system tells.
+    pub peak_rss_bytes: Option<u64>,
+    /// The state on disk before H.
+    pub disk_bytes_before: u64,
+    /// The most that the state and the new blocks took on disk.
+    pub peak_disk_bytes: u64,
+}
+
+/// Percentiles, in milliseconds.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[allow(missing_docs, reason = "the names say it all")]
+pub struct Spread {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+/// What one block cost.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct BlockCost {
+    /// Its height.
+    pub height: Height,
+    /// The sum of the four times below.
+    pub total_ms: f64,
+    /// The sweep steps that it ran.
+    pub sweep_ms: f64,
+    /// Checking as many signatures as it has transactions.
+    pub signatures_ms: f64,
+    /// Its calls and its roots.
+    pub execution_ms: f64,
+    /// Making it durable.
+    pub commit_ms: f64,
+    /// The sweep steps in its header.
+    pub steps: u32,
+    /// The items that it converted.
+    pub items: u64,
+    /// Its transactions.
+    pub transactions: u64,
+    /// Its slowest step.
+    pub slowest_step_ms: f64,
+    /// The account at which its sweep began.
+    pub first_account: Option<String>,
+    /// The account at which its sweep stopped.
+    pub last_account: Option<String>,
+}
+
+/// Counts of calls.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Writes {
+    /// Sent by the traffic.
+    pub submitted: u64,
+    /// Run in a block, with either outcome.
+    #[serde(rename = "final")]
+    pub finalized: u64,
+    /// Of those, the ones that failed, such as overdrafts.
+    pub failed: u64,
+    /// Set aside for a parked item, or turned away because blocks could not keep up.
+    pub refused: u64,
+    /// Still waiting after the last block.
+    pub pending: u64,
+}
+
+/// Counts of queries.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Reads {
+    /// Put to both the old and the new logic.
+    pub checked: u64,
+    /// Answered differently.
+    pub wrong: u64,
+    /// Refused by the new logic, because their item does not convert.
+    pub refused: u64,
+}
+
+impl fmt::Display for Rehearsal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { blocks, block_time_ms, budget_ms, threads, over_budget_blocks, .. } = self;
+        let Spread { p50, p99, max } = self.block_ms;
+        let finish = self.finish_height.map_or("no F".to_owned(), |height| format!("F = {height}"));
+        writeln!(f, "rehearsed code {} on {threads} threads", self.code_hash)?;
+        writeln!(f, "  blocks       {blocks}: H = {}, {finish}", self.enactment_height)?;
+        let (live, here) = (self.migration_seconds, self.work_seconds);
+        writeln!(
+            f,
+            "  time         {live:.1} s projected at {block_time_ms} ms a block; {here:.1} s of work here"
+        )?;
+        writeln!(f, "  items        {}", counters(&self.items))?;
+        writeln!(
+            f,
+            "  block time   p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms; {over_budget_blocks} over {budget_ms} ms"
+        )?;
+        writeln!(f, "  worst block  {}", self.worst_block)?;
+        if let Some(steps) = self.ceiling_to_propose.steps {
+            writeln!(f, "  ceiling      propose {steps} steps a block")?;
+        }
+        let Writes { submitted, finalized, failed, refused, pending } = self.writes;
+        let [submitted, finalized, failed, refused, pending] =
+            [submitted, finalized, failed, refused, pending].map(HumanCount);
+        writeln!(
+            f,
+            "  writes       {submitted} sent: {finalized} final ({failed} failed), {refused} refused, {pending} pending"
+        )?;
+        let [checked, wrong, refused] =
+            [self.reads.checked, self.reads.wrong, self.reads.refused].map(HumanCount);
+        writeln!(
+            f,
+            "  reads        {checked} compared, old logic against new: {wrong} differ, {refused} refused"
+        )?;
+        let [before, peak] = [self.disk_bytes_before, self.peak_disk_bytes].map(DecimalBytes);
+        writeln!(f, "  disk         {before} before, {peak} at the peak")?;
+        if let Some(bytes) = self.peak_rss_bytes {
+            writeln!(f, "  memory       {} at the peak", DecimalBytes(bytes))?;
+        }
+        if let Some(root) = self.ledger_root {
+            let verdict = if self.offline_root_matches { "equal to" } else { "NOT equal to" };
+            writeln!(f, "  ledger root  {root}, {verdict} the offline migration's")?;
+        }
+        if let Some(heavy) = self.conversion.heaviest.first() {
+            let (bytes, weight) = (HumanCount(heavy.bytes), HumanCount(heavy.weight));
+            writeln!(
+                f,
+                "  heaviest     account {:?}, {}: {bytes} bytes, weight {weight}",
+                heavy.account, heavy.item
+            )?;
+        }
+        write!(f, "{}", self.conversion.totals)?;
+        self.conversion.failing.show(f, "items that do not convert")?;
+        self.different_answers.show(f, "answers that differ")?;
+        self.different_outcomes.show(f, "calls that end differently")?;
+        self.traps.show(f, "calls that trap")?;
+        show_verdict(f, &self.problems)
+    }
+}
+
+impl fmt::Display for BlockCost {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { height, total_ms, sweep_ms, signatures_ms, execution_ms, commit_ms, steps, .. } = self;
+        let (items, transactions) = (HumanCount(self.items), HumanCount(self.transactions));
+        write!(f, "{height}, {total_ms:.0} ms: sweep {sweep_ms:.0} ({steps} steps, {items} items), ")?;
+        write!(
+            f,
+            "signatures {signatures_ms:.0}, execution {execution_ms:.0} ({transactions} calls), commit {commit_ms:.0}"
+        )?;
+        match (&self.first_account, &self.last_account) {
+            (Some(first), Some(last)) if first == last => write!(f, "; inside account {first:?}"),
+            (Some(first), Some(last)) => write!(f, "; from account {first:?} to {last:?}"),
+            (Some(first), None) => write!(f, "; from account {first:?} to the end"),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+use super::*;
+use crate::{
+    Format, MARROW_V1, MARROW_V2,
+    fixture::{Chain, ITEMS, Ledger, MARKED, exported, faulty, ledger, open},
+    migrate,
+};
+use std::{collections::BTreeMap, fs};
+use stepwise_types::Hash;
+
+/// A minute's block with few calls, so that no machine is near the budget.
+fn options(ledger: &Ledger) -> RehearseOptions {
+    RehearseOptions {
+        rate: 2,
+        seed: 1,
+        recorded: None,
+        threads: NonZeroUsize::new(2).unwrap(),
+        block_time: Some(Duration::from_secs(60)),
+        ceiling: Ceiling { steps: None, items: Some(150) },
+        scratch: ledger.root.path().to_owned(),
+    }
+}
+
+fn files(dir: &Path) -> BTreeMap<PathBuf, Hash> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths
+        .flat_map(|path| {
+            if path.is_dir() {
+                files(&path)
+            } else {
+                [(path.clone(), Hash::of(&fs::read(path).unwrap()))].into()
+            }
+        })
+        .collect()
+}
+
+fn rehearse_faulty(name: &str) -> Rehearsal {
+    let ledger = ledger();
+    let report = rehearse(&ledger.path, &faulty(name), &options(&ledger)).unwrap();
+    assert!(!report.passed, "{name}: {report}");
+    report
+}
+
+#[test]
+fn good_code_passes_and_changes_no_file() {
+    let ledger = ledger();
+    let before = files(ledger.root.path());
+    let report = rehearse(&ledger.path, MARROW_V2, &options(&ledger)).unwrap();
+    assert!(report.passed && report.offline_root_matches, "{report}");
+    assert_eq!(files(ledger.root.path()), before);
+    assert_eq!((report.items.total, report.items.done()), (ITEMS, ITEMS));
+    assert!(report.blocks >= 3 && report.items.on_access > 0, "{report}");
+    assert_eq!(
+        (report.writes.submitted, report.writes.finalized),
+        (report.blocks * 132, report.blocks * 132)
+    );
+    assert!(report.reads.checked > ITEMS && report.writes.failed == 0, "{report}");
+}
+
+#[test]
+fn without_traffic_the_root_is_that_of_migrate() {
+    let ledger = ledger();
+    let report = rehearse(&ledger.path, MARROW_V2, &RehearseOptions { rate: 0, ..options(&ledger) }).unwrap();
+    let out = ledger.root.path().join("v2");
+    let migrated = migrate(&ledger.path, MARROW_V2, &out).unwrap();
+    assert!(report.passed && migrated.passed, "{report}\n{migrated}");
+    assert_eq!(report.ledger_root, migrated.ledger_root);
+    assert_eq!(Some(open(&out).tree().ledger_root()), migrated.ledger_root);
+}
+
+#[test]
+fn a_bug_on_one_item_is_named_by_rehearse_and_by_migrate() {
+    for (name, reason) in
+        [("trap-one", "cannot convert 424242 cents"), ("loop-one", "out of gas"), ("lose-cent", "holdings")]
+    {
+        let report = rehearse_faulty(name);
+        let [finding] = &report.conversion.failing.listed[..] else { panic!("{report}") };
+        assert!(finding.account == MARKED && finding.reason.contains(reason), "{finding}");
+        assert_eq!(
+            (report.items.phase, report.items.parked, report.finish_height),
+            (Phase::NeedsRepair, 1, None)
+        );
+
+        let ledger = ledger();
+        let out = ledger.root.path().join("v2");
+        let migrated = migrate(&ledger.path, &faulty(name), &out).unwrap();
+        assert!(!migrated.passed && !out.exists());
+        assert_eq!(migrated.conversion.failing.listed, std::slice::from_ref(finding));
+    }
+}
+
+#[test]
+fn a_bug_on_many_items_is_counted_in_full() {
+    assert_eq!(rehearse_faulty("fail-all").conversion.failing.count, ITEMS);
+    assert_eq!(rehearse_faulty("swap-buckets").conversion.failing.count, 202);
+}
+
+#[test]
+fn a_bug_that_keeps_the_money_shows_in_the_answers() {
+    let report = rehearse_faulty("swap-owner");
+    assert_eq!(report.conversion.failing.count, 0);
+    assert!(report.different_answers.count >= 202 && report.different_outcomes.count > 0, "{report}");
+    assert!(report.different_answers.listed[0].reason.starts_with("`owner` was"), "{report}");
+}
+
+#[test]
+fn a_trap_in_transfers_is_shown_with_its_message() {
+    let report = rehearse_faulty("trap-transfer");
+    assert_eq!(report.traps.count, report.blocks * 120);
+    assert!(report.traps.listed[0].reason.contains("planted bug in transfer"), "{report}");
+}
+
+#[test]
+fn code_that_does_not_fit_is_refused() {
+    let ledger = ledger();
+    let refusal = |code: &[u8]| rehearse(&ledger.path, code, &options(&ledger)).unwrap_err().to_string();
+    assert!(refusal(b"not a module").contains("the module is refused"));
+    assert!(refusal(&faulty("logic")).contains("does not convert from layout 1"));
+    let same = migrate(&ledger.path, MARROW_V1, &ledger.root.path().join("v1")).unwrap_err();
+    assert!(same.to_string().contains("nothing to convert"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_half_migrated_snapshot_exports_migrates_and_rehearses_a_repair() {
+    let mut chain = Chain::new();
+    chain.authorize(&faulty("trap-one"));
+    chain.block(Vec::new());
+    chain.decide(stepwise_types::governance::Action::Pause);
+    let (snapshot, out) = (chain.save().await, chain.ledger.root.path().join("v2"));
+    assert!(!migrate(&snapshot, &faulty("trap-one"), &out).unwrap().passed);
+    assert!(migrate(&snapshot, MARROW_V2, &out).unwrap().passed);
+
+    // The original currency's rows are the same in both layouts, so even the parked item's matches.
+    let [half, whole] = [&snapshot, &out].map(|path| exported(&open(path), Format::JsonLines));
+    assert!(half == whole && half.contains(MARKED));
+
+    let report = rehearse(&snapshot, MARROW_V2, &options(&chain.ledger)).unwrap();
+    assert!(report.passed && report.items.phase == Phase::Finished, "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recorded_blocks_are_the_traffic() {
+    let mut chain = Chain::new();
+    (0..2).for_each(|_| chain.block(Vec::new()));
+    let options = RehearseOptions { rate: 0, recorded: Some(chain.node()), ..options(&chain.ledger) };
+    let report = tokio::task::block_in_place(|| rehearse(&chain.ledger.path, MARROW_V2, &options)).unwrap();
+    assert!(report.passed, "{report}");
+    assert_eq!((report.writes.finalized, report.writes.failed), (66, 0));
+}
+
+#[test]
+fn the_ceiling_stays_below_any_block_that_overran() {
+    let cost = |(steps, total_ms)| BlockCost { steps, total_ms, ..BlockCost::default() };
+    let proposed =
+        |blocks: &[(u32, f64)]| ceiling(&blocks.iter().copied().map(cost).collect::<Vec<_>>(), 100.0).steps;
+    assert_eq!(proposed(&[(4, 50.0), (9, 90.0), (2, 30.0)]), Some(9));
+    assert_eq!(proposed(&[(4, 50.0), (9, 90.0), (7, 120.0)]), Some(6));
+    assert_eq!(proposed(&[(0, 50.0)]), None);
+}

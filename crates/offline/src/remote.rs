@@ -1,0 +1,155 @@
+//! One node's finalized chain, read from blocking code. [`Peers`] checks all that it sends.
+
+use crate::{Error, meter::note};
+use futures::{StreamExt, stream::BoxStream};
+use std::{sync::Arc, thread, time::Duration};
+use stepwise_chain::{Peers, Snapshot, Source, fetch_genesis};
+use stepwise_consensus::Host;
+use stepwise_types::{Block, Genesis, Header, Height, Seal};
+use tokio::runtime::Handle;
+
+/// How often a request is repeated, a second apart. A node's restart should not end a long audit.
+const RETRIES: u32 = 30;
+
+/// Why work on a node's chain stopped.
+pub enum Unusable {
+    /// A check failed, for the reason given.
+    False(String),
+    /// The work could not be done.
+    Error(Error),
+}
+
+impl Unusable {
+    /// For a caller that has no report to put a failed check in.
+    pub fn into_error(self) -> Error {
+        match self {
+            Self::False(reason) => Error::Refused(reason),
+            Self::Error(error) => error,
+        }
+    }
+}
+
+impl From<Error> for Unusable {
+    fn from(error: Error) -> Self {
+        Self::Error(error)
+    }
+}
+
+/// A node, and the genesis document that it claims.
+#[derive(Clone)]
+pub struct Remote {
+    runtime: Handle,
+    peers: Peers,
+    genesis: Arc<Genesis>,
+}
+
+impl Remote {
+    /// Must be called in a tokio runtime's context, on a thread that may block.
+    pub fn connect(node: Arc<dyn Source>) -> Result<Self, Error> {
+        let runtime = Handle::current();
+        let genesis = runtime.block_on(fetch_genesis(&*node))?;
+        let peers = Peers::new(Host::current(), &genesis, vec![node])?;
+        Ok(Self { runtime, peers, genesis: Arc::new(genesis) })
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// Checks that `snapshot` belongs to this chain, or holds the accounts that founded it.
+    pub fn check_origin(&self, snapshot: &Snapshot) -> Result<(), Unusable> {
+        let (ours, theirs) = (snapshot.genesis(), self.genesis());
+        Err(Unusable::False(if !ours.validators.is_empty() && ours != theirs {
+            format!("the node serves chain {}, and the snapshot is of {}", theirs.chain_id(), ours.chain_id())
+        } else if ours.ledger_root != theirs.ledger_root {
+            format!(
+                "the chain began with ledger root {}, and the folder has {}",
+                theirs.ledger_root, ours.ledger_root
+            )
+        } else if ours.code_hash != theirs.code_hash {
+            format!("the chain began with code {}, and the folder has {}", theirs.code_hash, ours.code_hash)
+        } else {
+            return Ok(());
+        }))
+    }
+
+    /// The height of the node's last sealed block.
+    pub fn tip(&self) -> Result<Height, Unusable> {
+        let tip = self.patiently(|| self.runtime.block_on(self.peers.tip(1)))?;
+        Ok(tip.sealed.map_or(0, |sealed| sealed.header.height))
+    }
+
+    /// Some headers that follow `after`. The last has a seal.
+    pub fn headers(&self, after: &Header) -> Result<Vec<(Header, Option<Seal>)>, Unusable> {
+        self.patiently(|| self.runtime.block_on(self.peers.headers(after)))
+    }
+
+    /// The headers from `header` to the first that has a seal, and that seal.
+    pub fn finality(
+        &self,
+        header: &Header,
+        mut seal: Option<Seal>,
+    ) -> Result<(Vec<Header>, Option<Seal>), Unusable> {
+        let mut headers = vec![header.clone()];
+        let mut later = if seal.is_some() { Vec::new() } else { self.headers(header)? }.into_iter();
+        while seal.is_none()
+            && let Some((header, its_seal)) = later.next()
+        {
+            headers.push(header);
+            seal = its_seal;
+        }
+        Ok((headers, seal))
+    }
+
+    /// The blocks from `after` to the node's tip.
+    pub fn blocks(&self, after: Header) -> Blocks {
+        Blocks { remote: self.clone(), after, stream: None }
+    }
+
+    /// Repeats a request that got no answer, but not one that got a false answer.
+    fn patiently<T>(&self, mut request: impl FnMut() -> stepwise_chain::Result<T>) -> Result<T, Unusable> {
+        use stepwise_chain::Error::{Refused, Retry};
+        let mut retries = 0;
+        loop {
+            match (request(), self.peers.first_lie()) {
+                (Err(_), Some(lie)) => return Err(Unusable::False(format!("a false answer from {lie}"))),
+                (Err(Refused(reason)), _) => return Err(Unusable::False(reason)),
+                (Err(Retry(reason)), _) if retries < RETRIES => {
+                    if retries == 0 {
+                        note(format_args!("waiting for the node: {reason}"));
+                    }
+                    retries += 1;
+                    thread::sleep(Duration::from_secs(1));
+                }
+                (other, _) => return Ok(other.map_err(Error::from)?),
+            }
+        }
+    }
+}
+
+/// A block, and its seal if it has one of its own.
+pub type Finalized = (Block, Option<Seal>);
+
+/// Finalized blocks in order.
+pub struct Blocks {
+    remote: Remote,
+    after: Header,
+    stream: Option<BoxStream<'static, stepwise_chain::Result<Finalized>>>,
+}
+
+impl Iterator for Blocks {
+    type Item = Result<Finalized, Unusable>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let next = self.remote.patiently(|| {
+            let mut stream =
+                self.stream.take().unwrap_or_else(|| self.remote.peers.blocks(self.after.clone()));
+            let Some(next) = self.remote.runtime.block_on(stream.next()).transpose()? else {
+                return Ok(None);
+            };
+            (self.stream, self.after) = (Some(stream), next.0.header.clone());
+            Ok(Some(next))
+        });
+        next.transpose()
+    }
+}

@@ -1,0 +1,225 @@
+//! Standard traffic: who sends what, from a seed and a list of accounts.
+//!
+//! The stream does not depend on any answer, so the same seed gives a rehearsal and a live run the
+//! same calls.
+
+mod sample;
+
+pub use sample::sample;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+use std::collections::VecDeque;
+use stepwise_types::PublicKey;
+
+/// Standard traffic has one hold operation for this many transfers.
+pub const TRANSFERS_PER_HOLD_OPERATION: u64 = 10;
+
+/// Standard traffic has one read for this many transfers.
+pub const TRANSFERS_PER_READ: u64 = 3;
+
+/// The accounts that standard traffic uses, unless the ledger has fewer.
+pub const SAMPLE_ACCOUNTS: usize = 1_000_000;
+
+/// A placed hold is released once this many later ones are open. At the standard rate that takes
+/// half a minute, so the release rarely overtakes it.
+const OPEN_HOLDS: usize = 4096;
+
+/// An account as it was before the traffic began.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Account {
+    /// Its id.
+    pub id: String,
+    /// The key that may spend from it.
+    pub owner: PublicKey,
+    /// The cents that the owner can spend.
+    pub balance: u128,
+    /// Some of its holds in the original currency. The stream releases and reads no other old ones.
+    pub holds: Vec<Hold>,
+}
+
+/// A hold as it was before the traffic began.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hold {
+    /// Its id within the account.
+    pub id: u64,
+    /// The cents held.
+    pub amount: u128,
+    /// Its text.
+    pub memo: String,
+}
+
+/// A call. Accounts are indexes into [`Traffic::accounts`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are those of the JSON calls")]
+pub enum Call {
+    Transfer { from: usize, to: usize, amount: u64 },
+    PlaceHold { account: usize, hold: u64, amount: u64, memo: String },
+    ReleaseHold { account: usize, hold: u64 },
+}
+
+/// A query. Accounts are indexes into [`Traffic::accounts`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are those of the JSON queries")]
+pub enum Read {
+    Account { account: usize },
+    Hold { account: usize, hold: u64 },
+}
+
+impl Call {
+    /// The account whose owner signs.
+    pub fn sender(&self) -> usize {
+        match *self {
+            Self::Transfer { from, .. } => from,
+            Self::PlaceHold { account, .. } | Self::ReleaseHold { account, .. } => account,
+        }
+    }
+
+    /// The text to sign.
+    pub fn to_json(&self, accounts: &[Account]) -> String {
+        let id = |index: &usize| &accounts[*index].id;
+        match self {
+            Self::Transfer { from, to, amount } => {
+                json!({"transfer": {"from": id(from), "to": id(to), "amount": amount.to_string()}})
+            }
+            Self::PlaceHold { account, hold, amount, memo } => json!({"place_hold": {
+                "account": id(account), "hold": hold.to_string(), "amount": amount.to_string(), "memo": memo,
+            }}),
+            Self::ReleaseHold { account, hold } => {
+                json!({"release_hold": {"account": id(account), "hold": hold.to_string()}})
+            }
+        }
+        .to_string()
+    }
+}
+
+impl Read {
+    /// The text to send.
+    pub fn to_json(&self, accounts: &[Account]) -> String {
+        match *self {
+            Self::Account { account } => json!({"account": {"account": accounts[account].id}}),
+            Self::Hold { account, hold } => {
+                json!({"hold": {"account": accounts[account].id, "hold": hold.to_string()}})
+            }
+        }
+        .to_string()
+    }
+}
+
+/// An endless stream of calls and reads. Reads have their own randomness, so taking more or fewer of
+/// them does not change the calls.
+pub struct Traffic {
+    accounts: Vec<Account>,
+    calls: ChaCha8Rng,
+    reads: ChaCha8Rng,
+    call_count: u64,
+    /// How many of each account's old holds have been released.
+    released: Vec<u32>,
+    placed: VecDeque<(usize, u64)>,
+}
+
+impl Traffic {
+    /// Traffic among `accounts`, the busiest first.
+    ///
+    /// # Panics
+    /// If there are no accounts.
+    pub fn new(seed: u64, accounts: Vec<Account>) -> Self {
+        assert!(!accounts.is_empty(), "traffic needs an account");
+        let stream = |number| {
+            let mut random = ChaCha8Rng::seed_from_u64(seed);
+            random.set_stream(number);
+            random
+        };
+        let released = vec![0; accounts.len()];
+        Self {
+            accounts,
+            calls: stream(0),
+            reads: stream(1),
+            call_count: 0,
+            released,
+            placed: VecDeque::new(),
+        }
+    }
+
+    /// The accounts that calls and reads index.
+    pub fn accounts(&self) -> &[Account] {
+        &self.accounts
+    }
+
+    /// The next call: ten transfers, then one hold operation. For `rate` transfers a second, take
+    /// [`calls_per_second`].
+    pub fn next_call(&mut self) -> Call {
+        self.call_count += 1;
+        if self.call_count.is_multiple_of(TRANSFERS_PER_HOLD_OPERATION + 1) {
+            self.hold_operation()
+        } else {
+            self.transfer()
+        }
+    }
+
+    /// The next read. One in five asks for a hold, which may have been released.
+    pub fn next_read(&mut self) -> Read {
+        let account = zipf(&mut self.reads, self.accounts.len());
+        let holds = &self.accounts[account].holds;
+        let pick: usize = self.reads.random_range(0..usize::MAX);
+        match self.reads.random_range(0..10) {
+            0 if !holds.is_empty() => Read::Hold { account, hold: holds[pick % holds.len()].id },
+            1 if !self.placed.is_empty() => {
+                let (account, hold) = self.placed[pick % self.placed.len()];
+                Read::Hold { account, hold }
+            }
+            _ => Read::Account { account },
+        }
+    }
+
+    fn transfer(&mut self) -> Call {
+        let count = self.accounts.len();
+        // Drawing only the receiver again would have busy accounts send more than they receive.
+        let (from, to) = loop {
+            let (from, to) = (zipf(&mut self.calls, count), zipf(&mut self.calls, count));
+            if from != to || count == 1 {
+                break (from, to);
+            }
+        };
+        // The poorer side sets the size in both directions, so that no balance drifts downward.
+        let amount = self.amount(self.accounts[from].balance.min(self.accounts[to].balance));
+        Call::Transfer { from, to, amount }
+    }
+
+    fn hold_operation(&mut self) -> Call {
+        let account = zipf(&mut self.calls, self.accounts.len());
+        if self.placed.len() >= OPEN_HOLDS
+            && let Some((account, hold)) = self.placed.pop_front()
+        {
+            return Call::ReleaseHold { account, hold };
+        }
+        if self.calls.random_bool(0.5)
+            && let Some(hold) = self.accounts[account].holds.get(self.released[account] as usize)
+        {
+            self.released[account] += 1;
+            return Call::ReleaseHold { account, hold: hold.id };
+        }
+        // Random ids spread over the whole account, on both sides of a cursor inside it.
+        let hold = self.calls.random_range(0..1 << 63);
+        self.placed.push_back((account, hold));
+        let amount = self.amount(self.accounts[account].balance / 5) * 5;
+        Call::PlaceHold { account, hold, amount, memo: format!("card authorization {}", self.call_count) }
+    }
+
+    /// An amount so small against `balance` that millions of them rarely add up to it.
+    fn amount(&mut self, balance: u128) -> u64 {
+        self.calls.random_range(1..=(balance / 4000).clamp(1, 10_000) as u64)
+    }
+}
+
+/// The calls in one second of standard traffic at `rate` transfers a second.
+pub fn calls_per_second(rate: u64) -> u64 {
+    rate + rate / TRANSFERS_PER_HOLD_OPERATION
+}
+
+/// An index below `count`, drawn with a chance close to inversely proportional to its rank.
+fn zipf(random: &mut ChaCha8Rng, count: usize) -> usize {
+    let rank = (count as f64 + 1.0).powf(random.random());
+    (rank as usize).clamp(1, count) - 1
+}

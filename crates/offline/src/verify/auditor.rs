@@ -1,0 +1,169 @@
+//! Runs finalized blocks through the engine and, during a migration, through the offline reference.
+
+use super::{Audit, Enactment, EnactmentKind, MigrationAudit};
+use crate::{
+    Error,
+    findings::counters,
+    folder::Folder,
+    one_shot::root_from_scratch,
+    reader::Logic,
+    reference::{Reference, Spill},
+    remote::Unusable,
+};
+use stepwise_engine::{ApplyError, State};
+use stepwise_state::Store;
+use stepwise_types::{Block, Header, Phase, Seal};
+
+/// The state of an audit between two blocks.
+pub struct Auditor<'a> {
+    state: State,
+    spill: Spill,
+    /// Present while a migration is open, which is then the last of the report.
+    reference: Option<Reference>,
+    scratch: &'a Folder,
+    report: &'a mut Audit,
+}
+
+impl<'a> Auditor<'a> {
+    /// Starts after `state`, which is stored in `store`.
+    pub fn new(state: State, store: Store, scratch: &'a Folder, report: &'a mut Audit) -> Self {
+        Self { state, spill: Spill::new(store), reference: None, scratch, report }
+    }
+
+    /// Checks the next block.
+    pub fn run(&mut self, (block, seal): &(Block, Option<Seal>)) -> Result<(), Unusable> {
+        let height = block.header.height;
+        self.enact()?;
+        let next = match self.state.draft().map_err(Error::from)?.apply(block) {
+            Ok(applied) => applied.state,
+            Err(ApplyError::Fault(fault)) => return Err(Error::from(fault).into()),
+            Err(error) => {
+                return Err(Unusable::False(format!("block {height} is sealed but wrong: {error}")));
+            }
+        };
+        self.spill.after(block, next.tree())?;
+        for sequence in self.state.system().ballots.sequence..next.system().ballots.sequence {
+            self.report.decisions.extend(next.decision(sequence).map_err(Error::from)?);
+        }
+        self.state = next;
+        self.report.blocks_replayed += 1;
+        self.report.transactions_replayed += block.body.transactions.len() as u64;
+        if let Some(reference) = &mut self.reference {
+            reference.apply(block, &self.state.runtime().map_err(Error::from)?)?.map_err(Unusable::False)?;
+            self.migration().items = block.header.migration;
+            if block.header.migration.phase == Phase::Finished {
+                self.close(&block.header, seal.clone())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the code that the next block enacts, if any, and has the reference convert with it.
+    fn enact(&mut self) -> Result<(), Error> {
+        let (state, height) = (self.state.clone(), self.state.height() + 1);
+        let Some(pending) =
+            state.system().pending.as_ref().filter(|pending| pending.upgrade.height == height)
+        else {
+            return Ok(());
+        };
+        let code_hash = pending.upgrade.code_hash;
+        let logic = Logic::of(&state)?.upgraded(state.compiled(&code_hash)?)?;
+        let (from, to) = (state.system().layout, pending.upgrade.layout);
+        let kind = match state.system().open_migration() {
+            None if from != to => EnactmentKind::Migration,
+            Some(open) if pending.converts_from == Some(open.from) => EnactmentKind::Repair,
+            _ => EnactmentKind::LogicOnly,
+        };
+        let authorization = state.decision(pending.sequence)?;
+        let authorization =
+            authorization.ok_or_else(|| Error::Fault("an upgrade has no motion".to_owned()))?;
+        self.report.upgrades.push(Enactment { height, kind, code_hash, authorization });
+
+        if kind == EnactmentKind::Migration {
+            let (reference, converted) = Reference::build(&state, state.tree(), &logic, self.scratch)?;
+            self.reference = Some(reference);
+            self.report.migrations.push(MigrationAudit {
+                from,
+                to,
+                enactment_height: height,
+                finish_height: None,
+                ledger_root_before: state.header().ledger_root,
+                conversions: vec![converted],
+                items: Default::default(),
+                counts_close: false,
+                offline_root: None,
+                ledger_root: None,
+                headers: Vec::new(),
+                seal: None,
+            });
+        } else if kind == EnactmentKind::Repair
+            && self.migration().conversions.last().is_some_and(|last| last.failing.count > 0)
+            && let Some(earlier) = self.reference.take()
+        {
+            // No call has touched an item that failed, so it converts now as it would have at H.
+            let (reference, converted) = Reference::build(&state, earlier.tree(), &logic, self.scratch)?;
+            earlier.discard(self.scratch)?;
+            self.reference = Some(reference);
+            self.migration().conversions.push(converted);
+        }
+        Ok(())
+    }
+
+    /// Compares the reference with block F.
+    fn close(&mut self, header: &Header, seal: Option<Seal>) -> Result<(), Error> {
+        let reference = self.reference.take().expect("a migration is open");
+        let offline_root = reference.root()?;
+        reference.discard(self.scratch)?;
+        let (items, height) = (header.migration, header.height);
+        let migration = self.migration();
+        let counted = migration.conversions[0].items;
+        let converted: u64 = migration.conversions.iter().map(|pass| pass.converted).sum();
+        migration.counts_close = [items.total, items.done(), converted] == [counted; 3];
+        (migration.finish_height, migration.offline_root) = (Some(height), Some(offline_root));
+        (migration.ledger_root, migration.headers, migration.seal) =
+            (Some(header.ledger_root), vec![header.clone()], seal);
+
+        let mut problems = Vec::new();
+        if offline_root != header.ledger_root {
+            problems.push(format!(
+                "at height {height} the offline root is {offline_root}, not {}",
+                header.ledger_root
+            ));
+        }
+        if !migration.counts_close {
+            problems.push(format!(
+                "{converted} of {counted} items convert offline; the chain counts {}",
+                counters(&items)
+            ));
+        }
+        if !migration.conversions.iter().all(|pass| pass.totals.close()) {
+            problems.push(format!("the totals differ across the migration that ended at height {height}"));
+        }
+        self.report.problems.extend(problems);
+        Ok(())
+    }
+
+    /// Ends the audit after the last block, and gives the state there.
+    pub fn finish(mut self) -> Result<State, Error> {
+        let header = self.state.header().clone();
+        if self.reference.take().is_some() {
+            let (height, phase, items) = (header.height, header.migration.phase, counters(&header.migration));
+            self.report
+                .problems
+                .push(format!("the migration is unfinished at height {height} ({phase}): {items}"));
+        } else if self.report.migrations.is_empty()
+            && root_from_scratch(self.state.tree())? != header.ledger_root
+        {
+            self.report
+                .problems
+                .push(format!("the items at height {} do not give its ledger root", header.height));
+        } else {
+            self.report.offline_root_matches = true;
+        }
+        Ok(self.state)
+    }
+
+    fn migration(&mut self) -> &mut MigrationAudit {
+        self.report.migrations.last_mut().expect("a migration is open")
+    }
+}

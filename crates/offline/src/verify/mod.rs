@@ -1,0 +1,164 @@
+//! Holds a finalized chain against the offline reference, and takes no node's word for anything.
+//!
+//! The headers are checked first, to find the last block that matters. The blocks up to it then run
+//! twice. The engine runs them as a validator does, which checks signatures, approvals and counters.
+//! From each H on, their calls also run on accounts that were converted in one shot.
+
+mod auditor;
+mod report;
+#[cfg(test)]
+mod tests;
+
+pub use report::{Audit, Enactment, EnactmentKind, MigrationAudit};
+
+use crate::{
+    Error,
+    folder::Folder,
+    meter::Meter,
+    reference,
+    remote::{Remote, Unusable},
+};
+use auditor::Auditor;
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use stepwise_chain::{Snapshot, Source};
+use stepwise_engine::{Runtimes, State};
+use stepwise_types::{Hash, Header, Height};
+
+/// The settings of [`verify`].
+#[derive(Clone, Debug)]
+pub struct VerifyOptions {
+    /// Where it makes and removes a folder of about 2.5 times the snapshot's size.
+    pub scratch: PathBuf,
+    /// The chain to expect. A snapshot of a chain names its own, but a genesis folder does not.
+    pub chain_id: Option<Hash>,
+}
+
+/// Audits every upgrade after a snapshot. A failed check is in the report, and an error means that the
+/// audit could not run. It needs a tokio runtime.
+pub async fn verify(snapshot: &Path, node: Arc<dyn Source>, options: &VerifyOptions) -> Result<Audit, Error> {
+    let (snapshot, options) = (snapshot.to_owned(), options.clone());
+    let audit = move || {
+        let snapshot = Snapshot::open(snapshot, Runtimes::default())?;
+        audit(&snapshot, &Remote::connect(node)?, &options)
+    };
+    tokio::task::spawn_blocking(audit).await.map_err(|error| Error::Fault(error.to_string()))?
+}
+
+fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Result<Audit, Error> {
+    let (state, genesis) = (snapshot.state(), remote.genesis());
+    if let Some(migration) = state.system().open_migration() {
+        return Err(Error::Refused(format!(
+            "the snapshot is of height {}, inside a migration; use one from before height {}",
+            state.height(),
+            migration.enacted_at
+        )));
+    }
+    let is_adopted = !snapshot.genesis().validators.is_empty();
+    let mut report = Audit {
+        passed: false,
+        problems: Vec::new(),
+        chain_id: genesis.chain_id(),
+        chain_id_pinned: is_adopted || options.chain_id.is_some(),
+        snapshot_height: state.height(),
+        checked_height: state.height(),
+        seals_checked: 0,
+        blocks_replayed: 0,
+        transactions_replayed: 0,
+        offline_root_matches: false,
+        enactment_height: None,
+        finish_height: None,
+        ledger_root: None,
+        upgrades: Vec::new(),
+        migrations: Vec::new(),
+        decisions: Vec::new(),
+        genesis: genesis.clone(),
+    };
+    match replay(snapshot, remote, options, &mut report) {
+        Ok(()) => {}
+        Err(Unusable::False(problem)) => report.problems.push(problem),
+        Err(Unusable::Error(error)) => return Err(error),
+    }
+    let agrees = |migration: &MigrationAudit| {
+        migration.offline_root.is_some() && migration.offline_root == migration.ledger_root
+    };
+    report.offline_root_matches &= report.migrations.iter().all(agrees);
+    report.passed = report.problems.is_empty() && report.offline_root_matches;
+    if let Some(last) = report.migrations.last() {
+        (report.enactment_height, report.finish_height) = (Some(last.enactment_height), last.finish_height);
+        report.ledger_root = last.ledger_root;
+    }
+    Ok(report)
+}
+
+fn replay(
+    snapshot: &Snapshot,
+    remote: &Remote,
+    options: &VerifyOptions,
+    report: &mut Audit,
+) -> Result<(), Unusable> {
+    if let Some(expected) = options.chain_id.filter(|expected| *expected != report.chain_id) {
+        return Err(Unusable::False(format!("the node serves chain {}, not {expected}", report.chain_id)));
+    }
+    remote.check_origin(snapshot)?;
+    let scratch = Folder::scratch(&options.scratch, snapshot.store().disk_bytes() * 5 / 2)?;
+    let store = reference::copy(snapshot, &scratch, "chain")?;
+    let state = snapshot.state_in(&store, remote.genesis()).map_err(Error::from)?;
+    let Some(last) = check_headers(state.header(), remote, report)? else {
+        let (from, to) = (report.snapshot_height, report.checked_height);
+        return Err(Unusable::False(format!(
+            "no upgrade was enacted after height {from} and up to height {to}"
+        )));
+    };
+    let meter = Meter::new("replaying", last - state.height(), "blocks");
+    let blocks = remote.blocks(state.header().clone()).take((last - state.height()) as usize);
+    let mut auditor = Auditor::new(state, store, &scratch, report);
+    for block in blocks {
+        auditor.run(&block?)?;
+        meter.add(1);
+    }
+    let state: State = auditor.finish()?;
+    if state.height() != last {
+        return Err(
+            Error::Retry(format!("the node stopped serving blocks at height {}", state.height())).into()
+        );
+    }
+    drop(state);
+    for migration in &mut report.migrations {
+        if let Some(finish) = migration.headers.first() {
+            (migration.headers, migration.seal) = remote.finality(finish, migration.seal.take())?;
+        }
+    }
+    Ok(())
+}
+
+/// Checks every link and seal up to the node's tip. Gives the last block that changed the code or
+/// worked on a migration.
+fn check_headers(start: &Header, remote: &Remote, report: &mut Audit) -> Result<Option<Height>, Unusable> {
+    let (mut previous, mut last) = (start.clone(), None);
+    let tip = remote.tip()?;
+    let meter = Meter::new("checking seals", tip.saturating_sub(start.height), "headers");
+    while previous.height < tip {
+        let headers = remote.headers(&previous)?;
+        if headers.is_empty() {
+            return Err(Error::Retry(format!(
+                "the node stopped serving headers at height {}",
+                previous.height
+            ))
+            .into());
+        }
+        for (header, seal) in headers {
+            let migrates = header.migration != previous.migration || header.migration.phase.is_open();
+            if migrates || header.code_hash != previous.code_hash {
+                last = Some(header.height);
+            }
+            report.seals_checked += u64::from(seal.is_some());
+            report.checked_height = header.height;
+            previous = header;
+        }
+        meter.set(previous.height - start.height);
+    }
+    Ok(last)
+}

@@ -1,0 +1,150 @@
+//! What an audit found. The JSON form carries the signatures, so it can be checked again without a node.
+
+use crate::{Converted, findings::show_verdict};
+use indicatif::HumanCount;
+use serde::Serialize;
+use std::fmt;
+use stepwise_types::{
+    Genesis, Hash, Header, Height, Layout, Progress, Seal,
+    governance::{Action, Decision},
+};
+
+/// The report of [`verify`](super::verify).
+#[derive(Clone, Debug, Serialize)]
+pub struct Audit {
+    /// Whether every check held.
+    pub passed: bool,
+    /// The checks that did not.
+    pub problems: Vec<String>,
+    /// The hash of `genesis`. It is all that the audit trusts.
+    pub chain_id: Hash,
+    /// Whether the snapshot or the caller named that id. If not, it came from the node.
+    pub chain_id_pinned: bool,
+    /// Where the audit began.
+    pub snapshot_height: Height,
+    /// The last header whose link and seal were checked.
+    pub checked_height: Height,
+    /// The seals checked.
+    pub seals_checked: u64,
+    /// The blocks that were run again, with every signature checked.
+    pub blocks_replayed: u64,
+    /// The transactions in them.
+    pub transactions_replayed: u64,
+    /// Whether there was an upgrade, and every offline root equals the finalized one.
+    pub offline_root_matches: bool,
+    /// H of the last migration.
+    pub enactment_height: Option<Height>,
+    /// F of the last migration.
+    pub finish_height: Option<Height>,
+    /// The finalized ledger root at that F.
+    pub ledger_root: Option<Hash>,
+    /// Each change of code, in order.
+    pub upgrades: Vec<Enactment>,
+    /// Each change of layout, in order.
+    pub migrations: Vec<MigrationAudit>,
+    /// Every motion that was decided in the replayed blocks, with its signatures.
+    pub decisions: Vec<Decision>,
+    /// The document that names the validators and operators.
+    pub genesis: Genesis,
+}
+
+/// New code taking over.
+#[derive(Clone, Debug, Serialize)]
+pub struct Enactment {
+    /// The first block that ran it.
+    pub height: Height,
+    /// What it did.
+    pub kind: EnactmentKind,
+    /// The SHA-256 of the module.
+    pub code_hash: Hash,
+    /// The motion that authorized it, with the operators' signatures.
+    pub authorization: Decision,
+}
+
+/// What new code did to the stored items.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum EnactmentKind {
+    /// It opened a migration.
+    Migration,
+    /// It added a converter to the open one.
+    Repair,
+    /// It changed only the rules.
+    LogicOnly,
+}
+
+/// One migration, held against its offline reference.
+#[derive(Clone, Debug, Serialize)]
+pub struct MigrationAudit {
+    /// The old layout.
+    pub from: Layout,
+    /// The new layout.
+    pub to: Layout,
+    /// H.
+    pub enactment_height: Height,
+    /// F, if it has come.
+    pub finish_height: Option<Height>,
+    /// The finalized ledger root at H-1.
+    pub ledger_root_before: Hash,
+    /// The one-shot conversion of that ledger, then one for each repair of the items that were left.
+    pub conversions: Vec<Converted>,
+    /// The chain's counters at F, or at the last block.
+    pub items: Progress,
+    /// Whether they add up to the old items that the audit counted itself, with none left.
+    pub counts_close: bool,
+    /// The root of the offline reference at F, recomputed from its items.
+    pub offline_root: Option<Hash>,
+    /// The finalized ledger root at F.
+    pub ledger_root: Option<Hash>,
+    /// The headers from F to the first that has a seal of its own.
+    pub headers: Vec<Header>,
+    /// That seal.
+    pub seal: Option<Seal>,
+}
+
+impl fmt::Display for Audit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (validators, operators) = (self.genesis.validators.len(), self.genesis.operators.len());
+        writeln!(f, "chain {}, {validators} validators, {operators} operators", self.chain_id)?;
+        if !self.chain_id_pinned {
+            writeln!(f, "  that id came from the node: compare it with your records, or give --chain-id")?;
+        }
+        let [seals, blocks, transactions] =
+            [self.seals_checked, self.blocks_replayed, self.transactions_replayed].map(HumanCount);
+        writeln!(f, "heights {} to {}: {seals} seals checked", self.snapshot_height, self.checked_height)?;
+        writeln!(f, "replayed {blocks} blocks with {transactions} transactions")?;
+        for Enactment { height, kind, code_hash, authorization } in &self.upgrades {
+            let kind = ["migration", "repair", "logic-only upgrade"][*kind as usize];
+            writeln!(f, "{kind} at height {height}, code {code_hash}")?;
+            writeln!(f, "  authorized at height {} by", authorization.height)?;
+            authorization.approvals.iter().try_for_each(|(operator, _)| writeln!(f, "    {operator}"))?;
+        }
+        for Decision { motion, height, approvals, refusal } in &self.decisions {
+            let what = match motion.action {
+                Action::Cancel => "cancel",
+                Action::Pause => "pause",
+                Action::Resume => "resume",
+                Action::Pace(_) => "new ceiling",
+                _ => continue,
+            };
+            let effect = if refusal.is_some() { ", without effect" } else { "" };
+            writeln!(f, "{what} at height {height}, approved by {} operators{effect}", approvals.len())?;
+        }
+        self.migrations.iter().try_for_each(|migration| write!(f, "{migration}"))?;
+        show_verdict(f, &self.problems)
+    }
+}
+
+impl fmt::Display for MigrationAudit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let finish = self.finish_height.map_or("unfinished".to_owned(), |height| format!("F = {height}"));
+        writeln!(f, "layout {} to {}: H = {}, {finish}", self.from, self.to, self.enactment_height)?;
+        writeln!(f, "  items           {}", crate::findings::counters(&self.items))?;
+        writeln!(f, "  root at H-1     {}", self.ledger_root_before)?;
+        if let (Some(offline), Some(finalized)) = (self.offline_root, self.ledger_root) {
+            writeln!(f, "  offline root    {offline}\n  finalized root  {finalized}")?;
+        }
+        self.conversions.iter().take(1).try_for_each(|first| write!(f, "{}", first.totals))?;
+        self.conversions.last().map_or(Ok(()), |last| last.failing.show(f, "items that do not convert"))
+    }
+}

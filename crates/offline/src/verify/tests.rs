@@ -1,0 +1,178 @@
+use super::*;
+use crate::{
+    MARROW_V2,
+    fixture::{Chain, ITEMS, Ledger, MARKED, faulty, key, lose_a_cent},
+    reader::Logic,
+    reference::Reference,
+};
+use stepwise_chain::{Part, Request, Response};
+use stepwise_types::governance::Action;
+
+async fn audit_of(chain: &Chain, snapshot: &Path, node: Arc<dyn Source>) -> Audit {
+    let scratch = tempfile::tempdir_in(chain.ledger.root.path()).unwrap();
+    let options = VerifyOptions { scratch: scratch.path().to_owned(), chain_id: None };
+    let audit = verify(snapshot, node, &options).await.unwrap();
+    assert_eq!(scratch.path().read_dir().unwrap().count(), 0, "scratch space is given back");
+    audit
+}
+
+async fn audit_from_genesis(chain: &Chain) -> Audit {
+    audit_of(chain, &chain.ledger.path, chain.node()).await
+}
+
+fn migrated() -> Chain {
+    let mut chain = Chain::new();
+    chain.authorize(MARROW_V2);
+    chain.sweep();
+    chain
+}
+
+#[track_caller]
+fn assert_fails(audit: &Audit, problem: &str) {
+    assert!(!audit.passed && !audit.offline_root_matches, "{audit}");
+    assert!(audit.problems.iter().any(|found| found.contains(problem)), "{audit}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_honest_migration_passes_from_any_snapshot_before_it() {
+    let mut chain = Chain::new();
+    chain.block(Vec::new());
+    let early = chain.save().await;
+    let enactment = chain.authorize(MARROW_V2);
+    let late = chain.save().await;
+    chain.block(Vec::new());
+    let inside = chain.save().await;
+    chain.decide(Action::Pause);
+    chain.decide(Action::Resume);
+    let finish = chain.sweep();
+
+    for snapshot in [&chain.ledger.path, &early, &late] {
+        let audit = audit_of(&chain, snapshot, chain.node()).await;
+        assert!(audit.passed && audit.offline_root_matches, "{audit}");
+        assert_eq!((audit.enactment_height, audit.finish_height), (Some(enactment), Some(finish)));
+        assert_eq!(audit.chain_id_pinned, *snapshot != chain.ledger.path);
+        assert_eq!(audit.blocks_replayed, finish - audit.snapshot_height);
+        assert_eq!(audit.upgrades[0].code_hash, Hash::of(MARROW_V2));
+        assert_eq!(audit.upgrades[0].authorization.approvals.len(), 3);
+
+        let migration = &audit.migrations[0];
+        assert!(migration.counts_close && migration.items.on_access > 0, "{audit}");
+        let money: u128 = migration.conversions[0]
+            .totals
+            .lines()
+            .filter(|total| total.bucket != "hold")
+            .map(|total| total.after.parse::<u128>().unwrap())
+            .sum();
+        assert_eq!(money, 200 * 1_000_000 + 199 * 100 + 300 * 5 + 424_242 + 77);
+        let committee = stepwise_consensus::Committee::new(&audit.genesis).unwrap();
+        assert_eq!(migration.headers.len(), 2);
+        assert!(committee.verify(&migration.headers[1], migration.seal.as_ref().unwrap()));
+    }
+    let options = VerifyOptions { scratch: chain.ledger.root.path().to_owned(), chain_id: None };
+    let refusal = verify(&inside, chain.node(), &options).await.unwrap_err();
+    assert!(refusal.to_string().contains("inside a migration"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_parked_item_is_unfinished_until_its_repair() {
+    let mut chain = Chain::new();
+    chain.authorize(&faulty("lose-cent"));
+    chain.sweep();
+    let audit = audit_from_genesis(&chain).await;
+    assert_fails(&audit, "unfinished");
+    assert_eq!(audit.migrations[0].conversions[0].failing.listed[0].account, MARKED);
+
+    for code in [faulty("logic"), faulty("repair"), MARROW_V2.to_vec()] {
+        chain.authorize(&code);
+        chain.sweep();
+    }
+    let audit = audit_from_genesis(&chain).await;
+    assert!(audit.passed, "{audit}");
+    let kinds: Vec<_> = audit.upgrades.iter().map(|upgrade| upgrade.kind).collect();
+    use EnactmentKind::*;
+    assert_eq!(kinds, [Migration, LogicOnly, Repair, LogicOnly]);
+    assert_eq!(audit.migrations[0].conversions[1].converted, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_without_an_upgrade_proves_nothing() {
+    let mut chain = Chain::new();
+    chain.block(Vec::new());
+    assert_fails(&audit_from_genesis(&chain).await, "no upgrade was enacted");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lying_node_is_caught() {
+    let chain = migrated();
+    let tampered_block = chain.lying_node(|request, response| {
+        if let (Request::Piece { part: Part::Body, height: 7, .. }, Response::Piece(bytes)) =
+            (request, response)
+        {
+            *bytes.last_mut().unwrap() ^= 1;
+        }
+    });
+    assert_fails(
+        &audit_of(&chain, &chain.ledger.path, tampered_block).await,
+        "not those that the header names",
+    );
+
+    let false_seal = chain.lying_node(|_, response| {
+        if let Response::Headers(headers) = response {
+            headers[2].1 = headers[3].1.clone();
+        }
+    });
+    assert_fails(&audit_of(&chain, &chain.ledger.path, false_seal).await, "bad seal");
+
+    let false_root = chain.lying_node(|_, response| {
+        if let Response::Headers(headers) = response {
+            headers
+                .iter_mut()
+                .filter(|(_, seal)| seal.is_none())
+                .for_each(|(header, _)| header.ledger_root.0[0] ^= 1);
+        }
+    });
+    assert_fails(&audit_of(&chain, &chain.ledger.path, false_root).await, "its headers");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_snapshot_or_chain_is_caught() {
+    let chain = migrated();
+    let other = Ledger::import(format!("account,owner,balance\na,{},1\n", key(1).public())).unwrap();
+    assert_fails(&audit_of(&chain, &other.path, chain.node()).await, "the chain began with ledger root");
+
+    let options =
+        VerifyOptions { scratch: other.root.path().to_owned(), chain_id: Some(Hash::of(b"another")) };
+    assert_fails(&verify(&chain.ledger.path, chain.node(), &options).await.unwrap(), "the node serves chain");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cent_that_all_validators_lose_is_caught() {
+    let mut chain = Chain::new();
+    let enactment = chain.authorize(MARROW_V2);
+    chain.block(Vec::new());
+    chain.block_that_loses_a_cent();
+    chain.sweep();
+    assert_fails(&audit_from_genesis(&chain).await, &format!("block {} is sealed but wrong", enactment + 1));
+}
+
+/// If the engine's own sweep lost a cent, running it again would agree with the chain. Only the
+/// reference would differ, so this plants the difference there.
+#[test]
+fn a_cent_between_the_chain_and_the_reference_is_caught() {
+    let mut chain = Chain::new();
+    chain.authorize(MARROW_V2);
+    let before = chain.state.clone();
+    let scratch = Folder::scratch(chain.ledger.root.path(), 0).unwrap();
+    let logic = Logic::of(&before).unwrap().upgraded(before.compiled(&Hash::of(MARROW_V2)).unwrap()).unwrap();
+    let (mut reference, converted) =
+        Reference::build(&before, &lose_a_cent(before.tree()), &logic, &scratch).unwrap();
+    assert!(converted.items >= ITEMS);
+    while chain.state.system().progress().phase != stepwise_types::Phase::Finished {
+        let proposal = chain.propose(Vec::new());
+        reference.apply(&proposal.block, &logic.current).unwrap().unwrap();
+        chain.commit(proposal, true);
+    }
+    let finalized = chain.state.tree();
+    assert_ne!(reference.root().unwrap(), finalized.ledger_root());
+    assert_eq!(reference.root().unwrap(), lose_a_cent(finalized).ledger_root());
+}
