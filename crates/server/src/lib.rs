@@ -1,1 +1,88 @@
 //! The HTTP API of a node.
+//!
+//! A request passes three stages. `connections` bounds the sockets, `lanes` bounds the requests and
+//! bytes of each kind of work, so that a flood of one kind leaves the others free, and a handler in
+//! `routes` asks the node, taking `turns` for whatever blocks. Ledger state is read only through `Node::serving`.
+
+mod connections;
+mod extract;
+mod lanes;
+mod metrics;
+mod openapi;
+mod recent;
+mod refusal;
+mod routes;
+mod turns;
+mod views;
+
+use metrics::Metrics;
+use recent::Recent;
+use refusal::Refusal;
+use std::{io, sync::Arc};
+use stepwise_node::Node;
+use stepwise_types::api::MAX_BATCH;
+use tokio::{
+    net::TcpListener,
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
+use turns::Turns;
+
+/// The elements of all arrays being admitted. A tiny element can need a far larger answer, so bounding
+/// bytes is not enough.
+const ARRAY_ELEMENTS: usize = 10 * MAX_BATCH;
+
+/// Serves `node`'s API until the future is dropped.
+pub async fn serve(node: Node, listener: TcpListener) -> io::Result<()> {
+    connections::widen_backlog(&listener)?;
+    let limit = connections::limit();
+    let app = Arc::new(App {
+        recent: Recent::default(),
+        metrics: Metrics::default(),
+        // A query may wait for the disk, so more of them run than there are cores.
+        queries: Turns::new(2 * std::thread::available_parallelism()?.get()),
+        blocks: Turns::new(2),
+        copies: Turns::new(4),
+        messages: Turns::new(2),
+        system: Turns::new(2),
+        array_elements: Semaphore::new(ARRAY_ELEMENTS),
+        node,
+    });
+    tokio::join!(recent::follow(&app), connections::accept(listener, routes::router(app.clone()), limit));
+    Ok(())
+}
+
+/// What the handlers share.
+struct App {
+    node: Node,
+    recent: Recent,
+    metrics: Metrics,
+    queries: Turns,
+    blocks: Turns,
+    copies: Turns,
+    messages: Turns,
+    system: Turns,
+    array_elements: Semaphore,
+}
+
+impl App {
+    /// Calls `look` now and after every change of the node, until it has an answer or `deadline` passes.
+    async fn until<T>(
+        &self,
+        deadline: Instant,
+        look: impl Fn() -> Result<Option<T>, Refusal>,
+    ) -> Result<Option<T>, Refusal> {
+        let mut changes = self.node.heights();
+        loop {
+            changes.mark_unchanged();
+            if let Some(found) = look()? {
+                return Ok(Some(found));
+            }
+            if Instant::now() >= deadline
+                || !matches!(timeout_at(deadline, changes.changed()).await, Ok(Ok(())))
+            {
+                return Ok(None);
+            }
+        }
+    }
+}

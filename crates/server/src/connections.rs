@@ -1,0 +1,107 @@
+//! Accepts connections, and bounds their number and how long a silent one may stay.
+
+use axum::{
+    Router,
+    extract::Request,
+    http::{HeaderValue, header},
+};
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::process::{Resource, getrlimit};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    task::JoinSet,
+};
+use tokio_io_timeout::TimeoutStream;
+use tower::ServiceExt;
+
+const MAX_CONNECTIONS: u64 = 16_384;
+const BACKLOG: i32 = 4096;
+
+/// The wait for a request's headers, which is also how long an idle connection is kept.
+const IDLE: Duration = Duration::from_secs(75);
+
+/// The same for a spare connection, whose place others need.
+const SPARE_IDLE: Duration = Duration::from_secs(2);
+
+/// The wait for a client to read some of its answer.
+const WRITE_STALL: Duration = Duration::from_secs(15);
+
+/// A connection's buffers, and so the size of a request's line and headers.
+const BUFFER_BYTES: usize = 32 << 10;
+
+/// Marks a request that came when all ordinary connections were taken. Its connection serves that one
+/// request, and only if it is for governance or health.
+#[derive(Clone, Copy)]
+pub struct Spare;
+
+/// How many ordinary connections to allow. Clients must never take the files that the store needs,
+/// so they get half of what the process may open.
+pub fn limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(MAX_CONNECTIONS, |files| MAX_CONNECTIONS.min(files / 2))
+        as usize
+}
+
+/// Lengthens the queue of connections to accept. Past the default, a client waits a second to connect.
+pub fn widen_backlog(listener: &TcpListener) -> io::Result<()> {
+    Ok(rustix::net::listen(listener, BACKLOG)?)
+}
+
+/// Serves up to `limit` connections and a few spare ones. It never returns; dropping it closes them all.
+pub async fn accept(listener: TcpListener, router: Router, limit: usize) {
+    let (ordinary, spare) = (Arc::new(Semaphore::new(limit)), Arc::new(Semaphore::new(limit.div_ceil(16))));
+    let mut tasks = JoinSet::new();
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an API connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        while tasks.try_join_next().is_some() {}
+        let (permit, is_spare) = match ordinary.clone().try_acquire_owned() {
+            Ok(permit) => (permit, false),
+            Err(_) => match spare.clone().try_acquire_owned() {
+                Ok(permit) => (permit, true),
+                Err(_) => continue,
+            },
+        };
+        let router = router.clone();
+        tasks.spawn(async move {
+            converse(stream, router, is_spare).await;
+            drop(permit);
+        });
+    }
+}
+
+async fn converse(stream: TcpStream, router: Router, is_spare: bool) {
+    let _ = stream.set_nodelay(true);
+    let mut stream = TimeoutStream::new(stream);
+    stream.set_write_timeout(Some(WRITE_STALL));
+    let service = service_fn(|mut request: Request<Incoming>| {
+        if is_spare {
+            request.extensions_mut().insert(Spare);
+        }
+        let response = router.clone().oneshot(request);
+        async move {
+            let mut response = response.await?;
+            let headers = response.headers_mut();
+            // No cache may pass off an old answer as current, and no browser may take JSON for a page.
+            headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+            headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+            Ok::<_, Infallible>(response)
+        }
+    });
+    // An error here is the client's broken connection or broken HTTP, and ends only this connection.
+    let _ = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(if is_spare { SPARE_IDLE } else { IDLE })
+        .keep_alive(!is_spare)
+        .max_buf_size(BUFFER_BYTES)
+        .serve_connection(TokioIo::new(Box::pin(stream)), service)
+        .await;
+}

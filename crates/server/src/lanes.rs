@@ -1,0 +1,243 @@
+//! Bounds the requests and the memory of each kind of work. Past a bound, a request is refused at once.
+
+use crate::{connections::Spare, refusal::Refusal};
+use axum::{
+    body::{Body, BodyDataStream, HttpBody},
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
+use bytes::Bytes;
+use futures::StreamExt;
+use std::{sync::Arc, time::Duration};
+use stepwise_types::api::{Cause, Problem};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+/// The time that a client has to send a body.
+const BODY_TIME: Duration = Duration::from_secs(30);
+
+/// Bodies up to this size are not charged, since each connection has buffers of that order anyway.
+/// A flood of large bodies therefore cannot keep out a small one, such as an approval.
+const FREE_BYTES: usize = 32 << 10;
+
+/// The bounds of one kind of work.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// Requests being handled at once.
+    pub requests: usize,
+    /// The body of one request.
+    pub body_bytes: usize,
+    /// All large bodies in memory, of requests and of answers.
+    pub memory_bytes: usize,
+    /// Whether a spare connection may use the lane.
+    pub reserved: bool,
+}
+
+/// One kind of work, with room of its own.
+#[derive(Clone)]
+pub struct Lane {
+    limits: Limits,
+    requests: Arc<Semaphore>,
+    memory: Arc<Semaphore>,
+}
+
+/// A body, and the room that it takes for as long as it is held.
+struct Charged<T> {
+    bytes: T,
+    _room: Option<OwnedSemaphorePermit>,
+}
+
+impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
+    fn as_ref(&self) -> &[u8] {
+        self.bytes.as_ref()
+    }
+}
+
+/// The middleware: receives the body, then runs the handler if the lane has room.
+pub async fn admit(State(lane): State<Lane>, request: Request, next: Next) -> Result<Response, Refusal> {
+    let (parts, body) = request.into_parts();
+    if parts.extensions.get::<Spare>().is_some() && !lane.limits.reserved {
+        discard(body.into_data_stream());
+        return Err(busy("connections"));
+    }
+    // The body comes first, so that a slow sender holds no place among the requests.
+    let body = lane.receive(body).await?;
+    let _place = lane.requests.try_acquire().map_err(|_| busy("requests"))?;
+    let (parts, answer) = next.run(Request::from_parts(parts, body.clone().into())).await.into_parts();
+    drop(body);
+    let bytes = axum::body::to_bytes(answer, usize::MAX).await.map_err(|_| busy("answers"))?;
+    let answer = Charged { _room: lane.charge(bytes.len())?, bytes };
+    Ok(Response::from_parts(parts, Bytes::from_owner(answer).into()))
+}
+
+impl Lane {
+    pub fn new(limits: Limits) -> Self {
+        let (requests, memory) = (Semaphore::new(limits.requests), Semaphore::new(limits.memory_bytes));
+        Self { limits, requests: requests.into(), memory: memory.into() }
+    }
+
+    async fn receive(&self, body: Body) -> Result<Bytes, Refusal> {
+        if body.is_end_stream() {
+            return Ok(Bytes::new());
+        }
+        let announced = body.size_hint().lower();
+        let mut chunks = body.into_data_stream();
+        let slow = || Problem::new(Cause::SlowRequest, format!("the limit is {} s", BODY_TIME.as_secs()));
+        let result = timeout(BODY_TIME, self.collect(announced, &mut chunks)).await.map_err(|_| slow())?;
+        result.inspect_err(|_| discard(chunks))
+    }
+
+    /// Charges for bytes as they arrive, so that announcing a large body reserves nothing.
+    async fn collect(&self, announced: u64, chunks: &mut BodyDataStream) -> Result<Bytes, Refusal> {
+        let limit = self.limits.body_bytes;
+        let too_large =
+            || Problem::new(Cause::TooLarge, format!("this route takes a body of {limit} bytes at most"));
+        if announced > limit as u64 {
+            return Err(too_large().into());
+        }
+        let mut body = Charged { bytes: Vec::new(), _room: None };
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|error| Problem::new(Cause::Malformed, error))?;
+            let size = body.bytes.len() + chunk.len();
+            if size > limit {
+                return Err(too_large().into());
+            }
+            body._room = None;
+            body._room = self.charge(size)?;
+            body.bytes.extend_from_slice(&chunk);
+        }
+        Ok(Bytes::from_owner(body))
+    }
+
+    fn charge(&self, bytes: usize) -> Result<Option<OwnedSemaphorePermit>, Refusal> {
+        if bytes <= FREE_BYTES {
+            return Ok(None);
+        }
+        let room = self.memory.clone().try_acquire_many_owned(u32::try_from(bytes).unwrap_or(u32::MAX));
+        room.map(Some).map_err(|_| busy("large bodies"))
+    }
+}
+
+/// Reads and drops the rest of a refused body. Closing on unread bytes would reset the connection,
+/// and a client that is still sending would never see the refusal.
+pub fn discard(chunks: BodyDataStream) {
+    let drain = chunks.take_while(|chunk| std::future::ready(chunk.is_ok())).for_each(|_| async {});
+    tokio::spawn(timeout(Duration::from_secs(5), drain));
+}
+
+/// The refusal at a limit on concurrent work.
+pub fn busy(what: &str) -> Refusal {
+    Problem::new(Cause::Busy, format!("the node is at its limit of {what}")).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::connections;
+    use axum::{Router, middleware::from_fn_with_state, routing::post};
+    use std::net::SocketAddr;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::{TcpListener, TcpStream},
+        sync::mpsc,
+    };
+
+    const LARGE: usize = 1 << 20;
+    const ORDINARY: Limits = Limits { requests: 2, body_bytes: LARGE, memory_bytes: LARGE, reserved: false };
+
+    /// `/hold` reports that it has begun and never answers. `/echo` shares its lane; `/govern` does not.
+    struct Server {
+        address: SocketAddr,
+        begun: mpsc::Receiver<()>,
+    }
+
+    impl Server {
+        async fn start(connections: usize) -> Self {
+            let (begin, begun) = mpsc::channel(8);
+            let hold = move || async move {
+                begin.send(()).await.unwrap();
+                std::future::pending::<()>().await
+            };
+            let lane = |limits| from_fn_with_state(Lane::new(limits), admit);
+            let echo = post(async |body: Bytes| body.len().to_string());
+            let ordinary = Router::new().route("/hold", post(hold)).route("/echo", echo.clone());
+            let reserved =
+                Router::new().route("/govern", echo).layer(lane(Limits { reserved: true, ..ORDINARY }));
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap();
+            tokio::spawn(connections::accept(
+                listener,
+                ordinary.layer(lane(ORDINARY)).merge(reserved),
+                connections,
+            ));
+            Self { address, begun }
+        }
+
+        async fn send(&self, path: &str, headers: &str, body: &[u8]) -> TcpStream {
+            let mut stream = TcpStream::connect(self.address).await.unwrap();
+            let head = format!("POST {path} HTTP/1.1\r\nHost: test\r\n{headers}\r\n\r\n");
+            stream.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
+            stream
+        }
+
+        async fn post(&self, path: &str, bytes: usize) -> TcpStream {
+            self.send(path, &format!("Content-Length: {bytes}"), &vec![b' '; bytes]).await
+        }
+
+        async fn hold(&mut self, bytes: usize) -> TcpStream {
+            let stream = self.post("/hold", bytes).await;
+            self.begun.recv().await.unwrap();
+            stream
+        }
+    }
+
+    async fn status(mut stream: TcpStream) -> u16 {
+        let mut line = [0; 12];
+        stream.read_exact(&mut line).await.unwrap();
+        str::from_utf8(&line[9..]).unwrap().parse().unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_full_lane_refuses_and_leaves_the_others_free() {
+        let mut server = Server::start(64).await;
+        let _held = [server.hold(0).await, server.hold(0).await];
+        assert_eq!(status(server.post("/echo", 1).await).await, 429);
+        assert_eq!(status(server.post("/govern", 1).await).await, 200);
+    }
+
+    #[tokio::test]
+    async fn large_bodies_share_a_bound_that_small_ones_pass() {
+        let mut server = Server::start(64).await;
+        let _held = server.hold(LARGE).await;
+        assert_eq!(status(server.post("/echo", FREE_BYTES + 1).await).await, 429);
+        assert_eq!(status(server.post("/echo", FREE_BYTES).await).await, 200);
+    }
+
+    #[tokio::test]
+    async fn a_body_past_the_limit_is_refused_however_it_comes() {
+        let server = Server::start(64).await;
+        assert_eq!(status(server.post("/echo", LARGE).await).await, 200);
+        assert_eq!(status(server.post("/echo", 16 * LARGE).await).await, 413);
+        assert_eq!(status(server.send("/echo", "Content-Length: 99999999999", b"").await).await, 413);
+        let chunked = format!("{:x}\r\n{}\r\n0\r\n\r\n", LARGE + 1, " ".repeat(LARGE + 1));
+        assert_eq!(
+            status(server.send("/echo", "Transfer-Encoding: chunked", chunked.as_bytes()).await).await,
+            413
+        );
+    }
+
+    #[tokio::test]
+    async fn past_the_connection_limit_only_reserved_lanes_answer() {
+        let mut server = Server::start(32).await;
+        let mut idle = Vec::new();
+        for _ in 0..31 {
+            idle.push(TcpStream::connect(server.address).await.unwrap());
+        }
+        let _held = server.hold(0).await;
+        assert_eq!(status(server.post("/echo", 1).await).await, 429);
+        assert_eq!(status(server.post("/govern", 1).await).await, 200);
+    }
+}

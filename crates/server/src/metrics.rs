@@ -1,0 +1,156 @@
+//! Prometheus metrics. Gauges are read afresh at each scrape, so a node that does not serve shows none
+//! of the chain's.
+
+use prometheus_client::{
+    encoding::{EncodeLabelSet, text},
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+        histogram::{Histogram, exponential_buckets},
+        info::Info,
+    },
+    registry::Registry,
+};
+use stepwise_node::Work;
+use stepwise_types::{
+    Phase,
+    api::{Condition, NodeStatus, Status},
+};
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Clone, Debug, Hash, PartialEq, Eq, EncodeLabelSet)]
+struct Answer {
+    /// The route's pattern, never the client's path, so that the labels are bounded.
+    route: String,
+    code: u16,
+}
+
+/// What accumulates between scrapes.
+pub struct Metrics {
+    answers: Family<Answer, Counter>,
+    block_work: Histogram,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            answers: Family::default(),
+            block_work: Histogram::new(exponential_buckets(1.0 / 256.0, 2.0, 12)),
+        }
+    }
+}
+
+impl Metrics {
+    pub fn count_answer(&self, route: String, code: u16) {
+        self.answers.get_or_create(&Answer { route, code }).inc();
+    }
+
+    pub fn observe_block(&self, work: &Work) {
+        if !work.catching_up {
+            self.block_work.observe(work.total().as_secs_f64());
+        }
+    }
+
+    /// The page to serve. `status` is absent while the node refuses clients.
+    pub fn encode(&self, node: &NodeStatus, status: Option<&Status>) -> String {
+        let mut registry = Registry::with_prefix("stepwise");
+        registry.register("http_requests", "Requests answered", self.answers.clone());
+        registry.register(
+            "block_work_seconds",
+            "Wall time per block, apart from catching up",
+            self.block_work.clone(),
+        );
+        register_node(&mut registry, node);
+        if let Some(status) = status {
+            register_chain(&mut registry, status);
+            register_migration(&mut registry, status);
+        }
+        let mut page = String::new();
+        text::encode(&mut page, &registry).expect("writing to memory cannot fail");
+        page
+    }
+}
+
+fn register_node(registry: &mut Registry, node: &NodeStatus) {
+    registry.register("build", "The program's version", Info::new([("version", node.version.clone())]));
+    let over_budget = ConstCounter::new(node.over_budget_blocks);
+    registry.register("over_budget_blocks", "Blocks that took longer than the budget", over_budget);
+    let flag = |is_set: bool| Some(f64::from(u8::from(is_set)));
+    let count = |count: u64| Some(count as f64);
+    let gauges = [
+        ("ready", "Whether the node answers clients", flag(node.condition == Condition::Serving)),
+        ("halted", "Whether it has stopped for safety", flag(node.condition == Condition::Halted)),
+        ("voting", "Whether it signs votes", flag(node.voting)),
+        ("finalized_height", "The last block on its disk", count(node.applied_height)),
+        ("lag_blocks", "Finalized blocks that it has not applied", count(node.lag_blocks)),
+        ("last_block_age_seconds", "Time since it applied a block", node.since_last_block_ms.map(seconds)),
+        ("peers", "Peers that it hears from", count(node.peers as u64)),
+        ("pool_transactions", "Transactions waiting", count(node.pool_transactions as u64)),
+        ("peak_resident_bytes", "The most memory that it has held", node.peak_rss_bytes.and_then(count)),
+        ("disk_bytes", "The size of its data", count(node.disk_bytes)),
+        ("disk_free_bytes", "The room left on its disk", count(node.free_bytes)),
+    ];
+    register_gauges(registry, &gauges);
+}
+
+fn register_chain(registry: &mut Registry, status: &Status) {
+    let labels = [
+        ("chain_id", status.chain_id.to_string()),
+        ("code_hash", status.code_hash.to_string()),
+        ("layout", status.layout.to_string()),
+    ];
+    registry.register("runtime", "The code in force", Info::new(labels));
+    let ratio = status.work.map(|work| work.total_ms / status.budget_ms as f64);
+    let upgrade = status.upgrade.as_ref();
+    let gauges = [
+        ("block_budget_seconds", "The wall time allowed for a block", Some(seconds(status.budget_ms))),
+        ("block_budget_ratio", "The share of the budget that the last block took", ratio),
+        ("upgrade_height", "The pending upgrade's first block", upgrade.map(|it| it.terms.height as f64)),
+        ("upgrade_ready_validators", "Validators that are ready for it", upgrade.map(|it| it.ready as f64)),
+        ("upgrade_needed_validators", "Validators that must be", upgrade.map(|it| it.needed as f64)),
+        (
+            "migration_left_seconds",
+            "Projected time to finish",
+            status.migration.seconds_left.map(|it| it as f64),
+        ),
+    ];
+    register_gauges(registry, &gauges);
+}
+
+fn register_migration(registry: &mut Registry, status: &Status) {
+    let progress = status.migration.progress;
+    let phases = [Phase::None, Phase::Migrating, Phase::Paused, Phase::NeedsRepair, Phase::Finished];
+    let phases = phases.map(|phase| (phase.to_string(), u64::from(phase == progress.phase)));
+    registry.register("migration_phase", "1 for the current phase", labelled("phase", &phases));
+    let items = [
+        ("swept", progress.swept),
+        ("on_access", progress.on_access),
+        ("deleted", progress.deleted),
+        ("parked", progress.parked),
+        ("remaining", progress.remaining),
+    ];
+    let items = items.map(|(state, count)| (state.to_owned(), count));
+    registry.register("migration_items", "What became of the old layout's items", labelled("state", &items));
+}
+
+fn register_gauges(registry: &mut Registry, gauges: &[(&str, &str, Option<f64>)]) {
+    for &(name, help, value) in gauges {
+        if let Some(value) = value {
+            registry.register(name, help, ConstGauge::new(value));
+        }
+    }
+}
+
+fn labelled(label: &'static str, values: &[(String, u64)]) -> Family<[(&'static str, String); 1], Gauge> {
+    let family: Family<_, Gauge> = Family::default();
+    for (name, value) in values {
+        family.get_or_create(&[(label, name.clone())]).set(i64::try_from(*value).unwrap_or(i64::MAX));
+    }
+    family
+}
+
+fn seconds(milliseconds: u64) -> f64 {
+    milliseconds as f64 / 1000.0
+}

@@ -1,0 +1,103 @@
+//! The latest blocks, kept for the dashboard's plot and for projecting the time left.
+
+use crate::{App, views};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use stepwise_types::{Height, Phase, api::RecentBlock};
+
+const KEPT_BLOCKS: u64 = 120;
+
+/// Enough to even out the leaders' different paces, and few enough to follow a new ceiling.
+const PACE_BLOCKS: usize = 10;
+
+#[derive(Default)]
+pub struct Recent(Mutex<VecDeque<RecentBlock>>);
+
+/// How fast the migration has been going.
+#[derive(Debug, PartialEq)]
+pub struct Pace {
+    pub items_per_block: u64,
+    pub seconds_left: Option<u64>,
+}
+
+/// Records each block that the node applies. It returns only if the node is gone.
+pub async fn follow(app: &App) {
+    let mut heights = app.node.heights();
+    let mut next = 0;
+    loop {
+        let tip: Height = *heights.borrow_and_update();
+        if let Ok(history) = app.node.history() {
+            let unseen = next.max(tip.saturating_sub(KEPT_BLOCKS))..=tip;
+            let headers = app.system.read(&app.node, move || {
+                unseen.map(|height| history.header(height)).collect::<Result<Vec<_>, _>>()
+            });
+            for header in headers.await.unwrap_or_default().into_iter().flatten() {
+                let work = app.node.work(header.height);
+                work.iter().for_each(|work| app.metrics.observe_block(work));
+                let (height, time_ms, migration) = (header.height, header.time_ms, header.migration);
+                app.recent.push(RecentBlock { height, time_ms, migration, work: work.map(views::work) });
+                next = height + 1;
+            }
+        }
+        if heights.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+impl Recent {
+    fn push(&self, block: RecentBlock) {
+        let mut blocks = self.0.lock();
+        if blocks.back().is_some_and(|last| last.height + 1 != block.height) {
+            blocks.clear();
+        }
+        if blocks.len() as u64 == KEPT_BLOCKS {
+            blocks.pop_front();
+        }
+        blocks.push_back(block);
+    }
+
+    /// Oldest first, with no gaps.
+    pub fn blocks(&self) -> Vec<RecentBlock> {
+        self.0.lock().iter().copied().collect()
+    }
+
+    /// The pace since the sweep last started or resumed, once it has run for two blocks.
+    pub fn pace(&self, remaining: u64) -> Option<Pace> {
+        let blocks = self.0.lock();
+        let mut running = blocks.iter().rev().take_while(|block| block.migration.phase == Phase::Migrating);
+        let (last, first) = (running.next()?, running.take(PACE_BLOCKS).last()?);
+        let items = first.migration.remaining.saturating_sub(last.migration.remaining);
+        let elapsed_ms = last.time_ms.saturating_sub(first.time_ms);
+        let left_ms = (u128::from(remaining) * u128::from(elapsed_ms)).checked_div(items.into());
+        Some(Pace {
+            items_per_block: items.div_ceil(last.height - first.height),
+            seconds_left: left_ms.and_then(|left_ms| left_ms.div_ceil(1000).try_into().ok()),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_types::Progress;
+
+    fn pace(blocks: &[(Phase, u64)]) -> Option<Pace> {
+        let recent = Recent::default();
+        for (height, &(phase, remaining)) in (1..).zip(blocks) {
+            let migration = Progress { phase, remaining, ..Progress::default() };
+            recent.push(RecentBlock { height, time_ms: height * 6000, migration, work: None });
+        }
+        recent.pace(blocks.last()?.1)
+    }
+
+    #[test]
+    fn time_left_ignores_a_pause_and_is_not_guessed() {
+        use Phase::{Migrating, Paused};
+        let resumed = [(Migrating, 900), (Paused, 500), (Paused, 500), (Migrating, 400), (Migrating, 300)];
+        assert_eq!(pace(&resumed), Some(Pace { items_per_block: 100, seconds_left: Some(18) }));
+        assert_eq!(pace(&resumed[..4]), None);
+        assert_eq!(pace(&resumed[..3]), None);
+        assert_eq!(pace(&[(Migrating, 7); 200]), Some(Pace { items_per_block: 0, seconds_left: None }));
+    }
+}

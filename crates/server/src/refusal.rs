@@ -1,0 +1,83 @@
+//! Turns every way of saying no into one shape of error.
+
+use axum::{
+    Json,
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use stepwise_engine::Rejection;
+use stepwise_node::{Refused, Unanswered, Unavailable};
+use stepwise_types::api::{Cause, Problem};
+
+/// The media type of every error.
+pub const PROBLEM_JSON: &str = "application/problem+json";
+
+/// A [`Problem`] as a handler's error.
+#[derive(Debug)]
+pub struct Refusal(pub Problem);
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let mut response = (status, Json(&self.0)).into_response();
+        let headers = response.headers_mut();
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(PROBLEM_JSON));
+        headers.extend(self.0.retry_after.map(|seconds| (header::RETRY_AFTER, seconds.into())));
+        response
+    }
+}
+
+impl From<Problem> for Refusal {
+    fn from(problem: Problem) -> Self {
+        Self(problem)
+    }
+}
+
+impl From<Unavailable> for Refusal {
+    fn from(unavailable: Unavailable) -> Self {
+        Self(match unavailable {
+            Unavailable::Syncing => Problem::new(Cause::Syncing, "it answers once it has the latest block"),
+            Unavailable::Stale => Problem::new(Cause::Stale, "it is cut off, or the network has no quorum"),
+            Unavailable::Halted(halt) => {
+                Problem { retry_after: Some(5), ..Problem::new(Cause::Halted, halt) }
+            }
+        })
+    }
+}
+
+impl From<Refused> for Refusal {
+    fn from(refused: Refused) -> Self {
+        Self(match refused {
+            Refused::Invalid(rejection) => rejected(rejection),
+            Refused::Rejected(reason) => Problem::new(Cause::BadMessage, reason),
+            Refused::Stale(reason) => Problem::new(Cause::Superseded, reason),
+            Refused::Early(reason) => Problem::new(Cause::NotYet, reason),
+            Refused::Full => Problem::new(Cause::PoolFull, "nothing was taken; send the same bytes again"),
+            Refused::Unavailable(unavailable) => return unavailable.into(),
+        })
+    }
+}
+
+impl From<Unanswered> for Refusal {
+    fn from(unanswered: Unanswered) -> Self {
+        Self(match unanswered {
+            Unanswered::Rejected(reason) => Problem::new(Cause::BadQuery, reason),
+            Unanswered::Parked(reason) => {
+                Problem { retry_after: Some(5), ..Problem::new(Cause::Parked, reason) }
+            }
+            Unanswered::Unavailable(unavailable) => return unavailable.into(),
+        })
+    }
+}
+
+fn rejected(rejection: Rejection) -> Problem {
+    let cause = match rejection {
+        Rejection::TooLarge => Cause::TooLarge,
+        Rejection::Expired { .. } => Cause::Expired,
+        Rejection::TooEarly { .. } => Cause::ExpiryTooFar,
+        Rejection::NotMember(_) => Cause::NotMember,
+        Rejection::BadSignature => Cause::BadSignature,
+        Rejection::Malformed(_) => Cause::BadCall,
+    };
+    Problem::new(cause, rejection)
+}

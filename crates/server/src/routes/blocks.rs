@@ -1,0 +1,98 @@
+//! Finalized blocks. They never change, so a node that is behind still gives those that it has.
+
+use super::Shared;
+use crate::{
+    App,
+    extract::{self, Parameters, Segment, Wait, Waiting},
+    refusal::Refusal,
+    views,
+};
+use axum::{Json, extract::State};
+use bytes::Bytes;
+use stepwise_chain::{History, Request};
+use stepwise_types::{
+    Height,
+    api::{BlockResults, BlockSummary, Cause, Problem, RecentBlock, TransactionStatus},
+    encode,
+    limits::EXPIRY_WINDOW,
+};
+
+/// List the latest 120 blocks, oldest first, with this node's work on each
+#[utoipa::path(get, path = "/v1/blocks", responses((status = 200, description = "The blocks", body = [RecentBlock])))]
+pub async fn recent(State(app): Shared) -> Result<Json<Vec<RecentBlock>>, Refusal> {
+    app.node.serving()?;
+    Ok(Json(app.recent.blocks()))
+}
+
+/// Get a finalized block's header and counts
+#[utoipa::path(get, path = "/v1/blocks/{height}", params(("height" = u64, Path), Waiting),
+    responses((status = 200, description = "The block", body = BlockSummary)))]
+pub async fn block(
+    State(app): Shared,
+    Segment(height): Segment<Height>,
+    Parameters(Waiting { wait }): Parameters<Waiting>,
+) -> Result<Json<BlockSummary>, Refusal> {
+    let history = reach(&app, height, wait).await?;
+    let work = app.node.work(height).map(views::work);
+    let summary = app.blocks.read(&app.node, move || {
+        let (Some(header), Some(receipts)) = (history.header(height)?, history.receipts(height)?) else {
+            return Ok(None);
+        };
+        Ok::<_, stepwise_chain::Error>(Some(BlockSummary {
+            hash: header.hash(),
+            state_root: header.state_root(),
+            transactions: receipts.len(),
+            failed: receipts.iter().filter(|it| it.outcome != stepwise_types::Outcome::Succeeded).count(),
+            governance: history.block(height)?.map(|block| block.body.governance.len()),
+            header,
+            work,
+        }))
+    });
+    summary.await?.map(Json).ok_or_else(|| pruned(height))
+}
+
+/// Get the ids and outcomes of a finalized block's transactions, in order
+#[utoipa::path(get, path = "/v1/blocks/{height}/results", params(("height" = u64, Path), Waiting),
+    responses((status = 200, description = "The results", body = BlockResults)))]
+pub async fn results(
+    State(app): Shared,
+    Segment(height): Segment<Height>,
+    Parameters(Waiting { wait }): Parameters<Waiting>,
+) -> Result<Json<BlockResults>, Refusal> {
+    let history = reach(&app, height, wait).await?;
+    let receipts =
+        app.blocks.read(&app.node, move || history.receipts(height)).await?.ok_or_else(|| pruned(height))?;
+    let results =
+        receipts.into_iter().map(|receipt| TransactionStatus::ran(receipt.id, height, receipt.outcome));
+    Ok(Json(BlockResults { height, results: results.collect() }))
+}
+
+/// Fetch verifiable blocks and state, as a peer does
+///
+/// Both bodies are Borsh. Followers, `snapshot save` and `verify` use this route.
+#[utoipa::path(post, path = "/v1/sync", request_body(content_type = "application/octet-stream"),
+    responses((status = 200, description = "The answer", content_type = "application/octet-stream")))]
+pub async fn sync(State(app): Shared, body: Bytes) -> Result<Vec<u8>, Refusal> {
+    let request = Request::decode(&body).map_err(extract::malformed)?;
+    let node = app.node.clone();
+    app.copies.run(async move { encode(&node.answer(request).await) }).await
+}
+
+/// Waits until the node has applied `height`. A block that other nodes may have is never called absent.
+async fn reach(app: &App, height: Height, wait: Wait) -> Result<History, Refusal> {
+    let heights = app.node.heights();
+    let applied = || {
+        let history = app.node.history()?;
+        Ok((*heights.borrow() >= height && history.last().is_some()).then_some(history))
+    };
+    if let Some(history) = app.until(wait.deadline(), applied).await? {
+        return Ok(history);
+    }
+    let current = app.node.serving()?.height();
+    let cause = if height.saturating_sub(current) > EXPIRY_WINDOW { Cause::NotFound } else { Cause::NotYet };
+    Err(Problem::new(cause, format!("the latest block is {current}, not {height}")).into())
+}
+
+fn pruned(height: Height) -> Refusal {
+    Problem::new(Cause::Pruned, format!("block {height} is older than its history; ask an archive")).into()
+}

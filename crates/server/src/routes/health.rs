@@ -1,0 +1,83 @@
+//! What people and monitors watch.
+
+use super::Shared;
+use crate::{metrics::CONTENT_TYPE, refusal::Refusal, views};
+use axum::{
+    Json,
+    extract::State,
+    http::header,
+    response::{Html, IntoResponse},
+};
+use stepwise_types::{
+    Genesis,
+    api::{NodeStatus, Problem, Status},
+};
+
+const DASHBOARD: &str = concat!(
+    include_str!("../dashboard/page.html"),
+    "<style>",
+    include_str!("../dashboard/style.css"),
+    "</style><script type=\"module\">",
+    include_str!("../dashboard/script.js"),
+    "</script>"
+);
+
+/// The page can reach nothing but this node.
+const POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
+    script-src 'unsafe-inline'; style-src 'unsafe-inline'; base-uri 'none'; form-action 'none'";
+
+/// Get the latest finalized block, the migration's progress and the pending upgrade
+///
+/// A node that is syncing, stale or halted refuses, and describes itself in the problem's `node`.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The chain", body = Status)))]
+pub async fn status(State(app): Shared) -> Result<Json<Status>, Refusal> {
+    let state = app.node.serving().map_err(|unavailable| Problem {
+        node: Some(Box::new(views::node(app.node.health()))),
+        ..Refusal::from(unavailable).0
+    })?;
+    Ok(Json(views::status(&app, &state)))
+}
+
+/// Get this node's condition, lag, memory and disk, whether or not it serves
+#[utoipa::path(get, path = "/v1/node", responses((status = 200, description = "The node", body = NodeStatus)))]
+pub async fn node(State(app): Shared) -> Json<NodeStatus> {
+    Json(views::node(app.node.health()))
+}
+
+/// Get the document that founded the chain
+#[utoipa::path(get, path = "/v1/genesis", responses((status = 200, description = "The document", body = Genesis)))]
+pub async fn genesis(State(app): Shared) -> impl IntoResponse {
+    Json(app.node.genesis()).into_response()
+}
+
+/// Check that the process answers
+///
+/// A halted node is live, since a restart would not help it.
+#[utoipa::path(get, path = "/livez", responses((status = 200, description = "It does", body = String)))]
+pub async fn live() -> &'static str {
+    "ok\n"
+}
+
+/// Check that the node answers clients
+///
+/// A migrating node is ready. One that is syncing, stale or halted refuses, and says why.
+#[utoipa::path(get, path = "/readyz", responses((status = 200, description = "It does", body = String)))]
+pub async fn ready(State(app): Shared) -> Result<&'static str, Refusal> {
+    app.node.serving()?;
+    Ok("ok\n")
+}
+
+/// Get Prometheus metrics
+#[utoipa::path(get, path = "/metrics",
+    responses((status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text")))]
+pub async fn metrics(State(app): Shared) -> impl IntoResponse {
+    let status = app.node.serving().ok().map(|state| views::status(&app, &state));
+    let page = app.metrics.encode(&views::node(app.node.health()), status.as_ref());
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
+}
+
+/// Get the dashboard
+#[utoipa::path(get, path = "/", responses((status = 200, description = "A page", body = String, content_type = "text/html")))]
+pub async fn dashboard() -> impl IntoResponse {
+    ([(header::CONTENT_SECURITY_POLICY, POLICY)], Html(DASHBOARD))
+}

@@ -1,0 +1,134 @@
+//! Members' routes: send transactions, follow them, and read state.
+
+use super::Shared;
+use crate::{
+    App,
+    extract::{self, Parameters, Segment, Wait, Waiting},
+    lanes,
+    refusal::Refusal,
+    views,
+};
+use axum::{
+    Json,
+    extract::State,
+    http::{StatusCode, header},
+    response::{AppendHeaders, IntoResponse, Response},
+};
+use bytes::Bytes;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use std::time::Duration;
+use stepwise_types::{
+    Hash, Height, Transaction,
+    api::{Accepted, Answer, Cause, Problem, Submitted, TransactionStatus},
+};
+
+/// Nodes apply a block at slightly different moments. Holding a read this long hides that from a
+/// client that saw its write on another node.
+const NEXT_BLOCK_WAIT: Wait = Wait(Duration::from_secs(2));
+
+/// The two forms of a submission, for the document.
+#[derive(Deserialize, utoipa::ToSchema)]
+#[serde(untagged)]
+#[expect(dead_code, reason = "handlers read the two forms separately, for better errors")]
+enum Submission {
+    One(Transaction),
+    Many(Vec<Transaction>),
+}
+
+/// The answer, in the form of the submission.
+#[derive(serde::Serialize, utoipa::ToSchema)]
+#[serde(untagged)]
+enum Submissions {
+    One(Accepted),
+    Many(Vec<Submitted>),
+}
+
+/// Send one transaction or an array of them
+///
+/// Sending the same transaction again, to any node, is safe. An array is answered with an id or a
+/// problem for each element, in order.
+#[utoipa::path(post, path = "/v1/transactions", request_body = Submission,
+    responses((status = 202, description = "Taken, now or earlier", body = Submissions)))]
+pub async fn submit(State(app): Shared, body: Bytes) -> Result<Response, Refusal> {
+    if !body.trim_ascii_start().starts_with(b"[") {
+        let id = submit_all(&app, vec![Ok(extract::transaction(&body)?)]).await.remove(0)?;
+        return Ok((StatusCode::ACCEPTED, Json(Submissions::One(Accepted { id }))).into_response());
+    }
+    app.node.serving()?;
+    let elements = extract::transactions(&body)?;
+    let _room = app
+        .array_elements
+        .try_acquire_many(elements.len() as u32)
+        .map_err(|_| lanes::busy("array elements"))?;
+    let results = submit_all(&app, elements).await;
+    let retry_after = results.iter().filter_map(|result| result.as_ref().err()?.retry_after).max();
+    let answers = results
+        .into_iter()
+        .map(|it| it.map_or_else(Submitted::Refused, |id| Submitted::Accepted(Accepted { id })));
+    let headers = AppendHeaders(retry_after.map(|seconds| (header::RETRY_AFTER, seconds)));
+    Ok((StatusCode::ACCEPTED, headers, Json(Submissions::Many(answers.collect()))).into_response())
+}
+
+/// Gives one result for each element, in order.
+async fn submit_all(app: &App, elements: Vec<Result<Transaction, Problem>>) -> Vec<Result<Hash, Problem>> {
+    let mut transactions = Vec::new();
+    let slots: Vec<_> = elements.into_iter().map(|element| element.map(|it| transactions.push(it))).collect();
+    let mut verdicts = app.node.submit(transactions).await.into_iter();
+    let mut next = || verdicts.next().expect("one for each").map_err(|refused| Refusal::from(refused).0);
+    slots.into_iter().map(|slot| slot.and_then(|()| next())).collect()
+}
+
+/// Ask what became of a transaction
+#[utoipa::path(get, path = "/v1/transactions/{id}", params(("id" = Hash, Path), Waiting),
+    responses((status = 200, description = "Its status", body = TransactionStatus)))]
+pub async fn transaction(
+    State(app): Shared,
+    Segment(id): Segment<Hash>,
+    Parameters(Waiting { wait }): Parameters<Waiting>,
+) -> Result<Json<TransactionStatus>, Refusal> {
+    let look = || Ok::<_, Refusal>(views::transaction(id, app.node.transaction(&id)?));
+    let settled = app.until(wait.deadline(), || Ok(Some(look()?).filter(|it| it.status.is_final()))).await?;
+    settled.map_or_else(look, Ok).map(Json)
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Freshness {
+    /// Refuse, retryably, rather than read a state older than this block.
+    #[param(value_type = Option<u64>)]
+    #[serde(default)]
+    min_height: Height,
+    /// Seconds to wait for that block. By default 2 if it is the next one, and otherwise none.
+    #[param(value_type = Option<f64>, minimum = 0)]
+    wait: Option<Wait>,
+}
+
+/// Read finalized state
+///
+/// The runtime defines the queries, such as `{"account": {"account": "DE02"}}`.
+#[utoipa::path(post, path = "/v1/query", params(Freshness), request_body = Object,
+    responses((status = 200, description = "The answer and its height", body = Answer)))]
+pub async fn query(
+    State(app): Shared,
+    Parameters(Freshness { min_height, wait }): Parameters<Freshness>,
+    body: Bytes,
+) -> Result<Json<Answer>, Refusal> {
+    let request = extract::json::<&RawValue>(&body)?.get().to_owned();
+    let behind = |height| Problem::new(Cause::NotYet, format!("it is at height {height}, not {min_height}"));
+    let current = app.node.serving()?.height();
+    if current < min_height {
+        let wait = wait.unwrap_or(if current + 1 == min_height { NEXT_BLOCK_WAIT } else { Wait::default() });
+        let reached = || Ok((app.node.serving()?.height() >= min_height).then_some(()));
+        app.until(wait.deadline(), reached).await?.ok_or_else(|| behind(current))?;
+    }
+    let node = app.node.clone();
+    let (height, result) = app.queries.run(async move { node.query(request).await }).await??;
+    if height < min_height {
+        return Err(behind(height).into());
+    }
+    let not_json =
+        |error| Problem::new(Cause::BadQuery, format!("the runtime's answer is not JSON: {error}"));
+    Ok(Json(Answer { height, result: RawValue::from_string(result).map_err(not_json)? }))
+}

@@ -1,0 +1,172 @@
+//! The node's and the engine's values as the API's bodies.
+
+use crate::App;
+use std::time::Duration;
+use stepwise_engine::{Cursor, Ended, Ending, Pause, Pending, State};
+use stepwise_node::{Health, TransactionStatus, Unavailable, Work};
+use stepwise_types::{
+    Genesis, Hash, Height, Outcome, Phase,
+    api::{self, Condition, Fate, Stage},
+    governance::Decision,
+    limits::MAX_PARKED,
+    quorum,
+};
+
+pub fn status(app: &App, state: &State) -> api::Status {
+    let (header, system, genesis) = (state.header(), state.system(), app.node.genesis());
+    api::Status {
+        chain_id: app.node.chain_id(),
+        height: header.height,
+        time_ms: header.time_ms,
+        state_root: header.state_root(),
+        ledger_root: header.ledger_root,
+        code_hash: header.code_hash,
+        layout: system.layout,
+        block_time_ms: genesis.params.block_time_ms,
+        budget_ms: genesis.params.budget_ms,
+        work: app.node.work(header.height).map(work),
+        migration: migration(app, state),
+        upgrade: system.pending.as_ref().map(|it| pending(it, header.height, genesis)),
+        node: node(app.node.health()),
+    }
+}
+
+pub fn migration(app: &App, state: &State) -> api::Migration {
+    let Some(migration) = &state.system().migration else { return api::Migration::default() };
+    let progress = migration.progress;
+    let pace = app.recent.pace(progress.remaining).filter(|_| progress.phase == Phase::Migrating);
+    api::Migration {
+        progress,
+        enactment_height: Some(migration.enacted_at),
+        finish_height: migration.finished_at,
+        cursor: match &migration.cursor {
+            Cursor::Headers(key) => Some(format!("headers/{}", hex::encode(key))),
+            Cursor::Entries(key) => Some(format!("entries/{}", hex::encode(key))),
+            Cursor::End => None,
+        },
+        ceiling: migration.is_open().then_some(migration.ceiling),
+        paused_because: migration.pause.map(|pause| match pause {
+            Pause::Operators => "the operators paused it".to_owned(),
+            Pause::TooManyParked => format!("more than {MAX_PARKED} items are parked"),
+        }),
+        items_per_block: pace.as_ref().map(|pace| pace.items_per_block),
+        seconds_left: pace.and_then(|pace| pace.seconds_left),
+    }
+}
+
+pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Governance {
+    let (height, system, genesis) = (state.height(), state.system(), app.node.genesis());
+    let motions = system.ballots.open.iter().map(|open| api::OpenMotion {
+        hash: open.motion.hash(),
+        motion: open.motion.clone(),
+        approved_by: open.approvals.iter().map(|(operator, _)| *operator).collect(),
+    });
+    api::Governance {
+        chain_id: app.node.chain_id(),
+        height,
+        code_hash: system.code_hash,
+        layout: system.layout,
+        block_weight: system.block_weight,
+        notice_blocks: match system.open_migration() {
+            Some(_) => genesis.params.repair_notice_blocks,
+            None => genesis.params.notice_blocks,
+        },
+        sequence: system.ballots.sequence,
+        operators: genesis.operators.clone(),
+        threshold: quorum(genesis.operators.len()),
+        motions: motions.collect(),
+        pending: system.pending.as_ref().map(|it| pending(it, height, genesis)),
+        ended: system.ended.as_ref().map(|it| ended(it, genesis)),
+        migration: migration(app, state),
+        decisions,
+    }
+}
+
+fn pending(pending: &Pending, height: Height, genesis: &Genesis) -> api::PendingUpgrade {
+    let (ready, needed) = (pending.ready(), quorum(genesis.validators.len()));
+    let validators = genesis.validators.iter().map(|validator| {
+        let report = pending.reports.get(&validator.identity);
+        let obstacle = report.cloned().flatten();
+        api::ValidatorReadiness { identity: validator.identity, ready: report == Some(&None), obstacle }
+    });
+    api::PendingUpgrade {
+        sequence: pending.sequence,
+        terms: pending.upgrade,
+        stage: match pending.code_stored {
+            false => Stage::Authorized,
+            true if ready < needed => Stage::CodeStored,
+            true if height < pending.deadline => Stage::Ready,
+            true => Stage::LockedIn,
+        },
+        lock_height: pending.deadline,
+        ready,
+        needed,
+        validators: validators.collect(),
+    }
+}
+
+fn ended(ended: &Ended, genesis: &Genesis) -> api::EndedUpgrade {
+    let (ending, reason) = match &ended.ending {
+        Ending::Enacted => (api::Ending::Enacted, None),
+        Ending::Cancelled => (api::Ending::Cancelled, None),
+        Ending::Lapsed(reason) => (api::Ending::Lapsed, Some(reason.clone())),
+    };
+    let upgrade = pending(&ended.pending, ended.height.saturating_sub(1), genesis);
+    api::EndedUpgrade { ending, height: ended.height, reason, upgrade }
+}
+
+pub fn node(health: Health) -> api::NodeStatus {
+    let applied_height = health.header.map_or(0, |header| header.height);
+    api::NodeStatus {
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        condition: match health.unavailable {
+            None => Condition::Serving,
+            Some(Unavailable::Syncing) => Condition::Syncing,
+            Some(Unavailable::Stale) => Condition::Stale,
+            Some(Unavailable::Halted(_)) => Condition::Halted,
+        },
+        reason: health.unavailable.map(|reason| reason.to_string()),
+        identity: health.identity,
+        voting: health.voting,
+        applied_height,
+        lag_blocks: health.network_height.saturating_sub(applied_height),
+        since_last_block_ms: health.since_last_block.map(|time| time.as_millis() as u64),
+        over_budget_blocks: health.over_budget_blocks,
+        peers: health.peers,
+        pool_transactions: health.pool_transactions,
+        peak_rss_bytes: peak_rss_bytes(),
+        disk_bytes: health.disk_bytes,
+        free_bytes: health.free_bytes,
+    }
+}
+
+/// `getrusage` would not do: its figure survives `exec`, so a node would report its parent's peak.
+fn peak_rss_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    line.trim().strip_suffix(" kB")?.parse::<u64>().ok()?.checked_mul(1024)
+}
+
+pub fn work(work: Work) -> api::Work {
+    let milliseconds = |time: Duration| time.as_micros() as f64 / 1000.0;
+    api::Work {
+        sweep_ms: milliseconds(work.sweep),
+        signatures_ms: milliseconds(work.signatures),
+        execution_ms: milliseconds(work.execution),
+        commit_ms: milliseconds(work.commit),
+        total_ms: milliseconds(work.total()),
+        led: work.led,
+        catching_up: work.catching_up,
+    }
+}
+
+pub fn transaction(id: Hash, status: TransactionStatus) -> api::TransactionStatus {
+    use api::TransactionStatus as Body;
+    match status {
+        TransactionStatus::Succeeded { height } => Body::ran(id, height, Outcome::Succeeded),
+        TransactionStatus::Failed { height, error } => Body::ran(id, height, Outcome::Failed(error)),
+        TransactionStatus::Pending => Body::not_run(id, Fate::Pending),
+        TransactionStatus::Expired => Body::not_run(id, Fate::Expired),
+        TransactionStatus::Unknown => Body::not_run(id, Fate::Unknown),
+    }
+}
