@@ -4,7 +4,7 @@
 //! at or after F. The node's own history is pruned as usual, and reads fall back on these.
 
 use crate::{
-    Disks, History, Result, Retention,
+    Disks, Error, History, Result, Retention,
     snapshot::{Writer, is_finished},
 };
 use std::{
@@ -45,7 +45,8 @@ impl Archive {
     }
 
     fn attach(&mut self, height: Height, history: &History) -> Result<()> {
-        let kept = History::open(Disks::existing(&self.folder(height)).history, Retention::default())?;
+        let kept = History::open(Disks::existing(&self.folder(height)).history, Retention::default())
+            .map_err(Error::in_archive)?;
         history.attach(kept.clone());
         self.growing.push((height, kept));
         Ok(())
@@ -83,7 +84,7 @@ impl Archive {
 fn extend(start: Height, kept: &History, history: &History) -> Result<bool> {
     let mut last = kept.last().unwrap_or(start);
     loop {
-        let (header, seal, _) = kept.result(last)?;
+        let (header, seal, _) = kept.result(last).map_err(Error::in_archive)?;
         if last > start && seal.is_some() && !header.migration.phase.is_open() {
             return Ok(false);
         }

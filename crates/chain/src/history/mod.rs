@@ -176,15 +176,15 @@ impl History {
     }
 
     fn record(&self, height: Height, log: fn(&Shared) -> &Log) -> Result<Option<Vec<u8>>> {
-        let archives = self.0.archives.read().clone();
-        for history in [self].into_iter().chain(&archives) {
-            if history.0.headers.heights().contains(&height)
-                && let Some(bytes) = log(&history.0).read(height)?
-            {
-                return Ok(Some(bytes));
-            }
+        let read = |history: &Self| match history.0.headers.heights().contains(&height) {
+            true => log(&history.0).read(height),
+            false => Ok(None),
+        };
+        if let Some(bytes) = read(self)? {
+            return Ok(Some(bytes));
         }
-        Ok(None)
+        let archives = self.0.archives.read().clone();
+        archives.iter().find_map(|archive| read(archive).transpose()).transpose().map_err(Error::in_archive)
     }
 
     /// Adds the next block, durably.

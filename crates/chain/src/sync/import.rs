@@ -120,6 +120,8 @@ impl Peers {
             match running.next().await {
                 Some(Ok(())) => {}
                 Some(Err(retry @ Error::Retry(_))) => {
+                    // The chunks that are on their way are worth keeping.
+                    while running.next().await.is_some() {}
                     self.blocking(move |_| import.lock().abandon()).await?;
                     return Err(retry);
                 }

@@ -4,7 +4,7 @@ use super::{Request, Response};
 use crate::{Error, Result};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use stepwise_consensus::{Committee, Host};
 use stepwise_types::{Genesis, Header, Height, Seal};
 
@@ -14,8 +14,11 @@ pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a peer has for an answer of several megabytes.
 pub(super) const LONG_PATIENCE: Duration = Duration::from_secs(60);
 
-/// How long a question waits for one peer before it also goes to the next.
+/// The least time that a question waits for one peer before it also goes to the next.
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
+
+/// The latest answers whose median time can lengthen that wait.
+const TIMED_ANSWERS: usize = 15;
 
 /// The most peers that work on one question at a time.
 const HEDGED_PEERS: usize = 4;
@@ -101,7 +104,22 @@ struct Standing {
     strikes: Vec<u32>,
     /// Moves on with each question, to spread them over the peers in equal standing.
     turn: usize,
+    answer_times: VecDeque<Duration>,
     first_lie: Option<String>,
+}
+
+impl Standing {
+    /// On a slow link, asking twice would only slow it more. A few slow peers cannot move the median.
+    fn hedge_delay(&self) -> Duration {
+        let mut times = Vec::from(self.answer_times.clone());
+        times.sort_unstable();
+        times.get(times.len() / 2).map_or(HEDGE_DELAY, |&median| HEDGE_DELAY.max(3 * median))
+    }
+
+    fn note_answer(&mut self, time: Duration) {
+        self.answer_times.push_front(time);
+        self.answer_times.truncate(TIMED_ANSWERS);
+    }
 }
 
 impl Peers {
@@ -110,6 +128,7 @@ impl Peers {
         let committee = Committee::new(genesis).map_err(|error| Error::Refused(error.to_string()))?;
         let standing = Standing {
             strikes: vec![0; sources.len()],
+            answer_times: VecDeque::new(),
             first_lie: None,
             turn: usize::from(u16::from_le_bytes(host.random())),
         };
@@ -212,16 +231,18 @@ impl Peers {
                 && let Some(peer) = waiting.next()
             {
                 running.push(attempt(peer).map(move |result| (peer, result)));
-                asked.push(peer);
+                asked.push((peer, self.0.host.elapsed()));
             }
-            let Some(finished) = self.0.host.timeout(HEDGE_DELAY, running.next()).await else { continue };
+            let delay = self.0.standing.lock().hedge_delay();
+            let Some(finished) = self.0.host.timeout(delay, running.next()).await else { continue };
             let Some((peer, result)) = finished else { break };
             reason = self.judge(peer, &result);
-            let position = asked.iter().position(|&asked| asked == peer).unwrap_or(0);
-            asked.remove(position);
+            let position = asked.iter().position(|&(asked, _)| asked == peer).unwrap_or(0);
+            let (_, start) = asked.remove(position);
             match result {
                 Ok(answer) => {
-                    for &overtaken in &asked[..position] {
+                    self.0.standing.lock().note_answer(self.0.host.elapsed().saturating_sub(start));
+                    for &(overtaken, _) in &asked[..position] {
                         self.judge::<T>(overtaken, &Err(Miss::Failed(String::new())));
                     }
                     return Ok(Some(answer));

@@ -2,7 +2,7 @@
 
 use crate::fixture::{CHAIN, H, LAST, Machine, RUNTIMES, advance, assert_state};
 use std::path::Path;
-use stepwise_chain::{Data, Options, Retention, Snapshot};
+use stepwise_chain::{Data, Error, Options, Retention, Snapshot};
 use tempfile::TempDir;
 
 fn options(dir: &Path) -> Options {
@@ -32,6 +32,14 @@ fn an_archive_survives_pruning_restarts_and_a_discarded_state() {
     assert_archived(&data, dir.path());
     data.discard_state().unwrap();
     assert!(data.history().block(H).unwrap().is_some());
+}
+
+#[test]
+fn a_damaged_archive_is_no_reason_to_discard_the_state() {
+    let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 1));
+    advance(&machine.open_with(options(dir.path())).unwrap(), H + 1).unwrap();
+    std::fs::write(dir.path().join(format!("{}/history/bodies-{H:020}.log", H - 1)), "").unwrap();
+    assert!(matches!(machine.open_with(options(dir.path())), Err(Error::Fault(_))));
 }
 
 #[test]

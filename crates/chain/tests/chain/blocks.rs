@@ -1,9 +1,17 @@
 //! Fetching the tip and blocks from peers that lie, lag or say nothing.
 
 use crate::fixture::{
-    CHAIN, LARGE, LAST, Machine, advance, garbling, honest, peer, peers, silent, simulate, validators,
+    CHAIN, LARGE, LAST, Machine, advance, delayed, garbling, honest, peer, peers, silent, simulate,
+    validators,
 };
 use futures::TryStreamExt;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use stepwise_chain::{Error, Options, Peers, Request, Response, Retention, Sealed};
 use stepwise_consensus::{Committee, Keys};
 use stepwise_types::{Genesis, Height, receipts_hash};
@@ -64,6 +72,22 @@ fn a_silent_peer_costs_one_short_wait() {
         assert!((host.elapsed() - start).as_secs() < 5);
         assert!(matches!(follow(&peers(host, [silent(host, &data)]), 0).await, Err(Error::Retry(_))));
     });
+}
+
+#[test]
+fn a_slow_link_is_not_asked_for_everything_twice() {
+    let (data, requests) = (Machine::at(100).open().unwrap(), Arc::new(AtomicU64::new(0)));
+    simulate(0, async |host| {
+        let slow = |requests: Arc<AtomicU64>| {
+            let count = move |_: &Request, response| {
+                requests.fetch_add(1, Relaxed);
+                Some(response)
+            };
+            delayed(host, &data, Duration::from_secs(7), Box::new(count))
+        };
+        assert_eq!(follow(&peers(host, [(); 4].map(|()| slow(requests.clone()))), 0).await, Ok(100));
+    });
+    assert!(requests.load(Relaxed) < 120, "{requests:?} requests for 100 blocks");
 }
 
 #[test]

@@ -250,20 +250,22 @@ pub fn assert_state(state: &State, height: Height) {
 }
 
 /// Changes a peer's answer, or withholds it for ever.
-type Conduct = dyn Fn(&Request, Response) -> Option<Response> + Send + Sync;
+pub type Conduct = dyn Fn(&Request, Response) -> Option<Response> + Send + Sync;
 
 struct Peer {
     host: Host,
     server: Server,
+    delay: Duration,
     conduct: Box<Conduct>,
 }
 
 impl Source for Peer {
     fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
         async move {
-            self.host.sleep(Duration::from_millis(10)).await;
             let request = Request::decode(&encode(&request)).unwrap();
-            match (self.conduct)(&request, self.server.answer(&request, self.host.now()).unwrap()) {
+            let response = (self.conduct)(&request, self.server.answer(&request, self.host.now()).unwrap());
+            self.host.sleep(self.delay).await;
+            match response {
                 Some(response) => {
                     Response::decode(&encode(&response)).map_err(|error| SourceError(error.to_string()))
                 }
@@ -283,7 +285,11 @@ pub fn peer(
     data: &Data,
     conduct: impl Fn(&Request, Response) -> Option<Response> + Send + Sync + 'static,
 ) -> Arc<dyn Source> {
-    Arc::new(Peer { host: host.clone(), server: Server::new(data.clone()), conduct: Box::new(conduct) })
+    delayed(host, data, Duration::from_millis(10), Box::new(conduct))
+}
+
+pub fn delayed(host: &Host, data: &Data, delay: Duration, conduct: Box<Conduct>) -> Arc<dyn Source> {
+    Arc::new(Peer { host: host.clone(), server: Server::new(data.clone()), delay, conduct })
 }
 
 pub fn honest(host: &Host, data: &Data) -> Arc<dyn Source> {

@@ -19,9 +19,19 @@ fn history_files() {
         .unwrap()
         .into_iter()
         .map(|name| format!("{name} {}", Hash::of(&disk.read(&name).unwrap())));
-    assert_eq!(Vec::from_iter(files), ["A"]);
+    assert_eq!(
+        Vec::from_iter(files),
+        [
+            "bodies-00000000000000000001.log 9246a3a6fedd610d72d8c2df964a51fdb2e6d7784b86d618e282227278c5a1a3",
+            "headers-00000000000000000001.log a86503ddaff7ab77c19e3b7c2ededa3bca9a19b7200a679dcb96ca9e753ca823",
+            "receipts-00000000000000000001.log 0de6af6204674621033c9f2382493f1a2049550ed56020507c2661b64a86c6d0"
+        ]
+    );
     let first_body = &disk.read("bodies-00000000000000000001.log").unwrap()[..43];
-    assert_eq!(hex::encode(first_body), "B");
+    assert_eq!(
+        hex::encode(first_body),
+        "535748495354000101000000000000000f000000e72d6f5d7b3e7117010000000102000000010100000000"
+    );
 }
 
 #[test]
@@ -53,7 +63,7 @@ fn requests() {
         (Request::Window(7), "040700000000000000"),
         (Request::Piece { part: Part::Receipts, height: 7, index: 2 }, "0501070000000000000002000000"),
         (Request::Lease(Some(7)), "06010700000000000000"),
-        (Request::Chunk(7, id), "C"),
+        (Request::Chunk(7, id), "07070000000000000000000000000000"),
     ];
     for (request, expected) in requests {
         assert_eq!(hex::encode(encode(&request)), expected);
