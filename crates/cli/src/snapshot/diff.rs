@@ -1,0 +1,116 @@
+//! `snapshot diff`.
+
+use super::remote::{Nodes, persevere, read_genesis, served_genesis};
+use crate::output::{Exit, Output};
+use serde::Serialize;
+use std::{fmt, path::PathBuf};
+use stepwise_chain::{Difference, Disks, Peers};
+use stepwise_consensus::Host;
+use stepwise_engine::item::ENTRY_PREFIX_BYTES;
+use stepwise_state::Range;
+use stepwise_types::Height;
+use tokio::runtime::Runtime;
+
+#[derive(clap::Args)]
+pub struct Diff {
+    /// A node's home, or a snapshot. It is only read
+    #[arg(long, visible_alias = "snapshot", value_name = "DIR")]
+    home: PathBuf,
+    #[command(flatten)]
+    nodes: Nodes,
+    /// The most keys to list
+    #[arg(long, value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    limit: u32,
+}
+
+#[derive(Serialize)]
+struct Report {
+    local_height: Height,
+    node_height: Height,
+    complete: bool,
+    differences: Vec<Line>,
+}
+
+/// One differing key. Keys and values are hex.
+#[derive(Serialize)]
+struct Line {
+    kind: &'static str,
+    account: Option<String>,
+    /// An entry's sub-key, and otherwise the whole key.
+    key: String,
+    local: Option<String>,
+    node: Option<String>,
+}
+
+impl Diff {
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        let report = Runtime::new()?.block_on(self.compare())?;
+        output.print(&report, &report)?;
+        if !report.complete || !report.differences.is_empty() {
+            return Err(Exit::CheckFailed("the states differ".into()).into());
+        }
+        Ok(())
+    }
+
+    async fn compare(self) -> anyhow::Result<Report> {
+        let (tree, header) = Disks::peek(&self.home)?;
+        let chain_id = read_genesis(&self.home.join("genesis.json"))?.chain_id();
+        let sources = self.nodes.sources()?;
+        let peers = Peers::new(Host::current(), &served_genesis(&sources, Some(chain_id)).await?, sources)?;
+        let attempt = async || peers.differences(&tree, header.height, self.limit as usize).await;
+        let found = persevere(attempt).await?;
+        Ok(Report {
+            local_height: header.height,
+            node_height: found.height,
+            complete: found.is_complete,
+            differences: found.listed.into_iter().map(Line::of).collect(),
+        })
+    }
+}
+
+impl Line {
+    fn of(difference: Difference) -> Self {
+        let (kind, skipped) = match difference.range {
+            Range::Headers => ("header", 0),
+            Range::Entries => ("entry", ENTRY_PREFIX_BYTES),
+            Range::System => ("system", 0),
+        };
+        Self {
+            kind,
+            account: difference.account,
+            key: hex::encode(difference.key.get(skipped..).unwrap_or_default()),
+            local: difference.ours.map(hex::encode),
+            node: difference.theirs.map(hex::encode),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for line in &self.differences {
+            let how = match (&line.local, &line.node) {
+                (Some(_), Some(_)) => "differs",
+                (Some(_), None) => "only here",
+                (None, _) => "only there",
+            };
+            match &line.account {
+                Some(account) if line.kind == "header" => writeln!(f, "{how:<10}  account {account:?}")?,
+                Some(account) => writeln!(f, "{how:<10}  account {account:?}, entry {}", line.key)?,
+                None => writeln!(f, "{how:<10}  {} key {}", line.kind, line.key)?,
+            }
+        }
+        let (count, Self { local_height, node_height, .. }) = (self.differences.len(), self);
+        let more = if self.complete { "" } else { "More than " };
+        write!(
+            f,
+            "{more}{count} keys differ between height {local_height} here and height {node_height} there."
+        )?;
+        if local_height != node_height {
+            write!(
+                f,
+                "\nThe node has no state at height {local_height}, so this includes the blocks between."
+            )?;
+        }
+        Ok(())
+    }
+}

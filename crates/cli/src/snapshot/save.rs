@@ -1,0 +1,50 @@
+//! `snapshot save`.
+
+use super::{
+    Meter,
+    remote::{Anchor, Nodes, Trusted, persevere},
+    status::Summary,
+};
+use crate::output::Output;
+use serde::Serialize;
+use std::path::PathBuf;
+use stepwise_chain::{Peers, Transfer};
+use stepwise_consensus::Host;
+use stepwise_engine::Runtimes;
+use tokio::runtime::Runtime;
+
+#[derive(clap::Args)]
+pub struct Save {
+    #[command(flatten)]
+    nodes: Nodes,
+    /// The folder to write. If a save into it was interrupted, this one goes on from there
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[command(flatten)]
+    anchor: Anchor,
+}
+
+#[derive(Serialize)]
+struct Saved {
+    #[serde(flatten)]
+    summary: Summary,
+    trusted: Trusted,
+}
+
+impl Save {
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        let saved = Runtime::new()?.block_on(self.download())?;
+        output.print(&saved, format_args!("{}\ntrusted      {}", saved.summary, saved.trusted.describe()))
+    }
+
+    async fn download(self) -> anyhow::Result<Saved> {
+        let sources = self.nodes.sources()?;
+        let (genesis, trusted) = self.anchor.genesis(&sources).await?;
+        let peers = Peers::new(Host::current(), &genesis, sources)?;
+        let meter = Meter::new("downloading", 0);
+        let progress = |transfer: Transfer| meter.set(transfer.done_bytes, transfer.total_bytes);
+        let attempt = async || peers.save(&self.out, Runtimes::default(), &progress).await;
+        let snapshot = persevere(attempt).await?;
+        Ok(Saved { summary: Summary::of(&snapshot), trusted })
+    }
+}

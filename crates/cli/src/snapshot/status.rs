@@ -1,0 +1,120 @@
+//! `snapshot status`.
+
+use super::Meter;
+use crate::output::Output;
+use indicatif::{DecimalBytes, HumanCount};
+use serde::Serialize;
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+};
+use stepwise_chain::Snapshot;
+use stepwise_engine::Runtimes;
+use stepwise_state::Range;
+use stepwise_types::{Hash, Height, Layout, Progress};
+
+/// A snapshot's folder, with or without the flag that other commands use for it.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Folder {
+    /// The snapshot or genesis folder
+    #[arg(value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// The same, as an option
+    #[arg(long, value_name = "DIR")]
+    snapshot: Option<PathBuf>,
+}
+
+impl Folder {
+    /// Opens the snapshot and checks every page.
+    pub fn open_checked(&self) -> anyhow::Result<Snapshot> {
+        let dir: &Path = self.dir.as_ref().or(self.snapshot.as_ref()).expect("clap requires one");
+        let snapshot = Snapshot::open(dir, Runtimes::default())?;
+        let totals = [Range::Headers, Range::Entries, Range::System]
+            .map(|range| snapshot.state().tree().totals(range));
+        let meter = Meter::new("checking", totals.iter().map(|totals| totals.bytes).sum());
+        snapshot.check(&|bytes| meter.add(bytes))?;
+        Ok(snapshot)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Status {
+    #[command(flatten)]
+    folder: Folder,
+}
+
+impl Status {
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        let summary = Summary::of(&self.folder.open_checked()?);
+        output.print(&summary, format_args!("{summary}\nEvery page matches its hash."))
+    }
+}
+
+/// What a snapshot holds.
+#[derive(Serialize)]
+pub struct Summary {
+    chain_id: Hash,
+    height: Height,
+    state_root: Hash,
+    ledger_root: Hash,
+    code_hash: Hash,
+    layout: Layout,
+    migration: Progress,
+    /// With the one that holds the runtime's settings, if it has any.
+    headers: u64,
+    entries: u64,
+    disk_bytes: u64,
+    /// The block whose seal proves this state final.
+    sealed_at: Option<Height>,
+}
+
+impl Summary {
+    pub fn of(snapshot: &Snapshot) -> Self {
+        let (state, header) = (snapshot.state(), snapshot.state().header());
+        Self {
+            chain_id: *state.chain_id(),
+            height: header.height,
+            state_root: header.state_root(),
+            ledger_root: header.ledger_root,
+            code_hash: header.code_hash,
+            layout: state.system().layout,
+            migration: header.migration,
+            headers: state.tree().totals(Range::Headers).items,
+            entries: state.tree().totals(Range::Entries).items,
+            disk_bytes: snapshot.store().disk_bytes() + snapshot.history().disk_bytes(),
+            sealed_at: snapshot.finality().map(|sealed| sealed.header.height),
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Progress { phase, total, .. } = self.migration;
+        writeln!(f, "chain        {}", self.chain_id)?;
+        writeln!(f, "height       {}", self.height)?;
+        writeln!(f, "state root   {}", self.state_root)?;
+        writeln!(f, "ledger root  {}", self.ledger_root)?;
+        writeln!(f, "code         {} (layout {})", self.code_hash, self.layout)?;
+        match phase.is_open() {
+            true => writeln!(
+                f,
+                "migration    {phase}, {} of {} items",
+                HumanCount(self.migration.done()),
+                HumanCount(total)
+            )?,
+            false => writeln!(f, "migration    {phase}")?,
+        }
+        let (headers, entries) = (HumanCount(self.headers), HumanCount(self.entries));
+        writeln!(
+            f,
+            "content      {headers} headers, {entries} entries, {} on disk",
+            DecimalBytes(self.disk_bytes)
+        )?;
+        match self.sealed_at {
+            Some(height) => write!(f, "finality     sealed by the validators at height {height}"),
+            None if self.height == 0 => write!(f, "finality     genesis"),
+            None => write!(f, "finality     none: the folder holds no seal"),
+        }
+    }
+}
