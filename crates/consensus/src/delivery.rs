@@ -18,11 +18,14 @@ use tokio::sync::Notify;
 const KEEP_MS: u64 = 30_000;
 const KEEP_BLOCKS: (u64, u64) = (8, 64);
 
+/// A final block, and the way to say that it is applied.
+type Offer = (Arc<Block>, Exact);
+
 #[derive(Clone)]
 pub struct Delivery {
     shared: Arc<Shared>,
     /// The library waits for one block at a time, so a new one means that it gave up on the last.
-    offered: Arc<Mutex<Option<(Arc<Block>, Exact)>>>,
+    offered: Arc<Mutex<Option<Offer>>>,
     arrival: Arc<Notify>,
 }
 
@@ -34,40 +37,46 @@ impl Delivery {
     pub async fn run(self, app: Arc<dyn App>, marshal: Marshal) {
         let block_time_ms = self.shared.committee.params().block_time_ms.max(1);
         let keep = (KEEP_MS / block_time_ms).clamp(KEEP_BLOCKS.0, KEEP_BLOCKS.1);
+        let processed = marshal.get_processed().await.map_or(0, |processed| processed.height().get());
+        self.deliver_archived(processed, &*app, &marshal).await;
         loop {
             self.arrival.notified().await;
             let Some((block, acknowledgement)) = self.offered.lock().take() else { continue };
             let height = block.header.height;
-            self.deliver_through(block, &*app, &marshal).await;
+            let mut applied = self.shared.applied.subscribe();
+            while !self.deliver_archived(height.saturating_sub(1), &*app, &marshal).await {
+                // The node has to catch up by itself and raise the floor.
+                let _ = applied.changed().await;
+            }
+            if *applied.borrow() < height {
+                self.deliver(block, &*app, &marshal).await;
+            }
             acknowledgement.acknowledge();
             marshal.prune(Height::new(height.saturating_sub(keep)));
         }
     }
 
-    /// The library is ahead of a node whose state was restored from a backup. Its archive fills the
-    /// gap if it can. Otherwise we wait for the node to catch up and raise the floor.
-    async fn deliver_through(&self, last: Arc<Block>, app: &dyn App, marshal: &Marshal) {
-        let mut applied = self.shared.applied.subscribe();
+    /// The library is ahead of a node whose state was restored from a backup. Fills the gap up to
+    /// `last` from its archive, and says whether that was enough.
+    async fn deliver_archived(&self, last: u64, app: &dyn App, marshal: &Marshal) -> bool {
         loop {
-            let height = *applied.borrow_and_update() + 1;
-            let block = match height.cmp(&last.header.height) {
-                std::cmp::Ordering::Greater => return,
-                std::cmp::Ordering::Equal => Some(last.clone()),
-                std::cmp::Ordering::Less => {
-                    marshal.get_block(Height::new(height)).await.map(|coded| coded.inner().block.clone())
-                }
-            };
-            let Some(block) = block else {
-                let _ = applied.changed().await;
-                continue;
-            };
-            let seal = marshal.get_finalization(Height::new(height)).await.as_ref().map(to_seal);
-            if let Some(seal) = &seal {
-                self.shared.witness.lock().sealed(&block.header, seal);
+            let next = *self.shared.applied.borrow() + 1;
+            if next > last {
+                return true;
             }
-            app.finalized(block, seal).await;
-            self.shared.raise_applied(height);
+            let Some(coded) = marshal.get_block(Height::new(next)).await else { return false };
+            self.deliver(coded.inner().block.clone(), app, marshal).await;
         }
+    }
+
+    async fn deliver(&self, block: Arc<Block>, app: &dyn App, marshal: &Marshal) {
+        let height = block.header.height;
+        let seal = marshal.get_finalization(Height::new(height)).await.as_ref().map(to_seal);
+        if let Some(seal) = &seal {
+            self.shared.witness.lock().sealed(&block.header, seal);
+        }
+        app.finalized(block, seal).await;
+        self.shared.raise_applied(height);
     }
 }
 

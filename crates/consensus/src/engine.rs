@@ -30,7 +30,7 @@ use commonware_consensus::{
         self,
         config::{Floor, ForwardPolicy, SkipBudget, SkipPolicy},
         elector::RoundRobin,
-        types::Activity,
+        types::{Activity, Attributable},
     },
     types::{Epoch, FixedEpocher, ViewDelta},
 };
@@ -112,8 +112,11 @@ impl Parts {
         let channels = [channels.votes, channels.certificates, channels.certificate_repair];
         let simplex_task =
             context.child("simplex").spawn(|context| self.run_simplex(context, automaton, floor, channels));
-        watch_over(vec![("shard engine", shards_task), ("marshal", marshal_task), ("simplex", simplex_task)])
-            .await;
+        watch_over(
+            &context,
+            vec![("shard engine", shards_task), ("marshal", marshal_task), ("simplex", simplex_task)],
+        )
+        .await;
     }
 
     fn schemes(&self) -> Schemes {
@@ -287,7 +290,13 @@ impl Observer {
         if self.shared.pacer.enter(view, after_block) {
             self.shared.changed.notify_one();
             self.app.entered(view);
+            self.end_if_hopeless();
         }
+    }
+
+    fn end_if_hopeless(&self) {
+        let present = self.shared.roll_call.connected.lock().len() + 1;
+        self.shared.pacer.end_if_hopeless(present.saturating_sub(self.shared.committee.quorum()));
     }
 }
 
@@ -299,6 +308,10 @@ impl Reporter for Observer {
         match activity {
             Activity::Notarize(vote) => witness.lock().saw(Vote::Notarize(vote)),
             Activity::Finalize(vote) => witness.lock().saw(Vote::Finalize(vote)),
+            Activity::Nullify(vote) => {
+                pacer.gave_up(view, vote.signer().into());
+                self.end_if_hopeless();
+            }
             Activity::Notarization(certificate) => {
                 witness.lock().certified(Certificate::Notarization(certificate));
                 pacer.notarized(view);

@@ -162,3 +162,49 @@ impl BoundedBlock for Envelope {
         MAX_BLOCK_BYTES + OVERHEAD_BYTES
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_codec::{DecodeExt, Encode};
+    use commonware_cryptography::Signer;
+    use stepwise_types::encode;
+
+    /// What a peer would send, whether or not it is sound.
+    fn received(spoil: fn(&mut Header)) -> (Envelope, Result<Envelope, Error>) {
+        let zeros: Header = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
+        let parent = Envelope::genesis(zeros.clone(), ed25519::PrivateKey::from_seed(1).public_key());
+        let mut header =
+            Header { height: 1, parent: zeros.hash(), body_hash: Body::default().hash(), ..zeros };
+        spoil(&mut header);
+        let block = Block { header, body: Body::default() };
+        let sent = Envelope {
+            origin: parent.origin.clone(),
+            encoded: encode(&block).into(),
+            block: Arc::new(block),
+        };
+        (parent, Envelope::decode(sent.encode()))
+    }
+
+    #[test]
+    fn a_peers_block_must_match_its_header_and_follow_its_parent() {
+        let follows = |spoil| {
+            let (parent, child) = received(spoil);
+            child.ok().map(|child| child.follows(&parent))
+        };
+        assert_eq!(follows(|_| {}), Some(true));
+        assert_eq!(follows(|header| header.parent.0[0] ^= 1), Some(false));
+        assert_eq!(follows(|header| header.height = 2), Some(false));
+        assert_eq!(follows(|header| header.body_hash.0[0] ^= 1), None);
+        assert_eq!(follows(|header| header.height = EPOCH_BLOCKS - 1), None);
+    }
+
+    #[test]
+    fn the_digest_covers_the_header_and_the_origin() {
+        let envelope = received(|_| {}).1.unwrap();
+        assert_ne!(envelope.digest(), received(|header| header.weight = 1).1.unwrap().digest());
+        let mut moved = envelope.clone();
+        moved.origin.parent.0 = View::new(1);
+        assert_ne!(envelope.digest(), moved.digest());
+    }
+}

@@ -7,7 +7,7 @@ use rand::Rng;
 use std::{
     path::PathBuf,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     task::{self, Poll},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -53,8 +53,13 @@ impl Host {
             .with_worker_threads(config.threads.max(2))
             .with_connect_timeout(Duration::from_secs(2))
             .with_read_write_timeout(Duration::from_secs(3600));
-        commonware_runtime::tokio::Runner::new(config)
-            .start(|context| main(Self::new(Context::real(context))))
+        commonware_runtime::tokio::Runner::new(config).start(|context| async {
+            let context = Context::real(context);
+            let stopping = context.stopping().clone();
+            let output = main(Self::new(context)).await;
+            stopping.store(true, Ordering::SeqCst);
+            output
+        })
     }
 
     /// A host for a tool, on the caller's tokio runtime. It cannot start a [`crate::Network`].

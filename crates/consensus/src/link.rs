@@ -2,14 +2,15 @@
 
 use crate::{Committee, committee::to_public, envelope::Peer, runtime::Context};
 use bytes::Bytes;
-use commonware_p2p::{Message, Receiver, Recipients, Sender as _, authenticated::lookup};
-use commonware_runtime::IoBuf;
+use commonware_actor::{Feedback, Unreliable};
+use commonware_p2p::{
+    CheckedSender, LimitedSender, Message, Receiver, Recipients, Sender as _, authenticated::lookup,
+};
+use commonware_runtime::{IoBuf, IoBufs};
 use parking_lot::Mutex;
-use std::{convert::Infallible, num::NonZeroUsize, sync::Arc};
+use std::{convert::Infallible, num::NonZeroUsize, sync::Arc, time::SystemTime};
 use stepwise_types::PublicKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-
-pub(crate) type Sender = lookup::Sender<Peer, Context>;
 
 /// The node's channels. Each has its own quota and queue, so a flood on one leaves the others open.
 pub struct Links {
@@ -33,8 +34,8 @@ pub struct Link {
 }
 
 impl Link {
-    /// Queues a message. `false` means that it was dropped: it is too large, the quota is spent, or
-    /// `to` is no validator. Even after `true` it may be lost.
+    /// Queues a message. `false` means that it was dropped: it is too large, the quota is spent, too
+    /// much is waiting for `to`, or `to` is no validator. Even after `true` it may be lost.
     pub fn send(&self, to: PublicKey, message: Bytes) -> bool {
         let peer = self.committee.index(&to).and_then(|index| self.committee.peers().get(index));
         peer.is_some_and(|peer| self.transmit(Recipients::One(peer.clone()), message) > 0)
@@ -66,6 +67,74 @@ impl Link {
     /// The validators that were connected a moment ago, sorted.
     pub fn peers(&self) -> Vec<PublicKey> {
         self.connected.lock().clone()
+    }
+}
+
+type Wire = lookup::Sender<Peer, Context>;
+
+/// A channel's way out. It bounds the bytes that wait for each peer, so that one who asks for
+/// blocks and reads slowly cannot fill our memory. A broadcast is held once, and is not counted.
+#[derive(Clone)]
+pub(crate) struct Sender {
+    wire: Wire,
+    committee: Committee,
+    free_bytes: Arc<[Arc<Semaphore>]>,
+}
+
+pub(crate) struct Checked<'a> {
+    wire: <Wire as LimitedSender>::Checked<'a>,
+    free_bytes: Option<&'a Arc<Semaphore>>,
+}
+
+/// A message that gives its room back when the connection is done with it.
+struct Waiting {
+    message: IoBuf,
+    _room: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Waiting {
+    fn as_ref(&self) -> &[u8] {
+        self.message.as_ref()
+    }
+}
+
+impl Sender {
+    pub fn new(wire: Wire, committee: Committee, bytes_per_peer: usize) -> Self {
+        let free_bytes =
+            committee.members().iter().map(|_| Arc::new(Semaphore::new(bytes_per_peer))).collect();
+        Self { wire, committee, free_bytes }
+    }
+}
+
+impl LimitedSender for Sender {
+    type PublicKey = Peer;
+    type Checked<'a> = Checked<'a>;
+
+    fn check(&mut self, recipients: Recipients<Peer>) -> Result<Checked<'_>, SystemTime> {
+        let free_bytes = match &recipients {
+            Recipients::One(peer) => {
+                self.committee.index(&to_public(peer)).map(|index| &self.free_bytes[index])
+            }
+            Recipients::Some(_) | Recipients::All => None,
+        };
+        Ok(Checked { wire: self.wire.check(recipients)?, free_bytes })
+    }
+}
+
+impl CheckedSender for Checked<'_> {
+    type PublicKey = Peer;
+
+    fn recipients(&self) -> Vec<Peer> {
+        self.wire.recipients()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
+        let message = message.into();
+        let Some(free_bytes) = self.free_bytes else { return self.wire.send(message, priority) };
+        let Ok(_room) = free_bytes.clone().try_acquire_many_owned(message.len() as u32) else {
+            return Unreliable::Rejected;
+        };
+        self.wire.send(Bytes::from_owner(Waiting { message: message.coalesce(), _room }), priority)
     }
 }
 

@@ -24,7 +24,12 @@ use commonware_stream::{
 };
 use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 use stepwise_types::{Genesis, PublicKey, limits::MAX_BLOCK_BYTES};
 
 /// How far a peer's clock may be off. A handshake is safe against replay without its timestamp.
@@ -92,11 +97,13 @@ impl Network {
             committee: committee.clone(),
             connected: Arc::default(),
         };
+        // The library would buffer a "shard" as large as a whole block from every peer.
+        let shard_bytes = LARGE / (committee.faults() + 1) + SMALL;
         let channels = Channels {
             votes: builder.channel(0, 256, SMALL),
             certificates: builder.channel(1, 256, SMALL),
             certificate_repair: builder.channel(2, 64, SMALL),
-            shards: builder.channel(3, 128, LARGE),
+            shards: builder.channel(3, 128, shard_bytes),
             block_repair: builder.channel(4, 64, LARGE),
         };
         let roll_call = builder.link(5, 32, SMALL);
@@ -119,10 +126,10 @@ impl Network {
 
 /// Panics, which stops the host, when one of the library's actors ends. A node must not run on
 /// without it.
-pub(crate) async fn watch_over(actors: Vec<(&'static str, Handle<()>)>) {
+pub(crate) async fn watch_over(context: &Context, actors: Vec<(&'static str, Handle<()>)>) {
     let (names, handles): (Vec<_>, Vec<_>) = actors.into_iter().unzip();
     let (_, index, _) = futures::future::select_all(handles).await;
-    panic!("the consensus library's {} stopped", names[index]);
+    assert!(context.stopping().load(Ordering::SeqCst), "the consensus library's {} stopped", names[index]);
 }
 
 struct Builder {
@@ -140,8 +147,9 @@ impl Builder {
         let burst = (2048 / validators as u32).clamp(8, per_second.min(128));
         let quota = Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst));
         let (sender, receiver) = self.network.register(number, quota);
+        let sender = Sender::new(sender, self.committee.clone(), (2 * max_message_bytes).max(8 << 20));
         let max_messages = 2 * validators * burst as usize;
-        let inbox = Inbox::new(max_message_bytes, (8 * max_message_bytes).max(16 << 20), max_messages);
+        let inbox = Inbox::new(max_message_bytes, (8 * max_message_bytes).max(32 << 20), max_messages);
         let filler = inbox.clone();
         self.context.child("inbox").spawn(|_| filler.fill(receiver));
         (sender, inbox)
@@ -158,7 +166,9 @@ impl Builder {
         let quota = Quota::with_period(CENSUS_PERIOD / 2).expect("the period is not zero");
         let (mut census, _) = self.network.register(census_channel, quota);
         let network = self.network.start();
-        self.context.child("watch").spawn(|_| watch_over(vec![("network", network)]));
+        self.context
+            .child("watch")
+            .spawn(|context| async move { watch_over(&context, vec![("network", network)]).await });
         self.context.child("census").spawn(move |context| async move {
             loop {
                 let peers = census.check(Recipients::All).map(|all| all.recipients()).unwrap_or_default();

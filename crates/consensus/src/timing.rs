@@ -6,6 +6,7 @@
 use crate::{Committee, Host};
 use parking_lot::Mutex;
 use std::{
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -13,6 +14,10 @@ use tokio::sync::watch;
 
 /// Views may time out this often in a row before deadlines grow. Dead leaders do that too.
 const FREE_FAILURES: u32 = 2;
+
+/// How many hopeless views are ended early between two final blocks, so that a chain that cannot
+/// finalize does not race through views.
+const EARLY_ENDS: u32 = 8;
 
 /// Everything that follows from the block time, the budget and the number of validators.
 #[derive(Clone, Copy, Debug)]
@@ -139,6 +144,11 @@ struct Pace {
     /// When the next block is due.
     slot: Duration,
     failures: u32,
+    /// The highest view that is notarized, or that we have ended early.
+    decided: u64,
+    early_ends: u32,
+    /// Who has given up the current view or the next.
+    given_up: BTreeMap<u64, BTreeSet<usize>>,
 }
 
 impl Pacer {
@@ -162,6 +172,26 @@ impl Pacer {
 
     pub fn notarized(&self, view: u64) {
         self.began(view, Duration::ZERO);
+        let mut pace = self.pace.lock();
+        pace.decided = pace.decided.max(view);
+    }
+
+    pub fn gave_up(&self, view: u64, validator: usize) {
+        let mut pace = self.pace.lock();
+        if (pace.view..=pace.view + 1).contains(&view) {
+            pace.given_up.entry(view).or_default().insert(validator);
+        }
+    }
+
+    /// Ends the view if more validators have given it up than a quorum can `spare`.
+    pub fn end_if_hopeless(&self, spare: usize) {
+        let mut pace = self.pace.lock();
+        let hopeless = pace.given_up.get(&pace.view).is_some_and(|lost| lost.len() > spare);
+        if hopeless && pace.decided < pace.view && pace.early_ends < EARLY_ENDS {
+            pace.decided = pace.view;
+            pace.early_ends += 1;
+            self.expire();
+        }
     }
 
     fn began(&self, view: u64, ahead: Duration) {
@@ -172,6 +202,7 @@ impl Pacer {
     pub fn finalized(&self) {
         let mut pace = self.pace.lock();
         pace.failures = pace.failures.saturating_sub(1);
+        pace.early_ends = 0;
     }
 
     /// Sets the deadlines of `view`, which the library has just entered, unless it is an old one.
@@ -188,6 +219,7 @@ impl Pacer {
             pace.failures = pace.failures.saturating_add(1);
         }
         (pace.view, pace.entered) = (view, now);
+        pace.given_up = pace.given_up.split_off(&view);
         let allowed = pace.slot.saturating_sub(now).max(timeouts.build);
         let patience = timeouts.leader() * pace.failures.saturating_sub(FREE_FAILURES);
         self.clock.shift(timeouts.block_time.saturating_sub(allowed), patience);

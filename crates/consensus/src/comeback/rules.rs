@@ -69,7 +69,7 @@ pub struct Rules {
     through: Option<u64>,
     /// Whether the chain has stalled without us, so that the record has to be trusted.
     resumed: bool,
-    /// The last view that we were allowed to give up.
+    /// The view that the last permit let us give up.
     given_up: Option<u64>,
 }
 
@@ -163,11 +163,8 @@ impl Rules {
         let view = situation.view;
         let trusted =
             self.resumed && (complete_from..=through).contains(&view) && self.may_give_up(situation);
-        if trusted || (1..=MARGIN).contains(&view) {
-            self.given_up = Some(view);
-        }
-        let nullify = (trusted || view <= MARGIN).then_some(view).filter(|_| self.given_up == Some(view));
-        Permit { from: Some((through + 1).max(complete_from)), nullify }
+        self.given_up = (trusted || (1..=MARGIN).contains(&view)).then_some(view);
+        Permit { from: Some((through + 1).max(complete_from)), nullify: self.given_up }
     }
 
     /// Among f + 1 peers one is honest. Our own wait serves when they do not say so.
@@ -182,5 +179,75 @@ impl Rules {
         situation.view > situation.certified
             || self.given_up == Some(situation.view)
             || situation.view == situation.certified && situation.idle >= self.patience
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(10);
+    const CLOSED: Permit = Permit { from: None, nullify: None };
+    const AT_TIP: Situation =
+        Situation { now: Duration::ZERO, view: 21, idle: Duration::ZERO, certified: 20, caught_up: true };
+    const STALLED: Situation = Situation { idle: PATIENCE, ..AT_TIP };
+
+    fn ballot(view: u64) -> Ballot {
+        Ballot { view, finalize: true, proposal: Hash::default() }
+    }
+
+    /// One of seven validators, with this many answers from peers that have a record.
+    fn rules(complete_from: Option<u64>, answers: usize) -> Rules {
+        let mut rules =
+            Rules::new(7, PATIENCE, Memory { complete_from, finalized: 15, ballots: [ballot(16)].into() });
+        (0..answers).for_each(|peer| rules.reply(peer, Reply { informed: true, stuck_at: None }));
+        rules
+    }
+
+    #[test]
+    fn without_a_stall_the_bound_needs_a_quorum_of_others_that_remember() {
+        let mut rules = rules(Some(3), 4);
+        rules.reply(4, Reply { informed: false, stuck_at: None });
+        assert_eq!(rules.permit(&AT_TIP), CLOSED);
+        rules.reply(5, Reply { informed: true, stuck_at: None });
+        assert_eq!(rules.permit(&AT_TIP), Permit { from: Some(23), nullify: None });
+        assert_eq!(rules.permit(&Situation { view: 31, certified: 30, ..AT_TIP }).from, Some(23));
+    }
+
+    #[test]
+    fn f_liars_cannot_declare_a_stall() {
+        let mut rules = rules(Some(3), 5);
+        let stuck = Reply { informed: true, stuck_at: Some(Duration::ZERO) };
+        (0..2).for_each(|peer| rules.reply(peer, stuck));
+        assert_eq!(rules.permit(&AT_TIP).nullify, None);
+        rules.reply(2, stuck);
+        assert_eq!(rules.permit(&Situation { now: 2 * FRESH, ..AT_TIP }).nullify, None);
+        assert_eq!(rules.permit(&AT_TIP), Permit { from: Some(23), nullify: Some(21) });
+    }
+
+    #[test]
+    fn only_a_vote_that_the_record_should_hold_contradicts_it() {
+        let mut rules = rules(Some(3), 4);
+        rules.evidence(&ballot(15));
+        rules.evidence(&ballot(16));
+        assert_eq!(rules.permit(&STALLED).nullify, Some(21));
+        rules.evidence(&ballot(17));
+        assert_eq!((rules.permit(&STALLED), rules.complete_from()), (CLOSED, None));
+    }
+
+    #[test]
+    fn a_new_record_starts_above_the_bound_and_above_any_vote_shown() {
+        let mut rules = rules(None, 5);
+        rules.evidence(&ballot(25));
+        assert_eq!(rules.permit(&STALLED), Permit { from: Some(26), nullify: None });
+        assert_eq!(rules.complete_from(), Some(26));
+    }
+
+    #[test]
+    fn a_notarized_view_is_given_up_last_and_an_older_one_never() {
+        let mut rules = rules(Some(3), 5);
+        assert_eq!(rules.permit(&Situation { view: 19, ..STALLED }).nullify, None);
+        assert_eq!(rules.permit(&Situation { view: 20, ..AT_TIP }).nullify, None);
+        assert_eq!(rules.permit(&Situation { view: 20, ..STALLED }).nullify, Some(20));
     }
 }

@@ -17,7 +17,7 @@ use futures::{FutureExt, future::BoxFuture};
 use rand::{TryCryptoRng, TryRng};
 use std::{
     convert::Infallible,
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, atomic::AtomicBool},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -40,6 +40,7 @@ struct Settings {
     silence: Duration,
     view_clock: Option<Arc<ViewClock>>,
     in_voter: bool,
+    stopping: Arc<AtomicBool>,
 }
 
 /// Evaluates an expression on either backend's context.
@@ -69,7 +70,12 @@ impl Context {
     }
 
     fn new(backend: Backend) -> Self {
-        let settings = Settings { silence: Duration::from_secs(60), view_clock: None, in_voter: false };
+        let settings = Settings {
+            silence: Duration::from_secs(60),
+            view_clock: None,
+            in_voter: false,
+            stopping: Arc::default(),
+        };
         Self { backend, settings }
     }
 
@@ -83,6 +89,11 @@ impl Context {
     pub fn with_view_clock(mut self, clock: Arc<ViewClock>) -> Self {
         self.settings.view_clock = Some(clock);
         self
+    }
+
+    /// Set before the host ends its tasks, which it does in no particular order.
+    pub fn stopping(&self) -> &Arc<AtomicBool> {
+        &self.settings.stopping
     }
 
     pub fn boot(&self) -> Option<&Arc<sim::Boot>> {

@@ -1,5 +1,6 @@
 //! A simulated machine's consensus storage, which loses unsynced writes in a crash.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::BufMut;
 use commonware_runtime::{Clock, Error, IoBuf, IoBufsMut, deterministic};
 use parking_lot::Mutex;
@@ -18,7 +19,7 @@ const SYNC_TIME: Duration = Duration::from_millis(1);
 type Partitions<T> = BTreeMap<String, BTreeMap<Vec<u8>, T>>;
 
 /// What a machine's consensus storage durably held at one moment. The default is an empty disk.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct DiskImage(Partitions<Vec<u8>>);
 
 #[derive(Default)]

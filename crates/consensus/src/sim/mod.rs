@@ -124,7 +124,8 @@ impl Sim {
     }
 
     /// A new machine at the address of `original`, to run a second validator with the same keys.
-    /// A peer talks to one of the two at a time, so use a partition to say which.
+    /// A peer talks to one of the two at a time, so use a partition to say which. The twin
+    /// signs only once a quorum has answered it, so start it while the original is cut off.
     pub fn twin(&self, original: &Machine) -> Machine {
         Machine::new(&self.world, Some(original.address()))
     }

@@ -1,0 +1,102 @@
+//! Keys, committees and seals: what is refused, and the pinned bytes.
+
+use crate::{
+    cluster::{BLOCK_TIME, run},
+    toy,
+};
+use std::time::Duration;
+use stepwise_consensus::{Committee, Keys, sim::DiskImage};
+use stepwise_types::{Genesis, Hash, Header, Seal, encode};
+
+fn chain() -> (Vec<Keys>, Genesis) {
+    let keys = toy::keys(4);
+    let genesis = toy::genesis(&keys, Duration::from_secs(6));
+    (keys, genesis)
+}
+
+#[test]
+fn keys_survive_their_text_form_and_stay_out_of_logs() {
+    let keys = Keys::generate();
+    let text = keys.reveal();
+    assert_eq!(format!("{text}\n").parse::<Keys>().unwrap().validator(), keys.validator());
+    assert!(text.split(' ').skip(1).all(|secret| !format!("{keys:?}").contains(secret)));
+    for bad in ["", &text[1..], &text[..text.len() - 2], &format!("{text} 00")] {
+        assert!(bad.parse::<Keys>().unwrap_err().to_string().starts_with("not a validator key"));
+    }
+}
+
+#[test]
+fn a_committee_refuses_keys_without_their_own_proof() {
+    let refusal = |spoil: fn(&mut Genesis)| {
+        let (_, mut genesis) = chain();
+        spoil(&mut genesis);
+        Committee::new(&genesis).err().unwrap().to_string()
+    };
+    assert!(refusal(|genesis| genesis.validators.truncate(3)).contains("needs 4 to"));
+    assert!(refusal(|genesis| genesis.validators[1] = genesis.validators[0].clone()).contains("share a key"));
+    assert!(refusal(|genesis| genesis.validators[1].vote_key.clear()).contains("vote key"));
+    let swapped =
+        refusal(|genesis| genesis.validators[1].possession = genesis.validators[0].possession.clone());
+    assert!(swapped.contains("proof of possession"));
+    let stolen =
+        refusal(|genesis| genesis.validators[1].identity = Keys::from_seed([9; 32]).identity.public());
+    assert!(stolen.contains("proof of possession"));
+    // The point at infinity would verify its own proof, and add nothing to a sum.
+    let infinite = refusal(|genesis| {
+        let infinity = |length: usize| [vec![0xc0], vec![0; length - 1]].concat();
+        (genesis.validators[1].vote_key, genesis.validators[1].possession) = (infinity(96), infinity(48));
+    });
+    assert!(infinite.contains("vote key"));
+}
+
+#[test]
+fn a_seal_holds_for_one_header_on_one_chain() {
+    let (keys, genesis) = chain();
+    let committee = Committee::new(&genesis).unwrap();
+    let header = Header { height: 9, ..toy::first_header(&genesis) };
+    let seal = committee.seal(&keys[..3], &header).unwrap();
+    assert!(committee.verify(&header, &seal));
+    assert!(committee.seal(&keys[..2], &header).is_err());
+    assert!(!committee.verify(&Header { weight: 1, ..header.clone() }, &seal));
+    let other_chain = Committee::new(&toy::genesis(&keys, Duration::from_secs(5))).unwrap();
+    assert!(!other_chain.verify(&header, &seal));
+    for index in 0..seal.0.len() {
+        let mut flipped = seal.clone();
+        flipped.0[index] ^= 1;
+        assert!(!committee.verify(&header, &flipped), "byte {index}");
+        assert!(!committee.verify(&header, &Seal(seal.0[..index].to_vec())));
+    }
+    assert!(!committee.verify(&header, &Seal([&seal.0[..], &[0]].concat())));
+}
+
+#[test]
+fn keys_and_seals_are_pinned() {
+    let (keys, genesis) = chain();
+    assert_eq!(
+        Hash::of(keys[0].reveal().as_bytes()).to_string(),
+        "d779eab694915e78d26fe95e4ee106eb8e1cd49ca4cfe706e62337a044edcb25"
+    );
+    assert_eq!(
+        Hash::of(&encode(&genesis.validators)).to_string(),
+        "029306c064dc55bd7aa72470e20f86ab2f83a9780a59922bc6ac001a19e85b31"
+    );
+    let seal = Committee::new(&genesis).unwrap().seal(&keys[..3], &toy::first_header(&genesis)).unwrap();
+    assert_eq!(
+        (seal.0.len(), Hash::of(&seal.0).to_string().as_str()),
+        (161, "7243b89609bbdca1affae0aaf38a91a2ca08950d39483ee0bc9bb83f0ff21220")
+    );
+}
+
+/// The file holds the consensus storage of three validators that lost power after two blocks. They
+/// can only go on if they still read their blocks, seals and vote records. Never write it again.
+#[test]
+fn storage_of_the_first_format_still_opens() {
+    let images: Vec<DiskImage> = borsh::from_slice(include_bytes!("storage-v1.bin")).unwrap();
+    run(2, 4, BLOCK_TIME, async |cluster| {
+        cluster.nodes.iter().zip(&images).for_each(|(node, image)| node.machine.restore_disk(image));
+        cluster.start(0..3);
+        cluster.advance(4).await;
+        let second = cluster.nodes[0].ledger.lock()[1].block.header.hash();
+        assert_eq!(second.to_string(), "e9877693de0bc80e8d7830f2f3a41a9d04e6d7a2ad03b2b17c490cb9783cd485");
+    });
+}

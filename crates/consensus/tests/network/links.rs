@@ -1,0 +1,69 @@
+//! The node's own channels, and what starting a network refuses.
+
+use crate::toy;
+use bytes::Bytes;
+use std::{collections::BTreeMap, time::Duration};
+use stepwise_consensus::{Keys, Links, Network, sim};
+use stepwise_types::limits::MAX_BLOCK_BYTES;
+
+#[test]
+fn links_carry_a_whole_block_and_refuse_more() {
+    sim::run(1, |sim| async move {
+        let keys = toy::keys(4);
+        let genesis = toy::genesis(&keys, Duration::from_secs(6));
+        let machines: Vec<_> = keys.iter().map(|_| sim.machine()).collect();
+        let identity = |index: usize| keys[index].identity.public();
+        let peers = (0..4).map(|index| (identity(index), machines[index].address().to_string())).collect();
+        let mut links: Vec<Links> = Vec::new();
+        for (machine, keys) in machines.iter().zip(&keys).take(2) {
+            links.push(
+                Network::start(&machine.boot(), keys, &genesis, machine.address(), &peers).await.unwrap().1,
+            );
+        }
+        sim.host().sleep(Duration::from_secs(3)).await;
+        assert_eq!(links[0].sync.peers(), [identity(1)]);
+
+        let block = Bytes::from(vec![7; MAX_BLOCK_BYTES]);
+        assert!(links[0].sync.send(identity(1), block.clone()));
+        assert!(links[1].sync.recv().await == (identity(0), block.clone()));
+        assert!(!links[0].sync.send(identity(1), vec![0; links[0].sync.max_bytes() + 1].into()));
+        assert!(!links[0].transactions.send(identity(1), block.clone()));
+        assert!(!links[0].pace.send(Keys::from_seed([99; 32]).identity.public(), Bytes::new()));
+
+        // Only two such messages may wait for one peer.
+        assert_eq!((0..5).filter(|_| links[0].sync.send(identity(1), block.clone())).count(), 2);
+        sim.host().sleep(Duration::from_secs(1)).await;
+        assert!(links[0].sync.send(identity(1), block));
+
+        // A spent quota and an unread queue on one link leave the others open.
+        let sent = (0..1000)
+            .filter(|_| links[0].transactions.send(identity(1), Bytes::from_static(b"flood")))
+            .count();
+        assert_eq!(sent, 64);
+        assert!(links[0].governance.send(identity(1), Bytes::from_static(b"repair")));
+        assert_eq!(links[1].governance.recv().await.1, b"repair"[..]);
+    });
+}
+
+#[test]
+fn bad_settings_get_a_clear_error() {
+    sim::run(2, |sim| async move {
+        let keys = toy::keys(4);
+        let genesis = toy::genesis(&keys, Duration::from_secs(6));
+        let stranger = Keys::from_seed([99; 32]);
+        let machine = sim.machine();
+        let host = machine.boot();
+        let refusal = async |keys: &Keys, peers: &BTreeMap<_, _>| {
+            Network::start(&host, keys, &genesis, machine.address(), peers).await.err().unwrap().to_string()
+        };
+        let mut peers: BTreeMap<_, _> =
+            keys.iter().map(|keys| (keys.identity.public(), "node.test:1".to_owned())).collect();
+        assert!(refusal(&stranger, &peers).await.contains("are not a validator's"));
+        peers.insert(keys[1].identity.public(), "node.test".to_owned());
+        assert!(refusal(&keys[0], &peers).await.contains("is not host:port"));
+        peers.remove(&keys[1].identity.public());
+        assert!(refusal(&keys[0], &peers).await.contains("no address for validator"));
+        peers.insert(stranger.identity.public(), "node.test:1".to_owned());
+        assert!(refusal(&keys[0], &peers).await.contains("is not a validator in this genesis"));
+    });
+}

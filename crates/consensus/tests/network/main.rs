@@ -1,0 +1,10 @@
+//! Whole networks of toy nodes, simulated and over TCP.
+
+mod cluster;
+mod coming_back;
+mod formats;
+mod links;
+mod random_faults;
+mod steady;
+mod tcp;
+mod toy;

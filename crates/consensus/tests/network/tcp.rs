@@ -1,0 +1,87 @@
+//! The real runtime: loopback TCP, files and fsync.
+
+use crate::toy::{self, Behaviour, Ledger, Toy};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    net::{SocketAddr, TcpListener},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+use stepwise_consensus::{Host, HostConfig, Network};
+use stepwise_types::{PublicKey, limits::MAX_TRANSACTIONS_BYTES};
+
+fn config(directory: &Path) -> HostConfig {
+    HostConfig { directory: directory.to_owned(), threads: 2 }
+}
+
+fn free_addresses() -> Vec<SocketAddr> {
+    let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    listeners.iter().map(|listener| listener.local_addr().unwrap()).collect()
+}
+
+fn peers(addresses: &[SocketAddr]) -> BTreeMap<PublicKey, String> {
+    let names = addresses.iter().map(|address| format!("localhost:{}", address.port()));
+    toy::keys(4).iter().map(|keys| keys.identity.public()).zip(names).collect()
+}
+
+/// Runs four validators, each on its own runtime, until all have applied `height`.
+fn run_to(height: usize, body_bytes: usize, directory: &Path, ledgers: &[Ledger]) {
+    let (keys, addresses) = (toy::keys(4), &free_addresses());
+    let genesis = &toy::genesis(&keys, Duration::from_millis(200));
+    std::thread::scope(|scope| {
+        for (index, keys) in keys.into_iter().enumerate() {
+            scope.spawn(move || {
+                Host::run(config(&directory.join(index.to_string())), |host| async move {
+                    let behaviour = Arc::new(Mutex::new(Behaviour { body_bytes, ..Behaviour::default() }));
+                    let (genesis, ledger) = (genesis.clone(), ledgers[index].clone());
+                    let toy =
+                        Toy { host: host.clone(), keys, genesis, ledger, behaviour, voter: Arc::default() };
+                    host.spawn("toy", toy.run(addresses[index], peers(addresses)));
+                    let done = async {
+                        while ledgers.iter().any(|ledger| ledger.lock().len() < height) {
+                            host.sleep(Duration::from_millis(20)).await;
+                        }
+                    };
+                    host.timeout(Duration::from_secs(600), done).await.expect("the chain is stuck");
+                });
+            });
+        }
+    });
+}
+
+#[test]
+fn a_chain_runs_over_tcp_restarts_from_its_files_and_carries_the_largest_block() {
+    let directory = tempfile::tempdir().unwrap();
+    let ledgers = [(); 4].map(|()| Ledger::default());
+    run_to(6, 1 << 20, directory.path(), &ledgers);
+    let largest = MAX_TRANSACTIONS_BYTES - 200;
+    let height = ledgers.iter().map(|ledger| ledger.lock().len()).max().unwrap() + 2;
+    run_to(height, largest, directory.path(), &ledgers);
+    let last = ledgers[0].lock()[height - 1].block.clone();
+    assert_eq!(last.body.transactions[0].call.len(), largest);
+    assert!(ledgers.iter().all(|ledger| ledger.lock()[height - 1].block == last));
+}
+
+#[test]
+fn a_taken_port_is_an_error() {
+    let (directory, keys) = (tempfile::tempdir().unwrap(), toy::keys(4));
+    let genesis = toy::genesis(&keys, Duration::from_secs(6));
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = taken.local_addr().unwrap();
+    let error = Host::run(config(directory.path()), |host| async move {
+        Network::start(&host, &keys[0], &genesis, address, &peers(&[address; 4])).await.err().unwrap()
+    });
+    assert!(error.to_string().starts_with("cannot listen on 127.0.0.1:"));
+}
+
+#[test]
+#[should_panic(expected = "planted")]
+fn a_panic_in_work_that_nobody_awaits_ends_the_host() {
+    let directory = tempfile::tempdir().unwrap();
+    Host::run(config(directory.path()), |host| async move {
+        drop(host.blocking(|| panic!("planted")));
+        host.sleep(Duration::from_secs(600)).await;
+    });
+}

@@ -1,0 +1,218 @@
+//! A toy node: its state is a running hash of the bodies, and it fetches missed blocks from peers.
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+use stepwise_consensus::{Ancestors, App, Floor, Host, Keys, Link, Network, Voter};
+use stepwise_types::{
+    Block, Body, Genesis, Hash, Header, Height, Nonce, Params, Progress, PublicKey, Seal, Signature,
+    Transaction, encode,
+};
+
+/// Keys in the order in which their holders lead.
+pub fn keys(count: usize) -> Vec<Keys> {
+    let mut keys: Vec<_> = (0..count).map(|index| Keys::from_seed([index as u8; 32])).collect();
+    keys.sort_by_key(|keys| keys.identity.public());
+    keys
+}
+
+pub fn genesis(keys: &[Keys], block_time: Duration) -> Genesis {
+    Genesis {
+        ledger_root: Hash::default(),
+        code_hash: Hash::default(),
+        members: Vec::new(),
+        operators: Vec::new(),
+        validators: keys.iter().map(Keys::validator).collect(),
+        params: Params {
+            block_time_ms: block_time.as_millis() as u64,
+            budget_ms: block_time.as_millis() as u64 / 3,
+            block_weight: 4,
+            step_weight: 1,
+            notice_blocks: 2,
+            repair_notice_blocks: 2,
+            lead_blocks: 1,
+            epoch_blocks: 1 << 40,
+        },
+    }
+}
+
+pub fn first_header(genesis: &Genesis) -> Header {
+    Header {
+        height: 0,
+        parent: genesis.chain_id(),
+        time_ms: 0,
+        sweep_steps: 0,
+        body_hash: Hash::default(),
+        receipts_hash: Hash::default(),
+        system_root: Hash::default(),
+        ledger_root: Hash::default(),
+        code_hash: Hash::default(),
+        weight: 0,
+        migration: Progress::default(),
+    }
+}
+
+/// A final block as a node stores it.
+#[derive(Clone)]
+pub struct Entry {
+    pub block: Arc<Block>,
+    pub seal: Option<Seal>,
+    /// On the node's steady clock.
+    pub applied_at: Duration,
+}
+
+/// A node's durable blocks, from height 1.
+pub type Ledger = Arc<Mutex<Vec<Entry>>>;
+
+/// A way to spoil one's own proposals.
+pub type Tamper = fn(&mut Block);
+
+#[derive(Clone, Default)]
+pub struct Behaviour {
+    /// How long building or checking a block takes.
+    pub work: Duration,
+    pub body_bytes: usize,
+    pub tamper: Option<Tamper>,
+    /// Never says that it has caught up.
+    pub lagging: bool,
+}
+
+#[derive(Clone)]
+pub struct Toy {
+    pub host: Host,
+    pub keys: Keys,
+    pub genesis: Genesis,
+    pub ledger: Ledger,
+    pub behaviour: Arc<Mutex<Behaviour>>,
+    pub voter: Arc<Mutex<Option<Voter>>>,
+}
+
+fn root(parent: &Header, body: &Body) -> Hash {
+    Hash::of_parts(&[&parent.ledger_root.0, &body.hash().0])
+}
+
+impl Toy {
+    pub fn height(&self) -> Height {
+        self.ledger.lock().len() as Height
+    }
+
+    pub async fn run(self, listen: SocketAddr, peers: BTreeMap<PublicKey, String>) {
+        let (network, links) =
+            Network::start(&self.host, &self.keys, &self.genesis, listen, &peers).await.unwrap();
+        let floor = self
+            .ledger
+            .lock()
+            .iter()
+            .rev()
+            .find_map(|entry| Some(Floor::Sealed(entry.block.header.clone(), entry.seal.clone()?)));
+        let floor = floor.unwrap_or(Floor::Genesis(first_header(&self.genesis)));
+        let voter = network.vote(Arc::new(self.clone()), floor).await.unwrap();
+        *self.voter.lock() = Some(voter.clone());
+        self.host.spawn("sync", self.clone().sync(links.sync.clone(), voter.clone()));
+        let mut behind = false;
+        loop {
+            let tip = voter.status().tip;
+            let was_behind = std::mem::replace(&mut behind, tip > Some(self.height()));
+            if behind && was_behind {
+                links.sync.broadcast(encode(&(self.height() + 1, None::<()>)).into());
+            } else if tip.is_some() && !behind && !self.behaviour.lock().lagging {
+                voter.caught_up();
+            }
+            self.host.sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    /// Answers requests for a height, and applies the answers to its own. Toy peers do not lie here.
+    async fn sync(self, link: Link, voter: Voter) {
+        loop {
+            let (peer, message) = link.recv().await;
+            match borsh::from_slice::<(Height, Option<(Block, Option<Seal>)>)>(&message).unwrap() {
+                (height, None) => {
+                    if let Some(entry) = self.ledger.lock().get(height as usize - 1) {
+                        link.send(peer, encode(&(height, Some((&*entry.block, &entry.seal)))).into());
+                    }
+                }
+                (height, Some((block, seal))) if height == self.height() + 1 => {
+                    self.apply(Arc::new(block.clone()), seal.clone());
+                    seal.into_iter().for_each(|seal| voter.raise_floor(block.header.clone(), seal));
+                    link.send(peer, encode(&(height + 1, None::<()>)).into());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn apply(&self, block: Arc<Block>, seal: Option<Seal>) {
+        let mut ledger = self.ledger.lock();
+        let index = block.header.height as usize - 1;
+        assert!(index <= ledger.len(), "block {} skips a height", block.header.height);
+        match ledger.get(index) {
+            Some(held) => assert_eq!(held.block.header, block.header, "two final blocks at one height"),
+            None => {
+                let parent =
+                    ledger.last().map_or(first_header(&self.genesis), |last| last.block.header.clone());
+                assert_eq!(block.header.parent, parent.hash());
+                assert_eq!(block.header.ledger_root, root(&parent, &block.body), "an invalid block is final");
+                ledger.push(Entry { block, seal, applied_at: self.host.elapsed() });
+            }
+        }
+    }
+
+    async fn parent(&self, mut ancestors: Ancestors) -> Header {
+        ancestors.next().await.map_or_else(|| first_header(&self.genesis), |block| block.header.clone())
+    }
+
+    async fn wait_for(&self, time_ms: u64) {
+        self.host.sleep_until(UNIX_EPOCH + Duration::from_millis(time_ms)).await;
+    }
+}
+
+impl App for Toy {
+    fn propose(&self, ancestors: Ancestors, parent_hash: Hash) -> BoxFuture<'_, Option<Block>> {
+        Box::pin(async move {
+            let (parent, behaviour) = (self.parent(ancestors).await, self.behaviour.lock().clone());
+            assert_eq!(parent.hash(), parent_hash);
+            self.host.sleep(behaviour.work).await;
+            let transaction = Transaction {
+                signer: self.keys.identity.public(),
+                expires: 0,
+                nonce: Nonce(self.host.random()),
+                call: "x".repeat(behaviour.body_bytes),
+                signature: Signature::default(),
+            };
+            let body = Body { governance: Vec::new(), transactions: vec![transaction] };
+            let header = Header {
+                height: parent.height + 1,
+                parent: parent_hash,
+                time_ms: (parent.time_ms + self.genesis.params.block_time_ms).max(self.host.now_ms()),
+                body_hash: body.hash(),
+                ledger_root: root(&parent, &body),
+                ..parent
+            };
+            self.wait_for(header.time_ms).await;
+            let mut block = Block { header, body };
+            behaviour.tamper.inspect(|tamper| tamper(&mut block));
+            Some(block)
+        })
+    }
+
+    fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
+        Box::pin(async move {
+            let (parent, work) = (self.parent(ancestors).await, self.behaviour.lock().work);
+            self.wait_for(block.header.time_ms).await;
+            self.host.sleep(work).await;
+            block.header.ledger_root == root(&parent, &block.body)
+        })
+    }
+
+    fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
+        Box::pin(async move { self.apply(block, seal) })
+    }
+
+    fn entered(&self, _: u64) {}
+}
