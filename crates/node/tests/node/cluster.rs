@@ -1,0 +1,338 @@
+//! Four validators, and a client that keeps its own books.
+
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+use stepwise_chain::{Data, Disks, Options, Request, Response, Snapshot, Source, SourceError};
+use stepwise_consensus::{
+    Host, Keys, Network,
+    sim::{self, Sim},
+};
+use stepwise_engine::{Runtimes, State, item};
+use stepwise_node::{Node, Role, Storage, TransactionStatus, Upstream, Validator};
+use stepwise_state::{MemDisk, Range};
+use stepwise_types::{
+    Genesis, Hash, Height, Nonce, Params, Phase, SecretKey, Transaction,
+    governance::{Action, Ceiling, Message, Motion, Upgrade},
+};
+use tempfile::TempDir;
+
+const V1: &[u8] = include_bytes!("../../../../runtimes/dist/marrow-v1.wasm");
+const V2: &[u8] = include_bytes!("../../../../runtimes/dist/marrow-v2.wasm");
+
+pub const BLOCK_TIME: Duration = Duration::from_secs(2);
+pub const ACCOUNTS: u64 = 400;
+pub const BALANCE: u64 = 1_000_000;
+
+static RUNTIMES: LazyLock<Runtimes> = LazyLock::new(Runtimes::default);
+
+pub fn member() -> SecretKey {
+    SecretKey::from_seed([1; 32])
+}
+
+pub fn operators() -> [SecretKey; 2] {
+    [2, 3].map(|seed| SecretKey::from_seed([seed; 32]))
+}
+
+pub fn keys() -> [Keys; 4] {
+    [4, 5, 6, 7].map(|seed| Keys::from_seed([seed; 32]))
+}
+
+/// Accounts "a0" to "a399".
+pub fn genesis_folder() -> (TempDir, Snapshot) {
+    let dir = TempDir::new().unwrap();
+    let writer = Snapshot::create(dir.path()).unwrap();
+    let mut instance = RUNTIMES.compile(V1).unwrap().instance().unwrap();
+    let mut headers = BTreeMap::new();
+    for id in (0..ACCOUNTS).map(|index| format!("a{index}")) {
+        let row = json!({"account": id, "owner": member().public(), "balance": BALANCE});
+        let body = instance.import(None, &row.to_string()).unwrap().result.unwrap().header;
+        headers.insert(item::account_key(&id).0.to_vec(), Some(item::header_value(1, 0, &id, &body)));
+    }
+    let tree = writer.store().empty().apply(Range::Headers, headers.into_iter().collect()).unwrap();
+    let genesis = Genesis {
+        ledger_root: tree.ledger_root(),
+        code_hash: Hash::of(V1),
+        members: vec![member().public()],
+        operators: Vec::new(),
+        validators: Vec::new(),
+        params: Params::for_devnet(BLOCK_TIME, 1),
+    };
+    writer.finish(&State::genesis(RUNTIMES.clone(), tree, &genesis, V1).unwrap()).unwrap();
+    let snapshot = Snapshot::open(dir.path(), RUNTIMES.clone()).unwrap();
+    (dir, snapshot)
+}
+
+/// A node's simulated disks.
+#[derive(Clone, Default)]
+pub struct Folders {
+    pub home: MemDisk,
+    pub state: MemDisk,
+    pub history: MemDisk,
+}
+
+impl Folders {
+    pub fn copy(&self) -> Self {
+        Self { home: self.home.copy(), state: self.state.copy(), history: self.history.copy() }
+    }
+
+    pub fn storage(&self) -> Storage {
+        let disks = Disks { state: Arc::new(self.state.clone()), history: Arc::new(self.history.clone()) };
+        Storage { home: Arc::new(self.home.clone()), disks, options: Options::default() }
+    }
+}
+
+/// One machine. As in a real process, a run that ends is started again.
+pub struct Site {
+    pub machine: sim::Machine,
+    pub folders: Folders,
+    running: Arc<Mutex<Option<Node>>>,
+    has_ended: Arc<Mutex<bool>>,
+}
+
+pub struct Cluster {
+    pub sim: Sim,
+    pub genesis: Genesis,
+    /// Four validators, then any followers.
+    pub sites: Vec<Site>,
+    /// Every transfer that a node accepted. Each moves one cent from "a0" to "a1".
+    pub accepted: Vec<Transaction>,
+    nonce: u128,
+}
+
+/// Runs a test on four serving validators, and checks at the end that nothing went wrong.
+pub fn simulate(seed: u64, test: impl AsyncFnOnce(&mut Cluster)) -> String {
+    let (_dir, snapshot) = genesis_folder();
+    let genesis = Genesis {
+        operators: operators().map(|key| key.public()).into(),
+        validators: keys().map(|keys| keys.validator()).into(),
+        ..snapshot.genesis().clone()
+    };
+    let seeded = Folders::default();
+    Data::open(seeded.storage().disks, &genesis, RUNTIMES.clone(), Options::default())
+        .unwrap()
+        .found(&snapshot)
+        .unwrap();
+    sim::run(seed, |sim| async move {
+        let mut cluster = Cluster { sim, genesis, sites: Vec::new(), accepted: Vec::new(), nonce: 0 };
+        for _ in 0..4 {
+            cluster.add(seeded.copy());
+        }
+        for index in 0..4 {
+            cluster.start(index).await;
+        }
+        cluster.reach(2, &[0, 1, 2, 3]).await;
+        test(&mut cluster).await;
+        assert_eq!(cluster.sim.double_votes(), []);
+        cluster.sim.fingerprint()
+    })
+}
+
+impl Cluster {
+    pub fn add(&mut self, folders: Folders) -> usize {
+        let site =
+            Site { machine: self.sim.machine(), folders, running: Arc::default(), has_ended: Arc::default() };
+        self.sites.push(site);
+        self.sites.len() - 1
+    }
+
+    pub fn host(&self) -> &Host {
+        self.sim.host()
+    }
+
+    pub fn node(&self, index: usize) -> Node {
+        self.sites[index].running.lock().clone().expect("the node runs")
+    }
+
+    pub async fn start(&self, index: usize) {
+        let site = &self.sites[index];
+        let (host, keys) = (site.machine.boot(), keys().get(index).cloned());
+        let identity = keys.as_ref().map(|keys| keys.identity.public());
+        let node = Node::new(host.clone(), self.genesis.clone(), identity, site.folders.storage());
+        let role = match keys {
+            Some(keys) => {
+                let validators = self.genesis.validators.iter().zip(&self.sites);
+                let peers = validators
+                    .map(|(peer, site)| (peer.identity, site.machine.address().to_string()))
+                    .collect();
+                let (network, links) =
+                    Network::start(&host, &keys, &self.genesis, site.machine.address(), &peers)
+                        .await
+                        .unwrap();
+                Role::Validator(Box::new(Validator { keys, network, links }))
+            }
+            None => Role::Follower(
+                self.sites[..2].iter().map(|site| Arc::new(Direct(site.running.clone())) as _).collect(),
+            ),
+        };
+        *site.running.lock() = Some(node.clone());
+        let has_ended = site.has_ended.clone();
+        host.spawn("node", async move {
+            node.run(role).await;
+            *has_ended.lock() = true;
+        });
+    }
+
+    /// Cuts the power, which loses unsynced writes.
+    pub async fn crash(&self, index: usize) {
+        let site = &self.sites[index];
+        site.running.lock().take();
+        site.machine.crash().await;
+        for disk in [&site.folders.home, &site.folders.state, &site.folders.history] {
+            disk.crash(u64::from_le_bytes(self.host().random()));
+        }
+    }
+
+    pub async fn pass(&self, time: Duration) {
+        let end = self.host().elapsed() + time;
+        while self.host().elapsed() < end {
+            self.host().sleep(Duration::from_millis(50)).await;
+            for (index, site) in self.sites.iter().enumerate() {
+                if std::mem::take(&mut *site.has_ended.lock()) {
+                    self.crash(index).await;
+                    self.start(index).await;
+                }
+            }
+        }
+    }
+
+    /// Waits for up to five simulated minutes.
+    pub async fn until(&self, what: &str, holds: impl Fn() -> bool) {
+        for _ in 0..6000 {
+            if holds() {
+                return;
+            }
+            self.pass(Duration::from_millis(50)).await;
+        }
+        let health: Vec<_> =
+            self.sites.iter().map(|site| site.running.lock().as_ref().map(Node::health)).collect();
+        panic!("never {what}: {health:#?}");
+    }
+
+    /// The height at which a node serves, if it does.
+    pub fn height(&self, index: usize) -> Option<Height> {
+        Some(self.node(index).serving().ok()?.height())
+    }
+
+    pub async fn reach(&self, height: Height, nodes: &[usize]) {
+        let what = format!("reached {height} on {nodes:?}");
+        self.until(&what, || nodes.iter().all(|&index| self.height(index) >= Some(height))).await;
+    }
+
+    pub fn sign(&mut self, expires: Height, call: Value) -> Transaction {
+        self.nonce += 1;
+        let nonce = Nonce(self.nonce.to_be_bytes());
+        Transaction::sign(&self.genesis.chain_id(), &member(), expires, nonce, call.to_string())
+    }
+
+    /// Sends a transfer to a node that serves.
+    pub async fn pay(&mut self, index: usize) -> Hash {
+        let transaction = self.sign(self.height(index).unwrap() + 90, transfer("a0", "a1", 1));
+        self.accepted.push(transaction.clone());
+        self.node(index).submit(vec![transaction]).await.remove(0).unwrap()
+    }
+
+    /// Sends transfers to `nodes` in turn, until each has moved on by `blocks`.
+    pub async fn traffic(&mut self, blocks: u64, nodes: &[usize]) {
+        let first = self.height(nodes[0]).unwrap();
+        for turn in 0..600 {
+            if nodes.iter().all(|&index| self.height(index) >= Some(first + blocks)) {
+                return;
+            }
+            self.pay(nodes[turn % nodes.len()]).await;
+            self.pass(BLOCK_TIME / 5).await;
+        }
+        panic!("the chain does not move");
+    }
+
+    /// Has the operators upgrade to v2, fifty items a block, and gives the enactment height.
+    pub async fn upgrade(&self) -> Height {
+        let (node, height) = (self.node(0), self.height(0).unwrap() + 9);
+        let ceiling = Ceiling { steps: None, items: Some(50) };
+        let action = Action::Upgrade(Upgrade {
+            code_hash: Hash::of(V2),
+            height,
+            layout: 2,
+            ceiling,
+            skip_trial: false,
+        });
+        let motion = Motion { chain_id: node.chain_id(), sequence: 0, expires: height, action };
+        for (index, key) in operators().iter().enumerate() {
+            self.node(index).govern(Message::Approval(motion.approve(key))).await.unwrap();
+        }
+        self.until("authorized", || node.serving().unwrap().system().pending.is_some()).await;
+        node.govern(Message::Upload(V2.to_vec())).await.unwrap();
+        height
+    }
+
+    pub fn phase(&self, index: usize) -> Option<Phase> {
+        Some(self.node(index).serving().ok()?.header().migration.phase)
+    }
+
+    /// Checks that these nodes agree, and that each accepted transfer ran exactly once.
+    pub async fn settle(&self, nodes: &[usize]) {
+        self.reach(0, nodes).await;
+        let height = nodes.iter().filter_map(|&index| self.height(index)).max().unwrap() + 3;
+        self.reach(height, nodes).await;
+        let header = |index| self.node(index).history().unwrap().header(height).unwrap();
+        for &index in nodes {
+            assert_eq!(header(index), header(nodes[0]));
+            for transaction in &self.accepted {
+                let status = self.node(index).transaction(&transaction.id(&self.genesis.chain_id()));
+                assert!(
+                    matches!(status, Ok(TransactionStatus::Succeeded { .. })),
+                    "node {index}: {status:?}"
+                );
+            }
+            assert_eq!(self.balance(index, "a1").await, Some(BALANCE + self.accepted.len() as u64));
+        }
+    }
+
+    pub async fn balance(&self, index: usize, account: &str) -> Option<u64> {
+        let (_, answer) =
+            self.node(index).query(json!({"account": {"account": account}}).to_string()).await.ok()?;
+        Some(serde_json::from_str::<Value>(&answer).unwrap()["balance"].as_str().unwrap().parse().unwrap())
+    }
+}
+
+pub fn transfer(from: &str, to: &str, amount: u64) -> Value {
+    json!({"transfer": {"from": from, "to": to, "amount": amount.to_string()}})
+}
+
+/// An upstream node, called directly.
+struct Direct(Arc<Mutex<Option<Node>>>);
+
+impl Direct {
+    fn node(&self) -> Result<Node, SourceError> {
+        self.0.lock().clone().ok_or_else(|| SourceError("it is off".to_owned()))
+    }
+}
+
+impl Source for Direct {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        async move { Ok(self.node()?.answer(request).await) }.boxed()
+    }
+
+    fn name(&self) -> String {
+        "upstream".to_owned()
+    }
+}
+
+impl Upstream for Direct {
+    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
+        async move {
+            self.node()?.submit(transactions).await;
+            Ok(())
+        }
+        .boxed()
+    }
+
+    fn govern(&self, message: Message) -> BoxFuture<'_, Result<(), SourceError>> {
+        async move { self.node()?.govern(message).await.map(drop).map_err(|error| SourceError(error.to_string())) }.boxed()
+    }
+}

@@ -1,0 +1,6 @@
+//! Whole clusters of the real node, on simulated clocks, links and disks.
+
+mod cluster;
+mod faults;
+mod home;
+mod serving;

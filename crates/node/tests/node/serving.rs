@@ -1,0 +1,98 @@
+//! What clients see while nothing fails.
+
+use crate::cluster::{ACCOUNTS, BLOCK_TIME, Folders, simulate, transfer};
+use stepwise_engine::Rejection;
+use stepwise_node::{Refused, TransactionStatus};
+use stepwise_types::{Hash, Phase};
+
+const ALL: &[usize] = &[0, 1, 2, 3];
+
+#[test]
+fn a_transfer_makes_the_very_next_block_from_any_node() {
+    simulate(1, async |cluster| {
+        for turn in 0..8 {
+            let height = cluster.height(0).unwrap() + 1;
+            cluster.reach(height, ALL).await;
+            cluster.pass(BLOCK_TIME / 2).await;
+            let node = cluster.node(turn / 2);
+            let id = cluster.pay(turn / 2).await;
+            assert_eq!(node.transaction(&id), Ok(TransactionStatus::Pending));
+            cluster.reach(height + 1, ALL).await;
+            assert_eq!(node.transaction(&id), Ok(TransactionStatus::Succeeded { height: height + 1 }));
+        }
+        let history = cluster.node(0).history().unwrap();
+        let stamp = |height| history.header(height).unwrap().unwrap().time_ms;
+        assert!((3..16).all(|height| stamp(height + 1) - stamp(height) >= BLOCK_TIME.as_millis() as u64));
+        cluster.settle(ALL).await;
+    });
+}
+
+#[test]
+fn a_repeat_is_accepted_and_runs_once_even_after_its_expiry() {
+    simulate(2, async |cluster| {
+        let expires = cluster.height(0).unwrap() + 3;
+        let transaction = cluster.sign(expires, transfer("a0", "a1", 1));
+        let overdraft = cluster.sign(expires, transfer("a2", "a1", u64::from(u32::MAX)));
+        let late = cluster.sign(expires, transfer("a0", "a1", 1));
+        let id = transaction.id(&cluster.genesis.chain_id());
+        cluster.accepted.push(transaction.clone());
+        let failing = cluster.node(0).submit(vec![overdraft]).await.remove(0).unwrap();
+        for height in expires - 3..expires + 3 {
+            cluster.reach(height, ALL).await;
+            for &index in ALL {
+                assert_eq!(cluster.node(index).submit(vec![transaction.clone()]).await, [Ok(id)]);
+            }
+        }
+        let mut forged = transaction;
+        forged.signature.0[0] ^= 1;
+        let verdicts = cluster.node(1).submit(vec![late, forged]).await;
+        assert!(matches!(
+            verdicts[..],
+            [Err(Refused::Invalid(Rejection::Expired { .. })), Err(Refused::Invalid(_))]
+        ));
+        assert!(matches!(cluster.node(3).transaction(&failing), Ok(TransactionStatus::Failed { .. })));
+        assert_eq!(cluster.node(3).transaction(&Hash::default()), Ok(TransactionStatus::Unknown));
+        cluster.settle(ALL).await;
+    });
+}
+
+#[test]
+fn a_transaction_that_reaches_no_leader_in_time_ends_as_expired() {
+    simulate(3, async |cluster| {
+        let height = cluster.height(0).unwrap();
+        let transaction = cluster.sign(height + 2, transfer("a0", "a1", 1));
+        let machines: Vec<_> = cluster.sites.iter().map(|site| site.machine.clone()).collect();
+        cluster.sim.partition(&machines[..1], &machines[1..]);
+        let id = cluster.node(0).submit(vec![transaction]).await.remove(0).unwrap();
+        cluster.reach(height + 3, &[1, 2, 3]).await;
+        cluster.sim.heal();
+        cluster.settle(ALL).await;
+        assert_eq!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Expired));
+    });
+}
+
+#[test]
+fn an_upgrade_runs_under_traffic_and_a_follower_keeps_up() {
+    simulate(4, async |cluster| {
+        let follower = cluster.add(Folders::default());
+        cluster.start(follower).await;
+        let enactment = cluster.upgrade().await;
+        cluster.reach(0, &[follower]).await;
+        let everyone = [0, 1, 2, 3, follower];
+        cluster.traffic(enactment + ACCOUNTS / 50 + 1 - cluster.height(0).unwrap(), &everyone).await;
+        cluster.settle(&everyone).await;
+
+        let history = cluster.node(follower).history().unwrap();
+        let phase = |height| history.header(height).unwrap().unwrap().migration.phase;
+        assert_eq!([phase(enactment - 1), phase(enactment)], [Phase::None, Phase::Migrating]);
+        assert_eq!(phase(enactment + ACCOUNTS / 50), Phase::Finished);
+        let state = cluster.node(0).serving().unwrap();
+        assert_eq!(state.system().ended.as_ref().unwrap().pending.ready(), 4);
+    });
+}
+
+#[test]
+fn a_seed_replays_a_run() {
+    let run = || simulate(5, async |cluster| cluster.traffic(3, ALL).await);
+    assert_eq!(run(), run());
+}
