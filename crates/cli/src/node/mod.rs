@@ -1,10 +1,35 @@
-//! The command that runs a node.
+//! The commands that set up and run a node.
+
+mod process;
+mod setup;
+mod upstream;
 
 use crate::output::Output;
+use anyhow::Context;
+use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Run a validator or a follower, or set one up
+    Node(Node),
+}
 
-pub fn run(command: Command, _output: Output) -> anyhow::Result<()> {
-    match command {}
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Node {
+    /// The node's folder
+    #[arg(long, env = "STEPWISE_HOME", required = true, value_name = "DIR")]
+    home: Option<PathBuf>,
+    /// Stop when standard input is closed
+    #[arg(long, hide = true)]
+    stop_with_stdin: bool,
+    #[command(subcommand)]
+    setup: Option<setup::Command>,
+}
+
+pub fn run(Command::Node(node): Command, output: Output) -> anyhow::Result<()> {
+    match node.setup {
+        Some(command) => setup::run(command, output),
+        None => process::run(&node.home.context("--home is required")?, node.stop_with_stdin, output),
+    }
 }

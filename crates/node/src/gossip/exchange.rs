@@ -98,6 +98,10 @@ impl Source for Peer {
     fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
         async move {
             let Exchange { link, next_number, asked } = &*self.exchange;
+            // The link would drop the request silently, and the caller would wait out its timeout.
+            if link.peers().binary_search(&self.identity).is_err() {
+                return Err(SourceError("it is not connected".to_owned()));
+            }
             let number = next_number.fetch_add(1, Ordering::Relaxed);
             let (sender, answer) = oneshot::channel();
             {
@@ -106,7 +110,7 @@ impl Source for Peer {
                 asked.insert((self.identity, number), sender);
             }
             if !link.send(self.identity, encode(&Envelope::Request(number, encode(&request))).into()) {
-                return Err(SourceError("not connected".to_owned()));
+                return Err(SourceError("the quota for it is spent".to_owned()));
             }
             let bytes = answer.await.map_err(|error| SourceError(error.to_string()))?;
             Response::decode(&bytes).map_err(|error| SourceError(error.to_string()))

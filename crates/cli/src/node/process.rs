@@ -1,0 +1,119 @@
+//! The process around a node: limits, logs, signals, and starting again after a fault.
+
+use super::upstream::Http;
+use crate::output::Output;
+use anyhow::Context;
+use serde_json::json;
+use std::{
+    env,
+    io::{self, IsTerminal},
+    os::unix::process::CommandExt,
+    panic,
+    path::Path,
+    process::{self, Command},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+use stepwise_client::Client;
+use stepwise_consensus::{Host, HostConfig, Network};
+use stepwise_node::{MIN_FREE_BYTES, Node, Role, Upstream, Validator, home::Home};
+use stepwise_state::{Disk, OsDisk};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+    sync::oneshot,
+};
+use tracing_subscriber::EnvFilter;
+
+/// The most threads for sockets, votes and erasure coding.
+const ASYNC_THREADS: usize = 8;
+
+pub fn run(dir: &Path, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
+    let home = Home::open(dir)?;
+    let _lock = home.lock()?;
+    let filter = EnvFilter::try_from_env("STEPWISE_LOG").unwrap_or_else(|_| "error,stepwise=info".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        // A log on a full disk must not stop the node.
+        .log_internal_errors(false)
+        .init();
+    rayon::ThreadPoolBuilder::new().num_threads(home.config().threads).build_global()?;
+    stop_on_panic(&home);
+
+    let threads = rayon::current_num_threads().min(ASYNC_THREADS);
+    Host::run(HostConfig { directory: home.consensus_dir(), threads }, async |host| {
+        let node = Node::new(host.clone(), home.genesis().clone(), home.identity(), home.storage()?);
+        let api = home.config().api;
+        let listener = TcpListener::bind(api).await.with_context(|| format!("cannot listen on {api}"))?;
+        let stopped = stop_requested(stop_with_stdin)?;
+        let role = role(&host, &home).await?;
+        tracing::info!(%api, chain = %node.chain_id(), "started");
+        let server = tokio::spawn(stepwise_server::serve(node.clone(), listener));
+        let runner = tokio::spawn({
+            let node = node.clone();
+            async move { node.run(role).await }
+        });
+        tokio::select! {
+            () = stopped => {}
+            result = server => result?.context("the HTTP server stopped")?,
+            _ = runner => return Err(start_again()).context("starting again after a fault"),
+        }
+        tracing::info!("stopped");
+        let height = *node.heights().borrow();
+        output.print(&json!({ "height": height }), format_args!("stopped at height {height}"))?;
+        // Every answer and vote was durable before it left, so there is nothing to flush or wait for.
+        process::exit(0)
+    })
+}
+
+async fn role(host: &Host, home: &Home) -> anyhow::Result<Role> {
+    let config = home.config();
+    let Some(keys) = home.keys().cloned() else {
+        let connect = |url: &String| Ok(Arc::new(Http(Client::new(url)?)) as Arc<dyn Upstream>);
+        return Ok(Role::Follower(config.upstream.iter().map(connect).collect::<anyhow::Result<_>>()?));
+    };
+    let (network, links) = Network::start(host, &keys, home.genesis(), config.listen, &config.peers).await?;
+    Ok(Role::Validator(Box::new(Validator { keys, network, links })))
+}
+
+fn stop_requested(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (closed, stdin_closed) = oneshot::channel();
+    if with_stdin {
+        thread::spawn(move || closed.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    }
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+            Ok(_) = stdin_closed => {}
+        }
+    })
+}
+
+/// A panic is a bug, and aborts. The exception is a full disk, at which the consensus library panics:
+/// the next run waits for room.
+fn stop_on_panic(home: &Home) {
+    let (report, disks) = (panic::take_hook(), [home.dir(), &home.consensus_dir()].map(OsDisk::new));
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if disks.iter().any(|disk| disk.free_bytes().is_ok_and(|free| free < MIN_FREE_BYTES)) {
+            thread::sleep(Duration::from_secs(1));
+            tracing::error!(error = %start_again(), "could not start again");
+        }
+        process::abort();
+    }));
+}
+
+/// Replaces this process with a new run of the same command, under the same process id.
+fn start_again() -> io::Error {
+    tracing::info!("starting again");
+    let mut arguments = env::args_os();
+    match arguments.next() {
+        Some(program) => Command::new(program).args(arguments).exec(),
+        None => io::ErrorKind::NotFound.into(),
+    }
+}
