@@ -8,7 +8,7 @@ pub use config::Config;
 pub use founding::{Site, found};
 pub use lock::{Lock, running_pid};
 
-use crate::Storage;
+use crate::{Storage, life::remove_record};
 use std::{
     fmt::Display,
     fs::{self, File, OpenOptions},
@@ -107,6 +107,11 @@ impl Home {
         let seeded =
             if snapshot.state().height() == 0 { data.found(snapshot) } else { data.restore(snapshot, false) };
         seeded.map(drop).map_err(at(&self.dir))
+    }
+
+    /// Removes the record of a halt, so that the next start neither stays halted nor drops the state.
+    pub fn forget_halt(&self) -> Result<(), HomeError> {
+        remove_record(&OsDisk::new(&self.dir)).map_err(at(&self.dir))
     }
 
     /// The folder.

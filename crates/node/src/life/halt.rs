@@ -2,7 +2,8 @@
 
 use crate::{Halt, Node, Unavailable};
 use serde::{Deserialize, Serialize};
-use std::{io::ErrorKind, time::Duration};
+use std::{io, time::Duration};
+use stepwise_state::Disk;
 
 /// The record's name in the home.
 const FILE: &str = "halted.json";
@@ -23,6 +24,14 @@ pub struct Record {
     in_a_row: u32,
     #[serde(flatten)]
     pub halt: Halt,
+}
+
+/// Removes the record from a home, if it has one.
+pub fn remove_record(home: &dyn Disk) -> io::Result<()> {
+    match home.remove(FILE) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| home.sync()),
+    }
 }
 
 impl Node {
@@ -69,16 +78,6 @@ impl Node {
             tracing::warn!(%error, "could not write {FILE}");
         }
         FIRST_PAUSE.saturating_mul(2u32.saturating_pow(earlier)).min(MAX_PAUSE)
-    }
-
-    pub(super) fn remove_record(&self) {
-        let home = &self.storage.home;
-        match home.remove(FILE).and_then(|()| home.sync()) {
-            Err(error) if error.kind() != ErrorKind::NotFound => {
-                tracing::warn!(%error, "could not remove {FILE}")
-            }
-            _ => {}
-        }
     }
 
     /// Stays halted while the disk is full.

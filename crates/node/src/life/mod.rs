@@ -5,7 +5,7 @@
 mod catch_up;
 mod halt;
 
-pub use halt::MIN_FREE_BYTES;
+pub use halt::{MIN_FREE_BYTES, remove_record};
 
 use crate::{Halt, Node, Upstream, gossip::Exchange};
 use std::{
@@ -191,7 +191,9 @@ impl Node {
         while self.serving().is_err() && heights.changed().await.is_ok() {}
         let recovered = *heights.borrow() + RECOVERED_BLOCKS;
         drop(heights.wait_for(|&height| height >= recovered).await);
-        self.blocking(Node::remove_record).await;
+        if let Err(error) = self.blocking(|node| remove_record(&*node.storage.home)).await {
+            tracing::warn!(%error, "could not remove the record of the last halt");
+        }
         pending().await
     }
 }
