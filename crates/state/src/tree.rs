@@ -13,7 +13,7 @@ use crate::{
     store::space::Cleaning,
     trie::{
         Trie,
-        link::{Heat, Link},
+        link::Link,
         tidy::Cursor,
         walk::{Items, Walk},
     },
@@ -36,15 +36,8 @@ pub struct Tree {
 impl Tree {
     /// The value of `key`.
     pub fn get(&self, range: Range, key: &[u8]) -> Result<Option<Bytes>> {
-        let mut next = self.top(range).clone();
-        while let Some(link) = next {
-            if range.is_page(link.summary.totals) {
-                let page = link.page(Heat::Hot)?;
-                return Ok(Reader::new(&page).find(key).map(|value| page.slice_ref(value)));
-            }
-            next = link.child_covering(key)?;
-        }
-        Ok(None)
+        let page = self.top(range).as_ref().map_or(Ok(None), |top| top.page_for(range, key))?;
+        Ok(page.and_then(|page| Reader::new(&page).find(key).map(|value| page.slice_ref(value))))
     }
 
     /// The items from `from` on, in key order. The iterator ends after a fault.

@@ -3,12 +3,18 @@
 use std::{
     fs::{self, File, OpenOptions},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
+    thread,
 };
 
+use parking_lot::Mutex;
+
 use super::{Disk, DiskFile, DiskLock};
+
+/// Freeing a removed file of this size takes some tens of milliseconds.
+const SLOW_CLOSE_BYTES: u64 = 128 << 20;
 
 /// A folder on the real file system.
 #[derive(Clone, Debug)]
@@ -35,7 +41,8 @@ impl OsDisk {
 
     fn open_with(&self, name: &str, options: &OpenOptions) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.folder.join(name);
-        Ok(Arc::new(options.open(&path).map_err(|error| naming(&path, error))?))
+        let file = options.open(&path).map_err(|error| naming(&path, error))?;
+        Ok(Arc::new(OsFile { file: Some(file), writing: Mutex::new(()) }))
     }
 
     fn open_folder(&self) -> io::Result<File> {
@@ -101,24 +108,52 @@ impl Disk for OsDisk {
     }
 }
 
-impl DiskFile for File {
+struct OsFile {
+    /// `None` only while it is being dropped.
+    file: Option<File>,
+    /// The kernel runs one buffered write per file at a time, and the others would spin meanwhile.
+    writing: Mutex<()>,
+}
+
+impl OsFile {
+    fn file(&self) -> &File {
+        self.file.as_ref().expect("the file is open")
+    }
+}
+
+impl DiskFile for OsFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file().metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        self.file().read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        let _writing = self.writing.lock();
+        self.file().write_all_at(bytes, offset)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
+        self.file().set_len(size)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file().sync_data()
+    }
+}
+
+impl Drop for OsFile {
+    /// Closing the last handle of a removed file frees its blocks, which is slow for a large one.
+    /// Another thread does that, so that it delays no block and no read.
+    fn drop(&mut self) {
+        let is_slow = |file: &mut File| {
+            file.metadata().is_ok_and(|file| file.nlink() == 0 && file.len() >= SLOW_CLOSE_BYTES)
+        };
+        if let Some(file) = self.file.take_if(is_slow) {
+            // Without a thread the file is closed here.
+            let _ = thread::Builder::new().name("close-file".into()).spawn(move || drop(file));
+        }
     }
 }

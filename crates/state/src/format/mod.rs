@@ -89,7 +89,7 @@ pub fn check_item(previous: &[u8], key: &[u8], value: &[u8]) -> Result<()> {
         format!("a key has {} bytes, and must have 1 to {MAX_KEY_BYTES}", key.len())
     } else if value.len() > MAX_VALUE_BYTES {
         format!("a value has {} bytes, and may have {MAX_VALUE_BYTES} at most", value.len())
-    } else if key <= previous {
+    } else if !previous.is_empty() && key <= previous {
         format!("keys must ascend, but {} follows {}", hex::encode(key), hex::encode(previous))
     } else {
         return Ok(());

@@ -29,6 +29,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The next key and value.
+    #[inline]
     pub fn next_item(&mut self) -> Option<(&[u8], &'a [u8])> {
         let [shared, added] = varint::take_array(&mut self.rest)?.map(usize::from);
         let value_bytes = usize::try_from(varint::take(&mut self.rest)?).ok()?;
@@ -57,6 +58,7 @@ pub struct Batch {
 
 impl Batch {
     /// Adds an item at the end.
+    #[inline]
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
         self.starts.push((self.bytes.len(), self.bytes.len() + key.len()));
         self.bytes.extend_from_slice(key);

@@ -22,7 +22,8 @@ pub fn bit_at(key: &[u8], position: u16) -> bool {
 
 /// How many leading bytes two keys share.
 pub fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
-    a.iter().zip(b).take_while(|(a, b)| a == b).count()
+    let words = 8 * a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0).take_while(|(a, b)| a == b).count();
+    words + a[words..].iter().zip(&b[words..]).take_while(|(a, b)| a == b).count()
 }
 
 /// The position of the first bit in which two keys differ, or `u16::MAX` if there is none.
@@ -95,7 +96,8 @@ impl Prefix {
 
     /// Whether every key that this prefix covers is below `key`.
     pub fn is_below(&self, key: &[u8]) -> bool {
-        self.lowest() < key && !self.covers(key)
+        let position = first_difference(&self.lowest, key);
+        position < self.bits && bit_at(key, position)
     }
 
     /// Whether every key that this prefix covers is below every key that `other` does.
@@ -116,11 +118,22 @@ impl Prefix {
     }
 
     /// Takes a prefix that this node wrote off the front of `input`.
+    #[inline]
     pub fn take(input: &mut &[u8]) -> Option<Self> {
-        let [low, high, length] = take_array(input)?;
-        let lowest = SmallVec::from_slice(input.split_off(..usize::from(length))?);
-        Some(Self { lowest, bits: u16::from_le_bytes([low, high]) })
+        take_fields(input).map(|(lowest, bits)| Self { lowest: SmallVec::from_slice(lowest), bits })
     }
+
+    /// Like [`Self::take`], but only tells whether the prefix covers `key`.
+    #[inline]
+    pub fn take_and_test(input: &mut &[u8], key: &[u8]) -> Option<bool> {
+        take_fields(input).map(|(lowest, bits)| first_difference(lowest, key) >= bits)
+    }
+}
+
+#[inline]
+fn take_fields<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], u16)> {
+    let [low, high, length] = take_array(input)?;
+    Some((input.split_off(..usize::from(length))?, u16::from_le_bytes([low, high])))
 }
 
 impl BorshSerialize for Prefix {

@@ -49,6 +49,7 @@ impl Summary {
     }
 
     /// Takes a summary that this node wrote off the front of `input`.
+    #[inline]
     pub fn take(input: &mut &[u8]) -> Option<Self> {
         Some(Self {
             prefix: Prefix::take(input)?,

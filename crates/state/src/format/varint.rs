@@ -17,6 +17,7 @@ pub fn size(number: u64) -> usize {
 }
 
 /// Takes a number off the front of `input`.
+#[inline]
 pub fn take(input: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for group in 0..10 {

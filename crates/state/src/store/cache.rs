@@ -49,12 +49,13 @@ impl Cache {
         }
     }
 
-    /// Drops a record that the latest commit no longer uses, and hands it over.
-    pub fn remove(&self, location: Location) -> Option<Bytes> {
+    /// Drops a record that the latest commit no longer uses.
+    pub fn remove(&self, location: Location) {
         let mut shard = self.shard(location).lock();
-        let Some(record) = shard.young.remove(&location) else { return shard.old.remove(&location) };
-        shard.young_bytes -= record.len() + OVERHEAD_BYTES;
-        Some(record)
+        match shard.young.remove(&location) {
+            Some(record) => shard.young_bytes -= record.len() + OVERHEAD_BYTES,
+            None => drop(shard.old.remove(&location)),
+        }
     }
 
     fn shard(&self, location: Location) -> &Mutex<Shard> {

@@ -15,38 +15,31 @@ use super::{
     manifest::Manifest,
     record::{self, Location},
     segment::{self, Segments, Stream},
-    space::{Cleaning, Tally},
+    space::{Cleaning, PARALLEL_TIER, Tally},
 };
 use crate::{
     Fault, Range, Result, Tree,
     trie::{
         Trie,
-        link::{Heat, Link, Node, Stored},
+        link::{Heat, Link, Node, Slot, Stored},
         tidy::Mover,
     },
 };
 
-/// The nodes to write and their places. Each stream's are in key order, children first.
-type Plan = BTreeMap<Stream, Vec<(Location, Link)>>;
+/// Fewer nodes than this are not worth handing to another thread.
+const PARALLEL_NODES: usize = 4096;
+
+/// The nodes in memory with the sizes of their records: for each stream, lists that are in key order
+/// when put end to end.
+type Unwritten = BTreeMap<Stream, Vec<Vec<(usize, Arc<Slot>)>>>;
 
 impl Store {
     /// The steps of [`Store::commit`]. After a failure `segments` no longer matches the disk.
     pub(super) fn write_commit(&self, segments: &mut Segments, tree: &Tree, note: &[u8]) -> Result<()> {
         let disk = &*self.shared.disk;
         let written = self.count_stored_records(segments, tree)?;
-        let mut plan = Plan::new();
-        let full_size = segment::full_size(Range::ALL.map(|range| tree.totals(range).bytes).iter().sum());
-        for range in Range::ALL {
-            if let Some(top) = written.top(range) {
-                self.reserve(range, top, full_size, segments, &mut plan)?;
-            }
-        }
-        let plan: Vec<_> = plan.into_values().flatten().collect();
-        segments.write(&plan, |link, buffer| self.encode(link, buffer))?;
-        for run in plan.chunk_by(|(a, _), (b, _)| a.segment == b.segment) {
-            let segment = segments.all.get_mut(&run[0].0.segment).expect("room was reserved there");
-            segment.usage.live += run.iter().map(|(location, _)| location.size).sum::<u32>();
-        }
+        let plan = self.place_new_records(segments, &written)?;
+        segments.write(&plan, |slot, buffer| self.encode(slot, buffer))?;
 
         let unused: Vec<_> = segments.all.extract_if(.., |_, segment| segment.usage.live == 0).collect();
         segments.heads.retain(|_, number| segments.all.contains_key(number));
@@ -107,52 +100,82 @@ impl Store {
         Ok(tally.finish())
     }
 
-    /// Gives a place to each node under `link` that is still in memory.
-    fn reserve(
-        &self,
-        range: Range,
-        link: &Link,
-        full_size: u32,
-        segments: &mut Segments,
-        plan: &mut Plan,
-    ) -> Result<()> {
-        let Some(slot) = link.slot() else { return Ok(()) };
-        let size = match link.node() {
-            Node::Stored(_) => return Ok(()),
-            Node::Page(page) => page.len(),
-            Node::Branch(children) => {
-                children
-                    .iter()
-                    .try_for_each(|child| self.reserve(range, child, full_size, segments, plan))?;
-                record::branch_size(children.iter().map(|child| &child.summary))
+    /// Gives a place to each node of `tree` that is still in memory, and counts it as live.
+    fn place_new_records(&self, segments: &mut Segments, tree: &Tree) -> Result<Vec<(Location, Arc<Slot>)>> {
+        let mut unwritten = Unwritten::new();
+        for range in Range::ALL {
+            list_unwritten(range, tree.top(range).as_slice(), &mut unwritten);
+        }
+        let full_size = segment::full_size(Range::ALL.map(|range| tree.totals(range).bytes).iter().sum());
+        let mut plan = Vec::with_capacity(unwritten.values().flatten().map(Vec::len).sum());
+        for (stream, lists) in unwritten {
+            for (size, slot) in lists.into_iter().flatten() {
+                let location =
+                    segments.reserve(&*self.shared.disk, stream, size, full_size, || self.claim_segment())?;
+                plan.push((location, slot));
             }
-        };
-        let stream = Stream::of(range, range.is_page(link.summary.totals), slot.heat);
-        let location =
-            segments.reserve(&*self.shared.disk, stream, size, full_size, || self.claim_segment())?;
-        slot.destination.set(location).expect("a node is written once");
-        plan.entry(stream).or_default().push((location, link.clone()));
-        Ok(())
+        }
+        for run in plan.chunk_by(|(a, _), (b, _)| a.segment == b.segment) {
+            let segment = segments.all.get_mut(&run[0].0.segment).expect("room was reserved there");
+            segment.usage.live += run.iter().map(|(location, _)| location.size).sum::<u32>();
+        }
+        plan.par_iter().with_min_len(PARALLEL_NODES).for_each(|(location, slot)| {
+            slot.destination.set(*location).expect("a node is written once");
+        });
+        Ok(plan)
     }
 
     /// Appends a node's record, and caches it if the next block is likely to read it.
-    fn encode(&self, link: &Link, buffer: &mut Vec<u8>) {
-        let is_hot = link.slot().is_some_and(|slot| slot.heat == Heat::Hot);
+    fn encode(&self, slot: &Slot, buffer: &mut Vec<u8>) {
+        let is_hot = slot.heat == Heat::Hot;
         let start = buffer.len();
-        let record = match link.node() {
+        let record = match &*slot.node() {
             Node::Page(page) => {
-                buffer.extend_from_slice(&page);
-                is_hot.then_some(page)
+                buffer.extend_from_slice(page);
+                is_hot.then(|| page.clone())
             }
-            Node::Branch(children) => {
-                let children = children.iter().map(|child| (&child.summary, destination(child)));
-                record::put_branch(buffer, &link.summary.hash, children);
+            Node::Branch(hash, children) => {
+                record::put_branch(
+                    buffer,
+                    hash,
+                    children.iter().map(|child| (&child.summary, destination(child))),
+                );
                 is_hot.then(|| Bytes::copy_from_slice(&buffer[start..]))
             }
             Node::Stored(_) => unreachable!("only one commit runs at a time"),
         };
-        if let Some(record) = record {
-            self.shared.cache.insert(destination(link), record);
+        if let Some((record, location)) = record.zip(slot.destination.get()) {
+            self.shared.cache.insert(*location, record);
+        }
+    }
+}
+
+/// Adds the nodes under `links` that are still in memory to `out`, children first.
+fn list_unwritten(range: Range, links: &[Link], out: &mut Unwritten) {
+    if links.len() > 1 && links.iter().any(|link| record::tier(range, link.summary.totals) >= PARALLEL_TIER) {
+        let lists = links.par_chunks(1).map(|link| {
+            let mut list = Unwritten::new();
+            list_unwritten(range, link, &mut list);
+            list
+        });
+        for (stream, lists) in lists.collect::<Vec<_>>().into_iter().flatten() {
+            out.entry(stream).or_default().extend(lists);
+        }
+        return;
+    }
+    for slot in links.iter().filter_map(Link::slot) {
+        let (size, is_page) = match &*slot.node() {
+            Node::Stored(_) => continue,
+            Node::Page(page) => (page.len(), true),
+            Node::Branch(_, children) => {
+                list_unwritten(range, children, out);
+                (record::branch_size(children.iter().map(|child| &child.summary)), false)
+            }
+        };
+        let lists = out.entry(Stream::of(range, is_page, slot.heat)).or_default();
+        match lists.last_mut() {
+            Some(list) => list.push((size, slot.clone())),
+            None => lists.push(vec![(size, slot.clone())]),
         }
     }
 }
@@ -170,12 +193,12 @@ fn destination(link: &Link) -> Location {
 }
 
 /// Points the written nodes and the tree's tops at the new commit, which frees their memory.
-fn settle(plan: Vec<(Location, Link)>, tree: &Tree, manifest: &Manifest, files: &Arc<Files>) {
-    let settle = |location: Location, link: &Link| {
-        link.slot().expect("new nodes and tops have slots").settle(Stored { location, files: files.clone() });
-    };
-    plan.into_par_iter().with_min_len(4096).for_each(|(location, link)| settle(location, &link));
+fn settle(plan: Vec<(Location, Arc<Slot>)>, tree: &Tree, manifest: &Manifest, files: &Arc<Files>) {
+    plan.into_par_iter().with_min_len(PARALLEL_NODES).for_each_init(
+        || Arc::new(Files::clone(files)),
+        |files, (location, slot)| slot.settle(Stored { location, files: files.clone() }),
+    );
     for (top, (_, location)) in tree.tops.iter().flatten().zip(manifest.tops.iter().flatten()) {
-        settle(*location, top);
+        top.slot().expect("tops have slots").settle(Stored { location: *location, files: files.clone() });
     }
 }

@@ -3,29 +3,70 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
+use stepwise_types::Hash;
 
-use super::{cache::Cache, record::Location, segment::file_name};
-use crate::{DiskFile, Fault, Result};
+use super::{
+    cache::Cache,
+    record::{self, Location},
+    segment::file_name,
+};
+use crate::{DiskFile, Fault, Result, format::page, trie::link::Heat};
 
 /// The open segment files of one commit.
 ///
 /// Whoever holds this can read every record of that commit. A later commit may remove a file's
 /// name, but its bytes stay until the last handle closes.
-pub struct Files {
+#[derive(Clone)]
+pub struct Files(Arc<Open>);
+
+struct Open {
     /// Sorted by number.
-    pub segments: Vec<(u32, Arc<dyn DiskFile>)>,
+    segments: Vec<(u32, Arc<dyn DiskFile>)>,
     /// Shared by all commits of a store, which never uses a location twice.
-    pub cache: Arc<Cache>,
+    cache: Arc<Cache>,
 }
 
 impl Files {
+    /// Reads from `segments`, which are sorted by number.
+    pub fn new(segments: Vec<(u32, Arc<dyn DiskFile>)>, cache: Arc<Cache>) -> Arc<Self> {
+        Arc::new(Self(Arc::new(Open { segments, cache })))
+    }
+
+    /// The same files, with nothing cached.
+    pub fn uncached(&self) -> Arc<Self> {
+        Self::new(self.0.segments.clone(), Arc::default())
+    }
+
+    /// A checked page. Bulk work would nearly always miss the cache, so it does not look there.
+    pub fn page(&self, location: Location, hash: &Hash, heat: Heat) -> Result<Bytes> {
+        let cached = (heat == Heat::Hot).then(|| self.0.cache.get(location)).flatten();
+        cached.map_or_else(|| self.load(location, heat, |bytes| page::hash(bytes) == *hash), Ok)
+    }
+
+    /// A checked branch record.
+    pub fn branch(&self, location: Location, hash: &Hash, heat: Heat) -> Result<Bytes> {
+        let cached = self.0.cache.get(location);
+        cached.map_or_else(|| self.load(location, heat, |bytes| record::is_branch(bytes, hash)), Ok)
+    }
+
+    fn load(&self, location: Location, heat: Heat, is_intact: impl Fn(&[u8]) -> bool) -> Result<Bytes> {
+        let record = self.read(location)?;
+        if !is_intact(&record) {
+            return Err(damaged(location, "does not match its hash"));
+        }
+        if heat == Heat::Hot {
+            self.0.cache.insert(location, record.clone());
+        }
+        Ok(record)
+    }
+
     /// Reads bytes from disk, unchecked.
     pub fn read(&self, location: Location) -> Result<Bytes> {
-        let Ok(index) = self.segments.binary_search_by_key(&location.segment, |(number, _)| *number) else {
+        let Ok(index) = self.0.segments.binary_search_by_key(&location.segment, |(number, _)| *number) else {
             return Err(damaged(location, "is in no file of this commit"));
         };
         let mut bytes = vec![0; location.size as usize];
-        match self.segments[index].1.read_at(location.offset.into(), &mut bytes) {
+        match self.0.segments[index].1.read_at(location.offset.into(), &mut bytes) {
             Ok(()) => Ok(bytes.into()),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 Err(damaged(location, "is cut short"))
@@ -35,8 +76,7 @@ impl Files {
     }
 }
 
-/// The fault for a bad record.
-pub fn damaged(location: Location, problem: &str) -> Fault {
+fn damaged(location: Location, problem: &str) -> Fault {
     Fault::Damaged(format!(
         "the record at byte {} of {} {problem}",
         location.offset,

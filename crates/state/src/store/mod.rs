@@ -194,9 +194,8 @@ impl Store {
     /// live bytes against a full walk.
     pub fn audit(&self) -> Result<()> {
         let Commit { tree, manifest, files } = self.shared.latest.read().clone();
-        let uncached = Arc::new(Files { segments: files.segments.clone(), cache: Arc::default() });
-        let tree = Tree { tops: stored_tops(manifest.tops, &uncached), ..tree };
-        let tally = Tally::new(manifest.segments.keys().copied(), &uncached.cache);
+        let tree = Tree { tops: stored_tops(manifest.tops, &files.uncached()), ..tree };
+        let tally = Tally::new(manifest.segments.keys().copied(), &self.shared.cache);
         for range in Range::ALL {
             tally.compare(range, &[], tree.top(range).as_slice())?;
         }

@@ -8,10 +8,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::BufMut;
 use stepwise_types::Hash;
 
-use crate::format::{Range, Summary, Totals, varint::take_array};
+use crate::format::{
+    Prefix, Range, Summary, Totals,
+    varint::{self, take_array},
+};
 
 const LOCATION_BYTES: usize = 12;
 const CHECKSUM_BYTES: usize = 4;
+
+/// No child takes less room in a branch record.
+pub const LEAST_CHILD_BYTES: usize = 3 + 2 + 32 + LOCATION_BYTES;
 
 /// Where a record is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -61,11 +67,27 @@ pub fn is_branch(record: &[u8], hash: &Hash) -> bool {
 /// The children in a checked branch record.
 pub fn children(record: &[u8]) -> impl Iterator<Item = (Summary, Location)> {
     let mut rest = &record[..record.len() - CHECKSUM_BYTES];
-    std::iter::from_fn(move || {
-        let summary = Summary::take(&mut rest)?;
-        let mut field = || take_array(&mut rest).map(u32::from_le_bytes);
-        Some((summary, Location { segment: field()?, offset: field()?, size: field()? }))
-    })
+    std::iter::from_fn(move || take_child(&mut rest))
+}
+
+/// The child whose prefix covers `key`, found without decoding the others.
+pub fn child_covering(record: &[u8], key: &[u8]) -> Option<(Summary, Location)> {
+    let mut rest = &record[..record.len() - CHECKSUM_BYTES];
+    loop {
+        let mut child = rest;
+        if Prefix::take_and_test(&mut rest, key)? {
+            return take_child(&mut child);
+        }
+        let _totals = (varint::take(&mut rest)?, varint::take(&mut rest)?);
+        rest = rest.get(32 + LOCATION_BYTES..)?;
+    }
+}
+
+#[inline]
+fn take_child(input: &mut &[u8]) -> Option<(Summary, Location)> {
+    let summary = Summary::take(input)?;
+    let mut field = || take_array(input).map(u32::from_le_bytes);
+    Some((summary, Location { segment: field()?, offset: field()?, size: field()? }))
 }
 
 fn checksum(hash: &Hash, body: &[u8]) -> [u8; CHECKSUM_BYTES] {

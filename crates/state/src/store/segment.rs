@@ -162,6 +162,6 @@ impl Segments {
     /// Handles for reading the files as they are now.
     pub fn files(&self, cache: &Arc<Cache>) -> Arc<Files> {
         let segments = self.all.iter().map(|(&number, segment)| (number, segment.file.clone())).collect();
-        Arc::new(Files { segments, cache: cache.clone() })
+        Files::new(segments, cache.clone())
     }
 }

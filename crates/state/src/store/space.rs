@@ -1,20 +1,24 @@
 //! Counting the bytes in use, and choosing the segments to clean.
 
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::{
+    cmp::min_by_key,
+    sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
+};
 
 use rayon::prelude::*;
 
 use super::{cache::Cache, manifest::Manifest, record::tier, segment::Usage};
 use crate::{
     Range, Result,
+    format::Prefix,
     trie::link::{Heat, Link},
 };
 
 /// Dead bytes are left alone up to this percentage of the live ones.
 const TOLERATED_PERCENT: u64 = 15;
 
-/// Subtrees in this tier and above are compared in parallel.
-const PARALLEL_TIER: u32 = 3;
+/// Subtrees in this tier and above are worth a thread each.
+pub const PARALLEL_TIER: u32 = 3;
 
 /// What the cleaner should do.
 #[derive(Clone, Default)]
@@ -83,46 +87,50 @@ impl<'a> Tally<'a> {
         (!self.met_removed_segment.into_inner()).then(|| changes.collect())
     }
 
-    /// Counts the records under `old` as dead and those under `new` as live, unless under both.
-    pub fn compare(&self, range: Range, mut old: &[Link], mut new: &[Link]) -> Result<()> {
+    /// Counts the records under `old`, which must all be on disk, as dead and those under `new` as live, unless under both.
+    pub fn compare<'b>(&self, range: Range, mut old: &'b [Link], mut new: &'b [Link]) -> Result<()> {
         let mut large = Vec::new();
-        while let Some(widest) =
-            [old.first(), new.first()].into_iter().flatten().min_by_key(|link| &link.summary.prefix)
-        {
-            if let (Some(a), Some(b)) = (old.first(), new.first())
-                && a.location().is_some_and(|location| b.location() == Some(location))
-            {
-                (old, new) = (&old[1..], &new[1..]);
-                continue;
-            }
-            let inside = |links: &[Link]| {
-                links.iter().take_while(|link| widest.summary.prefix.contains(&link.summary.prefix)).count()
+        loop {
+            let widest = match (old.first(), new.first()) {
+                (None, None) => break,
+                (Some(a), Some(b)) if a.summary.hash == b.summary.hash && a.location() == b.location() => {
+                    (old, new) = (&old[1..], &new[1..]);
+                    continue;
+                }
+                (Some(a), Some(b)) => min_by_key(&a.summary, &b.summary, |summary| &summary.prefix),
+                (Some(only), None) | (None, Some(only)) => &only.summary,
             };
-            let (old_inside, new_inside);
-            (old_inside, old) = old.split_at(inside(old));
-            (new_inside, new) = new.split_at(inside(new));
-            if tier(range, widest.summary.totals) >= PARALLEL_TIER {
-                large.push((widest, old_inside, new_inside));
+            let sides = [&mut old, &mut new].map(|links| {
+                let inside =
+                    links.iter().take_while(|link| widest.prefix.contains(&link.summary.prefix)).count();
+                links.split_off(..inside).expect("counted within the slice")
+            });
+            if tier(range, widest.totals) >= PARALLEL_TIER {
+                large.push((widest, sides));
             } else {
-                self.open(range, widest, old_inside, new_inside)?;
+                self.open(range, &widest.prefix, sides)?;
             }
         }
-        large.into_par_iter().try_for_each(|(widest, old, new)| self.open(range, widest, old, new))
+        large.into_par_iter().try_for_each(|(widest, sides)| self.open(range, &widest.prefix, sides))
     }
 
     /// Counts the records that have the widest prefix here, and compares what is below them. A
     /// record's descendants all have narrower prefixes, so the other side cannot share these two.
-    fn open(&self, range: Range, widest: &Link, old: &[Link], new: &[Link]) -> Result<()> {
-        let below = |links: &[Link], sign: i64| match links {
-            [link] if link.summary.prefix == widest.summary.prefix => {
-                let is_page = range.is_page(link.summary.totals);
-                let children = if is_page { Ok(Vec::new()) } else { link.children(Heat::Cold) };
+    fn open(&self, range: Range, widest: &Prefix, mut sides: [&[Link]; 2]) -> Result<()> {
+        let mut children = [None, None];
+        for ((side, children), sign) in sides.iter_mut().zip(&mut children).zip([-1, 1]) {
+            if let [link] = *side
+                && link.summary.prefix.contains(widest)
+            {
+                *side = &[];
+                if !range.is_page(link.summary.totals) {
+                    *children = Some(link.children(Heat::Cold)?);
+                }
                 self.count(link, sign);
-                children
             }
-            _ => Ok(links.to_vec()),
-        };
-        self.compare(range, &below(old, -1)?, &below(new, 1)?)
+        }
+        let [old, new] = [0, 1].map(|side| children[side].as_deref().map_or(sides[side], Vec::as_slice));
+        if old.is_empty() && new.is_empty() { Ok(()) } else { self.compare(range, old, new) }
     }
 
     fn count(&self, link: &Link, sign: i64) {

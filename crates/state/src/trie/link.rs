@@ -3,13 +3,14 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockReadGuard};
+use stepwise_types::Hash;
 
 use crate::{
-    Result,
-    format::{Summary, page},
+    Range, Result,
+    format::Summary,
     store::{
-        files::{Files, damaged},
+        files::Files,
         record::{self, Location},
     },
 };
@@ -52,8 +53,8 @@ pub struct Slot {
 pub enum Node {
     /// A page that has not been written.
     Page(Bytes),
-    /// A branch that has not been written, as its children in key order.
-    Branch(Arc<[Link]>),
+    /// A branch that has not been written, as its hash and its children in key order.
+    Branch(Hash, Arc<Vec<Link>>),
     /// Either kind, on disk.
     Stored(Stored),
 }
@@ -63,7 +64,8 @@ pub enum Node {
 pub struct Stored {
     /// Where the record is.
     pub location: Location,
-    /// The commit that it was reached from.
+    /// The commit that it was reached from. The children of each branch that is read get a copy of
+    /// their own, so that threads do not fight over one reference count.
     pub files: Arc<Files>,
 }
 
@@ -84,7 +86,7 @@ impl Link {
     }
 
     /// The node behind this link.
-    pub fn node(&self) -> Node {
+    fn node(&self) -> Node {
         match &self.place {
             Place::Stored(stored) => Node::Stored(stored.clone()),
             Place::Shared(slot) => slot.node.read().clone(),
@@ -92,7 +94,7 @@ impl Link {
     }
 
     /// The slot, if the node started out in memory.
-    pub fn slot(&self) -> Option<&Slot> {
+    pub fn slot(&self) -> Option<&Arc<Slot>> {
         match &self.place {
             Place::Stored(_) => None,
             Place::Shared(slot) => Some(slot),
@@ -105,7 +107,7 @@ impl Link {
             Place::Stored(stored) => Some(stored.location),
             Place::Shared(slot) => match &*slot.node.read() {
                 Node::Stored(stored) => Some(stored.location),
-                Node::Page(_) | Node::Branch(_) => None,
+                Node::Page(_) | Node::Branch(..) => None,
             },
         }
     }
@@ -114,38 +116,49 @@ impl Link {
     pub fn page(&self, heat: Heat) -> Result<Bytes> {
         match self.node() {
             Node::Page(page) => Ok(page),
-            Node::Stored(stored) => stored.load(heat, |bytes| page::hash(bytes) == self.summary.hash),
-            Node::Branch(_) => unreachable!("a subtree of page size is a page"),
+            Node::Stored(Stored { location, files }) => files.page(location, &self.summary.hash, heat),
+            Node::Branch(..) => unreachable!("a subtree of page size is a page"),
         }
     }
 
     /// The children of a branch, in key order.
-    pub fn children(&self, heat: Heat) -> Result<Vec<Self>> {
+    pub fn children(&self, heat: Heat) -> Result<Arc<Vec<Self>>> {
         match self.node() {
-            Node::Branch(children) => Ok(children.to_vec()),
-            Node::Stored(stored) => {
-                let record = stored.load(heat, |bytes| record::is_branch(bytes, &self.summary.hash))?;
-                let mut children = Vec::with_capacity(record.len() / 48);
-                children.extend(record::children(&record).map(|child| stored.link(child)));
-                Ok(children)
+            Node::Branch(_, children) => Ok(children),
+            Node::Stored(Stored { location, files }) => {
+                let record = files.branch(location, &self.summary.hash, heat)?;
+                let files = Arc::new(Files::clone(&files));
+                let mut children = Vec::with_capacity(record.len() / record::LEAST_CHILD_BYTES);
+                for (summary, location) in record::children(&record) {
+                    children.push(Self {
+                        summary,
+                        place: Place::Stored(Stored { location, files: files.clone() }),
+                    });
+                }
+                Ok(Arc::new(children))
             }
             Node::Page(_) => unreachable!("a subtree above page size is a branch"),
         }
     }
 
-    /// The child of a branch whose prefix covers `key`.
-    pub fn child_covering(&self, key: &[u8]) -> Result<Option<Self>> {
-        match self.node() {
-            Node::Branch(children) => {
-                Ok(children.iter().find(|child| child.summary.prefix.covers(key)).cloned())
+    /// The one page below this link that could hold `key`.
+    pub fn page_for(&self, range: Range, key: &[u8]) -> Result<Option<Bytes>> {
+        let Stored { mut location, files } = match self.node() {
+            Node::Page(page) => return Ok(Some(page)),
+            Node::Branch(_, children) => {
+                let child = children.iter().find(|child| child.summary.prefix.covers(key));
+                return child.map_or(Ok(None), |child| child.page_for(range, key));
             }
-            Node::Stored(stored) => {
-                let record = stored.load(Heat::Hot, |bytes| record::is_branch(bytes, &self.summary.hash))?;
-                let child = record::children(&record).find(|(summary, _)| summary.prefix.covers(key));
-                Ok(child.map(|child| stored.link(child)))
-            }
-            Node::Page(_) => unreachable!("a subtree above page size is a branch"),
+            Node::Stored(stored) => stored,
+        };
+        let Summary { mut hash, mut totals, .. } = self.summary;
+        while !range.is_page(totals) {
+            let Some(child) = record::child_covering(&files.branch(location, &hash, Heat::Hot)?, key) else {
+                return Ok(None);
+            };
+            (Summary { hash, totals, .. }, location) = child;
         }
+        files.page(location, &hash, Heat::Hot).map(Some)
     }
 }
 
@@ -156,29 +169,14 @@ impl AsRef<Summary> for Link {
 }
 
 impl Slot {
+    /// The node as it is now.
+    pub fn node(&self) -> RwLockReadGuard<'_, Node> {
+        self.node.read()
+    }
+
     /// Replaces the node with a durable record of the same content.
     pub fn settle(&self, stored: Stored) {
         // The old node is dropped after the lock is released.
         let _old = std::mem::replace(&mut *self.node.write(), Node::Stored(stored));
-    }
-}
-
-impl Stored {
-    fn link(&self, (summary, location): (Summary, Location)) -> Link {
-        Link { summary, place: Place::Stored(Self { location, files: self.files.clone() }) }
-    }
-
-    fn load(&self, heat: Heat, is_intact: impl Fn(&[u8]) -> bool) -> Result<Bytes> {
-        if let Some(record) = self.files.cache.get(self.location) {
-            return Ok(record);
-        }
-        let record = self.files.read(self.location)?;
-        if !is_intact(&record) {
-            return Err(damaged(self.location, "does not match its hash"));
-        }
-        if heat == Heat::Hot {
-            self.files.cache.insert(self.location, record.clone());
-        }
-        Ok(record)
     }
 }

@@ -98,7 +98,8 @@ impl Trie {
         }
         let mut children = Vec::with_capacity(pieces.len().min(32));
         let summary = self.gather(pieces, tier(self.range, totals), &mut children)?;
-        Ok(Link::shared(summary, Node::Branch(children.into()), self.heat))
+        let node = Node::Branch(summary.hash, children.into());
+        Ok(Link::shared(summary, node, self.heat))
     }
 
     /// Hashes the levels above `pieces` that are in one tier, and lists the subtrees below them.
@@ -110,7 +111,7 @@ impl Trie {
             return Ok(summary);
         }
         if let [piece] = pieces {
-            children.extend(piece.children(self.heat)?);
+            children.extend_from_slice(&piece.children(self.heat)?);
             return Ok(piece.summary.clone());
         }
         let (left, right) = halves(pieces);

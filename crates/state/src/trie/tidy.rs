@@ -5,7 +5,10 @@
 //! lie in the emptiest segments. It works on a fork like any other edit, so it needs no locks and
 //! no recovery of its own, and the copies land in key order.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
@@ -116,14 +119,14 @@ impl<F: Fn(u32) -> bool> Mover<F> {
         let node = if trie.is_page(link) {
             must_move.then(|| link.page(trie.heat)).transpose()?.map(Node::Page)
         } else {
-            let mut children = link.children(trie.heat)?;
+            let mut children = Arc::unwrap_or_clone(link.children(trie.heat)?);
             for child in &mut children {
                 if let Some(moved) = self.evacuate(trie, child)? {
                     *child = moved;
                     must_move = true;
                 }
             }
-            must_move.then(|| Node::Branch(children.into()))
+            must_move.then(|| Node::Branch(link.summary.hash, children.into()))
         };
         Ok(node.map(|node| {
             self.moved_bytes.fetch_add(location.map_or(0, |location| location.size.into()), Relaxed);

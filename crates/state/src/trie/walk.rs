@@ -1,6 +1,6 @@
 //! Going through a trie in key order, without filling the cache.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 
@@ -35,7 +35,7 @@ impl Walk {
     /// Replaces the next subtree with its children. Returns false if it has none.
     pub fn descend(&mut self) -> Result<bool> {
         let Some(branch) = self.peek().filter(|link| !self.trie.is_page(link)) else { return Ok(false) };
-        let children = branch.children(self.trie.heat)?;
+        let children = Arc::unwrap_or_clone(branch.children(self.trie.heat)?);
         self.skip();
         self.ahead
             .extend(children.into_iter().rev().filter(|child| !child.summary.prefix.is_below(&self.from)));

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::RngExt;
-use stepwise_state::{Range, Store};
+use stepwise_state::{Fault, Limit, MAX_VALUE_BYTES, Range, Rewriter, Store, Verdict};
 
-use crate::model::{Version, new_store, random};
+use crate::model::{Resize, Version, key, new_store, random};
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(40))]
@@ -73,4 +73,130 @@ proptest! {
         store.audit().unwrap();
         version.check();
     }
+
+    #[test]
+    fn reads_agree_with_the_model(seed: u64, count in 0..800usize) {
+        let random = &mut random(seed);
+        let (_, store) = new_store();
+        let committed = Version::filled(&store, random, count);
+        store.commit(&committed.tree, b"").unwrap();
+        let Version { tree, items } = committed.step(random, 30);
+        for (range, items) in Range::ALL.into_iter().zip(&items) {
+            for (index, (key, value)) in items.iter().enumerate().step_by(7) {
+                assert_eq!(tree.get(range, key).unwrap().unwrap(), value);
+                assert_eq!(tree.nth(range, index as u64).unwrap(), Some((key.clone(), value.clone().into())));
+            }
+            assert_eq!(tree.nth(range, items.len() as u64).unwrap(), None);
+            for _ in 0..30 {
+                let mut probe = key(random);
+                probe.resize([probe.len(), random.random_range(0..200), 9000][random.random_range(0..3)], 0);
+                assert_eq!(tree.get(range, &probe).unwrap().as_deref(), items.get(&probe).map(Vec::as_slice));
+                let expected: Vec<_> = items.range(probe.clone()..).take(20).map(|(key, _)| key.clone()).collect();
+                assert!(tree.items(range, &probe).take(20).map(|item| item.unwrap().0).eq(expected.clone()));
+                let mut scanned = Vec::new();
+                let visit = |key: &[u8], _: &[u8]| {
+                    scanned.push(key.to_vec());
+                    Ok::<_, Fault>(scanned.len() < 20)
+                };
+                tree.scan(range, &probe, visit).unwrap();
+                assert_eq!(scanned, expected);
+                let under = items.keys().filter(|key| key.starts_with(&probe)).count();
+                assert_eq!(tree.totals_under(range, &probe).unwrap().items, under as u64);
+            }
+            let cuts = tree.cuts(range, 4 * range.page_bytes()).unwrap();
+            assert!(cuts[0].is_empty() && cuts.is_sorted_by(|a, b| a < b));
+            assert!(cuts.len() as u64 >= tree.totals(range).bytes / (4 * range.page_bytes()));
+        }
+    }
+
+    #[test]
+    fn a_sweep_in_any_steps_equals_one_pass(seed: u64, percent in 0..250usize, weight in 1..9000u64) {
+        let (_, store) = new_store();
+        let start = Version::filled(&store, &mut random(seed), 700);
+        let (range, resize) = (Range::ALL[seed as usize % 2], Resize { percent });
+        let (mut tree, mut cursor, mut visited) = (start.tree.clone(), Some(Vec::new()), 0);
+        while let Some(from) = cursor {
+            let step = tree.rewrite(range, &from, Limit { weight, items: u64::MAX }, || Ok(resize)).unwrap();
+            (tree, cursor, visited) = (step.tree, step.next, visited + step.visited);
+        }
+        assert_eq!(visited, start.tree.totals(range).items);
+        start.rewrite(range, &[], Limit { weight: u64::MAX, items: u64::MAX }, resize).check_tree(&tree);
+    }
+}
+
+#[test]
+fn a_build_of_many_batches_equals_edits() {
+    let (_, store) = new_store();
+    let version = Version::filled(&store, &mut random(0), 50_000);
+    assert!(version.tree.totals(Range::Entries).bytes > 32 << 20);
+    version.check();
+}
+
+#[test]
+fn the_deepest_possible_trie_works() {
+    let (_, store) = new_store();
+    let flipped = (0..1024)
+        .map(|bit| (0..128).map(|byte| if byte == bit / 8 { 0x80 >> (bit % 8) } else { 0 }).collect());
+    let mut keys: Vec<Vec<u8>> = (1..=128).map(|length| vec![0; length]).chain(flipped).collect();
+    keys.sort();
+    let version = Version::empty(&store)
+        .apply(Range::Headers, keys.into_iter().map(|key| (key, Some(vec![0; 2000]))).collect());
+    store.commit(&version.tree, b"").unwrap();
+    let proof = version.tree.prove(Range::Headers, &[0; 128]).unwrap();
+    assert!(proof.verify(&version.tree.root(Range::Headers), &[0; 128]).unwrap().is_some());
+    version.churn(&mut random(0), Range::Headers, 100).check();
+}
+
+struct FailAt(u16);
+
+impl Rewriter for FailAt {
+    type Note = ();
+    type Error = Fault;
+
+    fn item(&mut self, key: &[u8], _: &[u8], _: &mut Vec<u8>) -> Result<(u64, Verdict<()>), Fault> {
+        if key == self.0.to_be_bytes() {
+            Err(Fault::Misuse("planted".into()))
+        } else {
+            Ok((1, Verdict::Replace))
+        }
+    }
+}
+
+#[test]
+fn a_rewriter_error_counts_only_before_the_cut() {
+    let (_, store) = new_store();
+    let items = (0..5000u16).map(|key| (key.to_be_bytes().to_vec(), Some(vec![0; 100])));
+    let tree = store.empty().apply(Range::Headers, items.collect()).unwrap();
+    for failing in 2990..3010 {
+        let result = tree
+            .rewrite(Range::Headers, &[], Limit { weight: 3000, items: u64::MAX }, || Ok(FailAt(failing)));
+        assert_eq!(result.is_err(), failing < 3000);
+    }
+}
+
+#[test]
+fn input_past_the_limits_is_refused() {
+    let (_, store) = new_store();
+    let item = |key: &[u8], length| (key.to_vec(), Some(vec![0; length]));
+    for changes in [
+        vec![item(b"", 1)],
+        vec![item(&[1; 129], 1)],
+        vec![item(b"a", MAX_VALUE_BYTES + 1)],
+        vec![item(b"b", 1), item(b"a", 1)],
+        vec![item(b"a", 1), item(b"a", 1)],
+    ] {
+        let mut builder = store.builder();
+        let pushed = changes
+            .iter()
+            .try_for_each(|(key, value)| builder.push(Range::System, key, value.as_ref().unwrap()));
+        assert!(matches!(pushed, Err(Fault::Misuse(_))));
+        assert!(matches!(store.empty().apply(Range::System, changes), Err(Fault::Misuse(_))));
+    }
+
+    let largest = store.empty().apply(Range::System, vec![item(&[1; 120], MAX_VALUE_BYTES)]).unwrap();
+    let grown =
+        largest.rewrite(Range::System, &[], Limit { weight: 1, items: 1 }, || Ok(Resize { percent: 101 }));
+    assert!(matches!(grown, Err(Fault::Misuse(_))));
+    assert!(matches!(new_store().1.commit(&largest, b""), Err(Fault::Misuse(_))));
+    store.commit(&largest, b"").unwrap();
 }

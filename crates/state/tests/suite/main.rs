@@ -1,5 +1,9 @@
 //! The store, judged through its public interface against a plain map.
 
+mod disk;
 mod edits;
+mod faults;
+mod golden;
 mod model;
 mod peers;
+mod space;

@@ -1,0 +1,43 @@
+//! The simulated disk must be as cruel as a real one, or the crash tests prove nothing.
+
+use std::collections::BTreeSet;
+
+use stepwise_state::{Disk, MemDisk};
+
+fn after_crashes(prepare: impl Fn(&MemDisk)) -> BTreeSet<Option<Vec<u8>>> {
+    let outcome = |seed| {
+        let disk = MemDisk::new();
+        prepare(&disk);
+        disk.crash(seed);
+        disk.read("file").ok()
+    };
+    (0..100).map(outcome).collect()
+}
+
+#[test]
+fn unsynced_bytes_are_lost_kept_or_torn_and_synced_ones_stay() {
+    let outcomes = after_crashes(|disk| {
+        disk.replace("file", &[1; 100]).unwrap();
+        disk.open("file").unwrap().write_at(100, &[2; 2000]).unwrap();
+    });
+    assert!(outcomes.iter().all(|bytes| bytes.as_ref().unwrap().starts_with(&[1; 100])));
+    assert!(outcomes.contains(&Some(vec![1; 100])));
+    assert!(outcomes.contains(&Some([&[1; 100][..], &[2; 2000]].concat())));
+    assert!(outcomes.iter().flatten().any(|bytes| bytes.contains(&0) && bytes.ends_with(&[2])));
+}
+
+#[test]
+fn a_name_is_durable_only_once_the_folder_is_synced() {
+    let outcomes = after_crashes(|disk| disk.create("file").unwrap().sync().unwrap());
+    assert_eq!(outcomes, [None, Some(Vec::new())].into());
+}
+
+#[test]
+fn a_crash_ends_old_handles_and_frees_the_lock() {
+    let disk = MemDisk::new();
+    let (file, _lock) = (disk.create("file").unwrap(), disk.lock().unwrap());
+    assert!(disk.lock().is_err());
+    disk.crash(0);
+    assert!(file.write_at(0, b"late").is_err());
+    assert!(disk.lock().is_ok());
+}

@@ -1,0 +1,97 @@
+//! Released formats. A change here forks the chain or strands a node's disk.
+
+use std::sync::Arc;
+
+use stepwise_state::{Disk, Fault, Importer, MemDisk, Range, Store, Tree};
+use stepwise_types::{Hash, encode};
+
+use crate::model::new_store;
+
+fn put(tree: &Tree, range: Range, items: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) -> Tree {
+    let mut changes: Vec<_> = items.into_iter().map(|(key, value)| (key, Some(value))).collect();
+    changes.sort();
+    tree.apply(range, changes).unwrap()
+}
+
+fn sample(store: &Store) -> Tree {
+    let account = |number: u32| Hash::of(&number.to_be_bytes()).0.to_vec();
+    let headers = (0..12_000).map(|number| (account(number), vec![number as u8; 75]));
+    let entries =
+        (0..3000u32).map(|number| ([&account(number % 7)[..], &number.to_be_bytes()].concat(), vec![1; 30]));
+    let tree = put(&put(&store.empty(), Range::Headers, headers), Range::Entries, entries);
+    put(&tree, Range::System, [(b"code".to_vec(), vec![2; 40_000]), (b"code2".to_vec(), Vec::new())])
+}
+
+#[test]
+fn roots_follow_the_documented_rules() {
+    let (_, store) = new_store();
+    assert_eq!(store.empty().root(Range::Headers), Hash::of(&[0]));
+
+    // 1,024 bytes of keys and values are one page.
+    let items = |length| [(b"a".to_vec(), b"x".to_vec()), (b"ab".to_vec(), vec![7; length])];
+    let page = Hash::of_parts(&[&[0], &[0, 1, 1], b"ax", &[1, 1, 0xfc, 7], b"b", &[7; 1020]]);
+    assert_eq!(put(&store.empty(), Range::Headers, items(1020)).root(Range::Headers), page);
+
+    // One more byte splits it.
+    let left = Hash::of_parts(&[&[0], &[0, 1, 1], b"ax"]);
+    let right = Hash::of_parts(&[&[0], &[0, 2, 0xfd, 7], b"ab", &[7; 1021]]);
+    let branch = Hash::of_parts(&[
+        &[1],
+        &[10, 0, 1],
+        b"a",
+        &[1, 2],
+        &left.0,
+        &[19, 0, 2],
+        b"ab",
+        &[1, 0xff, 7],
+        &right.0,
+    ]);
+    let tree = put(&store.empty(), Range::Headers, items(1021));
+    assert_eq!(tree.root(Range::Headers), branch);
+    assert_eq!(tree.ledger_root(), Hash::of_parts(&[b"stepwise-ledger-v1", &branch.0, &Hash::of(&[0]).0]));
+}
+
+#[test]
+fn roots_chunks_and_proofs_are_pinned() {
+    let (_, store) = new_store();
+    let tree = sample(&store);
+    assert_eq!(
+        tree.ledger_root().to_string(),
+        "eebc3ca8474b0e7290f88d393c5efac808220cfa4736e2a18f3bf738dd9710bc"
+    );
+    assert_eq!(
+        tree.root(Range::System).to_string(),
+        "32983cf7221a2535eaa04baf19b99df120ad4b871503e0a8a00e9b3c207a07b0"
+    );
+
+    let ids = Importer::new(store.empty(), tree.roots()).wanted(3);
+    let chunks: Vec<_> = ids.iter().map(|id| tree.chunk(id).unwrap()).collect();
+    let proof = tree.prove(Range::Headers, &Hash::of(&[0; 4]).0).unwrap();
+    assert_eq!(
+        Hash::of(&encode(&(ids, chunks, proof))).to_string(),
+        "be2383a3b5d8b35503c54cf18299dcb74da28b0622a93db370c6a3928c43303a"
+    );
+}
+
+#[test]
+fn the_files_are_pinned() {
+    let (disk, store) = new_store();
+    store.commit(&sample(&store), b"note").unwrap();
+    let files: Vec<_> =
+        disk.list().unwrap().into_iter().map(|name| (disk.read(&name).unwrap(), name)).collect();
+    assert_eq!(
+        Hash::of(&encode(&files)).to_string(),
+        "9da58ecbd778df2495dd53477a1d8e14abba92a338d3fa4794c3cff371cb41de"
+    );
+}
+
+#[test]
+fn a_later_format_is_refused_and_not_taken_for_damage() {
+    let disk = MemDisk::new();
+    let body = b"stepwise-state\x02\x00";
+    disk.replace("manifest", &[&body[..], &Hash::of(body).0].concat()).unwrap();
+    let Err(fault @ Fault::Disk(_)) = Store::open(Arc::new(disk)) else {
+        panic!("the format was not refused")
+    };
+    assert!(fault.to_string().contains("format 2"));
+}
