@@ -351,8 +351,6 @@ pub struct BlockSummary {
     pub transactions: usize,
     /// Those that failed.
     pub failed: usize,
-    /// The governance messages in it. Null if the node holds only its header and receipts.
-    pub governance: Option<usize>,
     /// What this node spent on it. Null if it has not run the block since it started.
     pub work: Option<Work>,
 }

@@ -11,7 +11,7 @@ use axum::{Json, extract::State};
 use bytes::Bytes;
 use stepwise_chain::{History, Request};
 use stepwise_types::{
-    Height,
+    Height, Outcome,
     api::{BlockResults, BlockSummary, Cause, Problem, RecentBlock, TransactionStatus},
     encode,
     limits::EXPIRY_WINDOW,
@@ -42,8 +42,7 @@ pub async fn block(
             hash: header.hash(),
             state_root: header.state_root(),
             transactions: receipts.len(),
-            failed: receipts.iter().filter(|it| it.outcome != stepwise_types::Outcome::Succeeded).count(),
-            governance: history.block(height)?.map(|block| block.body.governance.len()),
+            failed: receipts.iter().filter(|it| it.outcome != Outcome::Succeeded).count(),
             header,
             work,
         }))
