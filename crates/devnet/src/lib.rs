@@ -1,1 +1,18 @@
 //! Local networks, checked load and the demo.
+//!
+//! A [`load`] run only sends and writes a [`record`]. The [`judge`] turns a record into a [`report`].
+
+pub mod demo;
+pub mod judge;
+pub mod load;
+pub mod network;
+mod operators;
+pub mod record;
+pub mod report;
+
+/// Runs blocking work off the async threads.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}

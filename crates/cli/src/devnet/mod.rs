@@ -1,10 +1,78 @@
 //! Commands that run and load a local network.
 
-use crate::output::Output;
+mod demo;
+mod load;
+mod network;
+
+use crate::output::{Exit, Output};
+use anyhow::Result;
+use stepwise_devnet::report::Report;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Carry a local network through an upgrade under load, and prove the result
+    Demo(demo::Arguments),
+    /// Run a local network
+    #[command(subcommand)]
+    Devnet(network::Command),
+    /// Send signed traffic to running nodes, and check every answer
+    Load(load::Arguments),
+}
 
-pub fn run(command: Command, _output: Output) -> anyhow::Result<()> {
-    match command {}
+pub fn run(command: Command, output: Output) -> Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(async {
+        match command {
+            Command::Demo(arguments) => demo::run(arguments, output).await,
+            Command::Devnet(command) => network::run(command, output).await,
+            Command::Load(arguments) => load::run(arguments, output).await,
+        }
+    });
+    // After an interruption, a blocking step may still be under way.
+    runtime.shutdown_background();
+    result
+}
+
+/// Requests to end the command, from a terminal or another program.
+struct Interruptions([Signal; 3]);
+
+impl Interruptions {
+    fn listen() -> Result<Self> {
+        Ok(Self([
+            signal(SignalKind::interrupt())?,
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::hangup())?,
+        ]))
+    }
+
+    async fn next(&mut self) {
+        futures::future::select_all(self.0.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
+    }
+
+    /// Runs `work`, or drops it when a request comes.
+    async fn cancel<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            result = work => result,
+            () = self.next() => anyhow::bail!("interrupted"),
+        }
+    }
+}
+
+fn print_report(report: &Report, output: Output) -> Result<()> {
+    output.print(report, format_args!("\n{report}"))?;
+    match report.problems.first() {
+        None => Ok(()),
+        Some(problem) => {
+            Err(Exit::CheckFailed(format!("a check failed: {}", problem.detail.escape_debug())).into())
+        }
+    }
+}
+
+fn rate() -> clap::builder::RangedU64ValueParser {
+    clap::value_parser!(u64).range(1..=1_000_000)
+}
+
+fn positive() -> clap::builder::RangedU64ValueParser {
+    clap::value_parser!(u64).range(1..)
 }

@@ -1,0 +1,59 @@
+//! `stepwise demo`.
+
+use super::{Interruptions, network::PlanArguments, positive, print_report, rate};
+use crate::output::Output;
+use anyhow::{Context, Result};
+use std::{env, fs, path::PathBuf};
+use stepwise_devnet::demo::{self, Options};
+use stepwise_offline::Profile;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Without --accounts or --genesis, the demo is a tour for a small machine: 100,000 accounts, \
+    500 transfers a second, 2s blocks, and a migration slowed to about 48 blocks."
+)]
+pub struct Arguments {
+    #[command(flatten)]
+    plan: PlanArguments,
+    /// Generate this many accounts, and migrate them at full speed
+    #[arg(long, value_name = "N", value_parser = positive(), conflicts_with = "genesis")]
+    accounts: Option<u64>,
+    /// The shape of the generated accounts: standin or marrow
+    #[arg(long, default_value = "standin", conflicts_with = "genesis")]
+    profile: Profile,
+    /// Transfers a second [default: 3000]
+    #[arg(long, value_name = "R", value_parser = rate())]
+    rate: Option<u64>,
+    /// Seeds the accounts and the traffic
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    seed: u64,
+    /// Slow the migration to this many items a block
+    #[arg(long, value_name = "N", value_parser = positive())]
+    items_per_block: Option<u64>,
+    /// Make the demo's folder in here [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+    /// Keep the folder, with the nodes' homes and logs and the record of the load
+    #[arg(long)]
+    keep: bool,
+}
+
+pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
+    let Arguments { plan, accounts, profile, rate, seed, items_per_block, scratch, keep } = arguments;
+    let options = Options { plan: plan.into(), accounts, profile, seed, rate, items_per_block, keep };
+    let (program, mut interruptions) = (env::current_exe()?, Interruptions::listen()?);
+    let parent = scratch.unwrap_or_else(env::temp_dir);
+    let dir = parent.join(format!("stepwise-demo-{:08x}", rand::random::<u32>()));
+    fs::create_dir_all(&parent)
+        .and_then(|()| fs::create_dir(&dir))
+        .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
+
+    let report = interruptions.cancel(demo::run(options, &program, &dir)).await;
+    if keep {
+        eprintln!("Kept {0}. To start its nodes again: stepwise devnet up --dir {0}", dir.display());
+    } else if !(0..100).any(|_| fs::remove_dir_all(&dir).is_ok() || !dir.exists()) {
+        // An interrupted step may add a file while the folder goes, hence the repeats.
+        eprintln!("warning: cannot remove {}", dir.display());
+    }
+    print_report(&report?, output)
+}

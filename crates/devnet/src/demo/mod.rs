@@ -1,0 +1,238 @@
+//! The main job on local processes: an upgrade and a migration under load, then the proof.
+
+mod currency;
+
+use crate::{
+    blocking,
+    load::{Load, ProgressLine, Setup, Standard},
+    network::{DEFAULT_BLOCK_TIME, Devnet, Lifetime, Plan, Processes},
+    report::{Check, Report},
+};
+use anyhow::{Context, Result, bail, ensure};
+use currency::SecondCurrency;
+use indicatif::HumanCount;
+use std::{path::Path, sync::Arc, time::Duration};
+use stepwise_chain::Snapshot;
+use stepwise_client::{governance, keys};
+use stepwise_engine::{Runtimes, State};
+use stepwise_offline::{MARROW_V2, Profile, Recipe, VerifyOptions};
+use stepwise_state::Range;
+use stepwise_types::{Header, Phase, SecretKey, governance::Ceiling};
+
+/// The transfers a second of standard traffic.
+pub const STANDARD_RATE: u64 = 3000;
+
+/// The demo without a size is a tour: small enough for 2 cores, and slowed so that it can be watched.
+const TOUR_ACCOUNTS: u64 = 100_000;
+const TOUR_RATE: u64 = 500;
+const TOUR_BLOCK_TIME: Duration = Duration::from_secs(2);
+const TOUR_BLOCKS: u64 = 48;
+
+/// Blocks of traffic in both currencies before the run may end.
+const CLOSING_BLOCKS: u64 = 3;
+
+/// What to run. Whatever is left out has its default.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The network. Its recipe is made from the fields below.
+    pub plan: Plan,
+    /// The accounts to generate.
+    pub accounts: Option<u64>,
+    /// Their shape.
+    pub profile: Profile,
+    /// Seeds the accounts and the traffic.
+    pub seed: u64,
+    /// Transfers a second.
+    pub rate: Option<u64>,
+    /// A ceiling that slows the sweep.
+    pub items_per_block: Option<u64>,
+    /// Whether the folder outlives the run, and so must stay whole.
+    pub keep: bool,
+}
+
+/// Runs the demo in `dir`, with `program` as the nodes. Dropping the future kills them. An error means
+/// that the load never started; whatever goes wrong later is in the report.
+pub async fn run(options: Options, program: &Path, dir: &Path) -> Result<Report> {
+    let is_tour = options.accounts.is_none() && options.plan.genesis.is_none();
+    let rate = options.rate.unwrap_or(if is_tour { TOUR_RATE } else { STANDARD_RATE });
+    let block_time =
+        options.plan.block_time.unwrap_or(if is_tour { TOUR_BLOCK_TIME } else { DEFAULT_BLOCK_TIME });
+    let accounts = options.accounts.unwrap_or(TOUR_ACCOUNTS);
+    let recipe = Recipe { profile: options.profile, accounts, seed: options.seed };
+    let plan = Plan { recipe: Some(recipe), block_time: Some(block_time), ..options.plan };
+
+    let folder = dir.to_owned();
+    let Stage { mut devnet, opening, keys, traffic } =
+        blocking(move || Stage::set(&folder, &plan, rate, options.seed)).await?;
+    let items =
+        [Range::Headers, Range::Entries].map(|range| opening.tree().totals(range).items).iter().sum::<u64>();
+    let items_per_block = options.items_per_block.or(is_tour.then(|| items.div_ceil(TOUR_BLOCKS)));
+    let validators = devnet.nodes.len();
+    let mut notes = vec![setting(validators, rate, block_time)?];
+    notes.extend(items_per_block.map(|items| slowed(items, options.items_per_block.is_none())));
+    notes.extend(traffic.caveat());
+    notes.iter().for_each(|note| eprintln!("{note}"));
+
+    let mut processes = devnet.start(program, Lifetime::Attached).await?;
+    let currency = SecondCurrency::new(keys[0].public(), traffic.owned(), rate, options.seed);
+    let giant = Some(traffic.giant().to_owned());
+    let setup = Setup { nodes: devnet.clients()?, keys, opening, giant, record: dir.join("record.jsonl") };
+    let mut load = Load::start(setup).await?;
+    let line = load.show_progress();
+    line.say(format_args!("Traffic is flowing. Watch it at {}", devnet.nodes[0].api));
+    load.play(traffic);
+    let ceiling = Ceiling { items: items_per_block, steps: None };
+    let trouble = tokio::select! {
+        result = upgrade(&devnet, &mut load, &line, ceiling, currency) => result.err(),
+        error = first_death(&devnet, &mut processes) => Some(error),
+    };
+    line.say("Waiting for the last transactions, then checking every answer against the books");
+    drop(line);
+    let mut report = load.finish(trouble).await?;
+    report.notes.splice(0..0, notes);
+    demand_everything(&mut report);
+    if let Err(error) = devnet.check_alive(&mut processes) {
+        report.fail(Check::Coverage, error);
+    }
+    if report.finish_height.is_some() {
+        verify(&devnet, processes, options.keep, &mut report).await;
+    }
+    Ok(report)
+}
+
+/// Everything that is made before the nodes start.
+struct Stage {
+    devnet: Devnet,
+    opening: State,
+    keys: Vec<SecretKey>,
+    traffic: Standard,
+}
+
+impl Stage {
+    fn set(dir: &Path, plan: &Plan, rate: u64, seed: u64) -> Result<Self> {
+        let devnet = Devnet::create(dir, plan)?;
+        let opening = Snapshot::open(&devnet.genesis, Runtimes::default())?.state().clone();
+        let keys = keys::read_folder(&devnet.keys)?;
+        let traffic = Standard::new(&opening, keys.iter().map(SecretKey::public).collect(), rate, seed)?;
+        Ok(Self { devnet, opening, keys, traffic })
+    }
+}
+
+/// From the proposal until the migration has finished and both currencies have flowed.
+async fn upgrade(
+    devnet: &Devnet,
+    load: &mut Load,
+    line: &ProgressLine,
+    ceiling: Ceiling,
+    currency: SecondCurrency,
+) -> Result<()> {
+    let terms = load.during(devnet.upgrade(MARROW_V2, ceiling, false)).await??;
+    line.say(format_args!(
+        "The operators authorized {} for height {}, and it is uploaded",
+        terms.code_hash, terms.height
+    ));
+    load.during(governance::await_ready(&devnet.connect()?, terms.code_hash)).await??;
+    line.say("A quorum of validators has compiled it and is ready");
+    let header = reach(load, |header| header.height >= terms.height).await?;
+    ensure!(header.code_hash == terms.code_hash, "the upgrade was not enacted at height {}", terms.height);
+    line.say(format_args!("Enacted at height {}: v2 runs, and the migration has begun", terms.height));
+
+    let decision = load.during(devnet.decide(currency.creation())).await?.context("cannot add a currency")?;
+    line.say(format_args!(
+        "Added {} at height {}. Issuing, transferring and holding it",
+        currency::CODE,
+        decision.height
+    ));
+    let issued = load.play(currency.issuance().into_iter());
+    load.during(issued).await???;
+    load.play(currency);
+
+    let closing = load.tip().borrow().header.height + CLOSING_BLOCKS;
+    let header = reach(load, |header| header.migration.phase != Phase::Migrating).await?;
+    if header.migration.phase != Phase::Finished {
+        bail!(
+            "the migration is in phase {}, with {} items parked",
+            header.migration.phase,
+            header.migration.parked
+        );
+    }
+    line.say("The migration has finished");
+    reach(load, |later| later.height >= closing.max(header.height + 1)).await.map(drop)
+}
+
+async fn reach(load: &mut Load, wanted: impl Fn(&Header) -> bool) -> Result<Header> {
+    let mut tips = load.tip();
+    load.during(async { Ok(tips.wait_for(|tip| wanted(&tip.header)).await?.header.clone()) }).await?
+}
+
+async fn first_death(devnet: &Devnet, processes: &mut Processes) -> anyhow::Error {
+    loop {
+        if let Err(error) = devnet.check_alive(processes) {
+            return error;
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// No fault is injected, so what `load` would only point out is a failure here.
+fn demand_everything(report: &mut Report) {
+    let (writes, reads) = (report.writes, report.reads);
+    let gaps = report.nodes.iter().map(|node| node.unchecked_blocks + node.untimed_blocks).sum();
+    let shortfalls = [
+        (gaps, "blocks were not shown or not timed by a validator"),
+        (writes.never_accepted + writes.set_aside, "transactions never ran"),
+        (reads.unanswered, "reads were never answered"),
+        (writes.unchecked + reads.unchecked, "answers could not be checked"),
+    ];
+    for (count, what) in shortfalls.into_iter().filter(|(count, _)| *count > 0) {
+        report.fail(Check::Coverage, format!("{count} {what}"));
+    }
+    if report.finish_height.is_none() {
+        report.fail(Check::Migration, "the migration did not finish");
+    } else if report.other_currency_writes == 0 {
+        report.fail(Check::Coverage, "no transaction in the second currency took effect");
+    }
+}
+
+/// Migrates the genesis offline, replays the blocks of one node, and compares the roots.
+async fn verify(devnet: &Devnet, mut processes: Processes, keep: bool, report: &mut Report) {
+    eprintln!("Verifying against the offline migration");
+    let audit = async {
+        // One node is enough to serve the blocks, and the audit needs the others' disk and cores.
+        processes.keep_first();
+        for node in devnet.nodes.iter().skip(1).filter(|_| !keep) {
+            std::fs::remove_dir_all(&node.home)?;
+        }
+        let source = Arc::new(devnet.clients()?.swap_remove(0));
+        let options = VerifyOptions { scratch: devnet.dir().to_owned(), chain_id: Some(devnet.chain_id) };
+        anyhow::Ok(stepwise_offline::verify(&devnet.genesis, source, &options).await?)
+    };
+    match audit.await {
+        Ok(audit) => {
+            let matches = audit.offline_root_matches && audit.ledger_root == report.ledger_root;
+            report.offline_root_matches = Some(matches);
+            audit.problems.iter().for_each(|problem| report.fail(Check::Migration, problem));
+            if !matches || !audit.passed {
+                report.fail(Check::Migration, "the offline migration does not confirm the live one");
+            }
+        }
+        Err(error) => report.fail(Check::Coverage, format!("the offline migration could not run: {error:#}")),
+    }
+}
+
+fn setting(validators: usize, rate: u64, block_time: Duration) -> Result<String> {
+    let (cores, rate) = (std::thread::available_parallelism()?, HumanCount(rate));
+    Ok(format!(
+        "{validators} validators, {} blocks, {rate} signed transfers a second. Each validator is a process with its own \
+         synced state; they and the load share one machine ({cores} cores), one disk and loopback.",
+        humantime::format_duration(block_time)
+    ))
+}
+
+fn slowed(items: u64, by_default: bool) -> String {
+    let hint = if by_default { " With --accounts or --genesis it runs at full speed." } else { "" };
+    format!(
+        "A ceiling of {} items a block slows the migration on purpose, so that it can be watched.{hint}",
+        HumanCount(items)
+    )
+}

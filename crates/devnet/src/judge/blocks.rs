@@ -1,0 +1,243 @@
+//! Checks on headers: agreement, permanence, enactment, the counters and the budget.
+
+use crate::{
+    record::{Micros, Shown, Start},
+    report::{BlockPoint, Check, NodeCoverage, Report, Spread},
+};
+use std::collections::BTreeMap;
+use stepwise_types::{
+    Header, Height, Phase, Progress,
+    governance::{Action, Decision, Upgrade},
+};
+
+/// What the nodes showed, by height.
+#[derive(Default)]
+pub struct Blocks {
+    heights: BTreeMap<Height, Seen>,
+    pub decisions: BTreeMap<u64, Decision>,
+    pub locked_in: Vec<Upgrade>,
+    /// Whether two headers were given for one height.
+    split: bool,
+}
+
+struct Seen {
+    /// The first that any node gave.
+    header: Header,
+    first_at: Option<Micros>,
+    by_node: BTreeMap<usize, Sighting>,
+}
+
+struct Sighting {
+    header: Header,
+    work_ms: Option<f64>,
+}
+
+impl Blocks {
+    /// Takes a node's word on a block. `at` is absent if it was not asked as soon as the block was final.
+    pub fn show(
+        &mut self,
+        node: usize,
+        header: Header,
+        work_ms: Option<f64>,
+        at: Option<Micros>,
+        report: &mut Report,
+    ) {
+        let height = header.height;
+        let first = || Seen { header: header.clone(), first_at: None, by_node: BTreeMap::new() };
+        let seen = self.heights.entry(height).or_insert_with(first);
+        seen.first_at = seen.first_at.into_iter().chain(at).min();
+        let (root, known) = (header.state_root(), seen.header.state_root());
+        match seen.by_node.get_mut(&node) {
+            Some(earlier) if earlier.header == header => earlier.work_ms = earlier.work_ms.or(work_ms),
+            Some(earlier) => {
+                let before = earlier.header.state_root();
+                self.split = true;
+                report.fail(
+                    Check::Finality,
+                    format!("node {node} changed block {height}: root {before}, then {root}"),
+                );
+            }
+            None => {
+                if header != seen.header {
+                    self.split = true;
+                    let detail =
+                        format!("node {node} has another block {height}: root {root} against {known}");
+                    report.fail(Check::Agreement, detail);
+                }
+                seen.by_node.insert(node, Sighting { header, work_ms });
+            }
+        }
+    }
+
+    /// Takes a serving node's answer to a request for the block at `height`.
+    pub fn answer(
+        &mut self,
+        node: usize,
+        floor: Height,
+        height: Height,
+        shown: Shown,
+        at: Micros,
+        report: &mut Report,
+    ) {
+        match shown {
+            Shown::Final { header, work_ms } if header.height == height => {
+                self.show(node, *header, work_ms, Some(at), report);
+            }
+            Shown::Final { header, .. } => {
+                report.fail(Check::Answers, format!("node {node} gave block {} for {height}", header.height));
+            }
+            Shown::NotYet if height <= floor => {
+                report.fail(
+                    Check::Finality,
+                    format!("node {node} showed block {floor}, and then lacked {height}"),
+                );
+            }
+            Shown::NotYet | Shown::Pruned => {}
+        }
+    }
+
+    /// When a node first showed the block as final.
+    pub fn final_at(&self, height: Height) -> Option<Micros> {
+        self.heights.get(&height)?.first_at
+    }
+
+    /// Checks each block after the opening against its parent, and fills in the migration's figures.
+    pub fn check_chain(&self, start: &Start, end: Height, report: &mut Report) {
+        let mut parent = &start.opening;
+        let mut enacted_after_ms = None;
+        for height in start.opening.height + 1..=end {
+            let Some(Seen { header, .. }) = self.heights.get(&height) else {
+                return report.fail(Check::Coverage, format!("no node showed block {height}"));
+            };
+            if header.parent != parent.hash() {
+                report.fail(Check::Finality, format!("block {height} does not follow the block before it"));
+            }
+            self.check_code(parent, header, report);
+            if let Err(why) = check_counters(parent, header) {
+                report.fail(Check::Migration, format!("{why} at block {height}: {:?}", header.migration));
+            }
+            let enacts = header.code_hash != parent.code_hash;
+            if height > start.height && report.finish_height.is_none() {
+                if enacts && report.enactment_height.is_none() {
+                    report.enactment_height = Some(height);
+                    enacted_after_ms = Some(parent.time_ms);
+                }
+                if header.migration.phase == Phase::Finished && header.migration != parent.migration {
+                    report.finish_height = Some(height);
+                    report.ledger_root = Some(header.ledger_root);
+                    report.migration_seconds =
+                        enacted_after_ms.map(|since| header.time_ms.saturating_sub(since) as f64 / 1000.0);
+                }
+            }
+            report.items = header.migration;
+            parent = header;
+        }
+        report.roots_agree = !self.split && end > start.height;
+    }
+
+    fn check_code(&self, parent: &Header, header: &Header, report: &mut Report) {
+        let (height, code) = (header.height, header.code_hash);
+        if code != parent.code_hash && !self.authorized(header) {
+            report.fail(Check::Enactment, format!("code {code} began at block {height} without authority"));
+        }
+        if let Some(upgrade) = self.locked_in.iter().find(|upgrade| upgrade.height == height)
+            && upgrade.code_hash != code
+        {
+            report.fail(
+                Check::Enactment,
+                format!("block {height} ran {code}, not the locked-in {}", upgrade.code_hash),
+            );
+        }
+    }
+
+    /// Whether the operators' last word before the block names its code and height.
+    fn authorized(&self, header: &Header) -> bool {
+        let in_force = |decision: &&Decision| decision.refusal.is_none() && decision.height < header.height;
+        let last_word = self.decisions.values().rev().filter(in_force).find_map(|decision| {
+            match decision.motion.action {
+                Action::Upgrade(upgrade) => {
+                    Some((upgrade.code_hash, upgrade.height) == (header.code_hash, header.height))
+                }
+                Action::Cancel => Some(false),
+                _ => None,
+            }
+        });
+        last_word == Some(true)
+    }
+
+    /// Checks each node's time on each block of the run, and starts the series.
+    pub fn check_work(&self, start: &Start, end: Height, report: &mut Report) {
+        let mut samples = Vec::new();
+        for (&height, seen) in
+            self.heights.range(start.height + 1..).take_while(|(height, _)| **height <= end)
+        {
+            let work_ms: Vec<Option<f64>> =
+                (0..start.nodes.len()).map(|node| seen.by_node.get(&node)?.work_ms).collect();
+            for (node, sighting) in &seen.by_node {
+                let coverage: &mut NodeCoverage = &mut report.nodes[*node];
+                coverage.checked_blocks += 1;
+                coverage.untimed_blocks += u64::from(sighting.work_ms.is_none());
+            }
+            let timed = work_ms.iter().enumerate().filter_map(|(node, ms)| Some((node, (*ms)?)));
+            samples.extend(timed.clone().map(|(_, ms)| ms));
+            match timed.max_by(|a, b| a.1.total_cmp(&b.1)) {
+                Some((node, ms)) if ms > start.params.budget_ms as f64 => {
+                    report.over_budget_blocks += 1;
+                    report.fail(Check::Budget, format!("node {node} spent {ms:.0} ms on block {height}"));
+                }
+                Some(_) => {}
+                None => report.fail(Check::Coverage, format!("no node told its time on block {height}")),
+            }
+            let Header { time_ms, sweep_steps, migration: items, .. } = seen.header;
+            let point = BlockPoint {
+                height,
+                time_ms,
+                transactions: 0,
+                sweep_steps,
+                items,
+                work_ms,
+                finality_ms: None,
+            };
+            report.blocks.push(point);
+        }
+        report.block_ms = Spread::of(samples);
+        for (node, coverage) in report.nodes.iter_mut().enumerate() {
+            coverage.unchecked_blocks = end.saturating_sub(start.height) - coverage.checked_blocks;
+            let NodeCoverage { url, unchecked_blocks, untimed_blocks, .. } = coverage;
+            if *unchecked_blocks + *untimed_blocks > 0 {
+                report.notes.push(format!(
+                    "Node {node} ({url}) is not fully checked: {unchecked_blocks} blocks not shown, {untimed_blocks} not timed."
+                ));
+            }
+        }
+    }
+}
+
+/// The counters close, and no item is converted twice or converted back.
+fn check_counters(parent: &Header, header: &Header) -> Result<(), &'static str> {
+    let (before, now) = (parent.migration, header.migration);
+    let Progress { total, swept, on_access, deleted, parked, remaining, phase } = now;
+    let sum: u128 = [swept, on_access, deleted, parked, remaining].into_iter().map(u128::from).sum();
+    if sum != u128::from(total) {
+        return Err("the counters do not add up");
+    }
+    if phase == Phase::Finished && (parked, remaining) != (0, 0) {
+        return Err("the migration finished with old items left");
+    }
+    if !before.phase.is_open() {
+        let may_begin = header.code_hash != parent.code_hash;
+        return if may_begin || now == before {
+            Ok(())
+        } else {
+            Err("the counters moved with no migration open")
+        };
+    }
+    if total != before.total
+        || swept < before.swept
+        || on_access < before.on_access
+        || deleted < before.deleted
+    {
+        return Err("the counters went back");
+    }
+    Ok(())
+}

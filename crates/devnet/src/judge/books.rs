@@ -1,0 +1,175 @@
+//! A second implementation of Marrow's rules, which knows nothing of layouts or migrations.
+
+use super::{
+    calls::Op,
+    rows::{Account, Hold, Item, Name, Purse, Row},
+};
+use std::collections::{HashMap, HashSet};
+use stepwise_types::PublicKey;
+
+const MAX_OTHER_CURRENCIES: usize = 32;
+
+#[derive(Default)]
+pub struct Books {
+    rows: HashMap<Item, Row>,
+    /// Each added currency's issuer, and what it has issued since the opening.
+    currencies: HashMap<Name, (PublicKey, u128)>,
+    /// Accounts that changed in a way that the books could not follow.
+    lost_track: HashSet<Name>,
+}
+
+/// Why a call does not take effect on the books.
+enum Stop {
+    Fails(&'static str),
+    Unknown,
+}
+
+type Changes = Vec<(Item, Row)>;
+
+impl Books {
+    pub fn open(&mut self, item: Item, row: Row) {
+        self.rows.insert(item, row);
+    }
+
+    /// The item now, if the books know.
+    pub fn row(&self, item: Item) -> Option<&Row> {
+        self.rows.get(&item).filter(|_| !self.lost_track.contains(&item.account))
+    }
+
+    /// Takes an operators' call that succeeded. One from before the opening is in the rows already.
+    pub fn decree(&mut self, op: &Op, after_opening: bool) {
+        match *op {
+            Op::AddCurrency { currency, issuer } => drop(self.currencies.insert(currency, (issuer, 0))),
+            _ if after_opening => self.lost_track.extend(op.items().map(|item| item.account)),
+            _ => {}
+        }
+    }
+
+    /// Runs a member's call, which the chain says `succeeded` or not. Gives what should have happened,
+    /// if the books can tell.
+    pub fn apply(
+        &mut self,
+        signer: &PublicKey,
+        op: &Op,
+        succeeded: bool,
+    ) -> Option<Result<(), &'static str>> {
+        let expected = match self.changes(signer, op) {
+            Ok(changes) if succeeded => {
+                self.rows.extend(changes);
+                if let Op::Issue { currency, amount, .. } = *op {
+                    self.currencies.entry(currency).and_modify(|(_, supply)| *supply += amount);
+                }
+                return Some(Ok(()));
+            }
+            Ok(_) => Some(Ok(())),
+            Err(Stop::Fails(why)) => Some(Err(why)),
+            Err(Stop::Unknown) => None,
+        };
+        if succeeded {
+            self.lost_track.extend(op.items().map(|item| item.account));
+        }
+        expected
+    }
+
+    fn changes(&self, signer: &PublicKey, op: &Op) -> Result<Changes, Stop> {
+        let changed = |name: Name, account| (name.into(), Row::Account(account));
+        match *op {
+            Op::Open { account } => {
+                self.vacant(account.into())?;
+                Ok(vec![changed(account, Account { owner: *signer, balance: 0, purses: Vec::new() })])
+            }
+            Op::Transfer { from, to, currency, amount } => {
+                let currency = self.existing(currency.other())?;
+                let sender = self
+                    .owned(from, signer)?
+                    .adjust(currency, |free, held| Some((free.checked_sub(amount)?, held)))?;
+                if from == to {
+                    return Ok(Vec::new());
+                }
+                let receiver = self
+                    .account(to)?
+                    .adjust(currency, |free, held| Some((free.checked_add(amount)?, held)))?;
+                Ok(vec![changed(from, sender), changed(to, receiver)])
+            }
+            Op::PlaceHold { item, currency, amount, memo } => {
+                let currency = self.existing(currency.other())?;
+                let set_aside =
+                    |free: u128, held: u128| Some((free.checked_sub(amount)?, held.checked_add(amount)?));
+                let account = self.owned(item.account, signer)?.adjust(currency, set_aside)?;
+                self.vacant(item)?;
+                Ok(vec![changed(item.account, account), (item, Row::Hold(Hold { currency, amount, memo }))])
+            }
+            Op::ReleaseHold { item, currency } => {
+                let account = self.owned(item.account, signer)?;
+                let hold = match self.row(item).ok_or(Stop::Unknown)? {
+                    Row::Hold(hold) if hold.currency == currency.other() => hold,
+                    _ => return Err(Stop::Fails("no such hold in that currency")),
+                };
+                let free_up = |free: u128, held: u128| {
+                    Some((free.checked_add(hold.amount)?, held.saturating_sub(hold.amount)))
+                };
+                Ok(vec![changed(item.account, account.adjust(hold.currency, free_up)?), (item, Row::Absent)])
+            }
+            Op::Issue { currency, to, amount } => {
+                match self.currencies.get(&currency) {
+                    Some((issuer, supply)) if issuer == signer && supply.checked_add(amount).is_some() => {}
+                    _ => return Err(Stop::Fails("no right to issue that much of it")),
+                }
+                let credit = |free: u128, held| Some((free.checked_add(amount)?, held));
+                Ok(vec![changed(to, self.account(to)?.adjust(Some(currency), credit)?)])
+            }
+            Op::AddCurrency { .. } => Err(Stop::Fails("a member's signature")),
+            Op::Unknown { .. } => Err(Stop::Unknown),
+        }
+    }
+
+    fn account(&self, name: Name) -> Result<Account, Stop> {
+        match self.row(name.into()).ok_or(Stop::Unknown)? {
+            Row::Account(account) => Ok(account.clone()),
+            _ => Err(Stop::Fails("a missing account")),
+        }
+    }
+
+    fn owned(&self, name: Name, signer: &PublicKey) -> Result<Account, Stop> {
+        Some(self.account(name)?)
+            .filter(|account| account.owner == *signer)
+            .ok_or(Stop::Fails("the wrong owner"))
+    }
+
+    fn vacant(&self, item: Item) -> Result<(), Stop> {
+        (*self.row(item).ok_or(Stop::Unknown)? == Row::Absent)
+            .then_some(())
+            .ok_or(Stop::Fails("an id in use"))
+    }
+
+    fn existing(&self, currency: Option<Name>) -> Result<Option<Name>, Stop> {
+        let exists = currency.is_none_or(|name| self.currencies.contains_key(&name));
+        exists.then_some(currency).ok_or(Stop::Fails("a missing currency"))
+    }
+}
+
+impl Account {
+    /// Maps the (available, held) amounts of one currency. Rows do not show the held cents of the
+    /// original currency, so the books do not keep them.
+    fn adjust(
+        mut self,
+        currency: Option<Name>,
+        change: impl Fn(u128, u128) -> Option<(u128, u128)>,
+    ) -> Result<Self, Stop> {
+        let change = |available, held| change(available, held).ok_or(Stop::Fails("too little money"));
+        let Some(currency) = currency else {
+            return Ok(Self { balance: change(self.balance, 0)?.0, ..self });
+        };
+        let place = self.purses.binary_search_by_key(&currency, |purse| purse.currency);
+        let old = place.ok().map(|index| self.purses.remove(index));
+        let (available, held) = old.map_or_else(|| change(0, 0), |old| change(old.available, old.held))?;
+        if (available, held) != (0, 0) {
+            self.purses.insert(place.unwrap_or_else(|index| index), Purse { currency, available, held });
+        }
+        if self.purses.len() > MAX_OTHER_CURRENCIES {
+            Err(Stop::Fails("too many currencies"))
+        } else {
+            Ok(self)
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Marrow's calls in a compact form.
+
+use super::rows::{Currency, Item, Name, Names, Number, digest};
+use serde::Deserialize;
+use serde_json::Value;
+use stepwise_types::PublicKey;
+
+const MAX_MEMO_BYTES: usize = 16 << 10;
+
+/// A call.
+#[derive(Clone, Debug)]
+pub enum Op {
+    Open {
+        account: Name,
+    },
+    Transfer {
+        from: Name,
+        to: Name,
+        currency: Currency,
+        amount: u128,
+    },
+    PlaceHold {
+        item: Item,
+        currency: Currency,
+        amount: u128,
+        memo: [u8; 8],
+    },
+    ReleaseHold {
+        item: Item,
+        currency: Currency,
+    },
+    AddCurrency {
+        currency: Name,
+        issuer: PublicKey,
+    },
+    Issue {
+        currency: Name,
+        to: Name,
+        amount: u128,
+    },
+    /// Malformed, or of a later runtime. Any string in it may be an account's id.
+    Unknown {
+        mentions: Vec<Name>,
+    },
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum CallText {
+    Open {
+        account: String,
+    },
+    Transfer {
+        from: String,
+        to: String,
+        amount: Number,
+        currency: Option<String>,
+    },
+    PlaceHold {
+        account: String,
+        hold: Number,
+        amount: Number,
+        #[serde(default)]
+        memo: String,
+        currency: Option<String>,
+    },
+    ReleaseHold {
+        account: String,
+        hold: Number,
+        currency: Option<String>,
+    },
+    AddCurrency {
+        currency: String,
+        issuer: PublicKey,
+        #[serde(rename = "decimals")]
+        _decimals: Number,
+    },
+    Issue {
+        currency: String,
+        to: String,
+        amount: Number,
+    },
+}
+
+impl Op {
+    pub fn parse(call: &str, names: &mut Names) -> Self {
+        serde_json::from_str(call).ok().and_then(|text| Self::known(text, names)).unwrap_or_else(|| {
+            let (mut mentions, mut values) = (Vec::new(), Vec::from_iter(serde_json::from_str(call)));
+            while let Some(value) = values.pop() {
+                match value {
+                    Value::String(text) => mentions.extend(names.account(&text)),
+                    Value::Array(items) => values.extend(items),
+                    Value::Object(fields) => values.extend(fields.into_values()),
+                    _ => {}
+                }
+            }
+            Self::Unknown { mentions }
+        })
+    }
+
+    fn known(text: CallText, names: &mut Names) -> Option<Self> {
+        Some(match text {
+            CallText::Open { account } => Self::Open { account: names.account(&account)? },
+            CallText::Transfer { from, to, amount, currency } => {
+                let (from, to, currency) =
+                    (names.account(&from)?, names.account(&to)?, names.currency(currency));
+                Self::Transfer { from, to, currency, amount: amount.amount(currency)? }
+            }
+            CallText::PlaceHold { account, hold, amount, memo, currency } => {
+                let item = Item { account: names.account(&account)?, hold: Some(hold.hold()?) };
+                let (currency, memo) =
+                    (names.currency(currency), (memo.len() <= MAX_MEMO_BYTES).then(|| digest(&memo))?);
+                Self::PlaceHold { item, currency, amount: amount.amount(currency)?, memo }
+            }
+            CallText::ReleaseHold { account, hold, currency } => {
+                let item = Item { account: names.account(&account)?, hold: Some(hold.hold()?) };
+                Self::ReleaseHold { item, currency: names.currency(currency) }
+            }
+            CallText::AddCurrency { currency, issuer, .. } => {
+                Self::AddCurrency { currency: names.add(&currency), issuer }
+            }
+            CallText::Issue { currency, to, amount } => {
+                Self::Issue { currency: names.add(&currency), to: names.account(&to)?, amount: amount.0 }
+            }
+        })
+    }
+
+    /// What it may read or write.
+    pub fn items(&self) -> impl Iterator<Item = Item> {
+        let (pair, mentions): ([Option<Item>; 2], &[Name]) = match *self {
+            Self::Open { account } | Self::Issue { to: account, .. } => ([Some(account.into()), None], &[]),
+            Self::Transfer { from, to, .. } => ([Some(from.into()), Some(to.into())], &[]),
+            Self::PlaceHold { item, .. } | Self::ReleaseHold { item, .. } => {
+                ([Some(item.account.into()), Some(item)], &[])
+            }
+            Self::AddCurrency { .. } => ([None; 2], &[]),
+            Self::Unknown { ref mentions } => ([None; 2], mentions),
+        };
+        pair.into_iter().flatten().chain(mentions.iter().map(|&name| name.into()))
+    }
+
+    fn currency(&self) -> Option<Currency> {
+        match *self {
+            Self::Open { .. } => Some(Currency::Unnamed),
+            Self::Transfer { currency, .. }
+            | Self::PlaceHold { currency, .. }
+            | Self::ReleaseHold { currency, .. } => Some(currency),
+            Self::AddCurrency { currency, .. } | Self::Issue { currency, .. } => {
+                Some(Currency::Other(currency))
+            }
+            Self::Unknown { .. } => None,
+        }
+    }
+
+    /// Whether it is a well-formed call of v1, which every version must admit.
+    pub fn is_valid_everywhere(&self) -> bool {
+        self.currency() == Some(Currency::Unnamed)
+    }
+
+    pub fn uses_other_currency(&self) -> bool {
+        self.currency().and_then(Currency::other).is_some()
+    }
+
+    pub fn describe(&self, names: &Names) -> String {
+        let text = |name| format!("{:?}", names.text(name));
+        match *self {
+            Self::Open { account } => format!("opening {}", text(account)),
+            Self::Transfer { from, to, amount, .. } => {
+                format!("a transfer of {amount} from {} to {}", text(from), text(to))
+            }
+            Self::PlaceHold { item, amount, .. } => format!("a hold of {amount} on {}", text(item.account)),
+            Self::ReleaseHold { item, .. } => format!("a release on {}", text(item.account)),
+            Self::AddCurrency { currency, .. } => format!("adding {}", text(currency)),
+            Self::Issue { to, amount, .. } => format!("issuing {amount} to {}", text(to)),
+            Self::Unknown { .. } => "an unknown call".to_owned(),
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Judges a record against the five promises. It sees no clock, socket or runtime, so the same record
+//! always gets the same report, whatever happened to the nodes while it was made.
+
+mod blocks;
+mod books;
+mod calls;
+mod latency;
+mod reads;
+mod rows;
+#[cfg(test)]
+mod tests;
+mod writes;
+
+use crate::{
+    record::{Answer, Event, Start},
+    report::{Check, NodeCoverage, Report},
+};
+use blocks::Blocks;
+use books::Books;
+use calls::Op;
+use reads::{Attempt, Reads};
+use rows::{Item, Names, Row};
+use std::collections::{BTreeSet, HashSet};
+use stepwise_types::{Height, governance::Action};
+use writes::Writes;
+
+/// Takes a record's events, then gives its report.
+pub struct Judge {
+    start: Start,
+    end: Option<Height>,
+    names: Names,
+    books: Books,
+    blocks: Blocks,
+    writes: Writes,
+    reads: Reads,
+    parked: HashSet<rows::Name>,
+    report: Report,
+}
+
+impl Judge {
+    /// A judge for the run that began with `start`.
+    pub fn new(start: Start) -> Self {
+        let coverage = |url: &String| NodeCoverage { url: url.clone(), ..NodeCoverage::default() };
+        let nodes = start.nodes.iter().map(coverage).collect();
+        Self {
+            report: Report { passed: true, budget_ms: start.params.budget_ms, nodes, ..Report::default() },
+            start,
+            end: None,
+            names: Names::default(),
+            books: Books::default(),
+            blocks: Blocks::default(),
+            writes: Writes::default(),
+            reads: Reads::default(),
+            parked: HashSet::new(),
+        }
+    }
+
+    /// Takes the next event. Only a transaction's signing must come before its other events.
+    pub fn observe(&mut self, event: Event) {
+        if !self.count_answer(&event) {
+            return self.report.fail(Check::Coverage, "the record names a node that its first line lacks");
+        }
+        let Self { start, names, blocks, writes, reads, report, .. } = self;
+        match event {
+            Event::Start(_) => report.fail(Check::Coverage, "the record starts twice"),
+            Event::Signed { due, transaction } => writes.add(&start.chain_id, &transaction, Some(due), names),
+            Event::Submitted { node, ids, answer, .. } => writes.submitted(node, &ids, &answer, report),
+            Event::Read { number, node, floor, request, answer, .. } => {
+                reads.attempt(Attempt { number, node, floor, request, answer }, names, report);
+            }
+            Event::Status { node, floor, id, answer, .. } => writes.status(node, floor, id, answer, report),
+            Event::Block { at, node, floor, height, answer } => match answer {
+                Answer::Given(shown) => blocks.answer(node, floor, height, shown, at, report),
+                Answer::Rejected(why) => {
+                    report.fail(Check::Answers, format!("node {node} on block {height}: {why}"))
+                }
+                Answer::Refused(_) | Answer::Silent(_) => {}
+            },
+            Event::Order { node, header, results, foreign } => {
+                foreign.iter().for_each(|transaction| writes.add(&start.chain_id, transaction, None, names));
+                writes.order(&header, results, report);
+                blocks.show(node, *header, None, None, report);
+            }
+            Event::Decided(decision) => drop(blocks.decisions.insert(decision.motion.sequence, *decision)),
+            Event::LockedIn(upgrade) => blocks.locked_in.push(upgrade),
+            Event::Parked { accounts } => {
+                self.parked.extend(accounts.iter().map(|account| names.add(account)))
+            }
+            Event::Usage { peak_rss_bytes, disk_bytes, .. } => {
+                report.peak_rss_bytes = report.peak_rss_bytes.max(peak_rss_bytes);
+                report.peak_disk_bytes = report.peak_disk_bytes.max(Some(disk_bytes));
+            }
+            Event::Opening { request, row } => {
+                let item = Item::parse(&request, names);
+                match item.and_then(|item| Some((item, Row::parse(item, &row, names)?))) {
+                    Some((item, row)) => self.books.open(item, row),
+                    None => {
+                        report.fail(Check::Coverage, format!("the books cannot read the starting row {row}"))
+                    }
+                }
+            }
+            Event::End { height, .. } => self.end = Some(height),
+        }
+    }
+
+    /// Counts a node's silence. False if the event names no node of this run.
+    fn count_answer(&mut self, event: &Event) -> bool {
+        let (node, silent) = match event {
+            Event::Submitted { node, answer, .. } => (node, matches!(answer, Answer::Silent(_))),
+            Event::Read { node, answer, .. } => (node, matches!(answer, Answer::Silent(_))),
+            Event::Status { node, answer, .. } => (node, matches!(answer, Answer::Silent(_))),
+            Event::Block { node, answer, .. } => (node, matches!(answer, Answer::Silent(_))),
+            Event::Order { node, .. } => (node, false),
+            _ => return true,
+        };
+        self.report.nodes.get_mut(*node).map(|node| node.silent_requests += u64::from(silent)).is_some()
+    }
+
+    /// The queries whose answers at the opening block the books still lack. The books hold only what
+    /// the run touched, so their size follows the traffic and not the ledger.
+    pub fn missing_openings(&self) -> Vec<String> {
+        let touched: BTreeSet<Item> = self.writes.items().chain(self.reads.items()).collect();
+        let missing = touched.into_iter().filter(|item| self.books.row(*item).is_none());
+        missing.map(|item| item.request(&self.names)).collect()
+    }
+
+    /// Replays the finalized order on the books, and checks everything against them.
+    pub fn finish(mut self) -> Report {
+        let end = self.end.unwrap_or_else(|| {
+            self.report.fail(Check::Coverage, "the record ends before the run did");
+            self.writes.last_height().unwrap_or(self.start.height)
+        });
+        self.blocks.check_chain(&self.start, end, &mut self.report);
+        self.blocks.check_work(&self.start, end, &mut self.report);
+        let reached = self.replay(end);
+        let Self { start, names, blocks, writes, reads, parked, mut report, .. } = self;
+        writes.close(reached, &parked, &mut report);
+        reads.close(&mut report);
+        let giant = start.giant.as_ref().and_then(|giant| names.find(giant));
+        latency::measure(&writes, &blocks, giant, &mut report);
+        conclude(&mut report);
+        report
+    }
+
+    /// Gives the last height that the books reached.
+    fn replay(&mut self, end: Height) -> Height {
+        let Self { start, names, books, blocks, writes, reads, report, .. } = self;
+        let opening = start.opening.height;
+        let mut calls = blocks.decisions.values().filter(|decision| decision.refusal.is_none()).peekable();
+        for height in opening..=end {
+            while let Some(decision) = calls.next_if(|decision| decision.height <= height) {
+                if let Action::Call(call) = &decision.motion.action {
+                    books.decree(&Op::parse(call, names), decision.height > opening);
+                }
+            }
+            if height > opening && !writes.run(height, books, names, report) {
+                report.fail(Check::Coverage, format!("the order of block {height} is not in the record"));
+                return height - 1;
+            }
+            reads.check(height, books, names, report);
+        }
+        end
+    }
+}
+
+/// What the judge could not check never passes silently.
+fn conclude(report: &mut Report) {
+    let (writes, reads) = (report.writes, report.reads);
+    if writes.unresolved > 0 {
+        report.fail(Check::Coverage, format!("{} accepted transactions had not ended", writes.unresolved));
+    }
+    if writes.finalized + reads.checked == 0 {
+        report.fail(Check::Coverage, "no transaction became final, and no read was checked");
+    }
+    if report.foreign_transactions > 0 {
+        let count = report.foreign_transactions;
+        report
+            .notes
+            .push(format!("Others sent {count} transactions since the snapshot. The books followed them."));
+    }
+    if writes.unchecked + reads.unchecked > 0 {
+        report.notes.push(format!(
+            "{} outcomes and {} reads are unchecked: they involve calls that the books do not know, items that were \
+             parked in the snapshot, or blocks outside the record.",
+            writes.unchecked, reads.unchecked
+        ));
+    }
+    if writes.never_accepted + reads.unanswered > 0 {
+        report.notes.push(format!(
+            "{} transactions and {} reads were given up after retries.",
+            writes.never_accepted, reads.unanswered
+        ));
+    }
+}

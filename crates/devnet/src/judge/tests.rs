@@ -1,0 +1,452 @@
+//! A small honest record passes, and each planted bug fails the check that is there for it.
+
+use super::Judge;
+use crate::{
+    record::{Answer, Event, FORMAT, Reading, Shown, Start, Status},
+    report::{Check, Report},
+};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use stepwise_types::{
+    Hash, Header, Height, Nonce, Outcome, Params, Phase, Progress, Receipt, SecretKey, Transaction,
+    governance::{Action, Ceiling, Decision, Motion, Upgrade},
+    receipts_hash,
+};
+
+const CHAIN: Hash = Hash([9; 32]);
+const V1: Hash = Hash([1; 32]);
+const V2: Hash = Hash([2; 32]);
+const SECOND: u64 = 1_000_000;
+const PARAMS: Params = Params {
+    block_time_ms: 3000,
+    budget_ms: 1000,
+    block_weight: 1_000_000_000,
+    step_weight: 31_250_000,
+    notice_blocks: 5,
+    repair_notice_blocks: 3,
+    lead_blocks: 2,
+    epoch_blocks: 1 << 40,
+};
+
+/// Five blocks on two nodes. The upgrade is enacted at 3, and its migration finishes at 4.
+struct Run {
+    /// From height 1. Headers are linked when the record is made, so a planted bug is self-consistent.
+    blocks: Vec<Block>,
+    decisions: Vec<(Height, Action)>,
+    /// Ours, each sent half a second before the block that should hold it.
+    sent: Vec<(Height, Transaction)>,
+    extra: Vec<Event>,
+}
+
+struct Block {
+    code: Hash,
+    items: Progress,
+    results: Vec<(Transaction, bool)>,
+}
+
+fn key() -> SecretKey {
+    SecretKey::from_seed([7; 32])
+}
+
+fn signed(call: Value) -> Transaction {
+    Transaction::sign(&CHAIN, &key(), 5, Nonce::default(), call.to_string())
+}
+
+fn transfer(amount: u64) -> Transaction {
+    signed(json!({"transfer": {"from": "a", "to": "b", "amount": amount}}))
+}
+
+fn account(id: &str, balance: u64) -> Value {
+    json!({"account": id, "owner": key().public(), "balance": balance.to_string()})
+}
+
+fn read(height: Height, request: Value, result: Value) -> Event {
+    let answer = Answer::Given(Reading { height, result });
+    Event::Read { number: height, at: 0, node: 0, floor: 1, request: request.to_string(), answer }
+}
+
+fn read_a(height: Height, result: Value) -> Event {
+    read(height, json!({"account": {"account": "a"}}), result)
+}
+
+fn upgrade(code_hash: Hash, height: Height) -> Upgrade {
+    Upgrade { code_hash, height, layout: 2, ceiling: Ceiling::default(), skip_trial: false }
+}
+
+impl Run {
+    fn honest() -> Self {
+        let migrating = Progress {
+            phase: Phase::Migrating,
+            total: 3,
+            swept: 1,
+            deleted: 1,
+            remaining: 1,
+            ..Progress::default()
+        };
+        let finished = Progress { phase: Phase::Finished, on_access: 1, remaining: 0, ..migrating };
+        let release = signed(json!({"release_hold": {"account": "a", "hold": "7"}}));
+        let issue = signed(json!({"issue": {"currency": "GOLD", "to": "a", "amount": "9"}}));
+        let hold = signed(
+            json!({"place_hold": {"account": "a", "hold": 8, "amount": 4, "memo": "m", "currency": "GOLD"}}),
+        );
+        let blocks = [
+            (V1, Progress::default(), vec![(transfer(60), true)]),
+            (V1, Progress::default(), vec![(transfer(41), false)]),
+            (V2, migrating, vec![(release, true)]),
+            (V2, finished, vec![(transfer(45), true)]),
+            (V2, finished, vec![(issue, true), (hold, true)]),
+        ];
+        let blocks = Vec::from(blocks.map(|(code, items, results)| Block { code, items, results }));
+        let sent = (1..)
+            .zip(&blocks)
+            .flat_map(|(height, block)| block.results.iter().map(move |it| (height, it.0.clone())));
+        let add = json!({"add_currency": {"currency": "GOLD", "decimals": 3, "issuer": key().public()}});
+        let mut last = account("a", 0);
+        last["currencies"] = json!([{"currency": "GOLD", "available": "5", "held": "4"}]);
+        Self {
+            sent: sent.collect(),
+            blocks,
+            decisions: vec![(1, Action::Upgrade(upgrade(V2, 3))), (5, Action::Call(add.to_string()))],
+            extra: vec![
+                Event::LockedIn(upgrade(V2, 3)),
+                read_a(2, account("a", 40)),
+                read_a(3, account("a", 45)),
+                read_a(5, last),
+            ],
+        }
+    }
+
+    fn record(&self) -> (Start, Vec<Event>) {
+        let mut events = Vec::new();
+        for (height, transaction) in &self.sent {
+            events
+                .push(Event::Signed { due: height * SECOND - SECOND / 2, transaction: transaction.clone() });
+            events.push(Event::Submitted {
+                at: 0,
+                node: 0,
+                ids: vec![transaction.id(&CHAIN)],
+                answer: Answer::Given(()),
+            });
+        }
+        for (sequence, (height, action)) in (0..).zip(self.decisions.clone()) {
+            let motion = Motion { chain_id: CHAIN, sequence, expires: 9, action };
+            events.push(Event::Decided(Box::new(Decision {
+                motion,
+                height,
+                approvals: Vec::new(),
+                refusal: None,
+            })));
+        }
+        let opening = header(0, CHAIN, &Block { code: V1, items: Progress::default(), results: Vec::new() });
+        let mut parent = opening.hash();
+        for (height, block) in (1..).zip(&self.blocks) {
+            let header = Box::new(header(height, parent, block));
+            parent = header.hash();
+            for node in 0..2 {
+                let answer =
+                    Answer::Given(Shown::Final { header: header.clone(), work_ms: Some(height as f64) });
+                events.push(Event::Block {
+                    at: height * SECOND + height * 1000,
+                    node,
+                    floor: height - 1,
+                    height,
+                    answer,
+                });
+            }
+            let results =
+                block.results.iter().map(|(it, succeeded)| (it.id(&CHAIN), (!succeeded).then(String::new)));
+            let foreign = block.results.iter().map(|(transaction, _)| transaction.clone()).collect();
+            events.push(Event::Order { node: 0, header, results: results.collect(), foreign });
+        }
+        events.extend(self.extra.clone());
+        events.push(Event::End { at: 0, height: 5 });
+        let (params, nodes) = (PARAMS, vec!["one".into(), "two".into()]);
+        (
+            Start {
+                format: FORMAT,
+                chain_id: CHAIN,
+                params,
+                nodes,
+                opening,
+                height: 0,
+                giant: Some("b".into()),
+            },
+            events,
+        )
+    }
+}
+
+fn header(height: Height, parent: Hash, block: &Block) -> Header {
+    let receipt = |(transaction, succeeded): &(Transaction, bool)| Receipt {
+        id: transaction.id(&CHAIN),
+        expires: transaction.expires,
+        outcome: if *succeeded { Outcome::Succeeded } else { Outcome::Failed(String::new()) },
+    };
+    Header {
+        height,
+        parent,
+        time_ms: height * 3000,
+        sweep_steps: 0,
+        body_hash: Hash::default(),
+        receipts_hash: receipts_hash(&block.results.iter().map(receipt).collect::<Vec<_>>()),
+        system_root: Hash::default(),
+        ledger_root: Hash([height as u8; 32]),
+        code_hash: block.code,
+        weight: 0,
+        migration: block.items,
+    }
+}
+
+/// Judges the honest run after `change` has altered what happened and `edit` what the nodes said.
+fn judge(change: impl FnOnce(&mut Run), edit: impl FnOnce(&mut Vec<Event>)) -> Report {
+    let mut run = Run::honest();
+    change(&mut run);
+    let (start, mut events) = run.record();
+    edit(&mut events);
+    let mut judge = Judge::new(start);
+    for event in events {
+        judge.observe(serde_json::from_str(&serde_json::to_string(&event).unwrap()).unwrap());
+    }
+    for request in judge.missing_openings() {
+        let row = match &*request {
+            r#"{"account":{"account":"a"}}"# => account("a", 100),
+            r#"{"account":{"account":"b"}}"# => account("b", 0),
+            r#"{"hold":{"account":"a","hold":"7"}}"# => {
+                json!({"account": "a", "hold": "7", "amount": "5", "memo": ""})
+            }
+            _ => Value::Null,
+        };
+        judge.observe(Event::Opening { request, row });
+    }
+    judge.finish()
+}
+
+fn after(change: impl FnOnce(&mut Run)) -> Report {
+    judge(change, |_| {})
+}
+
+fn with(event: Event) -> Report {
+    after(|run| run.extra.push(event))
+}
+
+/// Alters what node 1 showed at `height`.
+fn showing(height: Height, edit: impl Fn(&mut Header, &mut Option<f64>)) -> Report {
+    judge(
+        |_| {},
+        |events| {
+            for event in events {
+                if let Event::Block {
+                    node: 1, answer: Answer::Given(Shown::Final { header, work_ms }), ..
+                } = event
+                    && header.height == height
+                {
+                    edit(header, work_ms);
+                }
+            }
+        },
+    )
+}
+
+#[track_caller]
+fn caught(report: Report, check: Check, words: &str) -> Report {
+    let checks: BTreeSet<Check> = report.problems.iter().map(|problem| problem.check).collect();
+    assert!(!report.passed && checks == BTreeSet::from([check]), "{:#?}", report.problems);
+    assert!(report.problems.iter().any(|problem| problem.detail.contains(words)), "{:#?}", report.problems);
+    report
+}
+
+#[test]
+fn an_honest_run_passes_with_its_figures() {
+    let report = after(|_| {});
+    assert!(report.passed && report.roots_agree && report.notes.is_empty(), "{report}");
+    assert_eq!(
+        (report.enactment_height, report.finish_height, report.migration_seconds),
+        (Some(3), Some(4), Some(6.0))
+    );
+    assert_eq!(report.ledger_root, Some(Hash([4; 32])));
+    assert_eq!((report.writes.submitted, report.writes.finalized, report.writes.failed), (6, 6, 1));
+    assert_eq!((report.reads.checked, report.other_currency_writes), (3, 2));
+    let (finality, work) = (report.finality_ms, report.block_ms.unwrap());
+    assert_eq!(
+        [finality.before_p99, finality.during_p99, finality.after_p99],
+        [502.0, 504.0, 505.0].map(Some)
+    );
+    assert_eq!([finality.giant_during_p99, finality.worst_window_p99], [504.0, 505.0].map(Some));
+    assert_eq!((work.p50, work.max), (3.0, 5.0));
+}
+
+#[test]
+fn a_lost_repeated_or_reverted_transaction_breaks_the_first_promise() {
+    let lost = caught(after(|run| run.blocks[1].results.clear()), Check::Finality, "never ran");
+    assert_eq!(lost.writes.lost, 1);
+    caught(after(|run| run.blocks[3].results.push((transfer(60), false))), Check::Finality, "again in 4");
+
+    let status = |floor, status| Event::Status {
+        at: 0,
+        node: 1,
+        floor,
+        id: transfer(60).id(&CHAIN),
+        answer: Answer::Given(status),
+    };
+    assert!(with(status(0, Status::Open)).passed && with(status(2, Status::Succeeded(1))).passed);
+    for wrong in [Status::Open, Status::Expired, Status::Failed(1), Status::Succeeded(2)] {
+        caught(with(status(2, wrong)), Check::Finality, "the order says");
+    }
+
+    let again = |shown| Event::Block { at: 0, node: 1, floor: 5, height: 2, answer: Answer::Given(shown) };
+    caught(with(again(Shown::NotYet)), Check::Finality, "then lacked 2");
+    let header = Box::new(header(2, CHAIN, &Run::honest().blocks[0]));
+    caught(with(again(Shown::Final { header, work_ms: None })), Check::Finality, "changed block 2");
+    assert!(with(again(Shown::Pruned)).passed);
+}
+
+#[test]
+fn two_roots_at_one_height_break_the_second_promise() {
+    let report =
+        caught(showing(4, |header, _| header.ledger_root.0[0] ^= 1), Check::Agreement, "another block 4");
+    assert!(!report.roots_agree);
+}
+
+#[test]
+fn early_late_or_unauthorized_code_breaks_the_third_promise() {
+    // With no counters, only the code is out of place.
+    let running = |codes: [Hash; 5]| {
+        after(|run| {
+            run.blocks
+                .iter_mut()
+                .zip(codes)
+                .for_each(|(block, code)| (block.code, block.items) = (code, Progress::default()))
+        })
+    };
+    assert!(running([V1, V1, V2, V2, V2]).passed);
+    caught(running([V1, V2, V2, V2, V2]), Check::Enactment, "began at block 2");
+    caught(running([V1, V1, V1, V2, V2]), Check::Enactment, "began at block 4");
+    caught(running([V1; 5]), Check::Enactment, "not the locked-in");
+    caught(running([V1, V1, CHAIN, CHAIN, CHAIN]), Check::Enactment, "without authority");
+    caught(running([V1, V1, V2, V2, V1]), Check::Enactment, "began at block 5");
+    caught(after(|run| run.decisions.insert(1, (2, Action::Cancel))), Check::Enactment, "without authority");
+}
+
+#[test]
+fn a_slow_block_or_a_wrong_answer_breaks_the_fourth_promise() {
+    let slow = caught(showing(3, |_, work_ms| *work_ms = Some(1000.1)), Check::Budget, "node 1 spent");
+    assert_eq!(slow.over_budget_blocks, 1);
+
+    // Each was true at another height, or is true but for one field.
+    let mut other_owner = account("a", 40);
+    other_owner["owner"] = json!(V1);
+    for (height, result) in [
+        (3, account("a", 40)),
+        (2, Value::Null),
+        (2, other_owner),
+        (4, account("b", 0)),
+        (5, account("a", 0)),
+    ] {
+        assert_eq!(caught(with(read_a(height, result)), Check::Answers, "answered").reads.wrong, 1);
+    }
+    caught(with(read_a(0, account("a", 100))), Check::Answers, "after it had shown block 1");
+
+    let hold = |row| read(5, json!({"hold": {"account": "a", "hold": 8}}), row);
+    let row = |cents, memo| json!({"account": "a", "hold": "8", "amount": cents, "memo": memo, "currency": "GOLD", "units": "4"});
+    assert!(with(hold(row("0", "m"))).passed);
+    caught(with(hold(row("4", "m"))), Check::Answers, "answered");
+    caught(with(hold(row("0", "n"))), Check::Answers, "memo hash");
+
+    caught(
+        after(|run| run.blocks[1].results[0].1 = true),
+        Check::Answers,
+        "succeeded despite too little money",
+    );
+    caught(after(|run| run.blocks[0].results[0].1 = false), Check::Answers, "failed, against the books");
+    let rejection = Event::Submitted {
+        at: 0,
+        node: 1,
+        ids: vec![transfer(60).id(&CHAIN)],
+        answer: Answer::Rejected("no".into()),
+    };
+    caught(with(rejection), Check::Answers, "rejected the valid");
+}
+
+#[test]
+fn an_item_counted_twice_skipped_or_converted_again_breaks_the_fifth_promise() {
+    caught(after(|run| run.blocks[2].items.on_access = 1), Check::Migration, "do not add up");
+    caught(after(|run| run.blocks[2].items.phase = Phase::Finished), Check::Migration, "old items left");
+    let restarted = |run: &mut Run| {
+        run.blocks[3..].iter_mut().for_each(|block| (block.items.swept, block.items.on_access) = (0, 2))
+    };
+    caught(after(restarted), Check::Migration, "went back");
+}
+
+#[test]
+fn a_retryable_refusal_is_counted_and_is_no_fault() {
+    let report = after(|run| {
+        let (ids, request) =
+            (vec![transfer(60).id(&CHAIN)], json!({"account": {"account": "a"}}).to_string());
+        run.extra.push(Event::Submitted { at: 0, node: 1, ids, answer: Answer::Refused("busy".into()) });
+        run.extra.insert(
+            0,
+            Event::Read {
+                number: 2,
+                at: 0,
+                node: 1,
+                floor: 0,
+                request,
+                answer: Answer::Refused("busy".into()),
+            },
+        );
+    });
+    assert!(report.passed);
+    assert_eq!((report.writes.refused, report.reads.refused, report.reads.unanswered), (1, 1, 0));
+}
+
+#[test]
+fn foreign_traffic_is_followed_and_an_unknown_call_leaves_its_accounts_unchecked() {
+    let report = after(|run| drop(run.sent.remove(0)));
+    assert!(report.passed);
+    assert_eq!((report.foreign_transactions, report.reads.checked), (1, 3));
+
+    let report =
+        after(|run| run.blocks[3].results.push((signed(json!({"merge": {"accounts": ["a"]}})), true)));
+    assert!(report.passed && report.notes.iter().any(|note| note.contains("unchecked")));
+    assert_eq!((report.reads.checked, report.reads.unchecked, report.writes.unchecked), (2, 1, 2));
+}
+
+#[test]
+fn what_could_not_be_checked_shows() {
+    let without =
+        |unwanted: fn(&Event) -> bool| judge(|_| {}, |events| events.retain(|event| !unwanted(event)));
+    let report = without(|event| matches!(event, Event::Block { node: 1, height: 4.., .. }));
+    assert!(report.passed && report.notes[0].contains("Node 1"));
+    assert_eq!(report.nodes[1].unchecked_blocks, 2);
+    assert_eq!(showing(2, |_, work_ms| *work_ms = None).nodes[1].untimed_blocks, 1);
+
+    caught(
+        without(|event| matches!(event, Event::Block { height: 4, .. })),
+        Check::Coverage,
+        "its time on block 4",
+    );
+    caught(
+        without(|event| matches!(event, Event::Order { header, .. } if header.height == 4)),
+        Check::Coverage,
+        "order of block 4",
+    );
+    caught(without(|event| matches!(event, Event::End { .. })), Check::Coverage, "ends before");
+    caught(with(read_a(6, account("a", 0))), Check::Coverage, "name block 6");
+}
+
+#[test]
+fn the_format_of_a_record_is_pinned() {
+    let mut run = Run::honest();
+    run.extra.extend([
+        Event::Status { at: 1, node: 0, floor: 1, id: CHAIN, answer: Answer::Given(Status::Succeeded(1)) },
+        Event::Block { at: 1, node: 0, floor: 1, height: 1, answer: Answer::Silent("gone".into()) },
+        Event::Parked { accounts: vec!["a".into()] },
+        Event::Usage { node: 0, peak_rss_bytes: Some(1), disk_bytes: 2 },
+        Event::Opening { request: "{}".into(), row: Value::Null },
+    ]);
+    let text = serde_json::to_string(&run.record()).unwrap();
+    assert_eq!(
+        Hash::of(text.as_bytes()).to_string(),
+        "8051458f503bc9be63ef422dc721cedb29c4f5839be00d1d5084bf3815998469"
+    );
+}

@@ -1,0 +1,231 @@
+//! Checks on transactions: each runs at most once, in time, as the books predict, and stays final.
+
+use super::{
+    books::Books,
+    calls::Op,
+    rows::{Item, Name, Names},
+};
+use crate::{
+    record::{Answer, Micros, Status},
+    report::{Check, Report},
+};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use stepwise_types::{Hash, Header, Height, Outcome, PublicKey, Receipt, Transaction, receipts_hash};
+
+#[derive(Default)]
+pub struct Writes {
+    all: Vec<Write>,
+    by_id: HashMap<Hash, usize>,
+    /// Each block's transactions, with whether the chain says that they succeeded.
+    orders: BTreeMap<Height, Vec<(usize, bool)>>,
+    statuses: Vec<Claim>,
+}
+
+pub struct Write {
+    id: Hash,
+    signer: PublicKey,
+    expires: Height,
+    pub op: Op,
+    /// When it was to be sent, if it is ours.
+    pub due: Option<Micros>,
+    attempts: u32,
+    accepted: bool,
+    refused: bool,
+    /// Its block, and whether it succeeded.
+    ran: Option<(Height, bool)>,
+}
+
+/// What a node said of a transaction once it had shown block `floor`.
+struct Claim {
+    node: usize,
+    floor: Height,
+    write: usize,
+    status: Status,
+}
+
+impl Writes {
+    pub fn add(
+        &mut self,
+        chain_id: &Hash,
+        transaction: &Transaction,
+        due: Option<Micros>,
+        names: &mut Names,
+    ) {
+        let Transaction { signer, expires, ref call, .. } = *transaction;
+        let id = transaction.id(chain_id);
+        self.by_id.entry(id).or_insert_with(|| {
+            let op = Op::parse(call, names);
+            self.all.push(Write {
+                id,
+                signer,
+                expires,
+                op,
+                due,
+                attempts: 0,
+                accepted: false,
+                refused: false,
+                ran: None,
+            });
+            self.all.len() - 1
+        });
+    }
+
+    fn find(&self, id: &Hash, report: &mut Report) -> Option<usize> {
+        let index = self.by_id.get(id).copied();
+        if index.is_none() {
+            report.fail(Check::Coverage, format!("the text of transaction {id} is not in the record"));
+        }
+        index
+    }
+
+    pub fn submitted(&mut self, node: usize, ids: &[Hash], answer: &Answer<()>, report: &mut Report) {
+        for id in ids {
+            let Some(index) = self.find(id, report) else { continue };
+            let write = &mut self.all[index];
+            write.attempts += 1;
+            write.accepted |= matches!(answer, Answer::Given(()));
+            write.refused |= matches!(answer, Answer::Refused(_) | Answer::Rejected(_));
+            if let Answer::Rejected(why) = answer
+                && write.op.is_valid_everywhere()
+            {
+                report
+                    .fail(Check::Answers, format!("node {node} rejected the valid transaction {id}: {why}"));
+            }
+        }
+    }
+
+    pub fn status(
+        &mut self,
+        node: usize,
+        floor: Height,
+        id: Hash,
+        answer: Answer<Status>,
+        report: &mut Report,
+    ) {
+        match (answer, self.find(&id, report)) {
+            (Answer::Given(status), Some(write)) => self.statuses.push(Claim { node, floor, write, status }),
+            (Answer::Rejected(why), _) => report.fail(Check::Answers, format!("node {node} on {id}: {why}")),
+            _ => {}
+        }
+    }
+
+    /// Takes a block's results, if they are the ones that its header commits to.
+    pub fn order(&mut self, header: &Header, results: Vec<(Hash, Option<String>)>, report: &mut Report) {
+        let (mut order, mut receipts) = (Vec::new(), Vec::new());
+        for (id, error) in results {
+            let Some(index) = self.find(&id, report) else { return };
+            order.push((index, error.is_none()));
+            let outcome = error.map_or(Outcome::Succeeded, Outcome::Failed);
+            receipts.push(Receipt { id, expires: self.all[index].expires, outcome });
+        }
+        if receipts_hash(&receipts) != header.receipts_hash {
+            report.fail(
+                Check::Answers,
+                format!("the results of block {} do not match its header", header.height),
+            );
+        }
+        self.orders.entry(header.height).or_insert(order);
+    }
+
+    pub fn last_height(&self) -> Option<Height> {
+        self.orders.keys().next_back().copied()
+    }
+
+    pub fn items(&self) -> impl Iterator<Item = Item> {
+        self.orders.values().flatten().flat_map(|&(index, _)| self.all[index].op.items())
+    }
+
+    /// The transactions of one block.
+    pub fn in_block(&self, height: Height) -> impl Iterator<Item = &Write> {
+        self.orders.get(&height).into_iter().flatten().map(|&(index, _)| &self.all[index])
+    }
+
+    /// Runs one block on the books. False if its order is unknown.
+    pub fn run(&mut self, height: Height, books: &mut Books, names: &Names, report: &mut Report) -> bool {
+        let Some(order) = self.orders.get(&height) else { return false };
+        for &(index, succeeded) in order {
+            let write = &mut self.all[index];
+            let (id, ours) = (write.id, write.due.is_some());
+            if let Some((first, _)) = write.ran {
+                report.fail(
+                    Check::Finality,
+                    format!("transaction {id} ran in block {first} and again in {height}"),
+                );
+                continue;
+            }
+            write.ran = Some((height, succeeded));
+            if height > write.expires {
+                report.fail(
+                    Check::Finality,
+                    format!("transaction {id} ran in block {height}, after its expiry"),
+                );
+            }
+            match books.apply(&write.signer, &write.op, succeeded) {
+                None => report.writes.unchecked += u64::from(ours),
+                Some(expected) if expected.is_ok() == succeeded => {}
+                Some(expected) => {
+                    report.writes.wrong += u64::from(ours);
+                    let what =
+                        expected.map_or_else(|why| format!("succeeded despite {why}"), |()| "failed".into());
+                    let call = write.op.describe(names);
+                    report.fail(
+                        Check::Answers,
+                        format!("in block {height}, {call} {what}, against the books ({id})"),
+                    );
+                }
+            }
+            report.foreign_transactions += u64::from(!ours);
+            report.other_currency_writes += u64::from(ours && succeeded && write.op.uses_other_currency());
+        }
+        true
+    }
+
+    /// Accounts for each of our transactions, once the books have run every block up to `end`.
+    pub fn close(&self, end: Height, parked: &HashSet<Name>, report: &mut Report) {
+        for write in self.all.iter().filter(|write| write.due.is_some()) {
+            let counts = &mut report.writes;
+            counts.submitted += 1;
+            counts.refused += u64::from(write.refused);
+            counts.resent += u64::from(write.attempts > 1);
+            if let Some((_, succeeded)) = write.ran {
+                counts.finalized += 1;
+                counts.failed += u64::from(!succeeded);
+            } else if write.op.items().any(|item| parked.contains(&item.account)) {
+                counts.set_aside += 1;
+            } else if !write.accepted {
+                counts.never_accepted += 1;
+            } else if write.expires > end {
+                counts.unresolved += 1;
+            } else {
+                counts.lost += 1;
+                report.fail(Check::Finality, format!("transaction {} was accepted and never ran", write.id));
+            }
+        }
+        for Claim { node, floor, write, status } in &self.statuses {
+            let write = &self.all[*write];
+            if !write.allows(*status, *floor, end) {
+                let (id, ran) = (write.id, write.ran);
+                let detail = format!(
+                    "node {node}, past block {floor}, said {status:?} of {id}; the order says {ran:?}"
+                );
+                report.fail(Check::Finality, detail);
+            }
+        }
+    }
+}
+
+impl Write {
+    fn allows(&self, status: Status, floor: Height, end: Height) -> bool {
+        match status {
+            Status::Succeeded(height) => {
+                self.ran == Some((height, true)) || (self.ran.is_none() && height > end)
+            }
+            Status::Failed(height) => {
+                self.ran == Some((height, false)) || (self.ran.is_none() && height > end)
+            }
+            Status::Expired => self.ran.is_none(),
+            // A node may forget a transaction once it has expired.
+            Status::Open => self.ran.is_none_or(|(height, _)| floor < height || floor >= self.expires),
+        }
+    }
+}

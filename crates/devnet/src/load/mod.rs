@@ -1,0 +1,293 @@
+//! Signed traffic against running nodes, with every request and answer recorded for the judge.
+
+mod job;
+mod progress;
+mod script;
+mod send;
+mod session;
+mod source;
+mod standard;
+mod watch;
+
+pub use job::Job;
+pub use progress::ProgressLine;
+pub use session::Tip;
+
+pub use standard::Standard;
+
+use crate::{
+    blocking,
+    judge::Judge,
+    record::{self, Event, FORMAT, Recorder, Recording, Start},
+    report::{Check, Report},
+};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::join_all;
+use rayon::prelude::*;
+use session::Session;
+use std::{
+    collections::HashMap,
+    fs::File,
+    path::{Path, PathBuf},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+use stepwise_client::{Client, Nodes};
+use stepwise_engine::{QueryError, State};
+use stepwise_types::{Genesis, Header, Height, PublicKey, SecretKey};
+use tokio::{
+    sync::watch::Receiver,
+    task::{JoinHandle, JoinSet},
+    time::{sleep, timeout},
+};
+
+/// The limit on one request. After it, the same bytes go to another node.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long the end of a run waits for a node that is away.
+const ABSENCE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The blocks that each node is asked for again at the end.
+const RECHECKED_BLOCKS: u64 = 1000;
+
+/// One thing to do, and when.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Step {
+    /// From the start of its sequence, leaving out the time spent settling.
+    pub after: Duration,
+    /// What to do.
+    pub action: Action,
+}
+
+/// What a step does.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Signs a call and sends it.
+    Call {
+        /// Whose key signs.
+        signer: PublicKey,
+        /// The JSON text.
+        call: String,
+    },
+    /// Sends a query.
+    Read(String),
+    /// Waits until every transaction sent so far has ended.
+    Settle,
+}
+
+/// What a run is pointed at.
+pub struct Setup {
+    /// Nodes of one chain.
+    pub nodes: Vec<Client>,
+    /// The keys that may be asked to sign.
+    pub keys: Vec<SecretKey>,
+    /// Where the books start: the chain's genesis accounts, or a snapshot whose later blocks a node holds.
+    pub opening: State,
+    /// The account whose latency is also reported alone.
+    pub giant: Option<String>,
+    /// The file to create for the record.
+    pub record: PathBuf,
+}
+
+/// A run under way. It watches the chain from the start, and sends what it is given to play.
+pub struct Load {
+    session: Arc<Session>,
+    keys: Arc<HashMap<PublicKey, SecretKey>>,
+    opening: State,
+    first_height: Height,
+    record: PathBuf,
+    recording: Option<Recording>,
+    watchers: JoinSet<()>,
+    follower: JoinSet<anyhow::Error>,
+}
+
+impl Load {
+    /// Checks that the nodes and the opening state are of one chain, and catches up with it.
+    pub async fn start(setup: Setup) -> Result<Self> {
+        let clients: Vec<Client> =
+            setup.nodes.into_iter().map(|node| node.with_timeout(REQUEST_TIMEOUT)).collect();
+        let (genesis, opening, tip) = survey(&clients, &setup.opening).await?;
+        let file = File::create_new(&setup.record)
+            .with_context(|| format!("cannot create {}", setup.record.display()))?;
+        let (recorder, recording) = Recorder::start(file);
+        let (chain_id, params, first_height) = (genesis.chain_id(), genesis.params, tip.height);
+        let session = Session::new(chain_id, params, &clients, recorder, opening.height, tip);
+        let nodes = clients.iter().map(|client| client.url().to_owned()).collect();
+        let start = Start {
+            format: FORMAT,
+            chain_id,
+            params,
+            nodes,
+            opening,
+            height: first_height,
+            giant: setup.giant,
+        };
+        session.recorder.add(Event::Start(Box::new(start)));
+
+        let mut load = Self {
+            keys: Arc::new(setup.keys.into_iter().map(|key| (key.public(), key)).collect()),
+            opening: setup.opening,
+            first_height,
+            record: setup.record,
+            recording: Some(recording),
+            watchers: (0..clients.len())
+                .map(|node| watch::watch_node(session.clone(), node, first_height + 1))
+                .collect(),
+            follower: JoinSet::from_iter([watch::follow_order(session.clone())]),
+            session,
+        };
+        load.reach(first_height).await?;
+        Ok(load)
+    }
+
+    /// Sends `steps` on their schedule, beside any others, until they end or the run does.
+    pub fn play(&self, steps: impl Iterator<Item = Step> + Send + 'static) -> JoinHandle<Result<()>> {
+        let (session, keys) = (self.session.clone(), self.keys.clone());
+        self.session.players.spawn_blocking(move || send::play(&session, &keys, steps))
+    }
+
+    /// The latest block that any node has shown.
+    pub fn tip(&self) -> Receiver<Tip> {
+        self.session.tip.subscribe()
+    }
+
+    /// Shows progress on stderr until the line is dropped.
+    pub fn show_progress(&self) -> ProgressLine {
+        ProgressLine::start(self.tip(), self.session.params)
+    }
+
+    /// Waits for `work`, unless the chain stalls or can no longer be followed.
+    pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
+        let (mut tip, patience) = (self.tip(), self.session.patience());
+        let stalled = async { while timeout(patience, tip.changed()).await.is_ok() {} };
+        tokio::select! {
+            result = work => Ok(result),
+            () = stalled => bail!("no node showed a new block for {}", humantime::format_duration(patience)),
+            ended = self.follower.join_next() => Err(ended.context("the chain is no longer followed")??),
+        }
+    }
+
+    async fn reach(&mut self, height: Height) -> Result<()> {
+        let mut ordered = self.session.ordered.subscribe();
+        self.during(async { drop(ordered.wait_for(|ordered| *ordered >= height).await) }).await
+    }
+
+    /// Stops sending, waits for what was sent, and judges the record. `trouble` is why the run was cut
+    /// short, if it was.
+    pub async fn finish(mut self, mut trouble: Option<anyhow::Error>) -> Result<Report> {
+        let session = self.session.clone();
+        session.stopping.store(true, Relaxed);
+        if !self.session.is_stalled() {
+            trouble = trouble.or(self.drain().await.err());
+        }
+        let height = *session.ordered.borrow();
+        join_all((0..session.nodes.len()).map(|node| self.take_leave(node, height))).await;
+        session.recorder.add(Event::End { at: session.now(), height });
+
+        let recording = self.recording.take().expect("only finishing takes it");
+        let (record, opening) = (self.record.clone(), self.opening.clone());
+        drop(self);
+        let mut report = blocking(move || {
+            recording.close()?;
+            let mut judge = read_record(&record)?;
+            add_openings(&mut judge, &opening, &record)?;
+            Ok(judge.finish())
+        })
+        .await?;
+        if let Some(trouble) = trouble {
+            report.fail(Check::Coverage, format!("the run was cut short: {trouble:#}"));
+        }
+        Ok(report)
+    }
+
+    async fn drain(&mut self) -> Result<()> {
+        let session = self.session.clone();
+        self.during(async {
+            session.players.close();
+            session.players.wait().await;
+            send::settle(&session, || false).await;
+            session.requests.close();
+            session.requests.wait().await;
+        })
+        .await?;
+        self.reach(session.named.load(Relaxed).max(self.first_height + 1)).await
+    }
+
+    /// Lets a node reach the last block, and asks it for the run's blocks once more.
+    async fn take_leave(&self, node: usize, end: Height) {
+        let (session, target) = (&self.session, &self.session.nodes[node]);
+        let began = std::time::Instant::now();
+        let patience = || if target.serving.load(Relaxed) { session.patience() } else { ABSENCE_PATIENCE };
+        while target.floor.load(Relaxed) < end && end > self.first_height && began.elapsed() < patience() {
+            sleep(Duration::from_millis(50)).await;
+        }
+        let first = (self.first_height + 1).max(end.saturating_sub(RECHECKED_BLOCKS));
+        watch::recheck(session, node, first..=end.min(target.floor.load(Relaxed))).await;
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.session.stopping.store(true, Relaxed);
+        self.watchers.abort_all();
+        // With nothing open, no retry goes on.
+        self.session.open.lock().clear();
+    }
+}
+
+/// Judges the record of a run that has ended.
+pub fn judge_record(path: &Path) -> Result<Report> {
+    Ok(read_record(path)?.finish())
+}
+
+fn read_record(path: &Path) -> Result<Judge> {
+    let (start, events) = record::read(path)?;
+    let mut judge = Judge::new(start);
+    for event in events {
+        judge.observe(event?);
+    }
+    Ok(judge)
+}
+
+/// Looks up the starting row of everything that the run touched, and adds it to the record too.
+fn add_openings(judge: &mut Judge, opening: &State, record: &Path) -> Result<()> {
+    let look_up = |request: &String| match opening.query(request) {
+        Ok(row) => Ok(Some(Event::Opening { request: request.clone(), row: serde_json::from_str(&row)? })),
+        Err(QueryError::Parked(_) | QueryError::Rejected(_)) => Ok(None),
+        Err(QueryError::Fault(fault)) => Err(anyhow!(fault).context("cannot read the snapshot")),
+    };
+    let (recorder, recording) = Recorder::start(File::options().append(true).open(record)?);
+    for requests in judge.missing_openings().chunks(1 << 14) {
+        for event in requests.par_iter().map(look_up).collect::<Result<Vec<_>>>()?.into_iter().flatten() {
+            recorder.add(event.clone());
+            judge.observe(event);
+        }
+    }
+    recording.close()
+}
+
+/// The chain's genesis, its header at the opening state, and its latest header.
+async fn survey(clients: &[Client], opening: &State) -> Result<(Genesis, Header, Header)> {
+    let nodes = Nodes::new(clients.to_vec(), ABSENCE_PATIENCE)?;
+    let (genesis, tip) = nodes
+        .retry(|client| async move {
+            let height = client.status().await?.height;
+            Ok((client.genesis().await?, client.block(height, Duration::ZERO).await?.header))
+        })
+        .await?;
+    for (client, theirs) in clients.iter().zip(join_all(clients.iter().map(Client::genesis)).await) {
+        ensure!(
+            theirs.map_or(true, |theirs| theirs == genesis),
+            "{} is a node of another chain",
+            client.url()
+        );
+    }
+    if opening.height() > 0 {
+        ensure!(*opening.chain_id() == genesis.chain_id(), "the snapshot is of another chain");
+        return Ok((genesis, opening.header().clone(), tip));
+    }
+    // A genesis folder has no validators, so its header is not the chain's.
+    ensure!(opening.header().ledger_root == genesis.ledger_root, "the chain was founded on other accounts");
+    let first = nodes.retry(|client| async move { client.block(0, Duration::ZERO).await }).await;
+    Ok((genesis, first.context("no node shows block 0; use a snapshot in place of the genesis")?.header, tip))
+}

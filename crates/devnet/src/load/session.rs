@@ -1,0 +1,155 @@
+//! What the tasks of one load run share.
+
+use crate::record::{Answer, Micros, Recorder};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+use stepwise_client::{Client, Error};
+use stepwise_types::{Hash, Header, Height, Params, Transaction, api::Cause};
+use tokio::sync::{Semaphore, watch};
+use tokio_util::task::TaskTracker;
+
+/// Requests in flight to one node, which bounds the sockets that a paused node can hold.
+const REQUESTS_PER_NODE: usize = 64;
+
+pub struct Session {
+    pub chain_id: Hash,
+    pub params: Params,
+    pub nodes: Vec<Target>,
+    pub recorder: Recorder,
+    /// Transactions that are neither final nor expired.
+    pub open: Mutex<HashMap<Hash, Open>>,
+    /// The threads that follow a schedule.
+    pub players: TaskTracker,
+    /// Submissions and reads that are under way.
+    pub requests: TaskTracker,
+    /// The highest block that any node has shown.
+    pub tip: watch::Sender<Tip>,
+    /// The last block whose order is in the record.
+    pub ordered: watch::Sender<Height>,
+    /// The highest block that any answer has named.
+    pub named: AtomicU64,
+    /// Accounts that have had a parked item.
+    pub parked: Mutex<BTreeSet<String>>,
+    pub reads: AtomicU64,
+    pub stopping: AtomicBool,
+    began: Instant,
+    turn: AtomicUsize,
+}
+
+/// The latest block, and the longest that a node has said it took.
+#[derive(Clone, Debug)]
+pub struct Tip {
+    /// Its header.
+    pub header: Header,
+    /// Milliseconds of wall time.
+    pub work_ms: Option<f64>,
+    /// When a node first showed it.
+    pub seen: Instant,
+}
+
+pub struct Target {
+    pub client: Client,
+    /// The highest block that it has shown.
+    pub floor: AtomicU64,
+    /// Whether it answered the last request for a block.
+    pub serving: AtomicBool,
+    /// How often it has failed to. Each time, it may have lost its pool.
+    pub outages: AtomicU64,
+    pub slots: Semaphore,
+}
+
+pub struct Open {
+    pub transaction: Transaction,
+    /// The node that took it, and that node's outages at the time.
+    pub holder: Option<(usize, u64)>,
+}
+
+impl Session {
+    pub fn new(
+        chain_id: Hash,
+        params: Params,
+        clients: &[Client],
+        recorder: Recorder,
+        opening: Height,
+        tip: Header,
+    ) -> Arc<Self> {
+        let target = |client: &Client| Target {
+            client: client.clone(),
+            floor: AtomicU64::new(0),
+            serving: AtomicBool::new(true),
+            outages: AtomicU64::new(0),
+            slots: Semaphore::new(REQUESTS_PER_NODE),
+        };
+        Arc::new(Self {
+            chain_id,
+            params,
+            nodes: clients.iter().map(target).collect(),
+            recorder,
+            open: Mutex::default(),
+            players: TaskTracker::new(),
+            requests: TaskTracker::new(),
+            named: AtomicU64::new(tip.height),
+            tip: watch::Sender::new(Tip { header: tip, work_ms: None, seen: Instant::now() }),
+            ordered: watch::Sender::new(opening),
+            parked: Mutex::default(),
+            reads: AtomicU64::new(0),
+            stopping: AtomicBool::new(false),
+            began: Instant::now(),
+            turn: AtomicUsize::new(0),
+        })
+    }
+
+    pub fn now(&self) -> Micros {
+        self.began.elapsed().as_micros() as Micros
+    }
+
+    pub fn height(&self) -> Height {
+        self.tip.borrow().header.height
+    }
+
+    /// The next node in turn that is serving, or just the next if none is.
+    pub fn pick(&self) -> usize {
+        let turn = || self.turn.fetch_add(1, Relaxed) % self.nodes.len();
+        let serving = self.nodes.iter().map(|_| turn()).find(|&node| self.nodes[node].serving.load(Relaxed));
+        serving.unwrap_or_else(turn)
+    }
+
+    /// The node to try after `node` has failed for the `attempt`th time. Once each has had a try, it
+    /// rests for as long as nodes ask.
+    pub async fn fail_over(&self, node: usize, attempt: usize) -> usize {
+        let count = self.nodes.len();
+        if attempt.is_multiple_of(count) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        let mut others = (1..=count).map(|step| (node + step) % count);
+        others.find(|&next| self.nodes[next].serving.load(Relaxed)).unwrap_or((node + 1) % count)
+    }
+
+    /// How long the run waits for the next block before it gives up.
+    pub fn patience(&self) -> Duration {
+        (self.params.block_time() * 20).max(Duration::from_secs(90))
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.tip.borrow().seen.elapsed() >= self.patience()
+    }
+}
+
+/// The record's word for a request that failed.
+pub fn failure<T>(error: &Error) -> Answer<T> {
+    match error {
+        // A retry that arrives after its expiry was valid when it was signed.
+        Error::Refused(problem) if problem.is_retryable() || problem.is(Cause::Expired) => {
+            Answer::Refused(error.to_string())
+        }
+        Error::Unreachable { .. } => Answer::Silent(error.to_string()),
+        _ => Answer::Rejected(error.to_string()),
+    }
+}

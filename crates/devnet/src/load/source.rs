@@ -1,0 +1,53 @@
+//! What a run fetches from the nodes besides answers: members, others' transactions and a snapshot.
+
+use anyhow::{Context, Result, bail};
+use std::{collections::HashSet, path::Path, sync::Arc};
+use stepwise_chain::{Part, Peers, Request, Response, Snapshot, Source};
+use stepwise_client::{Client, Error, Nodes};
+use stepwise_consensus::Host;
+use stepwise_engine::Runtimes;
+use stepwise_types::{Body, Height, PublicKey, Transaction, governance::Action, limits::MAX_BLOCK_BYTES};
+
+/// The keys that may sign now: the first members, as the operators have since changed them.
+pub async fn members(nodes: &Nodes) -> Result<HashSet<PublicKey>, Error> {
+    nodes
+        .retry(|client| async move {
+            let mut members: HashSet<PublicKey> = client.genesis().await?.members.into_iter().collect();
+            for sequence in 0..client.governance().await?.sequence {
+                let decision = client.decision(sequence).await?;
+                match (decision.motion.action, decision.refusal) {
+                    (Action::AddMembers(keys), None) => members.extend(keys),
+                    (Action::RemoveMembers(keys), None) => members.retain(|member| !keys.contains(member)),
+                    _ => {}
+                }
+            }
+            Ok(members)
+        })
+        .await
+}
+
+/// A block's transactions. The judge ties them to the header through their ids.
+pub async fn transactions(client: &Client, height: Height) -> Result<Vec<Transaction>> {
+    let mut bytes = Vec::new();
+    for index in 0.. {
+        match client.ask(Request::Piece { part: Part::Body, height, index }).await? {
+            Response::Piece(piece) if !piece.is_empty() && bytes.len() < MAX_BLOCK_BYTES => {
+                bytes.extend(piece)
+            }
+            _ => break,
+        }
+        if let Ok(body) = borsh::from_slice::<Body>(&bytes) {
+            return Ok(body.transactions);
+        }
+    }
+    bail!("{} does not give the body of block {height}", client.url())
+}
+
+/// Saves the nodes' latest state into `dir`.
+pub async fn save_snapshot(nodes: &Nodes, dir: &Path) -> Result<Snapshot> {
+    let genesis = nodes.retry(|client| async move { client.genesis().await }).await?;
+    eprintln!("Saving a snapshot for the starting balances. With --snapshot, this is not needed.");
+    let sources = nodes.clients().iter().map(|client| Arc::new(client.clone()) as Arc<dyn Source>).collect();
+    let peers = Peers::new(Host::current(), &genesis, sources)?;
+    peers.save(dir, Runtimes::default(), &|_| {}).await.context("cannot save a snapshot")
+}

@@ -1,0 +1,197 @@
+//! Follows the chain: every node's headers, and each block's order from one of them.
+
+use super::{
+    send,
+    session::{Session, Tip, failure},
+};
+use crate::record::{Answer, Event, Shown};
+use anyhow::{Context, Result, ensure};
+use std::{
+    collections::HashSet,
+    ops::RangeInclusive,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+use stepwise_client::{Client, Error};
+use stepwise_types::{
+    Hash, Header, Height, Transaction,
+    api::{Cause, Stage},
+};
+use tokio::time::sleep;
+
+/// How long a node holds a request for the next block. A paused node is noticed after this and the
+/// client's timeout.
+const POLL: Duration = Duration::from_secs(1);
+
+const REST: Duration = Duration::from_millis(200);
+
+/// The blocks that a node is asked for again when it comes back.
+const RECHECKED_BLOCKS: u64 = 5;
+
+/// Asks one node for each block as soon as it is final, for ever.
+pub async fn watch_node(session: Arc<Session>, node: usize, mut height: Height) {
+    let target = &session.nodes[node];
+    let first = height;
+    loop {
+        let Some(shown) = ask_block(&session, node, height, POLL).await else {
+            target.outages.fetch_add(u64::from(target.serving.swap(false, Relaxed)), Relaxed);
+            send::resend_orphans(&session);
+            sleep(REST).await;
+            continue;
+        };
+        if !target.serving.swap(true, Relaxed) {
+            target.outages.fetch_add(1, Relaxed);
+            send::resend_orphans(&session);
+            recheck(&session, node, first.max(height.saturating_sub(RECHECKED_BLOCKS))..=height - 1).await;
+        }
+        if shown != Shown::NotYet {
+            height += 1;
+            if let Ok(status) = target.client.node().await {
+                let (peak_rss_bytes, disk_bytes) = (status.peak_rss_bytes, status.disk_bytes);
+                session.recorder.add(Event::Usage { node, peak_rss_bytes, disk_bytes });
+            }
+        }
+    }
+}
+
+/// Asks a node again for blocks that it has shown, until it stops answering.
+pub async fn recheck(session: &Session, node: usize, heights: RangeInclusive<Height>) {
+    for height in heights {
+        if ask_block(session, node, height, Duration::ZERO).await.is_none() {
+            return;
+        }
+    }
+}
+
+/// Records a node's word on one block. Gives nothing if the node is not serving.
+async fn ask_block(session: &Session, node: usize, height: Height, wait: Duration) -> Option<Shown> {
+    let target = &session.nodes[node];
+    let floor = target.floor.load(Relaxed);
+    let answer = match target.client.block(height, wait).await {
+        Ok(block) => {
+            let work_ms = block.work.map(|work| work.total_ms);
+            target.floor.fetch_max(height, Relaxed);
+            session.tip.send_if_modified(|tip| raise(tip, &block.header, work_ms));
+            match block.state_root == block.header.state_root() {
+                true => Answer::Given(Shown::Final { header: Box::new(block.header), work_ms }),
+                false => Answer::Rejected("its state root is not the one in its header".into()),
+            }
+        }
+        Err(error) if error.is(Cause::NotYet) && height > floor => return Some(Shown::NotYet),
+        Err(error) if error.is(Cause::NotYet) => Answer::Given(Shown::NotYet),
+        Err(error) if error.is(Cause::Pruned) => Answer::Given(Shown::Pruned),
+        Err(error) => failure(&error),
+    };
+    session.recorder.add(Event::Block { at: session.now(), node, floor, height, answer: answer.clone() });
+    if let Answer::Given(shown) = answer { Some(shown) } else { None }
+}
+
+fn raise(tip: &mut Tip, header: &Header, work_ms: Option<f64>) -> bool {
+    let higher = header.height > tip.header.height;
+    let slower = header.height == tip.header.height && work_ms > tip.work_ms;
+    if higher {
+        *tip = Tip { header: header.clone(), work_ms, seen: Instant::now() };
+    } else if slower {
+        tip.work_ms = work_ms;
+    }
+    higher || slower
+}
+
+/// Records each block's order, and the decisions up to it. Returns only if no node can give one.
+pub async fn follow_order(session: Arc<Session>) -> anyhow::Error {
+    let mut decisions = 0;
+    let mut tip = session.tip.subscribe();
+    loop {
+        let height = *session.ordered.borrow() + 1;
+        let _ = tip.wait_for(|tip| tip.header.height >= height).await;
+        let deadline = session.now() + session.patience().as_micros() as u64;
+        let mut pruned = HashSet::new();
+        let mut node = session.pick();
+        for attempt in 1.. {
+            let Err(error) = record_block(&session, node, height, &mut decisions).await else { break };
+            if error.downcast_ref::<Error>().is_some_and(|error| error.is(Cause::Pruned)) {
+                pruned.insert(node);
+            }
+            if pruned.len() == session.nodes.len() {
+                return error.context(format!("no node holds block {height} any more; use a newer snapshot"));
+            }
+            if session.now() > deadline {
+                return error.context(format!("no node gave the results of block {height}"));
+            }
+            node = session.fail_over(node, attempt).await;
+        }
+        session.ordered.send_replace(height);
+    }
+}
+
+async fn record_block(
+    session: &Arc<Session>,
+    node: usize,
+    height: Height,
+    decisions: &mut u64,
+) -> Result<()> {
+    let client = &session.nodes[node].client;
+    let header = client.block(height, POLL).await?.header;
+    let results = client.results(height, Duration::ZERO).await?.results;
+    record_governance(session, client, &header, decisions).await?;
+    let strangers: HashSet<Hash> = {
+        let open = session.open.lock();
+        results.iter().map(|result| result.id).filter(|id| !open.contains_key(id)).collect()
+    };
+    let mut foreign = Vec::new();
+    if !strangers.is_empty() {
+        foreign =
+            super::source::transactions(client, height).await.context("cannot fetch others' transactions")?;
+        foreign.retain(|transaction| strangers.contains(&transaction.id(&session.chain_id)));
+    }
+    let mut open = session.open.lock();
+    let ours: Vec<Transaction> =
+        results.iter().filter_map(|result| Some(open.remove(&result.id)?.transaction)).collect();
+    open.retain(|_, open| open.transaction.expires > height);
+    drop(open);
+    let results = results.into_iter().map(|result| (result.id, result.error)).collect();
+    session.recorder.add(Event::Order { node, header: Box::new(header), results, foreign });
+    if !ours.is_empty() {
+        session.requests.spawn(probe(session.clone(), ours[rand::random_range(0..ours.len())].clone()));
+    }
+    Ok(())
+}
+
+async fn record_governance(
+    session: &Session,
+    client: &Client,
+    header: &Header,
+    decisions: &mut u64,
+) -> Result<()> {
+    let chain = client.governance().await?;
+    ensure!(chain.height >= header.height, "the node's state is behind its blocks");
+    while *decisions < chain.sequence {
+        session.recorder.add(Event::Decided(Box::new(client.decision(*decisions).await?)));
+        *decisions += 1;
+    }
+    if let Some(pending) = chain.pending.filter(|pending| pending.stage == Stage::LockedIn) {
+        session.recorder.add(Event::LockedIn(pending.terms));
+    }
+    if header.migration.parked > 0 {
+        let items = client.parked().await?.items;
+        let mut known = session.parked.lock();
+        let accounts: Vec<String> = items
+            .into_iter()
+            .map(|item| item.account)
+            .filter(|account| known.insert(account.clone()))
+            .collect();
+        if !accounts.is_empty() {
+            session.recorder.add(Event::Parked { accounts });
+        }
+    }
+    Ok(())
+}
+
+/// Sends a final transaction again, which must not run it again, and asks every node for its status.
+async fn probe(session: Arc<Session>, transaction: Transaction) {
+    let id = transaction.id(&session.chain_id);
+    send::submit(&session, session.pick(), vec![transaction]).await;
+    for node in (0..session.nodes.len()).filter(|&node| session.nodes[node].serving.load(Relaxed)) {
+        send::ask_status(&session, node, id).await;
+    }
+}

@@ -1,0 +1,172 @@
+//! Makes a devnet's folder.
+
+use super::{Devnet, FORMAT, KEYS, OPERATORS, Validator, home, ports};
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+use stepwise_chain::Snapshot;
+use stepwise_client::keys;
+use stepwise_engine::Runtimes;
+use stepwise_node::home::{self as homes, Config, Site};
+use stepwise_offline::{Profile, Recipe};
+use stepwise_types::{Genesis, Params, SecretKey};
+
+/// The fewest validators that survive a fault.
+pub const DEFAULT_VALIDATORS: usize = 4;
+
+/// The block time of a real network.
+pub const DEFAULT_BLOCK_TIME: Duration = Duration::from_secs(6);
+
+/// The accounts of a devnet that is given no genesis.
+const DEFAULT_ACCOUNTS: u64 = 10_000;
+
+const OPERATOR_COUNT: usize = 4;
+const GENESIS: &str = "genesis";
+
+/// What a devnet is to be. Whatever is left out has its default.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    /// How many validators.
+    pub validators: Option<usize>,
+    /// The least time between two blocks.
+    pub block_time: Option<Duration>,
+    /// A genesis folder. Without one, `recipe` generates the accounts.
+    pub genesis: Option<PathBuf>,
+    /// The accounts to generate.
+    pub recipe: Option<Recipe>,
+    /// Private keys to make members, in place of those in the genesis folder.
+    pub keys: Option<PathBuf>,
+}
+
+impl Devnet {
+    /// Opens the devnet in `dir` if it fits `plan`, and otherwise makes one there.
+    pub fn open_or_create(dir: &Path, plan: &Plan) -> Result<Self> {
+        if !Self::exists(dir) {
+            return Self::create(dir, plan);
+        }
+        let devnet = Self::open(dir)?;
+        let refuse = |what: &str| format!("{} holds a devnet with {what}; use another folder", dir.display());
+        let validators = devnet.nodes.len();
+        ensure!(
+            plan.validators.is_none_or(|count| count == validators),
+            refuse(&format!("{validators} validators"))
+        );
+        ensure!(
+            plan.block_time.is_none_or(|time| time == devnet.params.block_time()),
+            refuse("another block time")
+        );
+        if let Some(genesis) = &plan.genesis {
+            let founded_on = homes::Home::open(&devnet.nodes[0].home)?.genesis().ledger_root;
+            ensure!(open_genesis(genesis)?.genesis().ledger_root == founded_on, refuse("another genesis"));
+        }
+        if let Some(given) = &plan.keys {
+            let held: BTreeSet<_> = keys::read(&devnet.keys)?.iter().map(SecretKey::public).collect();
+            ensure!(keys::read(given)?.iter().all(|key| held.contains(&key.public())), refuse("other keys"));
+        }
+        Ok(devnet)
+    }
+
+    /// Writes the homes and keys of a new devnet. If it fails, it leaves nothing behind.
+    pub fn create(dir: &Path, plan: &Plan) -> Result<Self> {
+        let validators = plan.validators.unwrap_or(DEFAULT_VALIDATORS);
+        let block_time = plan.block_time.unwrap_or(DEFAULT_BLOCK_TIME);
+        ensure!(
+            (4..=1000).contains(&validators),
+            "a devnet has from 4 to 1,000 validators, not {validators}"
+        );
+        let allowed = Duration::from_millis(50)..=Duration::from_secs(600);
+        ensure!(allowed.contains(&block_time), "the block time must be from 50ms to 10m");
+
+        let is_new = !dir.exists();
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let dir = dir.canonicalize()?;
+        let mut folders: Vec<PathBuf> = (0..validators).map(|index| home(&dir, index)).collect();
+        folders.extend([dir.join(OPERATORS), dir.join(KEYS)]);
+        folders.extend(plan.genesis.is_none().then(|| dir.join(GENESIS)));
+        if let Some(taken) = folders.iter().find(|folder| folder.exists()) {
+            anyhow::bail!("{} is in the way of a new devnet; use another folder", taken.display());
+        }
+        // Of two commands that race for the folder, only one gets past this.
+        let operators: Vec<SecretKey> = (0..OPERATOR_COUNT).map(|_| keys::generate()).collect();
+        keys::write_folder(&dir.join(OPERATORS), &operators)?;
+
+        found(&dir, plan, validators, block_time, &operators).inspect_err(|_| {
+            folders.iter().for_each(|folder| drop(fs::remove_dir_all(folder)));
+            if is_new {
+                let _ = fs::remove_dir(&dir);
+            }
+        })
+    }
+}
+
+fn found(
+    dir: &Path,
+    plan: &Plan,
+    validators: usize,
+    block_time: Duration,
+    operators: &[SecretKey],
+) -> Result<Devnet> {
+    let genesis = plan.genesis.clone().unwrap_or_else(|| dir.join(GENESIS));
+    if plan.genesis.is_none() {
+        let small = Recipe { profile: Profile::Standin, accounts: DEFAULT_ACCOUNTS, seed: 1 };
+        stepwise_offline::generate(plan.recipe.unwrap_or(small), &genesis)?;
+    }
+    let snapshot = open_genesis(&genesis)?;
+    let member_keys = member_keys(plan, &genesis)?;
+    keys::write_folder(&dir.join(KEYS), &member_keys)?;
+    let mut members = snapshot.genesis().members.clone();
+    let mut known: BTreeSet<_> = members.iter().copied().collect();
+    members.extend(member_keys.iter().map(SecretKey::public).filter(|key| known.insert(*key)));
+
+    let claims = ports::claim(2 * validators)?;
+    let site = |(index, pair): (usize, &[ports::Claim])| Site {
+        home: home(dir, index),
+        api: pair[0].address,
+        listen: pair[1].address,
+        address: pair[1].address.to_string(),
+    };
+    let sites: Vec<Site> = claims.chunks(2).enumerate().map(site).collect();
+    let threads = (std::thread::available_parallelism()?.get() / validators).max(1);
+    let params = Params::for_devnet(block_time, threads as u64);
+    let accounts = Genesis { members, ..snapshot.genesis().clone() };
+    let operators = operators.iter().map(SecretKey::public).collect();
+    let homes = homes::found(&accounts, params, operators, &sites, &Config { threads, ..Config::default() })?;
+    eprintln!("Copying the state to {validators} validators");
+    homes.par_iter().try_for_each(|home| home.seed(&snapshot))?;
+
+    let node = |site: Site| Validator { home: site.home, api: format!("http://{}", site.api), pid: None };
+    let devnet = Devnet {
+        format: FORMAT,
+        chain_id: homes[0].genesis().chain_id(),
+        params,
+        genesis: genesis.canonicalize()?,
+        keys: dir.join(KEYS),
+        operators: dir.join(OPERATORS),
+        nodes: sites.into_iter().map(node).collect(),
+        dir: dir.to_owned(),
+        _claims: claims,
+    };
+    devnet.save()?;
+    Ok(devnet)
+}
+
+fn open_genesis(dir: &Path) -> Result<Snapshot> {
+    let snapshot = Snapshot::open(dir, Runtimes::default())?;
+    let height = snapshot.state().height();
+    ensure!(height == 0, "{} is a snapshot at height {height}, not a genesis folder", dir.display());
+    Ok(snapshot)
+}
+
+/// An imported genesis has no private keys, so a devnet on it gets one member of its own.
+fn member_keys(plan: &Plan, genesis: &Path) -> Result<Vec<SecretKey>> {
+    let beside = genesis.join(KEYS);
+    match plan.keys.as_ref().or(beside.exists().then_some(&beside)) {
+        Some(path) => Ok(keys::read(path)?),
+        None => Ok(vec![keys::generate()]),
+    }
+}

@@ -1,0 +1,157 @@
+//! Starts and stops a devnet's nodes.
+
+use super::{Devnet, Validator};
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use std::{
+    fs::{self, File},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+use stepwise_client::Client;
+use stepwise_node::home::running_pid;
+
+const POLL: Duration = Duration::from_millis(50);
+
+/// How long a node may take to end after each signal.
+const STOP_PATIENCE: Duration = Duration::from_secs(15);
+
+/// How long nodes may take to be ready, besides a few blocks.
+const START_PATIENCE: Duration = Duration::from_secs(180);
+
+/// How long started nodes live.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lifetime {
+    /// Until `devnet down`.
+    Detached,
+    /// Until their [`Processes`] are dropped, or this process ends in any way.
+    Attached,
+}
+
+/// The nodes that one call started. Dropping it kills them, unless they are detached and ready.
+#[derive(Default)]
+pub struct Processes(Vec<(usize, Child)>);
+
+impl Processes {
+    /// Kills all but the first.
+    pub fn keep_first(&mut self) {
+        drop(Self(self.0.split_off(self.0.len().min(1))));
+    }
+}
+
+impl Drop for Processes {
+    fn drop(&mut self) {
+        self.0.iter_mut().for_each(|(_, child)| drop(child.kill()));
+        self.0.iter_mut().for_each(|(_, child)| drop(child.wait()));
+    }
+}
+
+impl Validator {
+    /// The file that takes the node's output.
+    pub fn log(&self) -> PathBuf {
+        self.home.join("node.log")
+    }
+
+    /// The end of its log, for an error.
+    pub fn last_words(&self) -> String {
+        let log = fs::read(self.log()).unwrap_or_default();
+        let end = String::from_utf8_lossy(&log[log.len().saturating_sub(4096)..]).into_owned();
+        let lines: Vec<&str> = end.lines().collect();
+        lines[lines.len().saturating_sub(5)..].join("\n")
+    }
+
+    fn spawn(&self, program: &Path, lifetime: Lifetime) -> Result<Child> {
+        let log = File::options().create(true).append(true).open(self.log())?;
+        let mut command = Command::new(program);
+        command.args(["node", "--home"]).arg(&self.home);
+        match lifetime {
+            Lifetime::Detached => command.stdin(Stdio::null()),
+            Lifetime::Attached => command.arg("--stop-with-stdin").stdin(Stdio::piped()),
+        };
+        // In a group of its own, a node is out of reach of the terminal's Ctrl-C.
+        command.stdout(log.try_clone()?).stderr(log).process_group(0);
+        command.spawn().with_context(|| format!("cannot run {}", program.display()))
+    }
+}
+
+impl Devnet {
+    /// Runs `program node` for each validator that is not running, and returns when all are ready.
+    pub async fn start(&mut self, program: &Path, lifetime: Lifetime) -> Result<Processes> {
+        let mut started = Processes::default();
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            node.pid = running_pid(&node.home)?;
+            if node.pid.is_none() {
+                let child = node.spawn(program, lifetime)?;
+                node.pid = Some(child.id());
+                started.0.push((index, child));
+            }
+        }
+        self.save()?;
+        let deadline = Instant::now() + START_PATIENCE + self.params.block_time() * 5;
+        for (index, client) in self.clients()?.iter().enumerate() {
+            while let Err(error) = self.check_ready(client).await {
+                self.check_alive(&mut started)?;
+                let log = self.nodes[index].log();
+                ensure!(
+                    Instant::now() < deadline,
+                    "node {index} is not ready: {error:#}. See {}",
+                    log.display()
+                );
+                tokio::time::sleep(POLL).await;
+            }
+        }
+        if lifetime == Lifetime::Detached {
+            started.0.clear();
+        }
+        Ok(started)
+    }
+
+    async fn check_ready(&self, client: &Client) -> Result<()> {
+        client.ready().await?;
+        ensure!(client.status().await?.chain_id == self.chain_id, "another chain's node has its port");
+        Ok(())
+    }
+
+    /// Fails if one of the processes has ended.
+    pub fn check_alive(&self, processes: &mut Processes) -> Result<()> {
+        for (index, child) in &mut processes.0 {
+            if let Some(status) = child.try_wait()? {
+                bail!("node {index} ended ({status}). Its log ends:\n{}", self.nodes[*index].last_words());
+            }
+        }
+        Ok(())
+    }
+
+    /// The processes that hold the homes' locks, whoever started them. A stored pid is never trusted,
+    /// since the system may have given it to another program.
+    pub fn running(&self) -> Result<Vec<u32>> {
+        Ok(self
+            .nodes
+            .iter()
+            .filter_map(|node| running_pid(&node.home).transpose())
+            .collect::<Result<_, _>>()?)
+    }
+
+    /// Stops every running node, and says how many there were.
+    pub fn stop(&self) -> Result<usize> {
+        let count = self.running()?.len();
+        // A paused process acts on a request to end only once it is woken.
+        for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+            for pid in self.running()?.into_iter().filter_map(|pid| Pid::from_raw(pid.try_into().ok()?)) {
+                // It may have ended by itself. The lock tells.
+                signals.iter().for_each(|&signal| _ = kill_process(pid, signal));
+            }
+            let deadline = Instant::now() + STOP_PATIENCE;
+            while Instant::now() < deadline {
+                if self.running()?.is_empty() {
+                    return Ok(count);
+                }
+                thread::sleep(POLL);
+            }
+        }
+        bail!("cannot stop processes {:?}", self.running()?)
+    }
+}

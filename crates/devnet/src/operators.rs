@@ -1,0 +1,46 @@
+//! Governance with a devnet's own keys, all in one step.
+
+use crate::network::Devnet;
+use anyhow::{Context, Result, anyhow};
+use std::time::Duration;
+use stepwise_client::governance;
+use stepwise_types::{
+    Hash, Height,
+    governance::{Action, Ceiling, Decision, Upgrade},
+};
+
+/// How far ahead an upgrade is proposed.
+const NOTICE_BLOCKS: u64 = 10;
+
+/// The blocks of the notice that go to the approvals, the upload, the reports and the lock-in.
+const BUSY_BLOCKS: u64 = 6;
+
+/// Enough for validators that share a few cores to compile a module and try it.
+const COMPILE_TIME: Duration = Duration::from_secs(8);
+
+impl Devnet {
+    /// Approves a motion with every operator's key, and waits until it has been carried out.
+    pub async fn decide(&self, action: Action) -> Result<Decision> {
+        Ok(governance::decide(&self.connect()?, action, &self.operator_keys()?).await?)
+    }
+
+    /// The blocks from a proposal to its enactment: ten, or more if they are too short to compile in.
+    pub fn notice_blocks(&self) -> Height {
+        let compiling = (COMPILE_TIME.as_millis() as u64).div_ceil(self.params.block_time_ms.max(1));
+        NOTICE_BLOCKS.max(BUSY_BLOCKS + compiling)
+    }
+
+    /// Authorizes `code` for a height a little ahead, and uploads it.
+    pub async fn upgrade(&self, code: &[u8], ceiling: Ceiling, skip_trial: bool) -> Result<Upgrade> {
+        let manifest =
+            stepwise_vm::check(code).map_err(|refusal| anyhow!("this is not a usable runtime: {refusal}"))?;
+        let chain = self.connect()?.retry(|client| async move { client.governance().await }).await?;
+        let code_hash = Hash::of(code);
+        anyhow::ensure!(chain.code_hash != code_hash, "the devnet runs this code already");
+        let height = chain.height + self.notice_blocks();
+        let upgrade = Upgrade { code_hash, height, layout: manifest.layout, ceiling, skip_trial };
+        self.decide(Action::Upgrade(upgrade)).await.context("the upgrade was not authorized")?;
+        governance::upload(&self.connect()?, code).await.context("the code was not stored")?;
+        Ok(upgrade)
+    }
+}

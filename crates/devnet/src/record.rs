@@ -1,0 +1,199 @@
+//! What a load run sent and was told: one JSON event a line, and all that the judge sees.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, BufWriter, Write},
+    path::Path,
+    sync::mpsc::{self, SyncSender},
+    thread::{self, JoinHandle},
+};
+use stepwise_types::{
+    Hash, Header, Height, Params, Transaction,
+    governance::{Decision, Upgrade},
+};
+
+/// The version of the format, in the first event.
+pub const FORMAT: u32 = 1;
+
+/// Events that may wait for the disk before the load does.
+const QUEUE: usize = 1 << 18;
+
+/// Microseconds since the run began.
+pub type Micros = u64;
+
+/// One line of a record. A `node` is an index into [`Start::nodes`]. A `floor` is the highest block
+/// that the node had shown before the request left.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Event {
+    /// The first line.
+    Start(Box<Start>),
+    /// A transaction of ours, and when the schedule wanted it sent.
+    Signed { due: Micros, transaction: Transaction },
+    /// One attempt to submit these transactions.
+    Submitted { at: Micros, node: usize, ids: Vec<Hash>, answer: Answer<()> },
+    /// One attempt at a read. Attempts at the same read share a `number`.
+    Read { number: u64, at: Micros, node: usize, floor: Height, request: String, answer: Answer<Reading> },
+    /// A node's word on one of our transactions.
+    Status { at: Micros, node: usize, floor: Height, id: Hash, answer: Answer<Status> },
+    /// A node's word on a block.
+    Block { at: Micros, node: usize, floor: Height, height: Height, answer: Answer<Shown> },
+    /// A finalized block's transactions in order, each with its error if it failed, and the text of
+    /// those that others sent.
+    Order {
+        node: usize,
+        header: Box<Header>,
+        results: Vec<(Hash, Option<String>)>,
+        foreign: Vec<Transaction>,
+    },
+    /// A motion that the operators decided.
+    Decided(Box<Decision>),
+    /// An upgrade that the chain said could no longer lapse or be cancelled.
+    LockedIn(Upgrade),
+    /// Accounts with an item that waited for a repair.
+    Parked { accounts: Vec<String> },
+    /// A node's peak memory so far, and its disk now.
+    Usage { node: usize, peak_rss_bytes: Option<u64>, disk_bytes: u64 },
+    /// The snapshot's answer to a query for an account or hold that the run touched.
+    Opening { request: String, row: Value },
+    /// The run is over, and everything up to this height should have been seen.
+    End { at: Micros, height: Height },
+}
+
+/// What a run was pointed at.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Start {
+    /// See [`FORMAT`].
+    pub format: u32,
+    /// The chain.
+    pub chain_id: Hash,
+    /// Its block time and budget.
+    pub params: Params,
+    /// The nodes' URLs.
+    pub nodes: Vec<String>,
+    /// The block after which the starting rows were true.
+    pub opening: Header,
+    /// The latest block when the run began. Later ones are checked on every node.
+    pub height: Height,
+    /// The account with the most holds, whose latency is also reported alone.
+    pub giant: Option<String>,
+}
+
+/// How one request ended.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer<T> {
+    /// The node did what was asked.
+    Given(T),
+    /// The node said to try again.
+    Refused(String),
+    /// The node said that the request can never work.
+    Rejected(String),
+    /// No answer arrived.
+    Silent(String),
+}
+
+/// The answer to a read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    /// The height at which the node says it is true.
+    pub height: Height,
+    /// The row, or null.
+    pub result: Value,
+}
+
+/// What a node says became of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    /// It ran and took effect at this height.
+    Succeeded(Height),
+    /// It ran and changed nothing at this height.
+    Failed(Height),
+    /// It never ran, and never can.
+    Expired,
+    /// It is pending or unknown.
+    Open,
+}
+
+/// What a serving node holds at a height.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shown {
+    /// The finalized block.
+    Final {
+        /// Its header.
+        header: Box<Header>,
+        /// The node's wall time on it, if the node knows.
+        work_ms: Option<f64>,
+    },
+    /// The node has not come this far.
+    NotYet,
+    /// The node has pruned the block, or synced past it.
+    Pruned,
+}
+
+enum Job {
+    Write(Event),
+    Close,
+}
+
+/// Takes events from any thread, and writes them on its own.
+#[derive(Clone)]
+pub struct Recorder(SyncSender<Job>);
+
+/// Ends a record.
+pub struct Recording {
+    recorder: Recorder,
+    writer: JoinHandle<io::Result<()>>,
+}
+
+impl Recorder {
+    /// Appends events to `file`.
+    pub fn start(file: File) -> (Self, Recording) {
+        let (sender, jobs) = mpsc::sync_channel(QUEUE);
+        let writer = thread::spawn(move || {
+            let mut out = BufWriter::with_capacity(1 << 20, file);
+            while let Ok(Job::Write(event)) = jobs.recv() {
+                serde_json::to_writer(&mut out, &event)?;
+                out.write_all(b"\n")?;
+            }
+            out.flush()
+        });
+        (Self(sender.clone()), Recording { recorder: Self(sender), writer })
+    }
+
+    /// Adds an event. A failed write is reported by [`Recording::close`].
+    pub fn add(&self, event: Event) {
+        let _ = self.0.send(Job::Write(event));
+    }
+}
+
+impl Recording {
+    /// Writes out every event added so far, and drops later ones.
+    pub fn close(self) -> Result<()> {
+        let _ = self.recorder.0.send(Job::Close);
+        self.writer.join().expect("the writer does not panic").context("cannot write the record")
+    }
+}
+
+/// Reads a record: its first line, and the events after it.
+pub fn read(path: &Path) -> Result<(Start, impl Iterator<Item = Result<Event>> + use<>)> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let mut events = BufReader::with_capacity(1 << 20, file).lines().zip(1..).map(|(line, number)| {
+        serde_json::from_str(&line?).with_context(|| format!("line {number} of the record is not an event"))
+    });
+    let Some(Event::Start(start)) = events.next().transpose()? else {
+        anyhow::bail!("{} is not the record of a load run", path.display());
+    };
+    ensure!(
+        start.format == FORMAT,
+        "the record has format {}, and this version reads {FORMAT}",
+        start.format
+    );
+    Ok((*start, events))
+}
