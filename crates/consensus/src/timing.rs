@@ -131,6 +131,8 @@ impl ViewClock {
 pub struct Pacer {
     pub clock: Arc<ViewClock>,
     timeouts: Timeouts,
+    /// Our place in the committee.
+    index: usize,
     pace: Mutex<Pace>,
 }
 
@@ -152,10 +154,10 @@ struct Pace {
 }
 
 impl Pacer {
-    pub fn new(host: Host, timeouts: Timeouts) -> Self {
+    pub fn new(host: Host, timeouts: Timeouts, index: usize) -> Self {
         let now = host.elapsed();
         let pace = Pace { entered: now, slot: now + timeouts.block_time, ..Pace::default() };
-        Self { clock: Arc::new(ViewClock::new(host)), timeouts, pace: Mutex::new(pace) }
+        Self { clock: Arc::new(ViewClock::new(host)), timeouts, index, pace: Mutex::new(pace) }
     }
 
     /// The current view, and for how long it has lasted.
@@ -215,7 +217,11 @@ impl Pacer {
         if after_block {
             let began = if pace.proposal.0 + 1 == view { pace.proposal.1.min(now) } else { now };
             pace.slot = began + timeouts.block_time;
-        } else if now.saturating_sub(pace.entered) >= timeouts.build + timeouts.grace {
+        }
+        // A block that is executed too late still ends its view, but cannot become final in it.
+        let we_gave_up = pace.given_up.get(&pace.view).is_some_and(|lost| lost.contains(&self.index));
+        let was_skipped = now.saturating_sub(pace.entered) < timeouts.build + timeouts.grace;
+        if (we_gave_up || !after_block) && !was_skipped {
             pace.failures = pace.failures.saturating_add(1);
         }
         (pace.view, pace.entered) = (view, now);

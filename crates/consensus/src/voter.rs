@@ -95,9 +95,10 @@ impl Network {
         };
         let (gate, timeouts) = (Arc::new(Gate::default()), Timeouts::new(&committee));
         let scheme = committee.signer(&keys, Some(gate.clone()))?;
+        let index = committee.index(&identity).expect("the keys were checked");
         let shared = Arc::new(Shared {
-            pacer: Pacer::new(host.clone(), timeouts),
-            index: committee.index(&identity).expect("the keys were checked"),
+            pacer: Pacer::new(host.clone(), timeouts, index),
+            index,
             host,
             committee,
             timeouts,

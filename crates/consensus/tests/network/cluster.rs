@@ -31,6 +31,8 @@ pub struct Cluster {
     pub sim: Sim,
     pub genesis: Genesis,
     pub nodes: Vec<Node>,
+    /// The node that a scenario expects to vote twice.
+    pub excused: Option<usize>,
 }
 
 /// Runs a scenario, and then checks that no height has two blocks and that nobody voted twice.
@@ -48,7 +50,7 @@ pub fn run<T>(
         let keys = toy::keys(size);
         let genesis = toy::genesis(&keys, block_time);
         let nodes = keys.into_iter().map(|keys| Node::new(sim.machine(), keys)).collect();
-        let mut cluster = Cluster { sim, genesis, nodes };
+        let mut cluster = Cluster { sim, genesis, nodes, excused: None };
         let output = scenario(&mut cluster).await;
         cluster.check(seed);
         output
@@ -135,7 +137,7 @@ impl Cluster {
         let start = self.now();
         while !condition() {
             let nodes: Vec<_> = self.nodes.iter().map(|node| (node.height(), node.status())).collect();
-            assert!(self.now() - start < Duration::from_secs(600), "never happened: {what}; {nodes:#?}");
+            assert!(self.now() - start < Duration::from_secs(600), "never happened: {what}; {nodes:?}");
             self.sleep(Duration::from_millis(50)).await;
         }
         self.now() - start
@@ -189,11 +191,9 @@ impl Cluster {
     }
 
     fn check(&self, seed: u64) {
-        let has_twin = |vote: &SignedVote| {
-            self.nodes.iter().filter(|node| node.keys.identity.public() == vote.signer).count() > 1
-        };
-        let double_votes: Vec<_> =
-            self.sim.double_votes().into_iter().filter(|pair| !has_twin(&pair.0)).collect();
+        let excused = self.excused.map(|index| self.nodes[index].keys.identity.public());
+        let mut double_votes = self.sim.double_votes();
+        double_votes.retain(|(vote, _)| Some(vote.signer) != excused);
         assert_eq!(double_votes, [], "seed {seed}");
         let longest = self.nodes.iter().max_by_key(|node| node.height()).unwrap().ledger.lock().clone();
         for node in &self.nodes {

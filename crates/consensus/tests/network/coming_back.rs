@@ -114,12 +114,16 @@ fn a_validator_that_the_quorum_needs_resumes_from_its_record() {
             cluster.crash([3]).await;
             cluster.advance(3 + seed).await;
             cluster.sleep(SECOND).await;
+            let view = cluster.view();
             cluster.crash([0]).await;
             cluster.sleep(downtime).await;
             cluster.start([0]);
             let wait = cluster.advance(1).await;
             println!("needed, down for {downtime:?}: final after {wait:?}");
             assert!(wait <= 3 * BLOCK_TIME, "{wait:?}");
+            let mut doubtful = cluster.votes_of(0);
+            doubtful.retain(|vote| (view..view + 2).contains(&vote.view));
+            assert_eq!(doubtful.iter().map(|vote| vote.choice).collect::<Vec<_>>(), [Choice::Nullify; 2]);
         });
     }
 }
@@ -237,4 +241,45 @@ fn one_disk_may_be_old_or_empty_after_a_power_loss() {
             cluster.all_sign().await;
         });
     }
+}
+
+#[test]
+fn a_notarized_block_that_is_invalid_does_not_block_the_restart() {
+    run_started(9, 4, async |cluster| {
+        cluster.nodes.iter().for_each(|node| node.behaviour.lock().checking = SECOND);
+        cluster.turn_of(1).await;
+        cluster.nodes[2].behaviour.lock().tamper = Some(|block| block.header.ledger_root.0[0] ^= 1);
+        cluster.turn_of(2).await;
+        next_vote(cluster, 2, |choice| matches!(choice, Choice::Finalize(_))).await;
+        cluster.sleep(SECOND / 2).await;
+        cluster.crash(0..4).await;
+        cluster.start(0..4);
+        let wait = cluster.advance(1).await;
+        println!("power loss on an invalid block: final after {wait:?}");
+        assert!(wait <= 3 * BLOCK_TIME);
+    });
+}
+
+/// The known limit. No peer saw the lost vote or its notarization, the chain is stalled, and the
+/// disk is exactly what an earlier crash would have left. The validator counts as one of the f.
+#[test]
+fn a_vote_that_nobody_saw_can_be_contradicted_from_a_restored_disk_without_a_fork() {
+    run_started(10, 4, async |cluster| {
+        cluster.crash([3]).await;
+        cluster.turn_of(1).await;
+        cluster.sleep(5 * SECOND).await;
+        let backup = cluster.nodes[0].backup();
+        for peer in [1, 2] {
+            cluster.sim.cut(&cluster.nodes[0].machine, &cluster.nodes[peer].machine);
+        }
+        next_vote(cluster, 0, |choice| matches!(choice, Choice::Finalize(_))).await;
+        cluster.crash([0]).await;
+        cluster.sleep(10 * SECOND).await;
+        cluster.nodes[0].restore(&backup);
+        cluster.sim.heal();
+        cluster.start([0]);
+        cluster.advance(3).await;
+        assert_eq!(cluster.sim.double_votes().len(), 1);
+        cluster.excused = Some(0);
+    });
 }

@@ -76,6 +76,8 @@ pub type Tamper = fn(&mut Block);
 pub struct Behaviour {
     /// How long building or checking a block takes.
     pub work: Duration,
+    /// Added to `work` when checking.
+    pub checking: Duration,
     pub body_bytes: usize,
     pub tamper: Option<Tamper>,
     /// Never says that it has caught up.
@@ -203,9 +205,9 @@ impl App for Toy {
 
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
         Box::pin(async move {
-            let (parent, work) = (self.parent(ancestors).await, self.behaviour.lock().work);
+            let (parent, behaviour) = (self.parent(ancestors).await, self.behaviour.lock().clone());
             self.wait_for(block.header.time_ms).await;
-            self.host.sleep(work).await;
+            self.host.sleep(behaviour.work + behaviour.checking).await;
             block.header.ledger_root == root(&parent, &block.body)
         })
     }
