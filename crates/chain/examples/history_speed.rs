@@ -80,7 +80,10 @@ fn opens(dir: &Path) -> Result {
         assert_eq!(History::open(disk.clone(), retention)?.last(), Some(block.header.height));
         Ok(())
     };
-    report(&format!("open {} files", disk.list()?.len()), (0..9).map(|_| timed(open)).collect::<Result<_>>()?);
+    report(
+        &format!("open {} files", disk.list()?.len()),
+        (0..9).map(|_| timed(open)).collect::<Result<_>>()?,
+    );
     Ok(())
 }
 

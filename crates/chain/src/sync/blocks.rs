@@ -2,7 +2,7 @@
 
 use super::{
     Part, Peers, Request, Response, Sealed,
-    peers::{Attempt, LONG_PATIENCE, Miss, Peer, SHORT_PATIENCE},
+    peers::{Attempt, Miss, Peer},
     protocol::{MAX_SEALS, PIECE_BYTES},
 };
 use crate::{Error, Result};
@@ -11,6 +11,7 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use std::time::Duration;
 use stepwise_types::{Block, Header, Receipt, Seal};
 
 /// The blocks that are fetched ahead of the one being used.
@@ -32,7 +33,7 @@ impl Peers {
     /// Asks for the latest sealed block, until `enough` peers have answered or all have had their time.
     pub async fn tip(&self, enough: usize) -> Result<Tip> {
         let mut answers = stream::iter(self.ranked(self.everyone()))
-            .map(|peer| self.ask(peer, Request::Tip, SHORT_PATIENCE).map(move |answer| (peer, answer)))
+            .map(|peer| self.ask(peer, Request::Tip).map(move |answer| (peer, answer)))
             .buffer_unordered(TIP_PEERS.max(enough.saturating_mul(2)))
             .boxed();
         let (mut tip, mut reason) = (Tip::default(), String::from("there is no peer to ask"));
@@ -67,7 +68,7 @@ impl Peers {
     pub async fn headers(&self, after: &Header) -> Result<Vec<(Header, Option<Seal>)>> {
         let from = after.height + 1;
         let attempt = |peer| async move {
-            let headers = match self.ask(peer, Request::Headers { from }, LONG_PATIENCE).await? {
+            let headers = match self.ask(peer, Request::Headers { from }).await? {
                 Response::Headers(headers) => headers,
                 other => return Err(Miss::of(other, from)),
             };
@@ -123,8 +124,9 @@ impl Peers {
     }
 
     async fn part<T: BorshDeserialize + Send + 'static>(&self, part: Part, header: &Header) -> Result<T> {
+        let patience = self.large_patience();
         let attempt = |peer| async move {
-            let (bytes, header) = (self.pieces(peer, part, header).await?, header.clone());
+            let (bytes, header) = (self.pieces(peer, part, header, patience).await?, header.clone());
             // The hash comes first, because hostile bytes could decode to many times their size.
             let decode =
                 move |_: &Self| part.belongs_to(&header, &bytes).then(|| borsh::from_slice(&bytes).ok());
@@ -137,10 +139,10 @@ impl Peers {
     }
 
     /// Reads pieces until one is short.
-    async fn pieces(&self, peer: Peer, part: Part, header: &Header) -> Attempt<Vec<u8>> {
+    async fn pieces(&self, peer: Peer, part: Part, header: &Header, patience: Duration) -> Attempt<Vec<u8>> {
         let (height, mut bytes) = (header.height, Vec::new());
         for index in 0..=(part.max_bytes() / PIECE_BYTES) as u32 {
-            match self.ask(peer, Request::Piece { part, height, index }, LONG_PATIENCE).await? {
+            match self.ask_large(peer, Request::Piece { part, height, index }, patience).await? {
                 Response::Piece(piece) if piece.len() == PIECE_BYTES => bytes.extend(piece),
                 Response::Piece(piece) if bytes.is_empty() => return Ok(piece),
                 Response::Piece(piece) => return Ok([bytes, piece].concat()),

@@ -1,10 +1,7 @@
 //! Downloading a whole state, into a node's data or into a snapshot folder.
 
 use super::{
-    Peers, Request, Response, Sealed, Transfer,
-    import::interrupted_height,
-    offers::Lease,
-    peers::{LONG_PATIENCE, Miss},
+    Peers, Request, Response, Sealed, Transfer, import::interrupted_height, offers::Lease, peers::Miss,
 };
 use crate::{
     Data, Error, History, Result, Snapshot,
@@ -97,8 +94,9 @@ impl Peers {
     }
 
     async fn fetch_first_code(&self) -> Result<Vec<u8>> {
+        let patience = self.large_patience();
         let attempt = |peer| async move {
-            match self.ask(peer, Request::FirstCode, LONG_PATIENCE).await? {
+            match self.ask_large(peer, Request::FirstCode, patience).await? {
                 Response::Piece(code) if Hash::of(&code) == self.genesis().code_hash => Ok(code),
                 Response::Piece(_) => {
                     Err(Miss::False("its code is not the one that the genesis document names"))
@@ -130,7 +128,7 @@ impl Peers {
 
     async fn window_headers(&self, last: &Header) -> Result<Vec<Header>> {
         let attempt = |peer| async move {
-            let headers: Vec<_> = match self.ask(peer, Request::Window(last.height), LONG_PATIENCE).await? {
+            let headers: Vec<_> = match self.ask(peer, Request::Window(last.height)).await? {
                 Response::Headers(headers) => headers.into_iter().map(|(header, _)| header).collect(),
                 other => return Err(Miss::of(other, last.height)),
             };

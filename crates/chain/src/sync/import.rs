@@ -6,7 +6,7 @@
 use super::{
     Peers, Request, Response,
     offers::Lease,
-    peers::{Attempt, LONG_PATIENCE, Miss},
+    peers::{Attempt, Miss},
 };
 use crate::{Error, Result};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -133,8 +133,9 @@ impl Peers {
 
     async fn fetch_chunk(&self, lease: &Lease, id: ChunkId, import: Arc<Mutex<Import>>) -> Result<()> {
         let (height, id, import) = (lease.offer.height(), &id, &import);
+        let patience = self.large_patience();
         let attempt = |peer| async move {
-            match self.ask(peer, Request::Chunk(height, id.clone()), LONG_PATIENCE).await? {
+            match self.ask_large(peer, Request::Chunk(height, id.clone()), patience).await? {
                 Response::Chunk(chunk) => {
                     let (import, id) = (import.clone(), id.clone());
                     self.blocking(move |_| import.lock().accept(&id, &chunk)).await

@@ -12,6 +12,7 @@ mod offers;
 mod peers;
 mod protocol;
 mod server;
+mod timing;
 
 pub use blocks::Tip;
 pub use differences::{Difference, Differences};

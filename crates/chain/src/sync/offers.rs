@@ -2,7 +2,7 @@
 
 use super::{
     Offer, Peers, Request, Response,
-    peers::{Attempt, Miss, Peer, SHORT_PATIENCE},
+    peers::{Attempt, Miss, Peer},
 };
 use crate::{Error, Result};
 use futures::future::join_all;
@@ -63,7 +63,7 @@ impl Peers {
     }
 
     async fn offer(&self, peer: Peer, height: Option<Height>) -> Attempt<Offer> {
-        let offer = match self.ask(peer, Request::Lease(height), SHORT_PATIENCE).await? {
+        let offer = match self.ask(peer, Request::Lease(height)).await? {
             Response::Offer(offer) if height.is_none_or(|height| height == offer.height()) => *offer,
             other => return Err(Miss::of(other, 0)),
         };

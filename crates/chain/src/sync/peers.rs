@@ -1,24 +1,12 @@
 //! Putting a question to several peers until one gives an answer that checks out.
 
-use super::{Request, Response};
+use super::{Request, Response, timing::Timing};
 use crate::{Error, Result};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use stepwise_consensus::{Committee, Host};
 use stepwise_types::{Genesis, Header, Height, Seal};
-
-/// How long a peer has for a small answer.
-pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(5);
-
-/// How long a peer has for an answer of several megabytes.
-pub(super) const LONG_PATIENCE: Duration = Duration::from_secs(60);
-
-/// The least time that a question waits for one peer before it also goes to the next.
-const HEDGE_DELAY: Duration = Duration::from_secs(2);
-
-/// The latest answers whose median time can lengthen that wait.
-const TIMED_ANSWERS: usize = 15;
 
 /// The most peers that work on one question at a time.
 const HEDGED_PEERS: usize = 4;
@@ -70,6 +58,10 @@ impl From<Error> for Miss {
 }
 
 impl Miss {
+    fn silent(patience: Duration) -> Self {
+        Self::Failed(format!("no answer in {} s", patience.as_secs()))
+    }
+
     /// The meaning of an answer other than the one wanted, to a question about `height`.
     pub fn of(response: Response, height: Height) -> Self {
         match response {
@@ -104,22 +96,8 @@ struct Standing {
     strikes: Vec<u32>,
     /// Moves on with each question, to spread them over the peers in equal standing.
     turn: usize,
-    answer_times: VecDeque<Duration>,
+    timing: Timing,
     first_lie: Option<String>,
-}
-
-impl Standing {
-    /// On a slow link, asking twice would only slow it more. A few slow peers cannot move the median.
-    fn hedge_delay(&self) -> Duration {
-        let mut times = Vec::from(self.answer_times.clone());
-        times.sort_unstable();
-        times.get(times.len() / 2).map_or(HEDGE_DELAY, |&median| HEDGE_DELAY.max(3 * median))
-    }
-
-    fn note_answer(&mut self, time: Duration) {
-        self.answer_times.push_front(time);
-        self.answer_times.truncate(TIMED_ANSWERS);
-    }
 }
 
 impl Peers {
@@ -128,7 +106,7 @@ impl Peers {
         let committee = Committee::new(genesis).map_err(|error| Error::Refused(error.to_string()))?;
         let standing = Standing {
             strikes: vec![0; sources.len()],
-            answer_times: VecDeque::new(),
+            timing: Timing::default(),
             first_lie: None,
             turn: usize::from(u16::from_le_bytes(host.random())),
         };
@@ -173,12 +151,39 @@ impl Peers {
         self.0.host.blocking(move || work(&peers)).await
     }
 
-    /// Puts one request to one peer.
-    pub(super) async fn ask(&self, peer: Peer, request: Request, patience: Duration) -> Attempt<Response> {
-        match self.0.host.timeout(patience, self.0.sources[peer].ask(request)).await {
-            Some(answer) => answer.map_err(|error| Miss::Failed(error.0.escape_debug().to_string())),
-            None => Err(Miss::Failed(format!("no answer in {} s", patience.as_secs()))),
-        }
+    /// Puts a request for a few kilobytes to one peer.
+    pub(super) async fn ask(&self, peer: Peer, request: Request) -> Attempt<Response> {
+        let patience = self.0.standing.lock().timing.small_patience();
+        self.ask_within(peer, request, patience).await.unwrap_or_else(|| Err(Miss::silent(patience)))
+    }
+
+    /// How long each peer has for the next question about megabytes.
+    pub(super) fn large_patience(&self) -> Duration {
+        self.0.standing.lock().timing.large_patience(self.0.host.elapsed())
+    }
+
+    /// Puts a request for megabytes to one peer. If it times out, later questions get longer.
+    pub(super) async fn ask_large(
+        &self,
+        peer: Peer,
+        request: Request,
+        patience: Duration,
+    ) -> Attempt<Response> {
+        self.ask_within(peer, request, patience).await.unwrap_or_else(|| {
+            self.0.standing.lock().timing.note_timeout(patience, self.0.host.elapsed());
+            Err(Miss::silent(patience))
+        })
+    }
+
+    async fn ask_within(
+        &self,
+        peer: Peer,
+        request: Request,
+        patience: Duration,
+    ) -> Option<Attempt<Response>> {
+        let answer = self.0.host.timeout(patience, self.0.sources[peer].ask(request)).await?;
+        // The text may be the peer's own, and ends up in logs and terminals.
+        Some(answer.map_err(|error| Miss::Failed(error.0.replace(char::is_control, " "))))
     }
 
     /// `among`, in the order in which to ask them.
@@ -233,7 +238,7 @@ impl Peers {
                 running.push(attempt(peer).map(move |result| (peer, result)));
                 asked.push((peer, self.0.host.elapsed()));
             }
-            let delay = self.0.standing.lock().hedge_delay();
+            let delay = self.0.standing.lock().timing.hedge_delay();
             let Some(finished) = self.0.host.timeout(delay, running.next()).await else { continue };
             let Some((peer, result)) = finished else { break };
             reason = self.judge(peer, &result);
@@ -241,7 +246,7 @@ impl Peers {
             let (_, start) = asked.remove(position);
             match result {
                 Ok(answer) => {
-                    self.0.standing.lock().note_answer(self.0.host.elapsed().saturating_sub(start));
+                    self.0.standing.lock().timing.note_answer(self.0.host.elapsed().saturating_sub(start));
                     for &(overtaken, _) in &asked[..position] {
                         self.judge::<T>(overtaken, &Err(Miss::Failed(String::new())));
                     }

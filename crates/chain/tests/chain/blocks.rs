@@ -91,6 +91,27 @@ fn a_slow_link_is_not_asked_for_everything_twice() {
 }
 
 #[test]
+fn a_lost_request_costs_seconds_and_a_very_slow_link_still_works() {
+    let data = Machine::at(5).open().unwrap();
+    simulate(0, async |host| {
+        let start = host.elapsed();
+        assert!(
+            peers(host, [honest(host, &data), silent(host, &data), silent(host, &data)])
+                .headers(CHAIN.header(5))
+                .await
+                .is_err()
+        );
+        let no_pieces = |it: &Request, response| (!matches!(it, Request::Piece { .. })).then_some(response);
+        assert!(follow(&peers(host, [peer(host, &data, no_pieces)]), 0).await.is_err());
+        assert!((host.elapsed() - start).as_secs() < 20);
+
+        let slow = peers(host, [delayed(host, &data, Duration::from_secs(30), Box::new(|_, it| Some(it)))]);
+        assert!(follow(&slow, 0).await.is_err() && follow(&slow, 0).await.is_err());
+        assert_eq!(follow(&slow, 0).await, Ok(5));
+    });
+}
+
+#[test]
 fn one_peer_of_three_cannot_hide_the_tip_or_force_a_state_sync() {
     let data = Machine::at(10).open().unwrap();
     for (claim, seed) in [Response::Behind, Response::Pruned]

@@ -255,6 +255,7 @@ pub type Conduct = dyn Fn(&Request, Response) -> Option<Response> + Send + Sync;
 struct Peer {
     host: Host,
     server: Server,
+    /// What a piece of a block takes. Everything else takes 10 ms.
     delay: Duration,
     conduct: Box<Conduct>,
 }
@@ -264,7 +265,8 @@ impl Source for Peer {
         async move {
             let request = Request::decode(&encode(&request)).unwrap();
             let response = (self.conduct)(&request, self.server.answer(&request, self.host.now()).unwrap());
-            self.host.sleep(self.delay).await;
+            let is_piece = matches!(request, Request::Piece { .. });
+            self.host.sleep(if is_piece { self.delay } else { Duration::from_millis(10) }).await;
             match response {
                 Some(response) => {
                     Response::decode(&encode(&response)).map_err(|error| SourceError(error.to_string()))

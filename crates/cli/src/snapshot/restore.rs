@@ -44,6 +44,7 @@ impl Restore {
             refused @ Err(Error::Refused(_)) => refused.context(hint)?,
             restored => restored?,
         };
+        home.forget_halt()?;
         let summary = Summary::of(&snapshot);
         output.print(&summary, format_args!("{summary}\nRestored into {}.", self.home.display()))
     }

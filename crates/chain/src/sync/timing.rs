@@ -1,0 +1,57 @@
+//! How long to wait for a peer. A request can be lost without notice, so waits start short, and grow
+//! only where the link proves slow.
+
+use std::{collections::VecDeque, time::Duration};
+
+/// The least time that a question waits for one peer before it also goes to the next.
+const HEDGE_DELAY: Duration = Duration::from_secs(2);
+
+/// The latest answers whose median time can lengthen that wait.
+const TIMED_ANSWERS: usize = 15;
+
+/// The least time that a peer has for a small answer.
+const SMALL_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The time that a peer has for a large answer. It doubles with each timeout, up to the second value.
+const LARGE_PATIENCE: Duration = Duration::from_secs(8);
+const MAX_PATIENCE: Duration = Duration::from_secs(128);
+
+/// How long a timeout is remembered.
+const MEMORY: Duration = Duration::from_secs(600);
+
+/// What has been learnt about the link's speed. `now` is a steady clock.
+#[derive(Default)]
+pub struct Timing {
+    answer_times: VecDeque<Duration>,
+    raised_patience: Duration,
+    raised_until: Duration,
+}
+
+impl Timing {
+    /// On a slow link, asking twice would only slow it more. A few slow peers cannot move the median.
+    pub fn hedge_delay(&self) -> Duration {
+        let mut times = Vec::from(self.answer_times.clone());
+        times.sort_unstable();
+        times.get(times.len() / 2).map_or(HEDGE_DELAY, |&median| HEDGE_DELAY.max(3 * median))
+    }
+
+    /// A small answer may have to queue behind large ones.
+    pub fn small_patience(&self) -> Duration {
+        SMALL_PATIENCE.max(self.hedge_delay())
+    }
+
+    pub fn large_patience(&self, now: Duration) -> Duration {
+        let patience = if now < self.raised_until { self.raised_patience } else { LARGE_PATIENCE };
+        patience.max(self.hedge_delay())
+    }
+
+    pub fn note_answer(&mut self, time: Duration) {
+        self.answer_times.push_front(time);
+        self.answer_times.truncate(TIMED_ANSWERS);
+    }
+
+    pub fn note_timeout(&mut self, patience: Duration, now: Duration) {
+        self.raised_patience = MAX_PATIENCE.min(2 * patience);
+        self.raised_until = now + MEMORY;
+    }
+}
