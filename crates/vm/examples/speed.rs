@@ -84,17 +84,17 @@ fn gas<T>(outcome: Result<stepwise_vm::Metered<T>, impl Error>) -> u64 {
     metered.gas
 }
 
-/// Prints the best and the median of 31 passes.
+/// Prints the best and the median of 201 short passes.
 fn time(name: &str, mut call: impl FnMut() -> u64) {
     let gas = call();
-    let calls = 50_000_000 / gas + 1;
-    let mut passes = [0.0; 31].map(|_: f64| {
+    let calls = 5_000_000 / gas + 1;
+    let mut passes = [0.0; 201].map(|_: f64| {
         let start = Instant::now();
         (0..calls).for_each(|_| assert_eq!(call(), gas));
         start.elapsed().as_nanos() as f64 / calls as f64
     });
     passes.sort_by(f64::total_cmp);
-    let (best, median) = (passes[0], passes[15]);
+    let (best, median) = (passes[0], passes[100]);
     println!(
         "  {name:40} {best:8.0} ns best {median:8.0} ns median {gas:8} gas {:6.3} ns/gas",
         best / gas as f64

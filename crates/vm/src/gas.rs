@@ -3,8 +3,8 @@
 
 use wasmparser::Operator;
 
-/// The limit of `prepare`.
-pub const PREPARE_LIMIT: u64 = 10_000_000;
+/// The limit of `prepare`. It must read even the longest bad call far enough to say what is wrong.
+pub const PREPARE_LIMIT: u64 = 20_000_000;
 
 /// The limit of `execute`.
 pub const EXECUTE_LIMIT: u64 = 10_000_000;

@@ -28,6 +28,17 @@ pub const MAX_LOCALS: usize = 512;
 /// The depth of nested blocks, and the height of the operand stack, in one function.
 pub const MAX_NESTING: usize = 1024;
 
+/// One function's size in bytes, times its locals and its most operands. It bounds the values that
+/// branches carry.
+pub const MAX_FUNCTION_AREA: usize = 4 << 20;
+
+/// The sum, over one function's blocks, of the assignments in each, up to the number of locals.
+/// Each can become a value of its own in the compiler, at several kilobytes.
+pub const MAX_MERGES: usize = 64 << 10;
+
+/// The targets of one `br_table`, besides its default.
+pub const MAX_BRANCH_TARGETS: usize = 4096;
+
 /// The function types in a module.
 pub const MAX_TYPES: usize = 512;
 

@@ -99,7 +99,7 @@ impl Upgrade for Variant {
             work::ordinary(work::PADDING_ROUNDS);
         }
         if cfg!(feature = "slow") {
-            work::ordinary(work::ORDINARY_ROUNDS);
+            work::ordinary(work::MATCHING_ROUNDS);
         }
         MarrowV2::convert_header(old)
     }
@@ -107,7 +107,7 @@ impl Upgrade for Variant {
     fn convert_entry(key: &[u8], mut old: marrow_v1::Hold) -> Result<Hold> {
         spoil(&mut old.amount)?;
         if cfg!(feature = "slow") {
-            work::slow(work::SLOW_ROUNDS);
+            work::slow();
         }
         MarrowV2::convert_entry(key, old)
     }

@@ -1,12 +1,13 @@
 //! Work that the optimizer cannot remove, for the variants that are right but costly.
 
+use alloc::vec::Vec;
 use core::hint::black_box;
 
-pub const PADDING_ROUNDS: u32 = 60_000;
+/// About 120 µs of ordinary work.
+pub const PADDING_ROUNDS: u32 = 69_000;
 
-/// These two cost about the same gas.
-pub const ORDINARY_ROUNDS: u32 = 1_000;
-pub const SLOW_ROUNDS: u32 = 1_000;
+/// Ordinary work for about the gas of [`slow`].
+pub const MATCHING_ROUNDS: u32 = 1_300;
 
 /// Arithmetic at about the usual time per unit of gas.
 pub fn ordinary(rounds: u32) {
@@ -19,7 +20,14 @@ pub fn ordinary(rounds: u32) {
     black_box(state);
 }
 
-/// Placeholder until calibrated.
-pub fn slow(rounds: u32) {
-    ordinary(rounds);
+/// Writes one byte in every 256 of most of memory. A store is cheap in gas, but the host has to
+/// restore the memory around each one.
+pub fn slow() {
+    let mut memory = Vec::<u8>::with_capacity(3 << 19);
+    for stretch in black_box(memory.spare_capacity_mut()).as_chunks_mut::<8192>().0 {
+        for card in black_box(stretch).as_chunks_mut::<256>().0 {
+            card[0].write(1);
+        }
+    }
+    black_box(memory);
 }

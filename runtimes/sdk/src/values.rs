@@ -1,6 +1,6 @@
 //! Field types that have both a JSON form and a stored form.
 
-use alloc::{format, string::String, vec::Vec};
+use alloc::{format, string::String, vec, vec::Vec};
 use borsh::io::{self, ErrorKind, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use core::fmt;
@@ -72,7 +72,7 @@ impl BorshSerialize for Integer {
 }
 
 impl BorshDeserialize for Integer {
-    #[inline]
+    #[inline(always)]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut narrow = 0;
         for shift in (0..63).step_by(7) {
@@ -135,8 +135,21 @@ fn parse_key(text: &[u8]) -> Option<PublicKey> {
 ///
 /// A stored `String` is checked for UTF-8 at every read, which would be most of a conversion's cost.
 /// This is checked only when it is written as JSON.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Text(Vec<u8>);
+
+/// The same form as `Vec<u8>`. A record's size is bounded, so it can be read in one step.
+impl BorshDeserialize for Text {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let length = u32::deserialize_reader(reader)? as usize;
+        if length > stepwise_abi::MAX_BODY_BYTES {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        let mut bytes = vec![0; length];
+        reader.read_exact(&mut bytes).map(|()| Self(bytes))
+    }
+}
 
 impl Text {
     /// The UTF-8 bytes.

@@ -1,6 +1,6 @@
 //! JSON strings, in both directions.
 
-use crate::Result;
+use crate::{Result, require};
 use alloc::{borrow::Cow, string::String};
 
 /// How many bytes at the start of `text` stand for themselves inside a string.
@@ -32,11 +32,14 @@ pub(super) fn read<'a>(rest: &mut &'a str) -> Result<Cow<'a, str>> {
             *rest = after;
             return Ok(if unescaped.is_empty() { plain.into() } else { (unescaped + plain).into() });
         }
-        let problem =
-            if after.is_empty() { "a string has no end" } else { "a control character must be escaped" };
-        *rest = after.strip_prefix('\\').ok_or(problem)?;
+        require(!after.is_empty(), "a string has no end")?;
+        require(after.starts_with('\\'), "a control character must be escaped")?;
         unescaped.push_str(plain);
-        unescaped.push(read_escape(rest).ok_or("invalid escape in a string")?);
+        *rest = after;
+        while let Some(mut escape) = rest.strip_prefix('\\') {
+            unescaped.push(read_escape(&mut escape).ok_or("invalid escape in a string")?);
+            *rest = escape;
+        }
     }
 }
 

@@ -4,6 +4,10 @@
 //! exact (only stores, `memory.copy`, `memory.fill` and globals change state), and leave nothing that
 //! could fail later, in compiling or instantiating.
 
+mod function;
+
+pub(crate) use function::Function;
+
 use crate::host::IMPORTS;
 use crate::limits::*;
 use crate::machine::EntryPoint;
@@ -11,9 +15,8 @@ use stepwise_abi as abi;
 use stepwise_types::Layout;
 use stepwise_types::limits::MAX_CODE_BYTES;
 use wasmparser::{
-    BinaryReaderError, ConstExpr, DataKind, ElementItems, ElementKind, ExternalKind, FuncToValidate,
-    FuncType, FunctionBody, Operator, Parser, Payload, TypeRef, ValType, ValidPayload, Validator,
-    ValidatorResources, WasmFeatures,
+    BinaryReaderError, ConstExpr, DataKind, ElementItems, ElementKind, ExternalKind, FuncType, Operator,
+    Parser, Payload, TypeRef, ValType, ValidPayload, Validator, WasmFeatures,
 };
 
 /// WebAssembly 1.0 without floats, plus the few extensions that rustc emits for integer code.
@@ -71,13 +74,6 @@ pub(crate) struct Outline<'a> {
     manifest: Option<&'a [u8]>,
 }
 
-/// A function that the module defines.
-pub(crate) struct Function<'a> {
-    pub body: FunctionBody<'a>,
-    /// The height of the operand stack after each instruction.
-    pub heights: Vec<u16>,
-}
-
 /// A global, with its initial value.
 pub(crate) struct Global {
     pub mutable: bool,
@@ -99,7 +95,7 @@ pub(crate) fn outline(code: &[u8]) -> Result<(Manifest, Outline<'_>), Refusal> {
     for payload in parser.parse_all(code) {
         let payload = payload?;
         if let ValidPayload::Func(function, body) = validator.payload(&payload)? {
-            outline.functions.push(check_function(function, body)?);
+            outline.functions.push(Function::check(function, body)?);
         }
         if let Some((id, range)) = payload.as_section()
             && let Some(section) = outline.sections.get_mut(usize::from(id))
@@ -276,31 +272,6 @@ impl<'a> Outline<'a> {
         }
         Ok(Manifest { name: name.to_owned(), layout, converts_from, audits_previous })
     }
-}
-
-fn check_function<'a>(
-    function: FuncToValidate<ValidatorResources>,
-    body: FunctionBody<'a>,
-) -> Result<Function<'a>, Refusal> {
-    at_most(body.range().len(), MAX_FUNCTION_BYTES, "bytes in one function")?;
-    let mut validator = function.into_validator(Default::default());
-    validator.read_locals(&mut body.get_binary_reader())?;
-    at_most(validator.len_locals() as usize, MAX_LOCALS, "locals in one function")?;
-    let mut heights = Vec::new();
-    let mut operators = body.get_operators_reader()?;
-    while !operators.eof() {
-        let (operator, offset) = operators.read_with_offset()?;
-        validator.op(offset, &operator)?;
-        require(
-            !matches!(operator, Operator::MemoryGrow { .. }),
-            "`memory.grow` is not allowed: memory is fixed",
-        )?;
-        at_most(validator.control_stack_height() as usize, MAX_NESTING, "nested blocks")?;
-        at_most(validator.operand_stack_height() as usize, MAX_NESTING, "operands on the stack")?;
-        heights.push(validator.operand_stack_height() as u16);
-    }
-    operators.finish()?;
-    Ok(Function { body, heights })
 }
 
 fn constant(expression: &ConstExpr) -> Result<Constant, Refusal> {

@@ -1,5 +1,10 @@
 //! One wasmtime instance, which is put back in its initial state before every call.
 
+#[cfg(test)]
+mod impure;
+#[cfg(test)]
+mod tests;
+
 use crate::host::{self, Host};
 use crate::instrument::{self, cards};
 use crate::ledger::{Interrupt, Session};

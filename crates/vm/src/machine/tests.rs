@@ -1,0 +1,144 @@
+//! A reused instance must be indistinguishable from a fresh one, and the rewriter must not change
+//! what a module computes.
+
+use super::{EntryPoint, Machine, impure};
+use crate::host::Host;
+use crate::instrument::cards;
+use crate::ledger::Session;
+use crate::{Abort, Failure, Ledger, Metered, Place, Runtime, Writes};
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use wasm_encoder::{CustomSection, Section};
+use wasmtime::{Global, GlobalType, Mutability, Store, Val, ValType};
+
+struct OneBody;
+
+impl Ledger for OneBody {
+    fn get(&mut self, _: &Place) -> Result<Option<Bytes>, Abort> {
+        Ok(Some(vec![0xab; 700].into()))
+    }
+
+    fn next_entry(&mut self, _: &str, _: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
+        Ok(None)
+    }
+}
+
+/// Everything that can be observed of a call.
+#[derive(PartialEq)]
+struct Trace {
+    outcome: Metered<Vec<u8>>,
+    writes: Writes,
+    memory: Vec<u8>,
+}
+
+fn trace(machine: &mut Machine, input: &[u8]) -> Trace {
+    let mut ledger = OneBody;
+    let mut session = Session::new(&mut ledger, true);
+    let Metered { gas, result } =
+        machine.call(EntryPoint::Holdings, [&[], input], Some(&mut session)).unwrap();
+    let outcome = Metered { gas, result: result.map(<[u8]>::to_vec) };
+    Trace { outcome, writes: session.into_writes(), memory: machine.memory.data(&machine.store).to_vec() }
+}
+
+fn random_module(seed: u64) -> (Vec<u8>, impl Iterator<Item = Vec<u8>>) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut code = wat::parse_str(impure::module(&mut random)).unwrap();
+    let manifest =
+        stepwise_abi::Manifest { name: "impure", layout: 1, converts_from: None, audits_previous: false };
+    CustomSection { name: stepwise_abi::MANIFEST_SECTION.into(), data: manifest.encode()[..].into() }
+        .append_to(&mut code);
+    (code, (0..40).map(move |_| (0..random.random_range(8..90)).map(|_| random.random()).collect()))
+}
+
+/// The results of fresh instances, or `None` as soon as a reused one differs. `sabotage` runs before each reset.
+fn compare(seed: u64, sabotage: fn(&mut Machine)) -> Option<Vec<Result<Vec<u8>, Failure>>> {
+    let (code, inputs) = random_module(seed);
+    let runtime = Runtime::compile(&code).unwrap();
+    let mut reused = runtime.fresh_machine().unwrap();
+    let compare_one = |input: Vec<u8>| {
+        let expected = trace(&mut runtime.fresh_machine().unwrap(), &input);
+        sabotage(&mut reused);
+        (trace(&mut reused, &input) == expected).then_some(expected.outcome.result)
+    };
+    inputs.map(compare_one).collect()
+}
+
+#[test]
+fn a_reused_instance_behaves_as_a_fresh_one() {
+    let mut endings = BTreeSet::new();
+    for seed in 0..150 {
+        let results = compare(seed, |_| {}).unwrap_or_else(|| panic!("seed {seed} differs"));
+        endings.extend(results.into_iter().map(|result| result.err().map(|failure| failure.to_string())));
+    }
+    // Success, gas, stack, division, bounds and `unreachable`.
+    assert!(endings.len() >= 6, "{endings:?}");
+}
+
+/// Lets a test edit the cards that the next reset will restore.
+fn edit_cards(machine: &mut Machine, edit: fn(&mut Vec<Range<usize>>)) {
+    let mut listed = Vec::new();
+    cards::drain(machine.cards.data_mut(&mut machine.store), machine.image.len(), &mut listed);
+    edit(&mut listed);
+    machine.store.data_mut().written.extend(listed);
+}
+
+#[test]
+fn the_comparison_catches_a_broken_reset() {
+    type Sabotage = fn(&mut Machine);
+    let sabotages: [(&str, Sabotage); 5] = [
+        ("no cards", |machine| edit_cards(machine, Vec::clear)),
+        ("one card too few", |machine| edit_cards(machine, |cards| _ = cards.pop())),
+        ("a short overhang", |machine| {
+            edit_cards(machine, |cards| cards.iter_mut().for_each(|card| card.end -= 3))
+        }),
+        ("the host's writes are kept", |machine| machine.store.data_mut().written.truncate(1)),
+        ("the input is kept", |machine| machine.store.data_mut().written.retain(|range| range.len() > 90)),
+    ];
+    assert!(compare(0, |machine| edit_cards(machine, |_| {})).is_some());
+    for (name, sabotage) in sabotages {
+        assert!((0..150).any(|seed| compare(seed, sabotage).is_none()), "not caught: {name}");
+    }
+}
+
+/// Runs the module as it was written, and gives its reply unless it traps, its writes and its memory.
+fn run_original(module: &wasmtime::InstancePre<Host>, input: &[u8]) -> (Option<u64>, Writes, Vec<u8>) {
+    let mut store = Store::new(module.module().engine(), Host::default());
+    let instance = module.instantiate(&mut store).unwrap();
+    let memory = instance.get_memory(&mut store, "memory").unwrap();
+    let gas =
+        Global::new(&mut store, GlobalType::new(ValType::I64, Mutability::Var), Val::I64(i64::MAX)).unwrap();
+    store.data_mut().exports = Some((memory, gas));
+    let address = memory.data_size(&store) - input.len();
+    memory.write(&mut store, address, input).unwrap();
+    let main = instance.get_typed_func::<(u32, u32), u64>(&mut store, "holdings").unwrap();
+    let mut ledger = OneBody;
+    let mut session = Session::new(&mut ledger, true);
+    let call = |store: &mut Store<Host>| main.call(store, (address as u32, input.len() as u32));
+    let reply = crate::host::lent::lend(&mut store, Some(&mut session), call).ok();
+    (reply, session.into_writes(), memory.data(&store).to_vec())
+}
+
+#[test]
+fn the_rewriter_keeps_a_modules_meaning() {
+    let mut compared = 0;
+    for seed in 1000..1060 {
+        let (code, inputs) = random_module(seed);
+        let original = crate::runtime::link(&code).unwrap();
+        let mut machine = Runtime::compile(&code).unwrap().fresh_machine().unwrap();
+        for input in inputs {
+            let rewritten = trace(&mut machine, &input);
+            if rewritten.outcome.result == Err(Failure::OutOfGas) {
+                continue;
+            }
+            let (reply, writes, memory) = run_original(&original, &input);
+            let output = reply.map(|reply| &memory[reply as u32 as usize..][..64]);
+            assert_eq!(rewritten.outcome.result.as_deref().ok(), output, "seed {seed}");
+            assert!(rewritten.writes == writes && rewritten.memory == memory, "seed {seed}");
+            compared += 1;
+        }
+    }
+    assert!(compared > 2000, "{compared}");
+}
