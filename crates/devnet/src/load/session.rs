@@ -122,11 +122,12 @@ impl Session {
     }
 
     /// The node to try after `node` has failed for the `attempt`th time. Once each has had a try, it
-    /// rests for as long as nodes ask.
+    /// rests: a second at first, and then longer, so that retries do not add to an overload.
     pub async fn fail_over(&self, node: usize, attempt: usize) -> usize {
         let count = self.nodes.len();
         if attempt.is_multiple_of(count) {
-            tokio::time::sleep(Duration::from_secs(1)).await;
+            let doubled = Duration::from_secs(1 << (attempt / count - 1).min(16));
+            tokio::time::sleep(doubled.min(self.params.block_time() * 2).max(Duration::from_secs(1))).await;
         }
         let mut others = (1..=count).map(|step| (node + step) % count);
         others.find(|&next| self.nodes[next].serving.load(Relaxed)).unwrap_or((node + 1) % count)

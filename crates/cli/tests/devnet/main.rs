@@ -1,0 +1,7 @@
+//! Real processes, driven through the command line as a user would.
+
+mod demo;
+mod faults;
+mod harness;
+mod load;
+mod network;
