@@ -22,6 +22,7 @@ mod timing;
 mod voter;
 
 pub use app::{Ancestors, App};
+pub use comeback::discard_blocks;
 pub use committee::Committee;
 pub use host::{Host, HostConfig, Task};
 pub use keys::Keys;

@@ -13,7 +13,7 @@ mod rules;
 mod witness;
 
 pub use gate::Gate;
-pub use record::{Record, journal_partition};
+pub use record::{Record, discard_blocks, is_vote_record, journal_partition};
 pub use witness::Witness;
 
 use crate::{envelope::Vote, voter::Shared};
@@ -84,7 +84,8 @@ impl RollCall {
         Situation {
             now: self.shared.host.elapsed() - self.started,
             view,
-            idle,
+            // Until simplex has started there is no view to stall.
+            idle: if view == 0 { Duration::ZERO } else { idle },
             certified: certified.unwrap_or(0),
             caught_up: self.shared.caught_up.load(Ordering::SeqCst),
         }

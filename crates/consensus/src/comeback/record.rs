@@ -21,6 +21,7 @@ use commonware_storage::{
     metadata::{self, Metadata},
 };
 use commonware_utils::sequence::U64;
+use std::{fs, io, path::Path};
 
 const COMPLETE_FROM: U64 = U64::new(1);
 
@@ -34,10 +35,33 @@ pub fn journal_partition(prefix: &str) -> String {
     format!("{prefix}-votes")
 }
 
+fn marks_partition(prefix: &str) -> String {
+    format!("{prefix}-record")
+}
+
+/// Whether a partition, which is a folder on a real disk, is part of the vote record.
+pub fn is_vote_record(partition: &str) -> bool {
+    [journal_partition(""), marks_partition("")].iter().any(|suffix| partition.ends_with(suffix))
+}
+
+/// Removes the recent blocks from a consensus folder, and keeps the vote record. It cures damage that
+/// makes [`crate::Network::vote`] panic, since the blocks are fetched again. Call it before voting.
+///
+/// Emptying the whole folder is safe too, but the chain stops if over a third of the validators do so.
+pub fn discard_blocks(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() && !is_vote_record(&entry.file_name().to_string_lossy()) {
+            fs::remove_dir_all(entry.path())?;
+        }
+    }
+    fs::File::open(directory)?.sync_all()
+}
+
 impl Record {
     /// Reads the record before the library opens it, and gives its certificates to `witness`.
     pub async fn open(context: Context, prefix: &str, committee: &Committee, witness: &mut Witness) -> Self {
-        let config = metadata::Config { partition: format!("{prefix}-record"), codec_config: () };
+        let config = metadata::Config { partition: marks_partition(prefix), codec_config: () };
         let marks =
             Metadata::init(context.child("marks"), config).await.expect("cannot open the vote record");
         let mut memory = Memory { complete_from: marks.get(&COMPLETE_FROM).copied(), ..Memory::default() };

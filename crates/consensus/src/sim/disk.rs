@@ -1,9 +1,12 @@
 //! A simulated machine's consensus storage, which loses unsynced writes in a crash.
 
+use crate::comeback::is_vote_record;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::BufMut;
 use commonware_runtime::{Clock, Error, IoBuf, IoBufsMut, deterministic};
 use parking_lot::Mutex;
+use rand::{SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
 use std::{
     collections::BTreeMap,
     sync::{
@@ -61,10 +64,6 @@ impl Disk {
         self.failing.store(failing, Ordering::Relaxed);
     }
 
-    pub fn is_failing(&self) -> bool {
-        self.failing.load(Ordering::Relaxed)
-    }
-
     pub fn open(&self, clock: deterministic::Context, partition: &str, name: &[u8]) -> Blob {
         let mut files = self.files.lock();
         let file = files.entry(partition.to_owned()).or_default().entry(name.to_vec()).or_default();
@@ -89,6 +88,22 @@ impl Disk {
 }
 
 impl DiskImage {
+    /// Damages one byte, picked by `seed`: first a file, and then a byte of it that is not zero.
+    pub fn damage(&mut self, seed: u64) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let files = self.0.values_mut().flat_map(BTreeMap::values_mut).filter(|file| !file.is_empty());
+        if let Some(file) = files.choose(&mut random)
+            && let Some(byte) = file.iter_mut().filter(|byte| **byte != 0).choose(&mut random)
+        {
+            *byte ^= 0x10;
+        }
+    }
+
+    /// Does what [`crate::discard_blocks`] does to a real folder.
+    pub fn discard_blocks(&mut self) {
+        self.0.retain(|partition, _| is_vote_record(partition));
+    }
+
     /// The bytes in all files.
     pub fn bytes(&self) -> usize {
         self.0.values().flat_map(BTreeMap::values).map(Vec::len).sum()

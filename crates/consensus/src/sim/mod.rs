@@ -32,7 +32,7 @@ use std::{
     panic::AssertUnwindSafe,
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering},
     },
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -87,6 +87,7 @@ struct Hardware {
     disk: disk::Disk,
     clock_offset_ms: AtomicI64,
     power: watch::Sender<Power>,
+    may_panic: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -183,6 +184,7 @@ impl Machine {
             disk: disk::Disk::default(),
             clock_offset_ms: AtomicI64::new(0),
             power: watch::Sender::new(Power::Off),
+            may_panic: AtomicBool::new(false),
         }))
     }
 
@@ -245,10 +247,16 @@ impl Machine {
         self.restore_disk(&DiskImage::default());
     }
 
-    /// Makes writes to its consensus storage fail. Meanwhile a panic on it crashes only this
-    /// machine, as it would end one process, and does not fail the run.
+    /// Makes writes to its consensus storage fail, and allows panics meanwhile.
     pub fn set_disk_failing(&self, failing: bool) {
         self.0.disk.set_failing(failing);
+        self.allow_panics(failing);
+    }
+
+    /// Lets a panic crash only this machine, as it would end one process, instead of failing the run.
+    /// The library panics on failed or damaged storage.
+    pub fn allow_panics(&self, allowed: bool) {
+        self.0.may_panic.store(allowed, Ordering::Relaxed);
     }
 }
 
@@ -291,7 +299,7 @@ impl Boot {
     pub async fn supervise<T>(self: Arc<Self>, task: BoxFuture<'static, T>) -> T {
         match AssertUnwindSafe(task).catch_unwind().await {
             Ok(output) => return output,
-            Err(_) if self.disk().is_failing() => self.hardware.fail(),
+            Err(_) if self.hardware.may_panic.load(Ordering::Relaxed) => self.hardware.fail(),
             Err(panic) => std::panic::resume_unwind(panic),
         }
         std::future::pending().await

@@ -250,9 +250,12 @@ fn a_notarized_block_that_is_invalid_does_not_block_the_restart() {
         cluster.turn_of(1).await;
         cluster.nodes[2].behaviour.lock().tamper = Some(|block| block.header.ledger_root.0[0] ^= 1);
         cluster.turn_of(2).await;
-        next_vote(cluster, 2, |choice| matches!(choice, Choice::Finalize(_))).await;
+        next_vote(cluster, 2, |choice| matches!(choice, Choice::Notarize(_))).await;
         cluster.sleep(SECOND / 2).await;
         cluster.crash(0..4).await;
+        let (leader, follower) = (cluster.votes_of(2).pop().unwrap(), cluster.votes_of(0).pop().unwrap());
+        assert!(matches!((leader.choice, follower.choice), (Choice::Finalize(_), Choice::Notarize(_))));
+        assert_eq!((leader.view % 4, follower.view), (2, leader.view));
         cluster.start(0..4);
         let wait = cluster.advance(1).await;
         println!("power loss on an invalid block: final after {wait:?}");

@@ -4,7 +4,7 @@ use crate::cluster::{Backup, Cluster, run};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 const BLOCK_TIME: Duration = Duration::from_secs(1);
 
@@ -58,12 +58,48 @@ fn attack(seed: u64) {
     });
 }
 
+fn for_seeds(default: Range<u64>, test: fn(u64)) {
+    let seeds = std::env::var("SEEDS").map_or(default, |seeds| {
+        let (from, to) = seeds.split_once("..").expect("SEEDS=FROM..TO");
+        from.parse().unwrap()..to.parse().unwrap()
+    });
+    let failed: Vec<_> =
+        seeds.into_par_iter().filter(|&seed| std::panic::catch_unwind(|| test(seed)).is_err()).collect();
+    assert_eq!(failed, [0; 0], "these seeds failed");
+}
+
 #[test]
 fn random_faults_cause_no_fork_no_double_vote_and_no_lasting_stall() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..12".to_owned());
-    let (from, to) = seeds.split_once("..").expect("SEEDS=FROM..TO");
-    let seeds = from.parse::<u64>().unwrap()..to.parse().unwrap();
-    let failed: Vec<_> =
-        seeds.into_par_iter().filter(|&seed| std::panic::catch_unwind(|| attack(seed)).is_err()).collect();
-    assert_eq!(failed, [0; 0], "these seeds failed");
+    for_seeds(0..12, attack);
+}
+
+#[test]
+fn a_damaged_byte_is_survived_or_cured_by_discarding_blocks() {
+    for_seeds(0..12, |seed| {
+        run(seed, 4, BLOCK_TIME, async |cluster| {
+            cluster.start(0..4);
+            cluster.advance(6).await;
+            cluster.crash([0]).await;
+            let mut backup = cluster.nodes[0].backup();
+            backup.consensus.damage(seed);
+            // Without its latest blocks, the node makes the library read them back.
+            backup.ledger.truncate(seed as usize % 8);
+            cluster.nodes[0].restore(&backup);
+            let machine = &cluster.nodes[0].machine;
+            machine.allow_panics(true);
+            cluster.start([0]);
+            cluster.advance(10).await;
+            if !machine.is_running() {
+                machine.allow_panics(false);
+                let mut image = machine.disk_image();
+                image.discard_blocks();
+                machine.restore_disk(&image);
+                cluster.start([0]);
+            }
+            cluster.advance(1).await;
+            cluster.all_sign().await;
+            cluster.crash([1]).await;
+            cluster.advance(3).await;
+        });
+    });
 }

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use stepwise_consensus::{Host, HostConfig, Network};
+use stepwise_consensus::{Host, HostConfig, Network, discard_blocks};
 use stepwise_types::{PublicKey, limits::MAX_TRANSACTIONS_BYTES};
 
 fn config(directory: &Path) -> HostConfig {
@@ -56,6 +56,11 @@ fn a_chain_runs_over_tcp_restarts_from_its_files_and_carries_the_largest_block()
     let directory = tempfile::tempdir().unwrap();
     let ledgers = [(); 4].map(|()| Ledger::default());
     run_to(6, 1 << 20, directory.path(), &ledgers);
+    // One of them keeps only its vote record.
+    let first = directory.path().join("0");
+    discard_blocks(&first).unwrap();
+    let folders = first.read_dir().unwrap().filter(|entry| entry.as_ref().unwrap().path().is_dir());
+    assert_eq!(folders.count(), 2);
     let largest = MAX_TRANSACTIONS_BYTES - 200;
     let height = ledgers.iter().map(|ledger| ledger.lock().len()).max().unwrap() + 2;
     run_to(height, largest, directory.path(), &ledgers);
