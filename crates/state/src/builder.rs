@@ -65,7 +65,8 @@ impl Builder {
         Ok(())
     }
 
-    /// The tree of all items, ready for [`Store::commit`].
+    /// The tree of all items. Commit it, or a fork of it, before any other tree: a commit removes the
+    /// files that it does not use, and a later one would have to copy them through memory.
     pub fn finish(self) -> Result<Tree> {
         let mut output = self.output?;
         let [headers, entries, system] = self.ranges.map(|builder| builder.finish(&mut output));
