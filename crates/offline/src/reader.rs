@@ -1,10 +1,11 @@
 //! Reads stored items as rows, in the meaning that the ledger gives them.
 
 use crate::Error;
+use bytes::Bytes;
 use stepwise_engine::{Conversion, Converter, State, item::Item};
 use stepwise_state::{Range, Tree};
 use stepwise_types::Layout;
-use stepwise_vm::{Instance, Manifest, Runtime};
+use stepwise_vm::{Abort, Instance, Ledger, Manifest, Place, Runtime, Stop};
 
 /// The code that gives a state's items their meaning.
 pub struct Logic {
@@ -70,24 +71,72 @@ pub struct Reader<'a> {
     converted: Vec<u8>,
 }
 
+/// An item in the layout that gives it its meaning, with the code that reads that layout.
+pub struct Opened<'a> {
+    account: &'a str,
+    item: Item<'a>,
+    instance: &'a mut Instance,
+    /// Whether it is old and cannot be converted.
+    pub is_parked: bool,
+}
+
 impl Reader<'_> {
-    /// An item's row, converted if it is old and can be. Empty if the runtime has no row for it.
-    pub fn row(&mut self, range: Range, key: &[u8], value: &[u8]) -> Result<String, Error> {
-        let mut item = Item::parse(range, key, value)?;
+    /// Converts an item if it is old and can be.
+    pub fn open<'a>(&'a mut self, range: Range, key: &'a [u8], value: &'a [u8]) -> Result<Opened<'a>, Error> {
+        let item = Item::parse(range, key, value)?;
         let account = self.names.of(&item)?;
-        let mut instance = &mut self.current;
-        if item.layout != self.layout {
-            let stray = || Error::Fault(format!("account {account:?} has an item of layout {}", item.layout));
-            let (old, converter) = self.old.as_mut().ok_or_else(stray)?;
-            self.converted.clear();
-            match converter.convert(&item, &mut self.converted)?.failure {
-                None => item = Item::parse(range, key, &self.converted)?,
-                Some(_) => instance = old,
-            }
+        let current = Opened { account, item, instance: &mut self.current, is_parked: false };
+        if item.layout == self.layout {
+            return Ok(current);
         }
-        (instance.export(account, item.entry, item.body)?.result).map_err(|failure| {
+        let stray = || Error::Fault(format!("account {account:?} has an item of layout {}", item.layout));
+        let (old, converter) = self.old.as_mut().ok_or_else(stray)?;
+        self.converted.clear();
+        Ok(match converter.convert(&item, &mut self.converted)?.failure {
+            None => Opened { item: Item::parse(range, key, &self.converted)?, ..current },
+            Some(_) => Opened { instance: old, is_parked: true, ..current },
+        })
+    }
+
+    /// See [`Opened::row`].
+    pub fn row(&mut self, range: Range, key: &[u8], value: &[u8]) -> Result<String, Error> {
+        self.open(range, key, value)?.row()
+    }
+}
+
+impl Opened<'_> {
+    /// Its row. Empty if the runtime has none for it.
+    pub fn row(&mut self) -> Result<String, Error> {
+        let Self { account, item, .. } = *self;
+        (self.instance.export(account, item.entry, item.body)?.result).map_err(|failure| {
             Error::Fault(format!("the runtime cannot export an item of account {account:?}: {failure}"))
         })
+    }
+
+    /// The answer to a query that reads this item alone, which saves looking it up again. Nothing if the
+    /// query needs another.
+    pub fn answer(&mut self, request: &str) -> Result<Option<Result<String, String>>, Error> {
+        match self.instance.query(request, &mut OneItem { account: self.account, item: self.item }) {
+            Ok(answer) => Ok(Some(answer.result.map_err(|failure| failure.to_string()))),
+            Err(Stop::Aborted) => Ok(None),
+            Err(Stop::Fault(fault)) => Err(fault.into()),
+        }
+    }
+}
+
+struct OneItem<'a> {
+    account: &'a str,
+    item: Item<'a>,
+}
+
+impl Ledger for OneItem<'_> {
+    fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort> {
+        let is_it = place.account == self.account && place.entry.as_deref() == self.item.entry;
+        is_it.then(|| Some(Bytes::copy_from_slice(self.item.body))).ok_or(Abort)
+    }
+
+    fn next_entry(&mut self, _: &str, _: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
+        Err(Abort)
     }
 }
 

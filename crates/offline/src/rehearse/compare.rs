@@ -9,8 +9,7 @@ use crate::{
     reader::Logic,
     scan::{LEDGER, Stored, ledger_items, scan},
 };
-use rayon::prelude::*;
-use serde_json::{Map, Value, json};
+use serde_json::{Map, Value};
 use std::collections::BTreeSet;
 use stepwise_engine::{Proposal, QueryError, State};
 use stepwise_types::{Outcome, Transaction};
@@ -35,18 +34,37 @@ impl Comparison {
         self.outcomes.merge(other.outcomes);
     }
 
-    /// Asks both states for every account and every hold of `old`.
-    pub fn every_item(&mut self, old: &State, new: &State) -> Result<(), Error> {
-        let (tree, logic) = (old.tree(), Logic::of(old)?);
+    /// Compares `old` with `start`, whose next block enacts the new code. Neither is changed.
+    pub fn of(old: &State, start: &State, calls: Vec<Transaction>) -> Result<Self, Error> {
+        let mut comparison = Self::default();
+        comparison.every_item(old, &run(start, Vec::new())?.applied.state)?;
+        comparison.same_calls(old, start, calls)?;
+        Ok(comparison)
+    }
+
+    /// Asks for every account and every hold. The two states store the same items.
+    fn every_item(&mut self, old: &State, new: &State) -> Result<(), Error> {
+        let (tree, old_logic, new_logic) = (old.tree(), Logic::of(old)?, Logic::of(new)?);
         let meter = Meter::new("comparing answers", ledger_items(tree), "items");
         for range in LEDGER {
             let work = |items: Vec<Stored>| {
-                let (mut reader, mut found) = (logic.reader(tree)?, Self::default());
+                let (mut old_reader, mut new_reader) = (old_logic.reader(tree)?, new_logic.reader(tree)?);
+                let mut found = Self::default();
                 for (key, value) in &items {
-                    let row = reader.row(range, key, value)?;
-                    if let Ok(Address { account, hold }) = serde_json::from_str(&row) {
-                        found.ask([old, new], &account, hold.as_ref(), Some(&row), "")?;
-                    }
+                    let (mut was, mut is) =
+                        (old_reader.open(range, key, value)?, new_reader.open(range, key, value)?);
+                    let Ok(address) = serde_json::from_str::<Address>(&was.row()?) else { continue };
+                    let request = address.request();
+                    // Before a repair, the code of the old layout speaks for a parked item.
+                    let was =
+                        was.answer(&request)?.map_or_else(|| answer(old, &request), |was| Ok(Some(was)))?;
+                    let is = match is.is_parked {
+                        true => None,
+                        false => {
+                            is.answer(&request)?.map_or_else(|| answer(new, &request), |is| Ok(Some(is)))?
+                        }
+                    };
+                    found.judge(address, was, is, "");
                 }
                 meter.add(items.len() as u64);
                 Ok(found)
@@ -61,8 +79,7 @@ impl Comparison {
 
     /// Runs the same calls on forks of both states. Compares their outcomes, and then the accounts that
     /// they named.
-    pub fn same_calls(&mut self, old: &State, new: &State, calls: Vec<Transaction>) -> Result<(), Error> {
-        let run = |state: &State, calls| state.draft()?.propose(0, 0, Vec::new(), calls, &|| true);
+    fn same_calls(&mut self, old: &State, new: &State, calls: Vec<Transaction>) -> Result<(), Error> {
         // Either side may leave some out, for a parked item or for lack of room.
         let (mut before, mut after): (Proposal, Proposal);
         let mut calls = calls;
@@ -96,39 +113,17 @@ impl Comparison {
             }
             accounts.extend(named);
         }
-        let states = [&before.applied.state, &after.applied.state];
-        let ask = |account: &String| {
-            let mut found = Self::default();
-            found.ask(states, account, None, None, " after one block of calls").map(|()| found)
-        };
-        accounts
-            .par_iter()
-            .map(ask)
-            .collect::<Result<Vec<_>, _>>()?
-            .into_iter()
-            .for_each(|found| self.merge(found));
+        for account in accounts {
+            let address = Address { account, hold: None };
+            let [was, is] = [&before, &after].map(|side| answer(&side.applied.state, &address.request()));
+            self.judge(address, was?, is?, " after one block of calls");
+        }
         Ok(())
     }
 
-    /// If the item is parked in the old state, its `row` stands in for the old answer.
-    fn ask(
-        &mut self,
-        [old, new]: [&State; 2],
-        account: &str,
-        hold: Option<&Value>,
-        row: Option<&str>,
-        when: &str,
-    ) -> Result<(), Error> {
-        let request = match hold {
-            Some(hold) => json!({"hold": {"account": account, "hold": hold}}),
-            None => json!({"account": {"account": account}}),
-        }
-        .to_string();
-        let Some(was) = answer(old, &request)?.or(row.map(|row| Ok(row.to_owned()))) else { return Ok(()) };
-        let Some(is) = answer(new, &request)? else {
-            self.refused += 1;
-            return Ok(());
-        };
+    fn judge(&mut self, Address { account, hold }: Address, was: Answer, is: Answer, when: &str) {
+        self.refused += u64::from(is.is_none());
+        let (Some(was), Some(is)) = (was, is) else { return };
         self.checked += 1;
         let reason = match (was, is) {
             (Ok(was), Ok(is)) => difference(&was, &is),
@@ -138,9 +133,8 @@ impl Comparison {
         };
         if let Some(reason) = reason {
             let item = hold.map_or("query".to_owned(), |hold| format!("query of hold {hold}")) + when;
-            self.answers.push(Finding { account: account.to_owned(), item, reason });
+            self.answers.push(Finding { account, item, reason });
         }
-        Ok(())
     }
 }
 
@@ -151,8 +145,25 @@ struct Address {
     hold: Option<Value>,
 }
 
+impl Address {
+    fn request(&self) -> String {
+        let account = Value::from(self.account.as_str());
+        match &self.hold {
+            Some(hold) => format!(r#"{{"hold":{{"account":{account},"hold":{hold}}}}}"#),
+            None => format!(r#"{{"account":{{"account":{account}}}}}"#),
+        }
+    }
+}
+
 /// An answer or a rejection, or nothing if the item is parked.
-fn answer(state: &State, request: &str) -> Result<Option<Result<String, String>>, Error> {
+type Answer = Option<Result<String, String>>;
+
+/// A block of calls on a fork, with no sweep.
+fn run(state: &State, calls: Vec<Transaction>) -> Result<Proposal, Error> {
+    Ok(state.draft()?.propose(0, 0, Vec::new(), calls, &|| true)?)
+}
+
+fn answer(state: &State, request: &str) -> Result<Answer, Error> {
     match state.query(request) {
         Ok(answer) => Ok(Some(Ok(answer))),
         Err(QueryError::Rejected(reason)) => Ok(Some(Err(reason))),

@@ -29,6 +29,12 @@ pub struct Leader {
     /// The calls that wait, by the block for which they arrived.
     waiting: VecDeque<Vec<Transaction>>,
     twins: Vec<Transaction>,
+    pub tally: Tally,
+}
+
+/// What the blocks so far add up to.
+#[derive(Default)]
+pub struct Tally {
     pub writes: Writes,
     pub traps: Findings,
     pub peak_disk_bytes: u64,
@@ -40,15 +46,12 @@ impl Leader {
     pub fn new(state: State, store: Store, history: History) -> Self {
         Self {
             pace: Pace::new(state.params().budget()),
-            peak_disk_bytes: store.disk_bytes(),
             state,
             store,
             history,
             waiting: VecDeque::new(),
             twins: Vec::new(),
-            writes: Writes::default(),
-            traps: Findings::default(),
-            peak_rss_bytes: None,
+            tally: Tally::default(),
         }
     }
 
@@ -68,11 +71,7 @@ impl Leader {
 
     /// Makes and commits the next block.
     pub fn block(&mut self, arriving: Vec<Transaction>) -> Result<BlockCost, Error> {
-        self.writes.submitted += arriving.len() as u64;
-        self.waiting.push_back(arriving);
-        if self.waiting.len() > PATIENCE_BLOCKS {
-            self.writes.refused += self.waiting.pop_front().map_or(0, |calls| calls.len() as u64);
-        }
+        self.admit(arriving);
         let started = Instant::now();
         let mut draft = self.state.draft()?;
         let preparing = started.elapsed();
@@ -87,15 +86,7 @@ impl Leader {
         let execution = started.elapsed();
         let Proposal { block, applied, .. } = &proposal;
         let signatures = self.signature_time(&block.body.transactions)?;
-        self.sample_memory();
-
-        let started = Instant::now();
-        let (history, tree) = (&self.history, applied.state.tree());
-        let (appended, committed) =
-            rayon::join(|| history.append(block, &applied.receipts, None), || self.store.commit(tree, &[]));
-        let commit = started.elapsed();
-        appended?;
-        committed?;
+        let commit = self.commit(&proposal)?;
         drop(draft);
 
         let taken = &steps[..block.header.sweep_steps as usize];
@@ -132,6 +123,27 @@ impl Leader {
         Ok(cost)
     }
 
+    fn admit(&mut self, arriving: Vec<Transaction>) {
+        self.tally.writes.submitted += arriving.len() as u64;
+        self.waiting.push_back(arriving);
+        if self.waiting.len() > PATIENCE_BLOCKS {
+            self.tally.writes.refused += self.waiting.pop_front().map_or(0, |calls| calls.len() as u64);
+        }
+    }
+
+    /// Syncs the block and the state, and returns the time that took.
+    fn commit(&mut self, Proposal { block, applied, .. }: &Proposal) -> Result<Duration, Error> {
+        self.sample_memory();
+        let started = Instant::now();
+        let (appended, committed) = rayon::join(
+            || self.history.append(block, &applied.receipts, None),
+            || self.store.commit(applied.state.tree(), &[]),
+        );
+        appended?;
+        committed?;
+        Ok(started.elapsed())
+    }
+
     fn sweep(&self, draft: &mut Draft) -> Result<Vec<Step>, Error> {
         let mut steps = Vec::new();
         while draft.can_step() && self.pace.wants_step(&steps) {
@@ -158,35 +170,38 @@ impl Leader {
         let mut instance = applied.state.runtime()?.instance()?;
         for (transaction, receipt) in block.body.transactions.iter().zip(&applied.receipts) {
             let Outcome::Failed(reason) = &receipt.outcome else { continue };
-            self.writes.failed += 1;
+            self.tally.writes.failed += 1;
             if trapped.iter().any(|start| reason.starts_with(start)) {
                 let places = instance.prepare(&transaction.call)?.result.unwrap_or_default();
                 let account =
                     places.into_iter().map(|place| place.account).find(|account| !account.is_empty());
                 let item = shortened(&transaction.call);
-                self.traps.push(Finding {
+                self.tally.traps.push(Finding {
                     account: account.unwrap_or_default(),
                     item,
                     reason: reason.clone(),
                 });
             }
         }
-        self.writes.finalized += applied.receipts.len() as u64;
-        self.writes.refused += set_aside.len() as u64;
+        self.tally.writes.finalized += applied.receipts.len() as u64;
+        self.tally.writes.refused += set_aside.len() as u64;
         let gone: BTreeSet<_> = applied.receipts.iter().map(|receipt| receipt.id).chain(set_aside).collect();
         for calls in &mut self.waiting {
             calls.retain(|call| !gone.contains(&call.id(applied.state.chain_id())));
         }
-        self.writes.pending = self.waiting.iter().map(|calls| calls.len() as u64).sum();
-        self.peak_disk_bytes = self.peak_disk_bytes.max(self.store.disk_bytes() + self.history.disk_bytes());
+        self.tally.writes.pending = self.waiting.iter().map(|calls| calls.len() as u64).sum();
+        self.tally.peak_disk_bytes =
+            self.tally.peak_disk_bytes.max(self.store.disk_bytes() + self.history.disk_bytes());
         self.sample_memory();
         self.state = applied.state;
         Ok(())
     }
 
     fn sample_memory(&mut self) {
-        self.peak_rss_bytes =
-            self.peak_rss_bytes.max(memory_stats::memory_stats().map(|memory| memory.physical_mem as u64));
+        self.tally.peak_rss_bytes = self
+            .tally
+            .peak_rss_bytes
+            .max(memory_stats::memory_stats().map(|memory| memory.physical_mem as u64));
     }
 }
 

@@ -20,7 +20,7 @@ use crate::{
 };
 use calls::Calls;
 use compare::Comparison;
-use leader::Leader;
+use leader::{Leader, Tally};
 use std::{
     num::NonZeroUsize,
     path::{Path, PathBuf},
@@ -30,7 +30,7 @@ use std::{
 use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::{Runtimes, State};
 use stepwise_state::Store;
-use stepwise_types::{Header, Params, Phase, governance::Ceiling};
+use stepwise_types::{Header, Params, Phase, Progress, Transaction, governance::Ceiling};
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
 pub const MAX_RATE: u64 = 100_000;
@@ -68,49 +68,28 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let snapshot = Snapshot::open(snapshot, runtimes.clone())?;
     let logic = Logic::of(snapshot.state())?.upgraded(crate::compile(&runtimes, code)?)?;
     let params = params(snapshot.state(), options)?;
+    let old = snapshot.state();
+    let enacting = |state: &State| state.rehearsal(code, options.ceiling, params)?.map_err(Error::Refused);
     let scratch = Folder::scratch(&options.scratch, snapshot.store().disk_bytes() * 2)?;
     let history = History::open(scratch.disk("history")?, Retention::default())?;
-    let (leader, comparison, costs) = run_live(&snapshot, code, params, options, &scratch, &history)?;
-    let Leader { state, writes, traps, peak_disk_bytes, peak_rss_bytes, .. } = { leader };
-    let last = state.header().clone();
-    drop(state);
-    scratch.remove("live")?;
-    let (conversion, disagreement) = run_offline(snapshot.state(), &logic, &last, &history, &scratch)?;
 
-    let over_budget_blocks =
-        costs.iter().filter(|cost| cost.total_ms > params.budget_ms as f64).count() as u64;
-    let is_finished = !last.migration.phase.is_open();
-    let mut problems = conversion.problems();
-    if !is_finished {
-        let (phase, parked) = (last.migration.phase, last.migration.parked);
-        problems
-            .push(format!("the migration does not finish: it ends in {phase}, with {parked} items parked"));
-    }
-    problems.extend(comparison.answers.problem("answers that differ"));
-    problems.extend(comparison.outcomes.problem("calls that end differently"));
-    problems.extend(traps.problem("calls that trap"));
-    problems.extend(disagreement.clone());
-    if over_budget_blocks > 0 {
-        problems.push(format!(
-            "{over_budget_blocks} blocks took longer than the budget of {} ms",
-            params.budget_ms
-        ));
-    }
-    if is_finished && writes.refused > 0 {
-        problems.push(format!(
-            "{} calls were refused: the blocks do not keep up with this traffic",
-            writes.refused
-        ));
-    }
+    // The blocks run first, so that the checks' memory does not count as theirs.
+    let Live { last, costs, first_calls, tally } =
+        run_live(&snapshot, enacting, options, &scratch, &history)?;
+    scratch.remove("live")?;
+    let comparison = Comparison::of(old, &enacting(old)?, first_calls)?;
+    let (conversion, disagreement) = run_offline(old, &logic, &last, &history, &scratch)?;
+
+    let (is_finished, budget_ms) = (!last.migration.phase.is_open(), params.budget_ms as f64);
     let worst = costs.iter().max_by(|a, b| a.total_ms.total_cmp(&b.total_ms));
-    Ok(Rehearsal {
-        passed: problems.is_empty(),
-        problems,
+    let report = Rehearsal {
+        passed: false,
+        problems: Vec::new(),
         code_hash: logic.current.hash(),
         threads: options.threads.get(),
         block_time_ms: params.block_time_ms,
         budget_ms: params.budget_ms,
-        enactment_height: snapshot.state().height() + 1,
+        enactment_height: old.height() + 1,
         finish_height: is_finished.then_some(last.height),
         blocks: costs.len() as u64,
         migration_seconds: costs
@@ -121,10 +100,10 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         work_seconds: costs.iter().map(|cost| cost.total_ms).sum::<f64>().round() / 1000.0,
         items: last.migration,
         block_ms: spread(&costs),
-        over_budget_blocks,
+        over_budget_blocks: costs.iter().filter(|cost| cost.total_ms > budget_ms).count() as u64,
         worst_block: worst.cloned().unwrap_or_default(),
-        ceiling_to_propose: ceiling(&costs, params.budget_ms as f64),
-        writes,
+        ceiling_to_propose: ceiling(&costs, budget_ms),
+        writes: tally.writes,
         reads: Reads {
             checked: comparison.checked,
             wrong: comparison.answers.count,
@@ -132,14 +111,35 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         },
         different_answers: comparison.answers,
         different_outcomes: comparison.outcomes,
-        traps,
+        traps: tally.traps,
         conversion,
         offline_root_matches: is_finished && disagreement.is_none(),
         ledger_root: is_finished.then_some(last.ledger_root),
-        peak_rss_bytes,
+        peak_rss_bytes: tally.peak_rss_bytes,
         disk_bytes_before: snapshot.store().disk_bytes(),
-        peak_disk_bytes,
-    })
+        peak_disk_bytes: tally.peak_disk_bytes,
+    };
+    let problems = problems(&report, disagreement);
+    Ok(Rehearsal { passed: problems.is_empty(), problems, ..report })
+}
+
+fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String> {
+    let Rehearsal { items: Progress { phase, parked, .. }, over_budget_blocks, budget_ms, .. } = *report;
+    let refused = report.writes.refused;
+    let others = [
+        phase
+            .is_open()
+            .then(|| format!("the migration does not finish: it ends in {phase}, with {parked} parked")),
+        report.different_answers.problem("answers that differ"),
+        report.different_outcomes.problem("calls that end differently"),
+        report.traps.problem("calls that trap"),
+        disagreement,
+        (over_budget_blocks > 0)
+            .then(|| format!("blocks over the budget of {budget_ms} ms: {over_budget_blocks}")),
+        (refused > 0 && !phase.is_open())
+            .then(|| format!("calls refused because blocks did not keep up: {refused}")),
+    ];
+    report.conversion.problems().into_iter().chain(others.into_iter().flatten()).collect()
 }
 
 /// The chain's own timing and limits, unless there is no chain yet or the caller sets others.
@@ -160,44 +160,47 @@ fn params(state: &State, options: &RehearseOptions) -> Result<Params, Error> {
     }
 }
 
-/// Compares the two logics, then runs blocks on a copy until the sweep has nothing more to do.
+/// What the blocks of a rehearsal left.
+struct Live {
+    last: Header,
+    costs: Vec<BlockCost>,
+    first_calls: Vec<Transaction>,
+    tally: Tally,
+}
+
+/// Runs blocks on a copy until the sweep has nothing more to do.
 fn run_live(
     snapshot: &Snapshot,
-    code: &[u8],
-    params: Params,
+    enacting: impl Fn(&State) -> Result<State, Error>,
     options: &RehearseOptions,
     scratch: &Folder,
     history: &History,
-) -> Result<(Leader, Comparison, Vec<BlockCost>), Error> {
+) -> Result<Live, Error> {
     let store = reference::copy(snapshot, scratch, "live")?;
     let old = snapshot.state_in(&store, snapshot.genesis())?;
-    let start = old.rehearsal(code, options.ceiling, params)?.map_err(Error::Refused)?;
     let recorded = options.recorded.clone().map(|node| recorded(node, snapshot, &store)).transpose()?;
-    let mut calls = Calls::new(&old, recorded, options.rate, options.seed, params.block_time_ms)?;
-    let mut arriving = calls.arriving(old.height() + 1)?;
-
-    let mut comparison = Comparison::default();
-    let enacted = start.draft()?.propose(0, 0, Vec::new(), Vec::new(), &|| true)?.applied.state;
-    comparison.every_item(&old, &enacted)?;
-    comparison.same_calls(&old, &start, arriving.clone())?;
+    let mut leader = Leader::new(enacting(&old)?, store, history.clone());
+    let mut calls =
+        Calls::new(&old, recorded, options.rate, options.seed, leader.state.params().block_time_ms)?;
+    let first_calls = calls.arriving(old.height() + 1)?;
 
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads.get()).build();
     let pool = pool.map_err(|error| Error::Fault(format!("cannot start threads: {error}")))?;
-    let least_blocks = if enacted.system().open_migration().is_some() { 1 } else { LOGIC_ONLY_BLOCKS };
+    pool.install(|| leader.warm_up(&old, first_calls.clone()))?;
     let meter = Meter::new("migrating", ledger_items(old.tree()), "items");
-    let mut leader = Leader::new(start, store, history.clone());
-    pool.install(|| leader.warm_up(&old, arriving.clone()))?;
+    let earlier = old.system().progress();
     // A held state would keep the old layout's pages on disk.
-    drop((old, enacted));
-    let mut costs = Vec::new();
+    drop(old);
+    let (mut costs, mut arriving) = (Vec::new(), first_calls.clone());
     loop {
         costs.push(pool.install(|| leader.block(arriving))?);
-        let progress = leader.state.system().progress();
-        meter.set(progress.done() + progress.parked);
-        if progress.phase != Phase::Migrating && costs.len() >= least_blocks {
-            return Ok((leader, comparison, costs));
+        let last = leader.state.header().clone();
+        meter.set(last.migration.done() + last.migration.parked);
+        let is_over = last.migration != earlier || costs.len() >= LOGIC_ONLY_BLOCKS;
+        if last.migration.phase != Phase::Migrating && is_over {
+            return Ok(Live { last, costs, first_calls, tally: leader.tally });
         }
-        arriving = calls.arriving(leader.state.height() + 1)?;
+        arriving = calls.arriving(last.height + 1)?;
     }
 }
 
