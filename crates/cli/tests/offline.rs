@@ -1,0 +1,182 @@
+//! The offline commands, run as a user runs them.
+
+use serde_json::Value;
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Command, Output, Stdio},
+    thread,
+    time::Duration,
+};
+use tempfile::TempDir;
+
+const RUNTIMES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../runtimes/dist");
+
+/// A folder to run commands in. It has the runtimes as `dist`, and generated accounts in `genesis`.
+struct Desk(TempDir);
+
+impl Desk {
+    fn new(accounts: u64) -> Self {
+        let desk = Self(tempfile::tempdir().unwrap());
+        std::os::unix::fs::symlink(RUNTIMES, desk.path().join("dist")).unwrap();
+        desk.json(
+            0,
+            &format!("genesis generate --profile standin --accounts {accounts} --seed 5 --out genesis"),
+        );
+        desk
+    }
+
+    fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_stepwise"));
+        command.current_dir(self.path()).args(line.split(' '));
+        command
+    }
+
+    #[track_caller]
+    fn run(&self, code: i32, line: &str) -> Output {
+        let output = self.command(line).output().unwrap();
+        assert_eq!(output.status.code(), Some(code), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        output
+    }
+
+    #[track_caller]
+    fn json(&self, code: i32, line: &str) -> Value {
+        serde_json::from_slice(&self.run(code, &format!("{line} --json")).stdout).unwrap()
+    }
+
+    fn names(&self) -> Vec<String> {
+        let entries = fs::read_dir(self.path()).unwrap();
+        let mut names: Vec<_> =
+            entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+        names.sort();
+        names
+    }
+}
+
+impl Drop for Desk {
+    fn drop(&mut self) {
+        if self.path().join("net").exists() {
+            let _ = self.command("devnet down --dir net").output();
+        }
+    }
+}
+
+#[test]
+fn the_thread_count_does_not_change_generated_state() {
+    let desk = Desk::new(1);
+    let [one, five] = ["1", "5"].map(|threads| {
+        let line =
+            format!("genesis generate --profile marrow --accounts 700 --seed 2 --json --out on-{threads}");
+        let output = desk.command(&line).env("RAYON_NUM_THREADS", threads).output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    });
+    assert!(one["ledger_root"].is_string());
+    assert_eq!(one, five);
+}
+
+#[test]
+fn rows_survive_export_import_and_migration() {
+    let desk = Desk::new(2000);
+    let rows = desk.run(0, "export --snapshot genesis").stdout;
+    let migrated = desk.json(0, "migrate --snapshot genesis --code dist/marrow-v2.wasm --out v2");
+    assert_ne!(migrated["ledger_root"], migrated["ledger_root_before"]);
+    assert_eq!(desk.run(0, "export --snapshot v2").stdout, rows);
+    assert_eq!(desk.json(0, "export --snapshot v2").as_array().unwrap().len(), rows.lines().count());
+
+    for format in ["jsonl", "csv"] {
+        fs::write(
+            desk.path().join("rows"),
+            desk.run(0, &format!("export --snapshot v2 --format {format}")).stdout,
+        )
+        .unwrap();
+        let imported = desk.json(0, &format!("genesis import rows --out {format}"));
+        assert_eq!(imported["ledger_root"], migrated["ledger_root_before"]);
+    }
+    let refusal = desk.json(1, "genesis import rows --out genesis");
+    assert!(refusal["error"].as_str().unwrap().contains("is not empty"));
+    assert_eq!(desk.run(0, "export --snapshot genesis").stdout, rows);
+}
+
+#[test]
+fn a_closed_pipe_is_not_an_error() {
+    let desk = Desk::new(5000);
+    let mut export = desk.command("export --snapshot genesis").stdout(Stdio::piped()).spawn().unwrap();
+    let first = BufReader::new(export.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(first.contains("\"balance\""));
+    assert!(export.wait().unwrap().success());
+}
+
+#[test]
+fn an_interrupted_import_leaves_nothing_that_opens() {
+    let desk = Desk::new(1);
+    for (signal, out) in [("-TERM", "stopped"), ("-KILL", "killed")] {
+        let line = format!("genesis import /dev/stdin --out {out}");
+        let mut import = desk.command(&line).stdin(Stdio::piped()).spawn().unwrap();
+        let _open = import.stdin.take();
+        while !desk.path().join(out).join("unfinished").exists() {
+            assert_eq!(import.try_wait().unwrap(), None);
+            thread::sleep(Duration::from_millis(10));
+        }
+        Command::new("sh").args(["-c", &format!("kill {signal} {}", import.id())]).status().unwrap();
+        assert!(!import.wait().unwrap().success());
+        desk.run(1, &format!("export --snapshot {out}"));
+    }
+    assert_eq!(desk.names(), ["dist", "genesis", "killed"]);
+}
+
+#[test]
+fn a_failing_item_is_named_and_fails_the_command() {
+    let desk = Desk::new(1);
+    let owner = fs::read_to_string(desk.path().join("genesis/keys/public.txt")).unwrap();
+    let rows = format!("account,owner,balance\nfine,{0},1\nunlucky,{0},424242\n", owner.trim());
+    fs::write(desk.path().join("rows"), rows).unwrap();
+    desk.run(0, "genesis import rows --out marked");
+    let before = desk.names();
+
+    let arguments = "--snapshot marked --code dist/faulty/marrow-v2-trap-one.wasm";
+    let migrated = desk.json(3, &format!("migrate {arguments} --out v2"));
+    assert_eq!(migrated["failing"]["listed"][0]["account"], "unlucky");
+    let rehearsed = desk.json(3, &format!("rehearse {arguments} --rate 0"));
+    assert_eq!(rehearsed["items"]["parked"], 1);
+    let text = String::from_utf8(desk.run(3, &format!("rehearse {arguments} --rate 0")).stdout).unwrap();
+    assert!(
+        text.contains("account \"unlucky\", header") && text.contains("cannot convert 424242 cents"),
+        "{text}"
+    );
+    assert_eq!(desk.names(), before);
+}
+
+#[test]
+fn rehearse_migrate_and_a_live_network_reach_one_root() {
+    let desk = Desk::new(2000);
+    let arguments = "--snapshot genesis --code dist/marrow-v2.wasm";
+    let root = desk.json(0, &format!("migrate {arguments} --out v2"))["ledger_root"].take();
+    let rehearsed = desk.json(0, &format!("rehearse {arguments} --rate 0 --threads 1 --block-time 60s"));
+    assert_eq!((&rehearsed["ledger_root"], &rehearsed["offline_root_matches"]), (&root, &Value::Bool(true)));
+
+    desk.run(0, "devnet up --dir net --genesis genesis --block-time 1s");
+    let devnet: Value =
+        serde_json::from_slice(&fs::read(desk.path().join("net/devnet.json")).unwrap()).unwrap();
+    let node = devnet["nodes"][0]["api"].as_str().unwrap();
+    let verify = format!("verify --snapshot genesis --node {node}");
+    assert_eq!(desk.json(3, &verify)["offline_root_matches"], false);
+
+    let height =
+        desk.json(0, "devnet upgrade --dir net --code dist/marrow-v2.wasm --items-per-block 1500")["height"]
+            .take();
+    let is_finished = || {
+        thread::sleep(Duration::from_millis(250));
+        let status = desk.command(&format!("status --node {node} --json")).output().unwrap().stdout;
+        String::from_utf8_lossy(&status).contains("\"phase\": \"finished\"")
+    };
+    assert!((0..1200).any(|_| is_finished()), "the migration never finished");
+    let audit = desk.json(0, &verify);
+    assert_eq!((&audit["ledger_root"], &audit["enactment_height"]), (&root, &height));
+    assert_eq!(audit["migrations"][0]["offline_root"], root);
+    assert_eq!(desk.names(), ["dist", "genesis", "net", "v2"]);
+}
