@@ -64,7 +64,13 @@ fn endless_code_uses_exactly_its_limit() {
 fn our_counter_stops_recursion_before_a_small_native_stack_ends() {
     // The optimizer reuses each product after the call, so they all live in the native frame.
     let products: String = (0..2000)
-        .map(|n| format!("(global.set $sink (i64.mul (local.get 0) (i64.const {})))", 1001 + 2 * n))
+        .map(|n| {
+            format!(
+                "(i64.store offset={} (i32.const 0) (i64.mul (local.get 0) (i64.const {})))",
+                8 * n,
+                1001 + 2 * n
+            )
+        })
         .collect();
     let wide = "i64 ".repeat(MAX_PARAMETERS);
     let pass: String = (0..MAX_PARAMETERS).rev().map(|index| format!("(local.get {index})")).collect();
@@ -74,7 +80,7 @@ fn our_counter_stops_recursion_before_a_small_native_stack_ends() {
     let cases = [
         "(func $f (param i64) (call $f (local.get 0)))".to_owned(),
         "(table 1 funcref) (elem (i32.const 0) $f) (func $f (param i64) (call_indirect (param i64) (local.get 0) (i32.const 0)))".to_owned(),
-        format!("(global $sink (mut i64) (i64.const 0)) (func $f (param i64) {products} (call $f (local.get 0)) {products})"),
+        format!("(func $f (param i64) {products} (call $f (local.get 0)) {products})"),
         format!("(func $f (param i64) {stores} (block (call $f (local.get 0))) {stores})"),
         format!("(func $g (param {wide}) (call $g {pass}) (call $g {pass})) (func $f (param i64) (local {wide}) (call $g {pass}))"),
     ];
