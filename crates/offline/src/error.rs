@@ -19,6 +19,11 @@ pub enum Error {
     /// The node gave no usable answer. The same command may work later.
     #[error("{0}")]
     Retry(String),
+    /// The node has dropped a block that is needed.
+    #[error(
+        "the node no longer holds block {0}; use an archive node, or a later snapshot before the upgrade"
+    )]
+    Pruned(stepwise_types::Height),
     /// A file could not be read or written.
     #[error("{action}: {error}")]
     Io {
@@ -70,9 +75,7 @@ impl From<stepwise_chain::Error> for Error {
         match error {
             stepwise_chain::Error::Refused(reason) => Self::Refused(reason),
             stepwise_chain::Error::Retry(reason) => Self::Retry(reason),
-            stepwise_chain::Error::Pruned(height) => Self::Refused(format!(
-                "the node no longer holds block {height}; use an archive node, or a later snapshot before the upgrade"
-            )),
+            stepwise_chain::Error::Pruned(height) => Self::Pruned(height),
             stepwise_chain::Error::Damaged(reason) | stepwise_chain::Error::Fault(reason) => {
                 Self::Fault(reason)
             }

@@ -13,7 +13,7 @@ use std::{
 };
 use stepwise_chain::{Data, Disks, Options, Request, Response, Server, Snapshot, Source, SourceError};
 use stepwise_consensus::{Committee, Keys};
-use stepwise_engine::{Applied, Proposal, Runtimes, State, item::account_key};
+use stepwise_engine::{Applied, Proposal, State, item::account_key};
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
     Genesis, Hash, Height, Nonce, Params, Phase, SecretKey, Transaction,
@@ -58,7 +58,7 @@ impl Ledger {
 }
 
 pub fn open(path: &Path) -> State {
-    Snapshot::open(path, Runtimes::default()).unwrap().state().clone()
+    Snapshot::open(path, crate::runtimes()).unwrap().state().clone()
 }
 
 pub fn exported(state: &State, format: Format) -> String {
@@ -107,7 +107,7 @@ pub struct Chain {
 impl Chain {
     pub fn new() -> Self {
         let ledger = ledger();
-        let snapshot = Snapshot::open(&ledger.path, Runtimes::default()).unwrap();
+        let snapshot = Snapshot::open(&ledger.path, crate::runtimes()).unwrap();
         let validators: Vec<_> = (20..24).map(|number| Keys::from_seed([number; 32])).collect();
         let genesis = Genesis {
             operators: (10..13).map(|number| key(number).public()).collect(),
@@ -116,7 +116,7 @@ impl Chain {
             ..snapshot.genesis().clone()
         };
         let disks = Disks::at(&ledger.root.path().join("node")).unwrap();
-        let data = Data::open(disks, &genesis, Runtimes::default(), Options::default()).unwrap();
+        let data = Data::open(disks, &genesis, crate::runtimes(), Options::default()).unwrap();
         let state = data.found(&snapshot).unwrap();
         let traffic = Traffic::new(1, sample(&state, 1000, &|owner| *owner == key(1).public()).unwrap());
         Self {
@@ -171,7 +171,7 @@ impl Chain {
         let header = &mut proposal.block.header;
         header.ledger_root = tree.ledger_root();
         let window = (1..=header.height).map(|height| (height, Vec::new()));
-        let state = State::open(Runtimes::default(), tree, header.clone(), window).unwrap();
+        let state = State::open(crate::runtimes(), tree, header.clone(), window).unwrap();
         proposal.applied = Applied { state, ..proposal.applied };
         self.commit(proposal, true);
     }
@@ -225,7 +225,7 @@ impl Chain {
         let path = self.ledger.root.path().join(format!("snapshot-{}", self.state.height()));
         let (host, genesis) = (stepwise_consensus::Host::current(), self.state.genesis_document());
         let peers = stepwise_chain::Peers::new(host, genesis, vec![self.node()]).unwrap();
-        peers.save(&path, Runtimes::default(), &|_| {}).await.unwrap();
+        peers.save(&path, crate::runtimes(), &|_| {}).await.unwrap();
         path
     }
 

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use std::{fmt, time::Duration};
 use stepwise_chain::{Snapshot, Writer};
-use stepwise_engine::{Runtimes, State, item};
+use stepwise_engine::{State, item};
 use stepwise_state::{Builder, Range, Tree};
 use stepwise_types::{Genesis, Hash, Params, PublicKey};
 use stepwise_vm::{Instance, Runtime};
@@ -71,8 +71,7 @@ pub fn found(
     members: Vec<PublicKey>,
     batches: impl Iterator<Item = Result<Vec<Part>, Error>> + Send,
 ) -> Result<Founded, Error> {
-    let runtimes = Runtimes::default();
-    let runtime = runtimes.compile(MARROW_V1)?;
+    let runtime = crate::runtimes().compile(MARROW_V1)?;
     let writer = Snapshot::create(folder.path())?;
     let mut builder = writer.store().builder();
     let produce = |send: &mut dyn FnMut(Items) -> bool| {
@@ -95,18 +94,12 @@ pub fn found(
         ledger_root: tree.ledger_root(),
         code_hash: runtime.hash(),
     };
-    finish(writer, runtimes, tree, members, MARROW_V1)?;
+    finish(writer, tree, members, MARROW_V1)?;
     Ok(founded)
 }
 
 /// Makes `tree` height 0 of a chain that no network has adopted yet.
-pub fn finish(
-    writer: Writer,
-    runtimes: Runtimes,
-    tree: Tree,
-    mut members: Vec<PublicKey>,
-    code: &[u8],
-) -> Result<(), Error> {
+pub fn finish(writer: Writer, tree: Tree, mut members: Vec<PublicKey>, code: &[u8]) -> Result<(), Error> {
     members.sort_unstable();
     let genesis = Genesis {
         ledger_root: tree.ledger_root(),
@@ -117,7 +110,7 @@ pub fn finish(
         // The network that adopts the folder sets its own.
         params: Params::for_devnet(Duration::from_secs(6), 1),
     };
-    Ok(writer.finish(&State::genesis(runtimes, tree, &genesis, code)?)?)
+    Ok(writer.finish(&State::genesis(crate::runtimes(), tree, &genesis, code)?)?)
 }
 
 fn push(builder: &mut Builder, items: Items) -> Result<(), Error> {

@@ -37,15 +37,24 @@ pub use rehearse::{BlockCost, MAX_RATE, Reads, Rehearsal, RehearseOptions, Sprea
 pub use totals::{Total, Totals};
 pub use verify::{Audit, Enactment, EnactmentKind, MigrationAudit, VerifyOptions, verify};
 
+use std::sync::LazyLock;
+use stepwise_engine::Runtimes;
+
 /// Marrow's first runtime, which genesis folders are made for.
 pub const MARROW_V1: &[u8] = include_bytes!("../../../runtimes/dist/marrow-v1.wasm");
 
 /// Marrow's multi-currency runtime.
 pub const MARROW_V2: &[u8] = include_bytes!("../../../runtimes/dist/marrow-v2.wasm");
 
+/// The modules compiled in this process, so that one tool after another compiles each once.
+fn runtimes() -> Runtimes {
+    static RUNTIMES: LazyLock<Runtimes> = LazyLock::new(Runtimes::default);
+    RUNTIMES.clone()
+}
+
 /// Compiles a module that a user gave, which unlike one on chain may be anything.
-fn compile(runtimes: &stepwise_engine::Runtimes, code: &[u8]) -> Result<stepwise_vm::Runtime, Error> {
+fn compile(code: &[u8]) -> Result<stepwise_vm::Runtime, Error> {
     stepwise_vm::check(code)
         .map_err(|refusal| Error::Refused(format!("the module is refused: {refusal}")))?;
-    Ok(runtimes.compile(code)?)
+    Ok(runtimes().compile(code)?)
 }

@@ -8,7 +8,6 @@ use indicatif::HumanCount;
 use serde::Serialize;
 use std::{fmt, path::Path};
 use stepwise_chain::Snapshot;
-use stepwise_engine::Runtimes;
 use stepwise_types::{Hash, Height, Layout};
 
 /// The report of [`migrate`].
@@ -37,10 +36,9 @@ pub struct Migrated {
 ///
 /// If the snapshot is in mid-migration, `code` gets the items that the enacted converters fail on.
 pub fn migrate(snapshot: &Path, code: &[u8], out: &Path) -> Result<Migrated, Error> {
-    let runtimes = Runtimes::default();
-    let source = Snapshot::open(snapshot, runtimes.clone())?;
+    let source = Snapshot::open(snapshot, crate::runtimes())?;
     let state = source.state();
-    let logic = Logic::of(state)?.upgraded(crate::compile(&runtimes, code)?)?;
+    let logic = Logic::of(state)?.upgraded(crate::compile(code)?)?;
     if logic.migration.is_none() {
         let layout = state.system().layout;
         return Err(Error::Refused(format!(
@@ -54,7 +52,7 @@ pub fn migrate(snapshot: &Path, code: &[u8], out: &Path) -> Result<Migrated, Err
     let problems = conversion.problems();
     let ledger_root = problems.is_empty().then(|| tree.ledger_root());
     if problems.is_empty() {
-        founding::finish(writer, runtimes, tree, state.members().collect::<Result<_, _>>()?, code)?;
+        founding::finish(writer, tree, state.members().collect::<Result<_, _>>()?, code)?;
         folder.keep()?;
     }
     Ok(Migrated {

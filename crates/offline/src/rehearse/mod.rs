@@ -28,7 +28,7 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{History, Retention, Snapshot, Source};
-use stepwise_engine::{Runtimes, State};
+use stepwise_engine::State;
 use stepwise_state::Store;
 use stepwise_types::{Header, Params, Phase, Progress, Transaction, governance::Ceiling};
 
@@ -64,9 +64,8 @@ pub struct RehearseOptions {
 /// Enacts `code` on a copy of a snapshot and migrates it under traffic. A failed check is in the
 /// report, and an error means that the rehearsal could not run.
 pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Result<Rehearsal, Error> {
-    let runtimes = Runtimes::default();
-    let snapshot = Snapshot::open(snapshot, runtimes.clone())?;
-    let logic = Logic::of(snapshot.state())?.upgraded(crate::compile(&runtimes, code)?)?;
+    let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
+    let logic = Logic::of(snapshot.state())?.upgraded(crate::compile(code)?)?;
     let params = params(snapshot.state(), options)?;
     let old = snapshot.state();
     let enacting = |state: &State| state.rehearsal(code, options.ceiling, params)?.map_err(Error::Refused);

@@ -24,7 +24,7 @@ use std::{
     sync::Arc,
 };
 use stepwise_chain::{Snapshot, Source};
-use stepwise_engine::{Runtimes, State};
+use stepwise_engine::State;
 use stepwise_types::{Hash, Header, Height};
 
 /// The settings of [`verify`].
@@ -41,7 +41,7 @@ pub struct VerifyOptions {
 pub async fn verify(snapshot: &Path, node: Arc<dyn Source>, options: &VerifyOptions) -> Result<Audit, Error> {
     let (snapshot, options) = (snapshot.to_owned(), options.clone());
     let audit = move || {
-        let snapshot = Snapshot::open(snapshot, Runtimes::default())?;
+        let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
         audit(&snapshot, &Remote::connect(node)?, &options)
     };
     tokio::task::spawn_blocking(audit).await.map_err(|error| Error::Fault(error.to_string()))?
@@ -64,6 +64,7 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         chain_id_pinned: is_adopted || options.chain_id.is_some(),
         snapshot_height: state.height(),
         checked_height: state.height(),
+        tip_height: state.height(),
         seals_checked: 0,
         blocks_replayed: 0,
         transactions_replayed: 0,
@@ -139,9 +140,18 @@ fn replay(
 fn check_headers(start: &Header, remote: &Remote, report: &mut Audit) -> Result<Option<Height>, Unusable> {
     let (mut previous, mut last) = (start.clone(), None);
     let tip = remote.tip()?;
+    report.tip_height = tip;
     let meter = Meter::new("checking seals", tip.saturating_sub(start.height), "headers");
     while previous.height < tip {
-        let headers = remote.headers(&previous)?;
+        let headers = match remote.headers(&previous) {
+            // An archive keeps H-1 to F, and need not keep what lies between F and its recent blocks.
+            Err(Unusable::Error(Error::Pruned(_)))
+                if last.is_some() && !previous.migration.phase.is_open() =>
+            {
+                break;
+            }
+            headers => headers?,
+        };
         if headers.is_empty() {
             return Err(Error::Retry(format!(
                 "the node stopped serving headers at height {}",

@@ -24,6 +24,8 @@ pub struct Audit {
     pub snapshot_height: Height,
     /// The last header whose link and seal were checked.
     pub checked_height: Height,
+    /// The node's last sealed block. It is later only if the node has pruned the blocks in between.
+    pub tip_height: Height,
     /// The seals checked.
     pub seals_checked: u64,
     /// The blocks that were run again, with every signature checked.
@@ -112,6 +114,13 @@ impl fmt::Display for Audit {
         let [seals, blocks, transactions] =
             [self.seals_checked, self.blocks_replayed, self.transactions_replayed].map(HumanCount);
         writeln!(f, "heights {} to {}: {seals} seals checked", self.snapshot_height, self.checked_height)?;
+        if self.passed && self.tip_height > self.checked_height {
+            writeln!(
+                f,
+                "  the node is at {}, but has pruned blocks in between: those are unchecked",
+                self.tip_height
+            )?;
+        }
         writeln!(f, "replayed {blocks} blocks with {transactions} transactions")?;
         for Enactment { height, kind, code_hash, authorization } in &self.upgrades {
             let kind = ["migration", "repair", "logic-only upgrade"][*kind as usize];

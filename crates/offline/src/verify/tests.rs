@@ -102,6 +102,32 @@ async fn a_chain_without_an_upgrade_proves_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_blocks_after_the_finish_may_be_pruned() {
+    let mut chain = migrated();
+    let last_kept = chain.state.height();
+    chain.block(Vec::new());
+    let keeping = |last: Height| {
+        chain.lying_node(move |_, response| {
+            if let Response::Headers(headers) = response {
+                headers.retain(|(header, _)| header.height <= last);
+                if headers.is_empty() {
+                    *response = Response::Pruned;
+                }
+            }
+        })
+    };
+    let audit = audit_of(&chain, &chain.ledger.path, keeping(last_kept)).await;
+    assert!(
+        audit.passed && (audit.checked_height, audit.tip_height) == (last_kept, last_kept + 1),
+        "{audit}"
+    );
+
+    let options = VerifyOptions { scratch: chain.ledger.root.path().to_owned(), chain_id: None };
+    let refusal = verify(&chain.ledger.path, keeping(last_kept - 3), &options).await;
+    assert!(matches!(refusal, Err(Error::Pruned(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_lying_node_is_caught() {
     let chain = migrated();
     let tampered_block = chain.lying_node(|request, response| {
