@@ -70,7 +70,8 @@ impl Nodes {
                     return result;
                 }
                 Err(_) => {
-                    let (url, reason) = (client.url().to_owned(), "the deadline passed".to_owned());
+                    let (url, reason) =
+                        (client.url().to_owned(), "none was final before the deadline".to_owned());
                     return Err(last.unwrap_or(Error::Unreachable { url, reason }));
                 }
             };
@@ -109,6 +110,8 @@ impl Nodes {
         let id = transaction.id(chain_id);
         let attempts = &AtomicUsize::new(0);
         self.retry(|client| async move {
+            // A node that is down or not ready cannot have taken it, so that does not count as an attempt.
+            client.ready().await?;
             let is_first = attempts.fetch_add(1, Ordering::Relaxed) == 0;
             let refusal = match client.submit(transaction).await {
                 Ok(_) => None,

@@ -16,6 +16,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 type Reply = (u16, String);
 
+const READY: Reply = (200, String::new());
+
 /// A node that gives these replies in turn, then the last for ever. It records when it was asked.
 async fn node(replies: Vec<Reply>) -> (Client, Arc<Mutex<Vec<Instant>>>) {
     let asked = Arc::new(Mutex::new(Vec::new()));
@@ -92,8 +94,23 @@ async fn a_refusal_after_a_lost_answer_does_not_hide_that_the_transaction_ran() 
     let (chain_id, key) = (Hash::default(), SecretKey::from_seed([1; 32]));
     let transaction = Transaction::sign(&chain_id, &key, 9, Nonce::default(), "{}".into());
     let ran = TransactionStatus::ran(transaction.id(&chain_id), 8, Outcome::Succeeded);
-    let replies =
-        vec![(504, String::new()), refusal(Cause::Expired), (200, serde_json::to_string(&ran).unwrap())];
+    let replies = vec![
+        READY,
+        (504, String::new()),
+        READY,
+        refusal(Cause::Expired),
+        (200, serde_json::to_string(&ran).unwrap()),
+    ];
     let nodes = Nodes::new(vec![node(replies).await.0], PATIENCE).unwrap();
     assert_eq!(nodes.finalize(&chain_id, &transaction).await.unwrap().status, Fate::Succeeded);
+}
+
+#[tokio::test]
+async fn a_refusal_is_final_if_no_node_can_have_taken_the_transaction() {
+    let (chain_id, key) = (Hash::default(), SecretKey::from_seed([1; 32]));
+    let transaction = Transaction::sign(&chain_id, &key, 9, Nonce::default(), "{}".into());
+    let clients =
+        vec![node(vec![refusal(Cause::Syncing)]).await.0, node(vec![READY, refusal(Cause::BadCall)]).await.0];
+    let result = Nodes::new(clients, PATIENCE).unwrap().finalize(&chain_id, &transaction).await;
+    assert!(result.unwrap_err().is(Cause::BadCall));
 }

@@ -40,6 +40,7 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
         enactment_height: Some(migration.enacted_at),
         finish_height: migration.finished_at,
         cursor: match &migration.cursor {
+            _ if progress.remaining == 0 => None,
             Cursor::Headers(key) => Some(format!("headers/{}", hex::encode(key))),
             Cursor::Entries(key) => Some(format!("entries/{}", hex::encode(key))),
             Cursor::End => None,

@@ -259,7 +259,7 @@ pub struct Migration {
     pub enactment_height: Option<Height>,
     /// The first block after which no old item was stored.
     pub finish_height: Option<Height>,
-    /// Where the sweep goes on, while the migration is open.
+    /// Where the sweep goes on, while it has items to reach.
     pub cursor: Option<String>,
     /// The most that a block may sweep, while the migration is open.
     pub ceiling: Option<Ceiling>,

@@ -143,8 +143,9 @@ function showNode(node) {
   const age = node.since_last_block_ms === null ? "" : `, applied ${duration(node.since_last_block_ms / 1000)} ago`;
   facts("node-facts", [
     ["Role", `${role}, ${node.peers} peers`],
-    ["Lag", `${count(node.lag_blocks)} blocks; has block ${count(node.applied_height)}${age}`],
-    ["Over budget", `${count(node.over_budget_blocks)} blocks since it started`],
+    ["Blocks behind", count(node.lag_blocks)],
+    ["Last block", `${count(node.applied_height)}${age}`],
+    ["Blocks over budget", `${count(node.over_budget_blocks)} since it started`],
     ["Pool", `${count(node.pool_transactions)} transactions`],
     ["Disk", `${size(node.disk_bytes)} used, ${size(node.free_bytes)} free`],
   ]);

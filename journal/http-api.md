@@ -1,0 +1,72 @@
+# The HTTP API: refusing without lying, and staying reachable
+
+Two promises meet at the API. A read is right or a retryable refusal, and no flood may close the path to
+governance. The first two sections are arguments; only the choice made was built.
+
+## What a node says when it is not up to date
+
+An operator needs `/v1/status` most when the node is syncing, stale or halted. A bank's client polls the same
+route for a height to sign against.
+
+| Option | Fault |
+|---|---|
+| 200 with the old height and a flag | Every client that forgets the flag takes old state for current |
+| A bare 503 | The operator learns nothing |
+| **503, with the node's condition in the problem under other field names** | A second route, `/v1/node`, for monitors that want 200 |
+
+Metrics follow the same rule: the chain's gauges vanish while the node does not serve. Finalized blocks are
+the exception, since they cannot go stale.
+
+A block that the node lacks has three answers. Up to 100 heights ahead it is 503, because another node may
+just have finalized it. Further ahead, on a node that is up to date, it is 404. Pruned, it is 410.
+
+## Bounds
+
+One limit on concurrent requests would let waiting clients take every place: 3,000 transactions a second
+that each wait 8 s for finality hold 24,000 requests. So each kind of work has its own lane, and the last
+connections are kept for governance and health, one request each. The first draft had three holes, all found
+by reading it as a flood would:
+
+- Bounding bytes does not bound arrays. `[0,0,...]` of 20 KB needs 10,000 problems, about 2 MB. Elements now
+  have a bound of their own.
+- Queries went straight to the blocking threads, which also run blocks. They now take turns, and a turn lasts
+  until the work ends, even if its client hangs up.
+- Reads of blocks and of governance shared their turns, so one could starve the other.
+
+A refused body is drained for up to 5 s after the answer. Closing at once resets the connection, and a client
+that writes before it reads sees a broken pipe instead of the 413.
+
+With a limit of 10,000 connections (20,000 open files), 17,000 waiting requests were sent to one validator:
+10,000 were held and 7,000 got 429. Memory rose by 217 MB, 22 KB for each. Meanwhile `/readyz`, `/v1/status`,
+`/v1/upgrade` and `/metrics` each answered within 2 ms, and a motion was decided in the next block.
+
+## What single submissions cost
+
+One of four validators took 30,000 requests in 10 s from a Python client, with signatures and fsync on and 6 s
+blocks. The figure is that process's whole CPU time, running the blocks included. Every accepted
+transaction was found as succeeded in a block. The 32-core machine had a load average near 70 and each row is
+one run, so the figures are rough.
+
+| Sent as | CPU each | Answer p50 | Answer p99 |
+|---|---|---|---|
+| Single transactions | 209 µs | 8 ms | 89 ms |
+| Arrays of 100 | 77 µs | 6 ms | 24 ms |
+| Queries for absent accounts | 267 µs (202 and 337 in shorter runs) | 2 ms | 72 ms |
+
+At 3,000 a second, single submissions take 0.6 of a core where arrays take 0.2. The node already checks
+overlapping submissions together. In a profile of the queries half the time was in the kernel, most of it
+switching and waking threads, and under 2% in the runtime's code. So the next gain is in fewer hand-offs:
+batch queries as submissions are batched. That is not built.
+
+## Separate operators, one motion
+
+A motion's hash covers its expiry. The first draft set it a fixed distance from the current height, so 60
+operators who each ran `upgrade pause` would have signed several motions, and perhaps none would have passed.
+A draft now joins an open motion for the same action, and otherwise rounds its expiry up to a multiple of 100.
+
+## A refusal after a lost answer
+
+If a submission times out and its repeat is refused as expired, the refusal does not show that the first copy
+never ran. So after any attempt that may have got through, the client believes only a final status, and
+otherwise says "outcome unknown". That first made a plain typo wait two minutes whenever the first node was
+down. The client now asks `/readyz` before each attempt, so a node that is down does not count as one.
