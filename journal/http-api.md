@@ -68,5 +68,11 @@ A draft now joins an open motion for the same action, and otherwise rounds its e
 
 If a submission times out and its repeat is refused as expired, the refusal does not show that the first copy
 never ran. So after any attempt that may have got through, the client believes only a final status, and
-otherwise says "outcome unknown". That first made a plain typo wait two minutes whenever the first node was
-down. The client now asks `/readyz` before each attempt, so a node that is down does not count as one.
+otherwise says "outcome unknown". Alone, that would make a typo wait two minutes whenever the first node is
+down. The client now asks `/readyz` before each attempt, so such a node does not count as one.
+
+## Planted bugs
+
+Each of these seven made a test fail: ignoring `Retry-After`; trusting a refusal after a lost answer; not
+charging for large bodies; not draining a refused body; letting spare connections use every lane; `/readyz`
+saying yes on a stale node; and drafting a fresh motion for each operator.
