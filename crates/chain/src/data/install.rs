@@ -59,6 +59,7 @@ impl Data {
         if let Some(state) = self.state() {
             return Err(Error::Refused(format!("the node already has state, at height {}", state.height())));
         }
+        snapshot.check_founds(&self.0.genesis)?;
         self.install(snapshot, true)
     }
 
@@ -76,9 +77,6 @@ impl Data {
 
     fn install(&self, snapshot: &Snapshot, founding: bool) -> Result<State> {
         let _writing = self.0.archive.lock();
-        if founding {
-            snapshot.check_founds(&self.0.genesis)?;
-        }
         self.discard()?;
         snapshot.store().copy_to(self.0.disks.state.clone())?;
         let store = Store::open(self.0.disks.state.clone())?;

@@ -153,13 +153,16 @@ impl Snapshot {
         writer.finish(&state)
     }
 
-    /// Checks that this is a finalized state of the chain that `genesis` founded.
+    /// Checks that this is a finalized state of the chain that `genesis` founded, or its first accounts.
     pub fn check_restores(&self, genesis: &Genesis) -> Result<()> {
+        if self.state.height() == 0 {
+            return self.check_founds(genesis);
+        }
         let (theirs, ours) = (*self.state.chain_id(), genesis.chain_id());
         if theirs != ours {
             return Err(Error::Refused(format!("the snapshot is of chain {theirs}, and the node of {ours}")));
         }
-        if self.state.height() > 0 && self.finality.is_none() {
+        if self.finality.is_none() {
             return Err(Error::Refused(
                 "the snapshot has no seal, so it may not be a state of the chain".into(),
             ));

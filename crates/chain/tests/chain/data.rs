@@ -73,13 +73,22 @@ fn a_restore_mid_migration_goes_on_to_the_same_roots_in_the_room_of_one_state() 
 
 #[test]
 fn a_restore_refuses_to_go_back_or_to_change_the_chain() {
-    let ((_dir, snapshot), (_other_dir, other_chain)) = (saved(4), genesis_folder());
+    let ((_dir, snapshot), (_genesis_dir, folder)) = (saved(4), genesis_folder());
     let data = Machine::at(5).open().unwrap();
-    assert!(matches!(data.restore(&snapshot, false), Err(Error::Refused(_))));
-    assert!(matches!(data.restore(&other_chain, true), Err(Error::Refused(_))));
-    assert!(matches!(data.found(&other_chain), Err(Error::Refused(_))));
+    for refused in [data.restore(&snapshot, false), data.restore(&folder, false), data.found(&folder)] {
+        assert!(matches!(refused, Err(Error::Refused(_))));
+    }
     assert_state(&data.state().unwrap(), 5);
     assert_state(&data.restore(&snapshot, true).unwrap(), 4);
+    assert_state(&data.restore(&folder, true).unwrap(), 0);
+
+    let mut other = CHAIN.genesis.clone();
+    other.ledger_root.0[0] ^= 1;
+    let stranger =
+        Data::open(Machine::default().disks(), &other, RUNTIMES.clone(), Options::default()).unwrap();
+    for refused in [stranger.restore(&snapshot, true), stranger.restore(&folder, true)] {
+        assert!(matches!(refused, Err(Error::Refused(_))));
+    }
 }
 
 #[test]

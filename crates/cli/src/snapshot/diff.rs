@@ -54,9 +54,11 @@ impl Diff {
 
     async fn compare(self) -> anyhow::Result<Report> {
         let (tree, header) = Disks::peek(&self.home)?;
-        let chain_id = read_genesis(&self.home.join("genesis.json"))?.chain_id();
+        let genesis = read_genesis(&self.home.join("genesis.json"))?;
+        // A genesis folder that no network has adopted can be compared with any chain.
+        let chain_id = (!genesis.validators.is_empty()).then(|| genesis.chain_id());
         let sources = self.nodes.sources()?;
-        let peers = Peers::new(Host::current(), &served_genesis(&sources, Some(chain_id)).await?, sources)?;
+        let peers = Peers::new(Host::current(), &served_genesis(&sources, chain_id).await?, sources)?;
         let attempt = async || peers.differences(&tree, header.height, self.limit as usize).await;
         let found = persevere(attempt).await?;
         Ok(Report {

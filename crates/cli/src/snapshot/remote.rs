@@ -18,7 +18,13 @@ const ATTEMPTS: u32 = 10;
 #[derive(clap::Args)]
 pub struct Nodes {
     /// A node's API. Give several to download from all of them at once
-    #[arg(long = "node", value_name = "URL", env = "STEPWISE_NODE", value_delimiter = ',', required = true)]
+    #[arg(
+        long = "node",
+        value_name = "URL",
+        env = "STEPWISE_NODE",
+        value_delimiter = ',',
+        default_value = "http://127.0.0.1:7700"
+    )]
     urls: Vec<String>,
 }
 

@@ -1,0 +1,79 @@
+# History, snapshots and state sync
+
+## The problem
+
+A node can come back with an old disk, an empty one or half a download, in the middle of a migration, and
+a third of its peers may lie. Two findings of the consensus experiment set the task. The library cannot
+move our state. And a node behind its peers' pruning stalls without a warning.
+
+Disk is the other constraint. A full block is 4.5 MB of transactions and 0.8 MB of receipts, so history
+grows by about 75 GB a day, while a test machine may have 8 GiB for a 2.9 GB state and everything else.
+
+Times below are single runs on a shared machine with a load average of 55 to 125. Options without numbers
+were reasoned about and not built.
+
+## History: three logs, with the header last
+
+| Option | For | Against |
+|---|---|---|
+| One record a block | One fsync: 15 ms for the same bytes | Keeping the 100 blocks of receipts that a state needs keeps their bodies too: 530 MB at full rate, over 3 GB at the limits. A synced node has no bodies for them |
+| **Headers, receipts and bodies apart** | Each is pruned alone, and the window takes 82 MB | Three fsyncs: 24 ms, about 1% of a block's budget |
+| A key-value store | No file format of our own | Space returns only after compaction, which a disk budget cannot count on |
+
+Writing the header last also separates a torn tail from damage, which one log cannot do at its end. Whatever
+the other logs hold beyond the last header was never acknowledged. Whatever they lack before it is damage.
+That leaves only the last header itself in doubt, and the state, which is committed next, names it.
+
+There is no index file. A file holds at most 1,024 records and is indexed when first read, so an open scans
+three files. With a day's 2,163 files it took 18 ms.
+
+## How much to keep
+
+No fixed default works. A day's worth fills a small disk, and what fits a small disk is shorter than a sync
+of 900 GB. So the budget is also a quarter of the space that is free or history's own. That needs no
+knowledge of the neighbours: n nodes that share S bytes settle at S/(n+3) each, and shrink as states grow.
+
+The first design for archives exempted H to F from pruning. That puts holes in the logs, so a lost file
+looks like a pruned one, and wiping a damaged history has to spare some of its files across crashes. Copying
+those blocks into the archived snapshot costs a second write on one follower and has none of these problems.
+It also gives an H-1 that was final only through a descendant its proof.
+
+The copy of H-1 holds up the commit of H. A copy in the background would be lost to a crash, because the
+store keeps only its latest commit. That is why only followers can archive.
+
+## Moving state
+
+| Option | Verdict |
+|---|---|
+| Copy the store's files | The quickest: 6 s for 2.86 GB locally. But files differ between nodes with the same root, so one peer must supply them all, and nothing can be checked until the end |
+| Chunks of keys, each with a path to the root | Checkable, and parallel. But a new root makes every path stale, and during a migration the root changes with every block |
+| **Top down, skipping subtrees whose hash matches** | 21 s for 2.86 GB over HTTP on loopback. Resuming, a lost lease, an old disk and `snapshot diff` are all the same code |
+
+Killed after 2.0 GB on disk, a save fetched 1.3 GB of the 3.2 GB of keys and values, and took 9 s. Chunks are
+fetched 16 at a time but taken in by one thread, which is the likely limit. It has not been profiled, and
+neither has the download's peak memory of 1.1 GiB.
+
+The download goes into the node's own store behind a marker file, so the disk never holds two states. The
+price is that the node has no state meanwhile, and a peer might provoke that. So a sync needs more than a
+third of the peers to say "pruned", and a sealed offer above the node's height. "I have nothing later" needs
+the same third, or one liar could hide the tip.
+
+Leases are by height, with no holder and no release. A release would let one peer end another's download,
+and a place for each holder would let one peer take them all. When the places are full, a newcomer shares the
+newest. A lease cannot know what it will pin, so it ends once half of the free space that it began with is gone.
+
+## Wrong guesses
+
+- **A minute's timeout is harmless if a slow peer is hedged after 2 s.** The first run of four processes
+  had a node wait 60.4 s to be ready. It fits a request dropped before a peer had connected, with no other
+  peer left to ask. A lost request gives no sign, so waits now start at 5 and 8 s and double on timeouts.
+- **A fixed hedge is enough.** On a link where every block takes 7 s, it would ask every peer for every
+  block. The delay now follows the median answer, which a few slow peers cannot move.
+- **A failed download can stop at once.** A refusal comes back quicker than the chunks sent before it, so
+  those were thrown away. The test of a resumed save caught it by counting bytes.
+
+## How it is tested
+
+`crates/chain/tests/chain` fails every write in turn and then cuts the power: in the history, across
+enactment, and in a founding, a restore and a sync. It flips every byte of a small history, and bits in the
+answers of peers, on a simulated clock.
