@@ -64,7 +64,7 @@ newest. A lease cannot know what it will pin, so it ends once half of the free s
 
 ## Wrong guesses
 
-- **A minute's timeout is harmless if a slow peer is hedged after 2 s.** The first run of four processes
+- **A minute's timeout is harmless if a slow peer is hedged after 2 s.** An early run of four processes
   had a node wait 60.4 s to be ready. It fits a request dropped before a peer had connected, with no other
   peer left to ask. A lost request gives no sign, so waits now start at 5 and 8 s and double on timeouts.
 - **A fixed hedge is enough.** On a link where every block takes 7 s, it would ask every peer for every
@@ -77,3 +77,6 @@ newest. A lease cannot know what it will pin, so it ends once half of the free s
 `crates/chain/tests/chain` fails every write in turn and then cuts the power: in the history, across
 enactment, and in a founding, a restore and a sync. It flips every byte of a small history, and bits in the
 answers of peers, on a simulated clock.
+
+Eight planted bugs were each caught: no fsync of a record, no checksum, the state committed before the
+history, the history cleared before the marker, an unchecked seal, link or body hash, and belief in one peer.
