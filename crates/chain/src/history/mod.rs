@@ -241,8 +241,11 @@ impl History {
         let Retention { max_bytes, min_blocks } = self.0.retention;
         let budget = max_bytes.min(self.0.disk.free_bytes()?.saturating_add(self.disk_bytes()) / 4);
         let window = min_blocks.max(EXPIRY_WINDOW + WINDOW_SLACK);
+        // Headers link an old snapshot to the tip, and are small, so they outlive the rest.
+        let spares_headers = self.0.headers.bytes() <= budget / 8 || !self.0.archives.read().is_empty();
+        let headers = if spares_headers { u64::MAX } else { window };
         let kept_blocks =
-            [(&self.0.bodies, min_blocks), (&self.0.receipts, window), (&self.0.headers, window)];
+            [(&self.0.bodies, min_blocks), (&self.0.receipts, window), (&self.0.headers, headers)];
         for _ in 0..PRUNED_FILES {
             let candidates = kept_blocks.iter().filter_map(|&(log, kept)| {
                 let first = log.first_after_pruning()?;

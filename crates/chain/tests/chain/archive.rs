@@ -35,6 +35,14 @@ fn an_archive_survives_pruning_restarts_and_a_discarded_state() {
 }
 
 #[test]
+fn a_node_with_an_archive_prunes_no_more_headers() {
+    let dir = TempDir::new().unwrap();
+    let data = Machine::at(0).open_with(options(dir.path())).unwrap();
+    advance(&data, LAST).unwrap();
+    assert!(data.history().receipts(1).unwrap().is_none() && data.history().header(1).unwrap().is_some());
+}
+
+#[test]
 fn a_damaged_archive_is_no_reason_to_discard_the_state() {
     let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 1));
     advance(&machine.open_with(options(dir.path())).unwrap(), H + 1).unwrap();

@@ -194,3 +194,13 @@ fn default_retention_leaves_room_on_a_small_disk() {
         assert!(disk.used_bytes() <= 64 << 20);
     }
 }
+
+#[test]
+fn headers_outlive_bodies() {
+    let (_, history) = filled(&[], Retention { max_bytes: 8 << 20, min_blocks: 4 });
+    for entry in &entries(1500, 30_000) {
+        append(&history, entry).unwrap();
+        history.prune().unwrap();
+    }
+    assert!(history.first() > Some(1100) && history.header(1).unwrap().is_some());
+}
