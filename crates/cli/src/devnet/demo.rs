@@ -10,7 +10,7 @@ use stepwise_offline::Profile;
 #[derive(clap::Args)]
 #[command(
     after_help = "Without --accounts or --genesis, the demo is a tour for a small machine: 100,000 accounts, \
-    500 transfers a second, 2s blocks, and a migration slowed to about 48 blocks."
+    500 transfers a second, 3s blocks, and a migration slowed to about 36 blocks."
 )]
 pub struct Arguments {
     #[command(flatten)]

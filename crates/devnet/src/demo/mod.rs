@@ -25,8 +25,8 @@ pub const STANDARD_RATE: u64 = 3000;
 /// The demo without a size is a tour: small enough for 2 cores, and slowed so that it can be watched.
 const TOUR_ACCOUNTS: u64 = 100_000;
 const TOUR_RATE: u64 = 500;
-const TOUR_BLOCK_TIME: Duration = Duration::from_secs(2);
-const TOUR_BLOCKS: u64 = 48;
+const TOUR_BLOCK_TIME: Duration = Duration::from_secs(3);
+const TOUR_BLOCKS: u64 = 36;
 
 /// Blocks of traffic in both currencies before the run may end.
 const CLOSING_BLOCKS: u64 = 3;

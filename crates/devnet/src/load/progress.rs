@@ -75,12 +75,8 @@ fn describe(header: &Header, earlier: Option<&Header>, work_ms: Option<f64>, bud
     let mut parts = vec![format!("#{}", header.height)];
     if items.total > 0 {
         let percent = (items.done() as f64 * 1000.0 / items.total as f64).floor() / 10.0;
-        parts.push(format!(
-            "{} {}/{} items {percent:.1}%",
-            items.phase,
-            HumanCount(items.done()),
-            HumanCount(items.total)
-        ));
+        parts.push(format!("{}/{} items  {percent:.1}%", HumanCount(items.done()), HumanCount(items.total)));
+        parts.extend((items.phase != Phase::Migrating).then(|| items.phase.to_string()));
     }
     if let Some(seconds) = earlier.and_then(|earlier| seconds_left(earlier, header)) {
         parts.push(format!("{} left", humantime::format_duration(Duration::from_secs(seconds))));

@@ -65,6 +65,13 @@ pub struct Target {
     pub slots: Semaphore,
 }
 
+impl Target {
+    /// Whether it serves, and a request would not queue behind others that it has left unanswered.
+    fn is_free(&self) -> bool {
+        self.serving.load(Relaxed) && self.slots.available_permits() > 0
+    }
+}
+
 pub struct Open {
     pub transaction: Transaction,
     /// The node that took it, and that node's outages at the time.
@@ -114,11 +121,11 @@ impl Session {
         self.tip.borrow().header.height
     }
 
-    /// The next node in turn that is serving, or just the next if none is.
+    /// The next node in turn that is free, or just the next if none is.
     pub fn pick(&self) -> usize {
         let turn = || self.turn.fetch_add(1, Relaxed) % self.nodes.len();
-        let serving = self.nodes.iter().map(|_| turn()).find(|&node| self.nodes[node].serving.load(Relaxed));
-        serving.unwrap_or_else(turn)
+        let free = self.nodes.iter().map(|_| turn()).find(|&node| self.nodes[node].is_free());
+        free.unwrap_or_else(turn)
     }
 
     /// The node to try after `node` has failed for the `attempt`th time. Once each has had a try, it
@@ -130,7 +137,7 @@ impl Session {
             tokio::time::sleep(doubled.min(self.params.block_time() * 2).max(Duration::from_secs(1))).await;
         }
         let mut others = (1..=count).map(|step| (node + step) % count);
-        others.find(|&next| self.nodes[next].serving.load(Relaxed)).unwrap_or((node + 1) % count)
+        others.find(|&next| self.nodes[next].is_free()).unwrap_or((node + 1) % count)
     }
 
     /// How long the run waits for the next block before it gives up.
