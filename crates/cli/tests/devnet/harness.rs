@@ -18,7 +18,7 @@ pub const BLOCK_TIME: &str = "300ms";
 /// Only ends a test that hangs. No test depends on how long anything takes.
 const HANG: Duration = Duration::from_secs(300);
 
-/// The networks that are running. More than one for every two cores would starve each other.
+/// The networks that are running. They mostly wait for their slots, but too many would starve each other.
 static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 /// The right to run a network.
@@ -26,7 +26,7 @@ pub struct Turn;
 
 impl Turn {
     pub fn take() -> Self {
-        let limit = (thread::available_parallelism().unwrap().get() / 2).max(2);
+        let limit = (thread::available_parallelism().unwrap().get() / 2).max(3);
         *RUNNING.1.wait_while(RUNNING.0.lock().unwrap(), |running| *running >= limit).unwrap() += 1;
         Self
     }
@@ -209,7 +209,7 @@ impl Drop for Network {
                 let log = fs::read_to_string(self.path().join(format!("net/node{node}/node.log")))
                     .unwrap_or_default();
                 let lines: Vec<&str> = log.lines().collect();
-                eprintln!("--- node {node}\n{}", lines[lines.len().saturating_sub(15)..].join("\n"));
+                eprintln!("--- node {node}\n{}", lines[lines.len().saturating_sub(6)..].join("\n"));
             }
         }
         self.start("devnet down --dir net").wait();

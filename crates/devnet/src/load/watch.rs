@@ -144,6 +144,8 @@ async fn record_block(
             super::source::transactions(client, height).await.context("cannot fetch others' transactions")?;
         foreign.retain(|transaction| strangers.contains(&transaction.id(&session.chain_id)));
     }
+    // The run may end as soon as nothing is open, and must then wait for this block.
+    session.named.fetch_max(height, Relaxed);
     let mut open = session.open.lock();
     let ours: Vec<Transaction> =
         results.iter().filter_map(|result| Some(open.remove(&result.id)?.transaction)).collect();
