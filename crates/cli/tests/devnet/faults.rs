@@ -120,3 +120,16 @@ fn an_item_that_cannot_convert_is_parked_and_everyone_else_is_served_until_its_r
     let report = load.finish();
     assert_eq!(report["writes"]["final"], report["writes"]["submitted"]);
 }
+
+#[test]
+fn a_wrong_conversion_that_every_validator_agrees_on_is_caught_by_the_books() {
+    let network = Network::up(200);
+    let load = network.load();
+    network.code("faulty/marrow-v2-swap-owner");
+    let height = count(&network.run("devnet upgrade --dir net --code code.wasm --skip-trial")["height"]);
+    network.status_when(0, "traffic on the new code", |status| status.height > height + 2);
+    signal(load.0.id().into(), "INT");
+    let ended = load.wait();
+    assert_eq!((ended.code, &ended.json["roots_agree"]), (Some(3), &true.into()));
+    assert!(count(&ended.json["reads"]["wrong"]) > 0 && count(&ended.json["writes"]["wrong"]) > 0);
+}
