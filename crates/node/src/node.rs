@@ -5,7 +5,7 @@ use crate::{
     condition::Condition,
     driver::{Forks, Head, Reports},
     pace::Pace,
-    pool::{Door, Messages, Pool},
+    pool::{Door, Forwarded, Messages, Pool},
 };
 use parking_lot::Mutex;
 use std::{
@@ -34,7 +34,7 @@ pub struct Storage {
 #[derive(Clone)]
 pub struct Node(Arc<Shared>);
 
-/// Locks are taken in the order of these fields. Only blocking work takes `forks`.
+/// Locks are taken in the order of these fields. Only blocking work takes `forwarded` and `forks`.
 pub struct Shared {
     pub(crate) host: Host,
     pub(crate) genesis: Genesis,
@@ -47,6 +47,7 @@ pub struct Shared {
     pub(crate) heights: watch::Sender<Height>,
     /// The block that the next one will probably extend.
     pub(crate) head: watch::Sender<Option<Head>>,
+    pub(crate) forwarded: Mutex<Forwarded>,
     pub(crate) forks: Mutex<Forks>,
     pub(crate) pool: Mutex<Pool>,
     pub(crate) messages: Mutex<Messages>,
@@ -74,6 +75,7 @@ impl Node {
             door: Door::default(),
             heights: watch::Sender::new(0),
             head: watch::Sender::new(None),
+            forwarded: Mutex::default(),
             forks: Mutex::new(Forks::new(host.clone())),
             pool: Mutex::new(Pool::new(host.random())),
             messages: Mutex::default(),

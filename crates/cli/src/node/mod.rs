@@ -1,6 +1,7 @@
 //! The commands that set up and run a node.
 
 mod process;
+mod restart;
 mod setup;
 mod upstream;
 

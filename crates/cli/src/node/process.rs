@@ -1,24 +1,20 @@
-//! The process around a node: limits, logs, signals, and starting again after a fault.
+//! The process around a node: threads, logs, the API and signals.
 
-use super::upstream::Http;
+use super::{restart, upstream::Http};
 use crate::output::Output;
 use anyhow::Context;
 use serde_json::json;
 use std::{
-    env,
+    fs,
     io::{self, IsTerminal},
-    os::unix::process::CommandExt,
-    panic,
     path::Path,
-    process::{self, Command},
+    process,
     sync::Arc,
     thread,
-    time::Duration,
 };
 use stepwise_client::Client;
 use stepwise_consensus::{Host, HostConfig, Network};
-use stepwise_node::{MIN_FREE_BYTES, Node, Role, Upstream, Validator, home::Home};
-use stepwise_state::{Disk, OsDisk};
+use stepwise_node::{Node, Role, Upstream, Validator, home::Home};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -41,7 +37,7 @@ pub fn run(dir: &Path, stop_with_stdin: bool, output: Output) -> anyhow::Result<
         .log_internal_errors(false)
         .init();
     rayon::ThreadPoolBuilder::new().num_threads(home.config().threads).build_global()?;
-    stop_on_panic(&home);
+    restart::on_panic(&home);
 
     let threads = rayon::current_num_threads().min(ASYNC_THREADS);
     Host::run(HostConfig { directory: home.consensus_dir(), threads }, async |host| {
@@ -59,7 +55,7 @@ pub fn run(dir: &Path, stop_with_stdin: bool, output: Output) -> anyhow::Result<
         tokio::select! {
             () = stopped => {}
             result = server => result?.context("the HTTP server stopped")?,
-            _ = runner => return Err(start_again()).context("starting again after a fault"),
+            _ = runner => return Err(restart::now(0)).context("starting again after a fault"),
         }
         tracing::info!("stopped");
         let height = *node.heights().borrow();
@@ -76,7 +72,21 @@ async fn role(host: &Host, home: &Home) -> anyhow::Result<Role> {
         return Ok(Role::Follower(config.upstream.iter().map(connect).collect::<anyhow::Result<_>>()?));
     };
     let (network, links) = Network::start(host, &keys, home.genesis(), config.listen, &config.peers).await?;
-    Ok(Role::Validator(Box::new(Validator { keys, network, links })))
+    let dir = home.consensus_dir();
+    let wipe_votes =
+        restart::suspects_consensus_storage().then(|| Box::new(move || remove_folders(&dir)) as _);
+    Ok(Role::Validator(Box::new(Validator { keys, network, links, wipe_votes })))
+}
+
+/// Leaves the files, one of which is this process's lock.
+fn remove_folders(dir: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            fs::remove_dir_all(path)?;
+        }
+    }
+    fs::File::open(dir)?.sync_all()
 }
 
 fn stop_requested(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {
@@ -92,28 +102,4 @@ fn stop_requested(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {
             Ok(_) = stdin_closed => {}
         }
     })
-}
-
-/// A panic is a bug, and aborts. The exception is a full disk, at which the consensus library panics:
-/// the next run waits for room.
-fn stop_on_panic(home: &Home) {
-    let (report, disks) = (panic::take_hook(), [home.dir(), &home.consensus_dir()].map(OsDisk::new));
-    panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        if disks.iter().any(|disk| disk.free_bytes().is_ok_and(|free| free < MIN_FREE_BYTES)) {
-            thread::sleep(Duration::from_secs(1));
-            tracing::error!(error = %start_again(), "could not start again");
-        }
-        process::abort();
-    }));
-}
-
-/// Replaces this process with a new run of the same command, under the same process id.
-fn start_again() -> io::Error {
-    tracing::info!("starting again");
-    let mut arguments = env::args_os();
-    match arguments.next() {
-        Some(program) => Command::new(program).args(arguments).exec(),
-        None => io::ErrorKind::NotFound.into(),
-    }
 }

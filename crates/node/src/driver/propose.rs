@@ -42,6 +42,7 @@ impl Node {
     }
 
     fn build(&self, parent: &Hash, slot: u64) -> Result<Option<(Block, State)>, Fault> {
+        self.admit_forwarded();
         let mut forks = self.forks.lock();
         let Some(state) = forks.state(parent).cloned() else { return Ok(None) };
         let lag = forks.lag(state.height());

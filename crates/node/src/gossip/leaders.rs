@@ -56,7 +56,7 @@ impl Node {
         loop {
             let (peer, batch) = receive::<Vec<Transaction>>(link).await;
             if batch.len() <= BATCH_COUNT {
-                self.blocking(move |node| node.admit_forwarded(peer, batch)).await;
+                self.blocking(move |node| node.hold_forwarded(peer, batch)).await;
             }
         }
     }

@@ -11,6 +11,7 @@ use crate::{Halt, Node, Upstream, gossip::Exchange};
 use std::{
     convert::Infallible,
     future::pending,
+    io,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -37,6 +38,9 @@ pub struct Validator {
     pub network: Network,
     /// From `Network::start`.
     pub links: Links,
+    /// Empties consensus storage that is damaged. It is called before voting, and only once the chain
+    /// is seen to move without this validator, which shows that its votes are not needed.
+    pub wipe_votes: Option<Box<dyn FnOnce() -> io::Result<()> + Send>>,
 }
 
 /// Runs loops side by side until one of them ends. Most cannot.
@@ -125,13 +129,21 @@ impl Node {
         peers: Peers,
         voter: &OnceLock<Voter>,
     ) -> Result<Infallible> {
-        let Validator { keys, network, links } = validator;
+        let Validator { keys, network, links, wipe_votes } = validator;
         let committee = network.committee().clone();
         let patience = 2 * self.block_time() + Duration::from_secs(1);
+        let voting = async {
+            if let Some(wipe) = wipe_votes {
+                self.follow_a_while().await;
+                tracing::warn!("emptying damaged consensus storage");
+                self.blocking(|_| wipe()).await.map_err(|error| Error::Fault(error.to_string()))?;
+            }
+            self.vote(network, &data, voter).await
+        };
         let leading = async {
             tokio::select! {
                 biased;
-                result = self.vote(network, &data, voter) => result,
+                result = voting => result,
                 result = self.keep_up(&data, &peers, patience) => result,
             }
         };
@@ -185,12 +197,17 @@ impl Node {
         }
     }
 
-    async fn forget_fault(&self) -> Infallible {
+    /// Waits until the node has caught up, and has committed a few blocks since.
+    async fn follow_a_while(&self) {
         // The node holds the sender, so these never fail.
         let mut heights = self.heights();
         while self.serving().is_err() && heights.changed().await.is_ok() {}
         let recovered = *heights.borrow() + RECOVERED_BLOCKS;
         drop(heights.wait_for(|&height| height >= recovered).await);
+    }
+
+    async fn forget_fault(&self) -> Infallible {
+        self.follow_a_while().await;
         if let Err(error) = self.blocking(|node| remove_record(&*node.storage.home)).await {
             tracing::warn!(%error, "could not remove the record of the last halt");
         }

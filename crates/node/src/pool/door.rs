@@ -117,34 +117,19 @@ impl Node {
             .into_iter()
             .zip(&wanted)
             .filter_map(|(transaction, wanted)| wanted.then_some(transaction));
-        let mut verdicts = self.admit(state, checked.collect(), None)?.into_iter();
+        let mut verdicts = self.admit(state, checked.collect(), std::iter::repeat(None))?.into_iter();
         Ok(wanted
             .iter()
             .map(|&wanted| wanted.then(|| verdicts.next()).flatten().unwrap_or(Err(Refused::Full)))
             .collect())
     }
 
-    /// Takes what a peer forwarded. It sends again whatever is dropped here.
-    pub(crate) fn admit_forwarded(&self, peer: PublicKey, mut transactions: Vec<Transaction>) {
-        let Some(head) = self.head.borrow().clone() else { return };
-        {
-            let pool = self.pool.lock();
-            transactions.retain(|transaction| {
-                let id = transaction.id(&self.chain_id);
-                pool.queue.has_room(transaction, Some(&peer))
-                    && !pool.queue.contains(&id)
-                    && !head.state.has_run(&id, transaction.expires)
-            });
-        }
-        // A fault has halted the node, and the peer expects no answer.
-        let _ = self.admit(&head.state, transactions, Some(peer));
-    }
-
-    fn admit(
+    /// Checks transactions and pools them. `origins` gives the peer that forwarded each, if one did.
+    pub(super) fn admit(
         &self,
         state: &State,
         transactions: Vec<Transaction>,
-        peer: Option<PublicKey>,
+        origins: impl Iterator<Item = Option<PublicKey>>,
     ) -> Result<Verdicts, Unavailable> {
         let (verdicts, time) = aside(|| timed(&self.host, || state.admit(&transactions)));
         let verdicts = verdicts.map_err(|fault| self.fault(fault))?;
@@ -159,7 +144,7 @@ impl Node {
         let mut pool = self.pool.lock();
         // A block may have been committed during the checks.
         let latest = self.condition.lock().state.clone().ok_or(Unavailable::Syncing)?;
-        let place = |(transaction, verdict)| match verdict {
+        let place = |((transaction, verdict), peer)| match verdict {
             Ok(id) => {
                 let admitted = Admitted { id, transaction, checking, peer };
                 if admitted.can_follow(&latest) {
@@ -172,7 +157,7 @@ impl Node {
             }
             Err((rejection, repeat)) => Option::ok_or(repeat, Refused::Invalid(rejection)),
         };
-        Ok(transactions.into_iter().zip(verdicts).map(place).collect())
+        Ok(transactions.into_iter().zip(verdicts).zip(origins).map(place).collect())
     }
 
     fn repeated(&self, transaction: &Transaction) -> Option<Hash> {

@@ -1,12 +1,14 @@
 //! What waits for a block, and what became of it.
 
 mod door;
+mod forwarded;
 mod messages;
 mod outcomes;
 mod queue;
 mod shares;
 
 pub use door::{Door, aside};
+pub use forwarded::Forwarded;
 pub use messages::Messages;
 pub use outcomes::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes};
 pub use queue::Admitted;

@@ -164,7 +164,7 @@ impl Cluster {
                     Network::start(&host, &keys, &self.genesis, site.machine.address(), &peers)
                         .await
                         .unwrap();
-                Role::Validator(Box::new(Validator { keys, network, links }))
+                Role::Validator(Box::new(Validator { keys, network, links, wipe_votes: None }))
             }
             None => Role::Follower(
                 self.sites[..2].iter().map(|site| Arc::new(Direct(site.running.clone())) as _).collect(),

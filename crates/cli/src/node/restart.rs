@@ -1,0 +1,59 @@
+//! Starting again in the same process, so that recovery needs no supervisor.
+
+use std::{
+    env, io,
+    os::unix::process::CommandExt,
+    panic,
+    process::{self, Command},
+    thread,
+    time::{Duration, Instant},
+};
+use stepwise_node::{MIN_FREE_BYTES, home::Home};
+use stepwise_state::{Disk, OsDisk};
+
+/// Tells the next run how many runs in a row consensus has ended.
+const PANICS: &str = "STEPWISE_CONSENSUS_PANICS";
+
+/// A run that lasts this long ends the row.
+const HEALTHY_RUN: Duration = Duration::from_secs(600);
+
+/// The pause before starting again grows by this with each panic in a row, up to a minute.
+const PAUSE: Duration = Duration::from_secs(2);
+const MAX_PAUSE: Duration = Duration::from_secs(60);
+
+/// A panic is a bug, and aborts. But consensus also panics when its storage is full or damaged, so a
+/// panic there starts the node again.
+pub fn on_panic(home: &Home) {
+    let (report, disk, started) = (panic::take_hook(), OsDisk::new(home.consensus_dir()), Instant::now());
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        let file = panic.location().map_or("", |location| location.file());
+        if file.contains("commonware-") || file.contains("crates/consensus/") {
+            let is_full = disk.free_bytes().is_ok_and(|free| free < MIN_FREE_BYTES);
+            let earlier = if started.elapsed() < HEALTHY_RUN { panics() } else { 0 };
+            let in_a_row = if is_full { 0 } else { earlier.saturating_add(1) };
+            thread::sleep(PAUSE.saturating_mul(in_a_row.max(1)).min(MAX_PAUSE));
+            tracing::error!(error = %now(in_a_row), "could not start again");
+        }
+        process::abort();
+    }));
+}
+
+/// Whether starting again has not helped consensus, on a disk with room.
+pub fn suspects_consensus_storage() -> bool {
+    panics() >= 2
+}
+
+fn panics() -> u32 {
+    env::var(PANICS).ok().and_then(|count| count.parse().ok()).unwrap_or(0)
+}
+
+/// Replaces this process with a new run of the same command, under the same process id.
+pub fn now(panics: u32) -> io::Error {
+    tracing::info!("starting again");
+    let mut arguments = env::args_os();
+    match arguments.next() {
+        Some(program) => Command::new(program).args(arguments).env(PANICS, panics.to_string()).exec(),
+        None => io::ErrorKind::NotFound.into(),
+    }
+}
