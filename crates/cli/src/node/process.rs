@@ -5,7 +5,6 @@ use crate::output::Output;
 use anyhow::Context;
 use serde_json::json;
 use std::{
-    fs,
     io::{self, IsTerminal},
     path::Path,
     process,
@@ -72,21 +71,8 @@ async fn role(host: &Host, home: &Home) -> anyhow::Result<Role> {
         return Ok(Role::Follower(config.upstream.iter().map(connect).collect::<anyhow::Result<_>>()?));
     };
     let (network, links) = Network::start(host, &keys, home.genesis(), config.listen, &config.peers).await?;
-    let dir = home.consensus_dir();
-    let wipe_votes =
-        restart::suspects_consensus_storage().then(|| Box::new(move || remove_folders(&dir)) as _);
+    let wipe_votes = restart::cure(home)?;
     Ok(Role::Validator(Box::new(Validator { keys, network, links, wipe_votes })))
-}
-
-/// Leaves the files, one of which is this process's lock.
-fn remove_folders(dir: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(dir)? {
-        let path = entry?.path();
-        if path.is_dir() {
-            fs::remove_dir_all(path)?;
-        }
-    }
-    fs::File::open(dir)?.sync_all()
 }
 
 fn stop_requested(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {

@@ -54,7 +54,7 @@ impl Node {
 
     pub(crate) async fn receive_transactions(&self, link: &Link) -> Infallible {
         loop {
-            let (peer, batch) = receive::<Vec<Transaction>>(link).await;
+            let (peer, batch) = receive::<Vec<(Height, Transaction)>>(link).await;
             if batch.len() <= BATCH_COUNT {
                 self.blocking(move |node| node.hold_forwarded(peer, batch)).await;
             }

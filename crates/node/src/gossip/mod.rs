@@ -8,7 +8,7 @@ pub use exchange::Exchange;
 pub use relay::Upstream;
 
 use crate::{Node, driver::Head};
-use stepwise_types::Transaction;
+use stepwise_types::{Height, Transaction};
 
 /// One batch of forwarded transactions is closed at this size, or this count.
 const BATCH_BYTES: usize = 512 << 10;
@@ -22,8 +22,9 @@ struct Sent {
 }
 
 impl Node {
-    /// The next batch of clients' transactions that `head` has not run, and the number after them.
-    fn outgoing(&self, head: &Head, from: u64) -> (Vec<Transaction>, u64) {
+    /// The next batch of clients' transactions that `head` has not run, each with the height since
+    /// which it waits, and the number after them.
+    fn outgoing(&self, head: &Head, from: u64) -> (Vec<(Height, Transaction)>, u64) {
         let (mut batch, mut bytes, mut next) = (Vec::new(), 0, from);
         let pool = self.pool.lock();
         for (number, admitted) in pool.queue.outgoing(from) {
@@ -33,7 +34,7 @@ impl Node {
             next = number + 1;
             if admitted.can_follow(&head.state) {
                 bytes += admitted.transaction.encoded_size();
-                batch.push(admitted.transaction.clone());
+                batch.push((admitted.since, admitted.transaction.clone()));
             }
         }
         (batch, next)

@@ -50,7 +50,7 @@ impl Node {
         sent.messages = next;
         let (transactions, next) = self.outgoing(&head, sent.transactions);
         if !transactions.is_empty() {
-            upstream.submit(transactions).await?;
+            upstream.submit(transactions.into_iter().map(|(_, transaction)| transaction).collect()).await?;
         }
         sent.transactions = next;
         Ok(())

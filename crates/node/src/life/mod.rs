@@ -38,10 +38,13 @@ pub struct Validator {
     pub network: Network,
     /// From `Network::start`.
     pub links: Links,
-    /// Empties consensus storage that is damaged. It is called before voting, and only once the chain
-    /// is seen to move without this validator, which shows that its votes are not needed.
-    pub wipe_votes: Option<Box<dyn FnOnce() -> io::Result<()> + Send>>,
+    /// Set if its consensus storage is damaged past any other cure.
+    pub wipe_votes: Option<WipeVotes>,
 }
+
+/// Empties consensus storage. It is called before voting, and only once the chain is seen to move
+/// without this validator, which shows that its votes are not needed.
+pub type WipeVotes = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
 /// Runs loops side by side until one of them ends. Most cannot.
 macro_rules! together {

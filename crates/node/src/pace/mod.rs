@@ -61,16 +61,21 @@ pub struct Measured {
 /// A noisy quantity, followed two ways.
 #[derive(Clone, Copy, Debug, Default)]
 struct Estimate {
-    mean: u64,
+    /// The last few samples, newest first.
+    recent: Option<[u64; 5]>,
+    /// Their median, which one slow block does not move.
+    usual: u64,
     /// Rises at once and falls slowly.
     peak: u64,
 }
 
 impl Estimate {
     fn observe(&mut self, sample: u64) {
-        let follow = |old: u64| old - old.div_ceil(4) + sample / 4;
-        self.mean = if self.mean == 0 { sample } else { follow(self.mean) };
-        self.peak = follow(self.peak).max(sample);
+        let [a, b, c, d, _] = self.recent.unwrap_or([sample; 5]);
+        let mut recent = [sample, a, b, c, d];
+        self.recent = Some(recent);
+        self.usual = *recent.select_nth_unstable(2).1;
+        self.peak = (self.peak - self.peak.div_ceil(4) + sample / 4).max(sample);
     }
 }
 
@@ -133,7 +138,7 @@ impl Pace {
     /// The model for a block that this node leads, whose transactions took `checking` to admit.
     pub fn leading(&self, checking: Duration, transactions: u64) -> Self {
         let each = nanos(checking) / (FIXED_TRANSACTIONS + transactions);
-        Self { signature_ns: Estimate { mean: each, peak: each }, ..self.clone() }
+        Self { signature_ns: Estimate { recent: None, usual: each, peak: each }, ..self.clone() }
     }
 
     /// Whether one more step like the last would fit beside the usual traffic.
@@ -141,13 +146,13 @@ impl Pace {
         let Some(last) = done.last() else { return true };
         let fitting = self.beside_each(done.iter().chain([last]));
         done.len() < MAX_STEPS
-            && fitting.get(done.len()).is_some_and(|&room| u64::from(room) >= self.transactions.mean)
+            && fitting.get(done.len()).is_some_and(|&room| u64::from(room) >= self.transactions.usual)
     }
 
     /// What this node can take, given the steps that it has run.
     pub fn capacity(&self, done: &[Step]) -> Capacity {
         let floor = done.first().copied().unwrap_or_default();
-        let costs = (self.signature_ns.mean + self.execution_ns.mean, self.commit_ns_per_mib.mean);
+        let costs = (self.signature_ns.usual + self.execution_ns.usual, self.commit_ns_per_mib.usual);
         // However slow a step is, transactions keep a share.
         let floor = Step { time: floor.time.min(self.budget / 2), ..floor };
         let fitting = self.fit(TRANSACTIONS_PERCENT, floor, costs).unwrap_or(0);
@@ -159,7 +164,7 @@ impl Pace {
 
     /// How long a leader needs to run this many transactions.
     pub fn building_time(&self, transactions: u64) -> Duration {
-        let needed = self.execution_ns.mean.saturating_mul(FIXED_TRANSACTIONS + transactions);
+        let needed = self.execution_ns.usual.saturating_mul(FIXED_TRANSACTIONS + transactions);
         Duration::from_nanos(needed).min(self.budget)
     }
 
@@ -168,8 +173,8 @@ impl Pace {
         let bytes = FIXED_BYTES + transactions * TRANSACTION_BYTES;
         let bytes = bytes + taken.iter().map(|step| step.bytes).sum::<u64>();
         let spent = taken.iter().map(|step| step.time).sum::<Duration>()
-            + Duration::from_nanos(self.signature_ns.mean * transactions)
-            + Duration::from_nanos(writing_ns(self.commit_ns_per_mib.mean, bytes));
+            + Duration::from_nanos(self.signature_ns.usual * transactions)
+            + Duration::from_nanos(writing_ns(self.commit_ns_per_mib.usual, bytes));
         (self.budget * TRANSACTIONS_PERCENT / 100).saturating_sub(spent).max(self.budget / 10)
     }
 

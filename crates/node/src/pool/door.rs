@@ -4,7 +4,7 @@ use super::Admitted;
 use crate::{Node, Refused, Unavailable, driver::timed};
 use std::{convert::Infallible, sync::LazyLock, time::Duration};
 use stepwise_engine::{Rejection, State};
-use stepwise_types::{Hash, PublicKey, Transaction};
+use stepwise_types::{Hash, Height, PublicKey, Transaction};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
 
 /// The size of the transactions that may wait to be checked.
@@ -117,19 +117,20 @@ impl Node {
             .into_iter()
             .zip(&wanted)
             .filter_map(|(transaction, wanted)| wanted.then_some(transaction));
-        let mut verdicts = self.admit(state, checked.collect(), std::iter::repeat(None))?.into_iter();
+        let mut verdicts =
+            self.admit(state, checked.collect(), std::iter::repeat((None, state.height())))?.into_iter();
         Ok(wanted
             .iter()
             .map(|&wanted| wanted.then(|| verdicts.next()).flatten().unwrap_or(Err(Refused::Full)))
             .collect())
     }
 
-    /// Checks transactions and pools them. `origins` gives the peer that forwarded each, if one did.
+    /// Checks transactions and pools them. `origins` gives each one's `peer` and `since`.
     pub(super) fn admit(
         &self,
         state: &State,
         transactions: Vec<Transaction>,
-        origins: impl Iterator<Item = Option<PublicKey>>,
+        origins: impl Iterator<Item = (Option<PublicKey>, Height)>,
     ) -> Result<Verdicts, Unavailable> {
         let (verdicts, time) = aside(|| timed(&self.host, || state.admit(&transactions)));
         let verdicts = verdicts.map_err(|fault| self.fault(fault))?;
@@ -144,9 +145,9 @@ impl Node {
         let mut pool = self.pool.lock();
         // A block may have been committed during the checks.
         let latest = self.condition.lock().state.clone().ok_or(Unavailable::Syncing)?;
-        let place = |((transaction, verdict), peer)| match verdict {
+        let place = |((transaction, verdict), (peer, since))| match verdict {
             Ok(id) => {
-                let admitted = Admitted { id, transaction, checking, peer };
+                let admitted = Admitted { id, transaction, checking, peer, since };
                 if admitted.can_follow(&latest) {
                     pool.queue.insert(admitted).then_some(id).ok_or(Refused::Full)
                 } else if pool.has_run(&id) {

@@ -2,32 +2,43 @@
 //! less for each signature and spread over the cores.
 
 use crate::{Node, Refused};
-use std::{collections::BTreeSet, mem};
+use std::{collections::BTreeMap, mem};
 use stepwise_engine::Rejection;
-use stepwise_types::{PublicKey, Transaction};
+use stepwise_types::{Height, PublicKey, Transaction};
 
 /// A batch is checked at this count or size, and before a proposal.
 const BATCH_COUNT: usize = 8192;
 const BATCH_BYTES: usize = 4 << 20;
 
-/// Transactions that are not checked yet, each with the peer that sent it.
+/// Transactions that are not checked yet.
 #[derive(Default)]
 pub struct Forwarded {
-    unchecked: Vec<(PublicKey, Transaction)>,
+    /// Each with the peer that sent it, and the height since which it waits.
+    unchecked: Vec<((PublicKey, Height), Transaction)>,
     bytes: usize,
-    /// Peers that sent a bad signature, which spoils a whole batch. An honest one checks first.
-    ignored: BTreeSet<PublicKey>,
+    /// The last view in which each peer is ignored.
+    ignored: BTreeMap<PublicKey, u64>,
+}
+
+impl Forwarded {
+    fn ignores(&self, peer: &PublicKey, view: u64) -> bool {
+        self.ignored.get(peer) >= Some(&view)
+    }
+
+    fn ignore(&mut self, peer: PublicKey, through: u64) {
+        let last = self.ignored.entry(peer).or_default();
+        *last = through.max(*last);
+    }
 }
 
 impl Node {
     /// Takes a peer's batch. The peer sends again whatever is dropped here.
-    pub(crate) fn hold_forwarded(&self, peer: PublicKey, transactions: Vec<Transaction>) {
+    pub(crate) fn hold_forwarded(&self, peer: PublicKey, batch: Vec<(Height, Transaction)>) {
         let mut forwarded = self.forwarded.lock();
-        if forwarded.ignored.contains(&peer) {
-            return;
+        for (since, transaction) in batch {
+            forwarded.bytes += transaction.encoded_size();
+            forwarded.unchecked.push(((peer, since), transaction));
         }
-        forwarded.bytes += transactions.iter().map(Transaction::encoded_size).sum::<usize>();
-        forwarded.unchecked.extend(transactions.into_iter().map(|transaction| (peer, transaction)));
         if forwarded.unchecked.len() >= BATCH_COUNT || forwarded.bytes >= BATCH_BYTES {
             drop(forwarded);
             self.admit_forwarded();
@@ -35,26 +46,39 @@ impl Node {
     }
 
     /// Checks and pools everything that peers have sent. It waits for a check that is under way.
+    ///
+    /// Once a peer's transaction finds no room, its later ones are dropped for the rest of the view. A
+    /// gap would tell it that the earlier one was set aside, and it would let that one rest.
     pub(crate) fn admit_forwarded(&self) {
         let mut forwarded = self.forwarded.lock();
         let mut batch = mem::take(&mut forwarded.unchecked);
         forwarded.bytes = 0;
         let Some(head) = self.head.borrow().clone() else { return };
-        batch.retain(|(peer, transaction)| {
+        let view = self.condition.lock().view;
+        batch.retain(|((peer, _), transaction)| {
             let id = transaction.id(&self.chain_id);
             let pool = self.pool.lock();
-            transaction.expires > head.state.height()
+            let is_new = transaction.expires > head.state.height()
                 && !head.state.has_run(&id, transaction.expires)
-                && !pool.queue.contains(&id)
-                && pool.queue.has_room(transaction, Some(peer))
+                && !pool.queue.contains(&id);
+            if is_new && !pool.queue.has_room(transaction, Some(peer)) {
+                forwarded.ignore(*peer, view);
+            }
+            is_new && !forwarded.ignores(peer, view)
         });
-        let (peers, transactions): (Vec<_>, _) = batch.into_iter().unzip();
-        // A fault has halted the node.
+        let (origins, transactions): (Vec<_>, _) = batch.into_iter().unzip();
         let verdicts =
-            self.admit(&head.state, transactions, peers.iter().copied().map(Some)).unwrap_or_default();
-        for (peer, verdict) in peers.into_iter().zip(verdicts) {
-            if verdict == Err(Refused::Invalid(Rejection::BadSignature)) && forwarded.ignored.insert(peer) {
-                tracing::warn!(%peer, "ignoring a validator that forwarded a bad signature");
+            self.admit(&head.state, transactions, origins.iter().map(|&(peer, since)| (Some(peer), since)));
+        // An error has halted the node.
+        for ((peer, _), verdict) in origins.into_iter().zip(verdicts.unwrap_or_default()) {
+            match verdict {
+                Err(Refused::Full) => forwarded.ignore(peer, view),
+                // It spoils a whole batch, and an honest peer checks first.
+                Err(Refused::Invalid(Rejection::BadSignature)) if !forwarded.ignores(&peer, u64::MAX) => {
+                    tracing::warn!(%peer, "ignoring a validator that forwarded a bad signature");
+                    forwarded.ignore(peer, u64::MAX);
+                }
+                _ => {}
             }
         }
     }

@@ -61,7 +61,12 @@ pub fn genesis_folder() -> (TempDir, Snapshot) {
         members: vec![member().public()],
         operators: Vec::new(),
         validators: Vec::new(),
-        params: Params::for_devnet(BLOCK_TIME, 1),
+        // A block holds about 240 transfers between the same two accounts.
+        params: Params {
+            block_weight: 6_000_000,
+            step_weight: 1_000_000,
+            ..Params::for_devnet(BLOCK_TIME, 1)
+        },
     };
     writer.finish(&State::genesis(RUNTIMES.clone(), tree, &genesis, V1).unwrap()).unwrap();
     let snapshot = Snapshot::open(dir.path(), RUNTIMES.clone()).unwrap();

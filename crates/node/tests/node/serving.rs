@@ -92,6 +92,51 @@ fn an_upgrade_runs_under_traffic_and_a_follower_keeps_up() {
 }
 
 #[test]
+fn an_overload_is_refused_at_the_door_and_what_is_taken_runs_soon() {
+    simulate(6, async |cluster| {
+        let enactment = cluster.upgrade().await;
+        cluster.reach(enactment - 3, ALL).await;
+        let (mut taken, mut refused) = (Vec::new(), 0);
+        // Four times what the blocks hold.
+        for index in (0..400).map(|turn| turn % 4) {
+            let height = cluster.height(index).unwrap();
+            let batch: Vec<_> = (0..50).map(|_| cluster.sign(height + 50, transfer("a0", "a1", 1))).collect();
+            for (verdict, transaction) in
+                cluster.node(index).submit(batch.clone()).await.into_iter().zip(batch)
+            {
+                match verdict {
+                    Ok(id) => {
+                        taken.push((id, height));
+                        cluster.accepted.push(transaction);
+                    }
+                    Err(refusal) => refused += usize::from(refusal == Refused::Full),
+                }
+            }
+            cluster.pass(BLOCK_TIME / 20).await;
+        }
+        assert!(
+            refused > taken.len() && refused + taken.len() == 20_000,
+            "{refused} refused, {} taken",
+            taken.len()
+        );
+        assert_eq!(cluster.phase(0), Some(Phase::Finished));
+        let (last, history) = (cluster.height(0).unwrap(), cluster.node(0).history().unwrap());
+        let counts: Vec<_> =
+            (enactment..=last).map(|height| history.receipts(height).unwrap().unwrap().len()).collect();
+        assert!(counts.iter().all(|&count| count > 80), "{counts:?}");
+
+        cluster.reach(last + 12, ALL).await;
+        cluster.settle(ALL).await;
+        let waits = taken.iter().map(|(id, since)| match cluster.node(0).transaction(id) {
+            Ok(TransactionStatus::Succeeded { height }) => height - since,
+            status => panic!("{status:?}"),
+        });
+        let longest = waits.max().unwrap();
+        assert!(longest <= 12, "a transfer waited {longest} blocks");
+    });
+}
+
+#[test]
 fn a_seed_replays_a_run() {
     let run = || simulate(5, async |cluster| cluster.traffic(3, ALL).await);
     assert_eq!(run(), run());

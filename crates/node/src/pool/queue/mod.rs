@@ -28,10 +28,13 @@ pub struct Admitted {
     pub checking: Duration,
     /// The peer that forwarded it, unless a client sent it here.
     pub peer: Option<PublicKey>,
+    /// The finalized height at which a client handed it to any node. It sets the order in blocks.
+    pub since: Height,
 }
 
 struct Entry {
     admitted: Admitted,
+    /// The finalized height at which it came here.
     arrived: Height,
     /// How often a block left it out while taking later ones.
     passed_over: u32,
@@ -108,9 +111,13 @@ impl Queue {
         true
     }
 
-    /// What a leader may propose, oldest first.
+    /// What a leader may propose, oldest first. By arrival here alone, its own clients' backlog would
+    /// always go before everyone else's.
     pub fn candidates(&self) -> impl Iterator<Item = &Admitted> {
-        self.entries.values().filter(|entry| entry.resumes <= self.height).map(|entry| &entry.admitted)
+        let offered = self.entries.values().filter(|entry| entry.resumes <= self.height);
+        let mut candidates: Vec<&Admitted> = offered.map(|entry| &entry.admitted).collect();
+        candidates.sort_by_key(|admitted| admitted.since);
+        candidates.into_iter()
     }
 
     /// Clients' transactions to forward, from an arrival number on, each with its number.
@@ -183,6 +190,9 @@ impl Entry {
         let rest = (1 << self.passed_over.min(8)) - 1;
         self.passed_over += 1;
         self.resumes = height + MAX_REST.min(rest);
+        if rest > 0 {
+            self.admitted.since = self.resumes;
+        }
     }
 }
 

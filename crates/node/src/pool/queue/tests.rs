@@ -15,7 +15,7 @@ fn admitted(member: u8, number: u64, expires: Height) -> Admitted {
         call: "{}".to_owned(),
         signature: Default::default(),
     };
-    Admitted { id: id(number), transaction, checking: Duration::ZERO, peer: None }
+    Admitted { id: id(number), transaction, checking: Duration::ZERO, peer: None, since: 0 }
 }
 
 fn finalize(queue: &mut Queue, ids: impl IntoIterator<Item = Hash>) -> Vec<Hash> {
