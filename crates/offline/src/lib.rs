@@ -33,7 +33,10 @@ pub use generate::{MAX_ACCOUNTS, Profile, Recipe, generate};
 pub use import::{MAX_MEMBERS, import};
 pub use migrate::{Migrated, migrate};
 pub use one_shot::{Converted, Heavy};
-pub use rehearse::{BlockCost, MAX_RATE, Reads, Rehearsal, RehearseOptions, Spread, Writes, rehearse};
+pub use rehearse::{
+    BlockCost, CalibrateOptions, Calibration, MAX_RATE, Reads, Rehearsal, RehearseOptions, Speed, Spread,
+    Writes, calibrate, rehearse,
+};
 pub use totals::{Total, Totals};
 pub use verify::{Audit, Enactment, EnactmentKind, MigrationAudit, VerifyOptions, verify};
 

@@ -1,6 +1,7 @@
 //! Commands that work on folders of state.
 
 mod audit;
+mod calibrate;
 mod data;
 
 use crate::output::{Exit, Output};
@@ -21,6 +22,8 @@ pub enum Command {
     Migrate(audit::Migrate),
     /// Run an upgrade on a copy of a snapshot, under traffic, and report what it would do
     Rehearse(audit::Rehearse),
+    /// Measure this machine against the weight table, and say what block weight it can carry
+    Calibrate(calibrate::Calibrate),
     /// Check a chain's upgrades against the offline migration of a snapshot from before them
     Verify(audit::Verify),
 }
@@ -41,6 +44,7 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Export(command) => data::export(command, output),
         Command::Migrate(command) => audit::migrate(command, output),
         Command::Rehearse(command) => audit::rehearse(command, output),
+        Command::Calibrate(command) => command.run(output),
         Command::Verify(command) => runtime.block_on(audit::verify(command, output)),
     };
     result.map_err(|error| match error.downcast_ref() {

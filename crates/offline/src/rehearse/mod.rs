@@ -1,5 +1,6 @@
 //! The live migration on a copy: the node's engine, store and pace, without the waits between blocks.
 
+mod calibrate;
 mod calls;
 mod compare;
 mod leader;
@@ -7,6 +8,7 @@ mod report;
 #[cfg(test)]
 mod tests;
 
+pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
 pub use report::{BlockCost, Reads, Rehearsal, Spread, Writes};
 
 use crate::{
@@ -183,8 +185,7 @@ fn run_live(
         Calls::new(&old, recorded, options.rate, options.seed, leader.state.params().block_time_ms)?;
     let first_calls = calls.arriving(old.height() + 1)?;
 
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads.get()).build();
-    let pool = pool.map_err(|error| Error::Fault(format!("cannot start threads: {error}")))?;
+    let pool = thread_pool(options.threads)?;
     pool.install(|| leader.warm_up(&old, first_calls.clone()))?;
     let meter = Meter::new("migrating", ledger_items(old.tree()), "items");
     let earlier = old.system().progress();
@@ -201,6 +202,11 @@ fn run_live(
         }
         arriving = calls.arriving(last.height + 1)?;
     }
+}
+
+fn thread_pool(threads: NonZeroUsize) -> Result<rayon::ThreadPool, Error> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.get()).build();
+    pool.map_err(|error| Error::Fault(format!("cannot start threads: {error}")))
 }
 
 /// The blocks that the snapshot's chain finalized after it.
