@@ -162,6 +162,7 @@ pub fn governance(chain: &Governance) -> String {
     let mut rows = vec![
         row("height", chain.height),
         row("code", chain.code_hash),
+        row("block weight", chain.block_weight),
         row("operators", format!("{} of {} decide a motion", chain.threshold, chain.operators.len())),
         chain.pending.as_ref().map_or_else(|| row("upgrade", nothing_pending(chain)), pending),
     ];
@@ -169,13 +170,21 @@ pub fn governance(chain: &Governance) -> String {
     for open in &chain.motions {
         let count = format!("{} of {} approvals", open.approved_by.len(), chain.threshold);
         rows.push(row("open", format!("{}: {count} (motion {})", action(&open.motion.action), open.hash)));
+        rows.push(signers(&open.approved_by));
     }
     for decision in &chain.decisions {
         let mut line = format!("at height {}: {}", decision.height, action(&decision.motion.action));
         line.extend(decision.refusal.as_ref().map(|refusal| format!("; NOT CARRIED OUT: {refusal}")));
         rows.push(row(&format!("decision {}", decision.motion.sequence), line));
+        rows.push(signers(decision.approvals.iter().map(|(operator, _)| operator)));
     }
     rows.join("\n")
+}
+
+/// Names operators by the start of their keys.
+fn signers<'a>(operators: impl IntoIterator<Item = &'a PublicKey>) -> String {
+    let names: Vec<_> = operators.into_iter().map(|key| hex::encode(&key.0[..4])).collect();
+    row("  signed by", names.join(" "))
 }
 
 pub fn parked(parked: &ParkedItems) -> String {
