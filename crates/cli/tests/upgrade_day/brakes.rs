@@ -1,0 +1,200 @@
+//! Governance when it matters: before the point of no return, and in a flood.
+
+use crate::harness::{Network, count, eventually};
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, SystemTime},
+};
+use stepwise_client::{Client, governance, keys};
+use stepwise_devnet::network::Devnet;
+use stepwise_engine::weight::TYPICAL_TRANSACTION;
+use stepwise_types::{
+    Header, Height, Nonce, Phase, SecretKey, Transaction,
+    api::{Cause, Ending},
+    governance::{Action, Approval, Ceiling, Message},
+};
+
+const OPEN: &str = r#"{"open":{"account":"newcomer"}}"#;
+
+#[test]
+fn a_cancelled_upgrade_never_runs_and_its_approvals_cannot_bring_it_back() {
+    let network = Network::up(200);
+    let load = network.load();
+    network.code("marrow-v2");
+    let on_chain = |line: &str| network.start(&format!("upgrade {line} --node {}", network.api(0))).wait();
+    let before = network.status_when(0, "a status", |_| true);
+    let height = before.height + 80;
+    on_chain(&format!("propose --code code.wasm --height {height} --out proposal"));
+    network.run("upgrade approve proposal --key net/operators --out approvals");
+    for line in ["submit approvals", "upload --code code.wasm", "ready --wait", "cancel --key net/operators"]
+    {
+        let ended = on_chain(line);
+        assert_eq!(ended.code, Some(0), "{line}: {}", ended.stderr);
+    }
+
+    let approvals: Vec<Approval> =
+        serde_json::from_slice(&fs::read(network.path().join("approvals")).unwrap()).unwrap();
+    let sequence = network.ask(0, async |client| client.governance().await).unwrap().sequence;
+    for mut approval in approvals {
+        let send = |approval: &Approval| {
+            let message = Message::Approval(approval.clone());
+            network.ask(0, async |client| client.govern(&message).await).unwrap_err()
+        };
+        assert!(send(&approval).is(Cause::Superseded));
+        approval.motion.sequence = sequence;
+        assert!(send(&approval).is(Cause::BadMessage));
+    }
+    for node in 0..4 {
+        let after = network.status_when(node, "the height to pass", |status| status.height > height);
+        assert_eq!((after.code_hash, after.migration.progress.phase), (before.code_hash, Phase::None));
+    }
+    let chain = network.ask(0, async |client| client.governance().await).unwrap();
+    assert_eq!((chain.sequence, chain.ended.unwrap().ending), (sequence, Ending::Cancelled));
+    assert!(load.finish()["enactment_height"].is_null());
+}
+
+#[test]
+fn a_key_can_sign_only_while_the_operators_keep_it_a_member() {
+    let network = Network::up(200);
+    let load = network.load();
+    network.run("keys new --count 1 --out newcomer");
+    let key = fs::read_to_string(network.path().join("newcomer/public.txt")).unwrap();
+    let node = network.api(0);
+    let open = || network.start(&format!("tx send {OPEN} --key newcomer --node {node}")).wait();
+    let is_stranger = || open().stderr.contains("not a member");
+
+    assert!(is_stranger());
+    network.run(&format!("upgrade add-members {key} --key net/operators --node {node}"));
+    assert_eq!(open().json["status"], "succeeded");
+    network.run(&format!("upgrade remove-members {key} --key net/operators --node {node}"));
+    assert!(is_stranger());
+    assert_eq!(load.finish()["foreign_transactions"], 1);
+}
+
+#[test]
+fn a_flood_is_refused_at_the_door_while_the_sweep_goes_on_and_the_brakes_work() {
+    let network = Network::up(3000);
+    let devnet = Devnet::open(&network.path().join("net")).unwrap();
+    let (flooder, block_weight) = (keys::generate(), 4 * devnet.params.step_weight);
+    // The lightest blocks that the rules allow, so that a small machine can flood them.
+    for action in [Action::AddMembers(vec![flooder.public()]), Action::BlockWeight(block_weight)] {
+        network.ask(0, async |_| devnet.decide(action).await).unwrap();
+    }
+    let load = network.load();
+    let enactment = count(&network.run("devnet upgrade --dir net --items-per-block 5")["height"]);
+    network.status_when(0, "the enactment", |status| status.height >= enactment);
+
+    let flood = Flood::start(&devnet, flooder);
+    flood.await_refusals();
+    let first = network.status_when(0, "a status", |_| true).height;
+    let swept_by =
+        |height| header(&network, height).migration.swept - header(&network, height - 1).migration.swept;
+    let swept_after = |height| (height + 1..=height + 10).map(swept_by).collect::<Vec<_>>();
+    assert!(swept_after(first).iter().sum::<u64>() > 0);
+
+    let paused = decide_promptly(&network, &devnet, &flood, Action::Pause);
+    assert_eq!(swept_after(paused), [0; 10]);
+    let resumed = decide_promptly(&network, &devnet, &flood, Action::Resume);
+    assert!(matches!(swept_after(resumed).into_iter().max(), Some(1..=5)));
+    let ceiling = Ceiling { items: Some(50), steps: None };
+    let paced = decide_promptly(&network, &devnet, &flood, Action::Pace(ceiling));
+    assert!(matches!(swept_after(paced).into_iter().max(), Some(6..=50)));
+
+    // Four blocks of clients' transactions, as many of peers' copies, and as many again passed over.
+    let most = 16 * block_weight / TYPICAL_TRANSACTION;
+    let (pooled, refused) = flood.stop();
+    assert!(pooled <= most && refused > most, "{pooled} pooled at most, {refused} refused");
+    network.run("devnet pace --dir net");
+    network.status_when(0, "the finish", |status| status.migration.progress.phase == Phase::Finished);
+    let report = load.finish();
+    assert_eq!(report["writes"]["final"], report["writes"]["submitted"]);
+}
+
+/// Gives one node the approvals, and checks that the third block made after that has decided the motion.
+fn decide_promptly(network: &Network, devnet: &Devnet, flood: &Flood, action: Action) -> Height {
+    flood.await_refusals();
+    let chain = network.ask(0, async |client| client.governance().await).unwrap();
+    let motion = governance::draft(&chain, action, 1000);
+    for key in &devnet.operator_keys().unwrap()[..chain.threshold] {
+        let approval = Message::Approval(motion.approve(key));
+        network.ask(0, async |client| client.govern(&approval).await).unwrap();
+    }
+    let approved_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let decision = eventually("the decision", || {
+        network.ask(0, async |client| client.decision(motion.sequence).await).ok()
+    });
+    assert_eq!(decision.refusal, None);
+    assert!(header(network, decision.height - 3).time_ms <= approved_ms, "{:?} was late", motion.action);
+    decision.height
+}
+
+fn header(network: &Network, height: Height) -> Header {
+    let block = || network.ask(0, async |client| client.block(height, Duration::from_secs(10)).await).ok();
+    eventually("a block", block).header
+}
+
+/// One member that sends every node far more than blocks can hold.
+struct Flood {
+    counters: Arc<Counters>,
+    thread: Option<thread::JoinHandle<()>>,
+}
+
+#[derive(Default)]
+struct Counters {
+    stopping: AtomicBool,
+    /// Transactions that met a 429.
+    refused: AtomicU64,
+    /// The most that any node's pool held.
+    pooled: AtomicU64,
+}
+
+impl Flood {
+    fn start(devnet: &Devnet, key: SecretKey) -> Self {
+        let (counters, clients) = (Arc::new(Counters::default()), devnet.clients().unwrap());
+        let shared = counters.clone();
+        let thread = thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            for client in clients.iter().cycle().take_while(|_| !shared.stopping.load(Relaxed)) {
+                runtime.block_on(send_batch(client, &key, &shared));
+                thread::sleep(Duration::from_millis(10));
+            }
+        });
+        Self { counters, thread: Some(thread) }
+    }
+
+    fn await_refusals(&self) {
+        let before = self.counters.refused.load(Relaxed);
+        eventually("full pools", || (self.counters.refused.load(Relaxed) > before + 2000).then_some(()));
+    }
+
+    /// Gives the largest pool, and the refusals.
+    fn stop(mut self) -> (u64, u64) {
+        self.counters.stopping.store(true, Relaxed);
+        self.thread.take().unwrap().join().unwrap();
+        (self.counters.pooled.load(Relaxed), self.counters.refused.load(Relaxed))
+    }
+}
+
+impl Drop for Flood {
+    fn drop(&mut self) {
+        self.counters.stopping.store(true, Relaxed);
+    }
+}
+
+async fn send_batch(client: &Client, key: &SecretKey, counters: &Counters) {
+    let Ok(status) = client.status().await else { return };
+    counters.pooled.fetch_max(status.node.pool_transactions as u64, Relaxed);
+    let sign = |_| {
+        Transaction::sign(&status.chain_id, key, status.height + 50, Nonce(rand::random()), OPEN.to_owned())
+    };
+    let Ok(answers) = client.submit_all(&(0..100).map(sign).collect::<Vec<_>>()).await else { return };
+    for refusal in answers.into_iter().filter_map(Result::err) {
+        assert!(refusal.is_retryable(), "{refusal}");
+        counters.refused.fetch_add(u64::from(refusal.status == 429), Relaxed);
+    }
+}
