@@ -255,23 +255,24 @@ impl Cluster {
         panic!("the chain does not move");
     }
 
-    /// Has the operators upgrade to v2, fifty items a block, and gives the enactment height.
+    /// Has the operators upgrade to v2, and gives the enactment height.
     pub async fn upgrade(&self) -> Height {
+        self.authorize(V2, false).await
+    }
+
+    /// Authorizes and uploads code that sweeps fifty items a block, and gives the enactment height.
+    pub async fn authorize(&self, code: &[u8], skip_trial: bool) -> Height {
         let (node, height) = (self.node(0), self.height(0).unwrap() + 9);
         let ceiling = Ceiling { steps: None, items: Some(50) };
-        let action = Action::Upgrade(Upgrade {
-            code_hash: Hash::of(V2),
-            height,
-            layout: 2,
-            ceiling,
-            skip_trial: false,
-        });
-        let motion = Motion { chain_id: node.chain_id(), sequence: 0, expires: height, action };
+        let action =
+            Action::Upgrade(Upgrade { code_hash: Hash::of(code), height, layout: 2, ceiling, skip_trial });
+        let sequence = node.serving().unwrap().system().ballots.sequence;
+        let motion = Motion { chain_id: node.chain_id(), sequence, expires: height, action };
         for (index, key) in operators().iter().enumerate() {
             self.node(index).govern(Message::Approval(motion.approve(key))).await.unwrap();
         }
         self.until("authorized", || node.serving().unwrap().system().pending.is_some()).await;
-        node.govern(Message::Upload(V2.to_vec())).await.unwrap();
+        node.govern(Message::Upload(code.to_vec())).await.unwrap();
         height
     }
 

@@ -1,7 +1,7 @@
 //! What clients see while nothing fails.
 
-use crate::cluster::{ACCOUNTS, BLOCK_TIME, Folders, simulate, transfer};
-use stepwise_engine::Rejection;
+use crate::cluster::{ACCOUNTS, BALANCE, BLOCK_TIME, Folders, simulate, transfer};
+use stepwise_engine::{Ending, Rejection};
 use stepwise_node::{Refused, TransactionStatus};
 use stepwise_types::{Hash, Phase};
 
@@ -133,6 +133,35 @@ fn an_overload_is_refused_at_the_door_and_what_is_taken_runs_soon() {
         });
         let longest = waits.max().unwrap();
         assert!(longest <= 12, "a transfer waited {longest} blocks");
+    });
+}
+
+#[test]
+fn a_transfer_on_a_parked_account_waits_for_the_repair_and_delays_nobody() {
+    const TRAPS: &[u8] = include_bytes!("../../../../runtimes/dist/faulty/marrow-v2-trap-one.wasm");
+    const REPAIR: &[u8] = include_bytes!("../../../../runtimes/dist/faulty/marrow-v2-repair.wasm");
+    /// The balance on which that module's conversion traps.
+    const MARKED: u64 = 424_242;
+    simulate(7, async |cluster| {
+        let marking = cluster.sign(50, transfer("a5", "a6", BALANCE - MARKED));
+        cluster.node(0).submit(vec![marking]).await.remove(0).unwrap();
+        cluster.reach(cluster.authorize(TRAPS, false).await, ALL).await;
+        let ended = cluster.node(0).serving().unwrap().system().ended.clone().unwrap();
+        assert!(matches!(ended.ending, Ending::Lapsed(_)));
+        assert_eq!(ended.pending.reports.values().flatten().filter(|why| why.contains("a5")).count(), 4);
+
+        let enactment = cluster.authorize(TRAPS, true).await;
+        cluster.reach(enactment, ALL).await;
+        let waiting = cluster.sign(enactment + 90, transfer("a5", "a6", 2));
+        let id = cluster.node(1).submit(vec![waiting]).await.remove(0).unwrap();
+        cluster.traffic(10, ALL).await;
+        cluster.settle(ALL).await;
+        assert_eq!(cluster.node(1).transaction(&id), Ok(TransactionStatus::Pending));
+        assert_eq!((cluster.phase(0), cluster.balance(0, "a5").await), (Some(Phase::NeedsRepair), None));
+
+        cluster.reach(cluster.authorize(REPAIR, false).await + 10, ALL).await;
+        assert!(matches!(cluster.node(2).transaction(&id), Ok(TransactionStatus::Succeeded { .. })));
+        assert_eq!(cluster.balance(3, "a5").await, Some(MARKED - 2));
     });
 }
 

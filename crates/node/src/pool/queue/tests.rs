@@ -46,6 +46,15 @@ fn keeps_arrival_order_and_one_copy() {
 }
 
 #[test]
+fn what_has_waited_longer_elsewhere_goes_first() {
+    let mut queue = queue();
+    queue.insert(Admitted { since: 7, ..admitted(0, 1, 50) });
+    queue.insert(Admitted { since: 8, peer: Some(PublicKey([9; 32])), ..admitted(0, 2, 50) });
+    queue.insert(Admitted { since: 5, peer: Some(PublicKey([8; 32])), ..admitted(0, 3, 50) });
+    assert_eq!(offered(&queue), [id(3), id(1), id(2)]);
+}
+
+#[test]
 fn a_flooding_member_leaves_room_for_others() {
     let mut queue = queue();
     let taken = (0..10_000).filter(|&number| queue.insert(admitted(0, number, 50))).count();
