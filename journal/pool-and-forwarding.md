@@ -1,0 +1,57 @@
+# The pool, and getting transactions to the leader
+
+## The problem
+
+A transfer sent to any of 60 nodes should make the very next block. An overload should be refused at the door, not accepted and left to
+expire. A transaction on a parked item must wait without clogging anything, although only a leader can tell that it is parked.
+
+## Where a transaction goes
+
+Copies and signature checks below are counts, not measurements. Only the last row was built.
+
+| Option | Copies sent, with 60 validators | Checks beyond the block's own | If the leader is dead |
+|---|---|---|---|
+| Keep it until this node leads | 0 | 1 | Waits up to 60 blocks in any case |
+| Send it to everyone | 59 | 60 | No delay |
+| Always the next two leaders | 2 | 3 | No delay |
+| **This view's leader, and the next once the proposal is late** | 1 | 2 | The next has it before the timeout |
+
+The node that accepted a transaction stays responsible. In every view it sends again all that its latest executed block has not run. That
+one rule covers lost messages, dead leaders and abandoned proposals, with no acknowledgements. A leader drops its copy after three blocks.
+
+## When to say no
+
+A count alone cannot work. One node must be able to take the whole load, so it needs room for a few blocks. Sixty nodes with three blocks
+each hold 180, which is past any expiry. So the door also closes by age: when blocks are at least half full, and this node's oldest
+transaction has waited three. Members that hold under a quarter of the average are still let in.
+
+## Parked transactions
+
+Leaders keep each node's order. So a node that sees a later transaction of its own finalized knows that an earlier one was left out. The
+first time that costs nothing, since a lost message looks the same. Then it rests for 1, 3, 7 and 8 blocks. It does not count as a sign of
+congestion, or one parked account would close the door to everyone.
+
+## What we got wrong
+
+- **Empty blocks during a backlog.** A run with 429s had two empty blocks and then one of 14,774. Our reading of the code: a full leader
+  dropped a peer's early transactions, found room after a commit, and took its later ones. The peer read the gap as "parked" and let them
+  rest. Now a leader that drops one ignores that peer for the rest of the view. The simulated overload test demands full blocks.
+- **First come, first served meant the leader's own clients first.** Its backlog had always arrived before any forwarded copy, so under
+  overload a transaction would have waited for its own node's turn. Each now carries the height since which it waits. A validator can lie
+  about that, which gains it priority under overload and nothing else.
+- **Checking forwarded transactions as they came** cost the leader its sweep: see [pace.md](pace.md).
+
+## Outcomes by id
+
+A hash map of full ids and outcomes would take over 60 bytes a transaction. We keep sorted runs of 20-byte records: 96 bits of a salted hash
+of the id, a height, and an index into the run's error texts. Four million take 80 MiB. The salt is secret and differs at each start, so nobody
+can make two ids share a record. By chance a lookup matches a wrong one about once in 2^74.
+
+`expired` needs the transaction's expiry, which its id does not reveal. So only a node that held it says so. After a state sync it
+forgets what is past its expiry, since that may have run in a block that the node never saw.
+
+## Planted bugs
+
+Five were planted together in one build. Tests of simulated clusters caught four, each by the assertion meant for it: voting before a block's
+stamp, voting after a halt, serving while stale, and serving without a quorum's tip. They missed the fifth, a leader that takes its own clients
+first, because four validators take turns too quickly for it to show. A unit test now pins the order.
