@@ -1,5 +1,6 @@
 //! The `stepwise` command.
 
+mod allocator;
 mod client;
 mod devnet;
 mod node;
@@ -10,10 +11,6 @@ mod snapshot;
 use clap::Parser;
 use output::Output;
 use std::process::ExitCode;
-
-// A sweep allocates on every core at once, and frees on others.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -40,6 +37,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::keep_freed_memory();
     let cli = Cli::parse();
     // A store keeps its segments open, and a validator has a socket for each peer. If the limit
     // cannot be raised, running out of files is reported where it happens.
