@@ -14,7 +14,7 @@ use std::{
 };
 use stepwise_chain::{Data, Disks, History, Options, Request, Response, Server};
 use stepwise_consensus::Host;
-use stepwise_engine::{QueryError, State};
+use stepwise_engine::{QueryError, Runtimes, State};
 use stepwise_state::Disk;
 use stepwise_types::{Genesis, Hash, Height, PublicKey, Transaction, governance::Message};
 use tokio::sync::watch;
@@ -28,6 +28,8 @@ pub struct Storage {
     pub disks: Disks,
     /// What to keep.
     pub options: Options,
+    /// Compiled modules. The nodes of a simulation share them.
+    pub runtimes: Runtimes,
 }
 
 /// A validator or follower. Clones are handles to the same node, which [`Node::run`] drives.

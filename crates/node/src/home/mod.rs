@@ -102,8 +102,8 @@ impl Home {
     /// Fills a home that has no state from a genesis folder, or from a snapshot of its own chain.
     pub fn seed(&self, snapshot: &Snapshot) -> Result<(), HomeError> {
         let _lock = self.lock()?;
-        let Storage { disks, options, .. } = self.storage()?;
-        let data = Data::open(disks, &self.genesis, Runtimes::default(), options).map_err(at(&self.dir))?;
+        let Storage { disks, options, runtimes, .. } = self.storage()?;
+        let data = Data::open(disks, &self.genesis, runtimes, options).map_err(at(&self.dir))?;
         let seeded =
             if snapshot.state().height() == 0 { data.found(snapshot) } else { data.restore(snapshot, false) };
         seeded.map(drop).map_err(at(&self.dir))
@@ -149,6 +149,7 @@ impl Home {
         Ok(Storage {
             home: Arc::new(OsDisk::new(&self.dir)),
             disks: Disks::at(&self.dir).map_err(at(&self.dir))?,
+            runtimes: Runtimes::default(),
             options: Options {
                 retention: Retention {
                     max_bytes: self.config.history_gib.saturating_mul(1 << 30),

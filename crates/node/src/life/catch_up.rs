@@ -1,7 +1,7 @@
 //! Opens a node's data, and brings it level with its peers.
 
 use crate::{
-    Halt, Node,
+    Halt, Node, Storage,
     driver::Head,
     pool::{self, Outcomes},
 };
@@ -9,7 +9,7 @@ use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error, Peers, Result, Server, Transfer};
-use stepwise_engine::{Runtimes, State};
+use stepwise_engine::State;
 use stepwise_types::{Block, Height, Seal, limits::EXPIRY_WINDOW, quorum};
 
 /// The most blocks that are read for their outcomes at a start.
@@ -25,8 +25,8 @@ impl Node {
     /// Opens the data, and publishes its state if it has one.
     pub(super) async fn open(&self) -> Result<Data> {
         self.blocking(|node| {
-            let (disks, options) = (node.storage.disks.clone(), node.storage.options.clone());
-            let data = Data::open(disks, &node.genesis, Runtimes::default(), options)?;
+            let Storage { disks, options, runtimes, .. } = node.storage.clone();
+            let data = Data::open(disks, &node.genesis, runtimes, options)?;
             if let Some(state) = data.state() {
                 node.install(&data, state)?;
             }

@@ -88,7 +88,12 @@ impl Folders {
 
     pub fn storage(&self) -> Storage {
         let disks = Disks { state: Arc::new(self.state.clone()), history: Arc::new(self.history.clone()) };
-        Storage { home: Arc::new(self.home.clone()), disks, options: Options::default() }
+        Storage {
+            home: Arc::new(self.home.clone()),
+            disks,
+            options: Options::default(),
+            runtimes: RUNTIMES.clone(),
+        }
     }
 }
 
