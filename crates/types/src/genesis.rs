@@ -120,7 +120,8 @@ impl Params {
             block_time_ms,
             budget_ms,
             block_weight: budget_ns * cores,
-            step_weight: budget_ns / 32,
+            // A step then takes about a hundredth of the budget, and a sixth if it is 20 times too slow.
+            step_weight: budget_ns * cores / 128,
             notice_blocks: 5,
             repair_notice_blocks: 3,
             lead_blocks: 2,
