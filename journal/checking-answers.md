@@ -8,7 +8,7 @@ conversion, so a conversion that swaps two owners passes both. So does a node th
 payment and drops it. Something outside has to know what each answer should have been, at 3,300 writes and 1,000 reads a
 second, on 20 million accounts, while nodes die.
 
-The figures below come from one 32-core machine whose load average was between 50 and 100 from other work. Times are upper bounds.
+The figures below come from one 32-core machine whose load average was between 17 and 100 from other work. Times are upper bounds.
 
 ## Replay the chain's order, and search for nothing
 
@@ -70,6 +70,9 @@ block. A client that waits on a slower node sees a little more.
   milder overload left 0.11 GB against 0.37 GB.
 - **The end of a run had a race.** The last transactions left the open set just before their block was marked as recorded. One test run on
   two starved cores failed as its load ended. Its message was lost and twelve repeats passed, so this race is the likely cause and not a proven one.
+- **A starved machine fails the demo, and rightly.** Three runs of a million accounts at load averages of 60 to 100 had 6 to 20 blocks over
+  budget, and full pools refused 18% to 69% of the writes at least once. All 2.7 million still became final, and every answer was right.
+  The two runs at lower load passed.
 - **The first run found a stall in the node.** One validator of a new network refused clients for exactly 60 s: a request sent before
   its peer had connected waited out a timeout meant for large answers.
 
