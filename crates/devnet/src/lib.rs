@@ -1,7 +1,8 @@
-//! Local networks, checked load and the demo.
+//! Local networks, checked load, the demo, and the demo under faults.
 //!
 //! A [`load`] run only sends and writes a [`record`]. The [`judge`] turns a record into a [`report`].
 
+pub mod chaos;
 pub mod demo;
 pub mod judge;
 pub mod load;

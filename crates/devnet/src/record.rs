@@ -60,6 +60,9 @@ pub enum Event {
     Usage { node: usize, peak_rss_bytes: Option<u64>, disk_bytes: u64 },
     /// The snapshot's answer to a query for an account or hold that the run touched.
     Opening { request: String, row: Value },
+    /// A fault of the run's own making had this node stopped or behind, from the latest final block
+    /// when it landed to the block that was under way when the node had caught up.
+    Away { node: usize, first: Height, last: Height },
     /// The run is over, and everything up to this height should have been seen.
     End { at: Micros, height: Height },
 }

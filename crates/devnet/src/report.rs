@@ -27,6 +27,8 @@ pub struct Report {
     pub budget_ms: u64,
     /// Blocks on which some node passed the budget.
     pub over_budget_blocks: u64,
+    /// Those of them on which every such node was stopped or behind through an injected fault.
+    pub over_budget_explained: u64,
     /// From a transaction's scheduled send until a node showed its block as final.
     pub finality_ms: Finality,
     /// The run's own transactions.
@@ -156,6 +158,8 @@ pub struct BlockPoint {
     pub transactions: usize,
     /// The sweep steps that it ran.
     pub sweep_steps: u32,
+    /// The metered work of its sweep and transactions.
+    pub weight: u64,
     /// The counters after it.
     pub items: Progress,
     /// Each node's time on it, in the order of `nodes`.
@@ -180,6 +184,8 @@ pub enum Check {
     Migration,
     /// A read or an outcome is right, or a retryable refusal. Part of the fourth promise.
     Answers,
+    /// After a fault, the chain goes on and every node comes back by itself.
+    Recovery,
     /// The run finished, and saw enough to judge.
     Coverage,
 }
@@ -216,6 +222,13 @@ impl Spread {
 
 impl Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_findings(f)?;
+        self.write_result(f)
+    }
+}
+
+impl Report {
+    pub(crate) fn write_findings(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (label, text) in self.migration_lines().into_iter().chain(self.service_lines()) {
             writeln!(f, "{label:<14}{text}")?;
         }
@@ -226,14 +239,16 @@ impl Display for Report {
             // Details quote account ids, which may hold terminal escapes.
             writeln!(f, "{:<14}{check:?}: {}", "PROBLEM", detail.replace(char::is_control, " "))?;
         }
+        Ok(())
+    }
+
+    pub(crate) fn write_result(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.problem_count {
             0 => write!(f, "\nPASSED: every check held."),
             count => write!(f, "\nFAILED: {count} problem(s)."),
         }
     }
-}
 
-impl Report {
     fn migration_lines(&self) -> Vec<(&'static str, String)> {
         let mut lines = Vec::new();
         if let Some(start) = self.enactment_height {
@@ -268,7 +283,12 @@ impl Report {
     fn service_lines(&self) -> Vec<(&'static str, String)> {
         let mut lines = Vec::new();
         if let Some(Spread { p50, p99, max }) = self.block_ms {
-            let budget = format!("{} blocks over the {} ms budget", self.over_budget_blocks, self.budget_ms);
+            let mut budget =
+                format!("{} blocks over the {} ms budget", self.over_budget_blocks, self.budget_ms);
+            if self.over_budget_explained > 0 {
+                budget +=
+                    &format!(", {} of them only on a stopped or lagging node", self.over_budget_explained);
+            }
             lines
                 .push(("Block time", format!("p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms; {budget}")));
         }

@@ -3,7 +3,10 @@
 use super::{Interruptions, network::PlanArguments, positive, print_report, rate};
 use crate::output::Output;
 use anyhow::{Context, Result};
-use std::{env, fs, path::PathBuf};
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+};
 use stepwise_devnet::demo::{self, Options};
 use stepwise_offline::Profile;
 
@@ -14,8 +17,15 @@ use stepwise_offline::Profile;
 )]
 pub struct Arguments {
     #[command(flatten)]
+    job: JobArguments,
+}
+
+/// The main job's size and folder.
+#[derive(clap::Args)]
+pub struct JobArguments {
+    #[command(flatten)]
     plan: PlanArguments,
-    /// Generate this many accounts, and migrate them at full speed
+    /// Generate this many accounts
     #[arg(long, value_name = "N", value_parser = positive(), conflicts_with = "genesis")]
     accounts: Option<u64>,
     /// The shape of the generated accounts: standin or marrow
@@ -30,7 +40,7 @@ pub struct Arguments {
     /// Slow the migration to this many items a block
     #[arg(long, value_name = "N", value_parser = positive())]
     items_per_block: Option<u64>,
-    /// Make the demo's folder in here [default: the temporary folder]
+    /// Make the run's folder in here [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     scratch: Option<PathBuf>,
     /// Keep the folder, with the nodes' homes and logs and the record of the load
@@ -39,21 +49,30 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
-    let Arguments { plan, accounts, profile, rate, seed, items_per_block, scratch, keep } = arguments;
+    print_report(&in_scratch(arguments.job, "demo", demo::run).await?, output)
+}
+
+/// Runs `job` with this program as its nodes, in a new folder that goes with it.
+pub async fn in_scratch<T>(
+    arguments: JobArguments,
+    name: &str,
+    job: impl AsyncFnOnce(Options, &Path, &Path) -> Result<T>,
+) -> Result<T> {
+    let JobArguments { plan, accounts, profile, rate, seed, items_per_block, scratch, keep } = arguments;
     let options = Options { plan: plan.into(), accounts, profile, seed, rate, items_per_block, keep };
     let (program, mut interruptions) = (env::current_exe()?, Interruptions::listen()?);
     let parent = scratch.unwrap_or_else(env::temp_dir);
-    let dir = parent.join(format!("stepwise-demo-{:08x}", rand::random::<u32>()));
+    let dir = parent.join(format!("stepwise-{name}-{:08x}", rand::random::<u32>()));
     fs::create_dir_all(&parent)
         .and_then(|()| fs::create_dir(&dir))
         .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
 
-    let report = interruptions.cancel(demo::run(options, &program, &dir)).await;
+    let report = interruptions.cancel(job(options, &program, &dir)).await;
     if keep {
         eprintln!("Kept {0}. To start its nodes again: stepwise devnet up --dir {0}", dir.display());
     } else if !(0..100).any(|_| fs::remove_dir_all(&dir).is_ok() || !dir.exists()) {
         // An interrupted step may add a file while the folder goes, hence the repeats.
         eprintln!("warning: cannot remove {}", dir.display());
     }
-    print_report(&report?, output)
+    report
 }

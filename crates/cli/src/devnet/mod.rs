@@ -1,5 +1,6 @@
 //! Commands that run and load a local network.
 
+mod chaos;
 mod demo;
 mod load;
 mod network;
@@ -13,6 +14,8 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 pub enum Command {
     /// Carry a local network through an upgrade under load, and prove the result
     Demo(demo::Arguments),
+    /// Run the demo while nodes are killed, paused, cut off and robbed of their disks
+    Chaos(chaos::Arguments),
     /// Run a local network
     #[command(subcommand)]
     Devnet(network::Command),
@@ -25,6 +28,7 @@ pub fn run(command: Command, output: Output) -> Result<()> {
     let result = runtime.block_on(async {
         match command {
             Command::Demo(arguments) => demo::run(arguments, output).await,
+            Command::Chaos(arguments) => chaos::run(arguments, output).await,
             Command::Devnet(command) => network::run(command, output).await,
             Command::Load(arguments) => load::run(arguments, output).await,
         }
@@ -61,6 +65,10 @@ impl Interruptions {
 
 fn print_report(report: &Report, output: Output) -> Result<()> {
     output.print(report, format_args!("\n{report}"))?;
+    exit_on_problem(report)
+}
+
+fn exit_on_problem(report: &Report) -> Result<()> {
     match report.problems.first() {
         None => Ok(()),
         Some(problem) => {

@@ -1,5 +1,6 @@
 //! Real processes, driven through the command line as a user would.
 
+mod chaos;
 mod demo;
 mod faults;
 mod harness;

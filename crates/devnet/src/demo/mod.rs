@@ -4,13 +4,16 @@ mod currency;
 
 use crate::{
     blocking,
-    load::{Load, ProgressLine, Setup, Standard},
+    load::{Load, ProgressLine, Setup, Standard, Tip},
     network::{DEFAULT_BLOCK_TIME, Devnet, Lifetime, Plan, Processes},
+    record::Recorder,
     report::{Check, Report},
 };
 use anyhow::{Context, Result, bail, ensure};
 use currency::SecondCurrency;
+use futures::future::try_join;
 use indicatif::HumanCount;
+use parking_lot::Mutex;
 use std::{path::Path, sync::Arc, time::Duration};
 use stepwise_chain::Snapshot;
 use stepwise_client::{governance, keys};
@@ -18,14 +21,13 @@ use stepwise_engine::{Runtimes, State};
 use stepwise_offline::{MARROW_V2, Profile, Recipe, VerifyOptions};
 use stepwise_state::Range;
 use stepwise_types::{Header, Phase, SecretKey, governance::Ceiling};
+use tokio::sync::watch::Receiver;
 
 /// The transfers a second of standard traffic.
 pub const STANDARD_RATE: u64 = 3000;
 
 /// The demo without a size is a tour: small enough for 2 cores, and slowed so that it can be watched.
-const TOUR_ACCOUNTS: u64 = 100_000;
-const TOUR_RATE: u64 = 500;
-const TOUR_BLOCK_TIME: Duration = Duration::from_secs(3);
+const TOUR: Size = Size { accounts: 100_000, rate: 500, block_time: Duration::from_secs(3) };
 const TOUR_BLOCKS: u64 = 36;
 
 /// Blocks of traffic in both currencies before the run may end.
@@ -54,67 +56,112 @@ pub struct Options {
 /// that the load never started; whatever goes wrong later is in the report.
 pub async fn run(options: Options, program: &Path, dir: &Path) -> Result<Report> {
     let is_tour = options.accounts.is_none() && options.plan.genesis.is_none();
-    let rate = options.rate.unwrap_or(if is_tour { TOUR_RATE } else { STANDARD_RATE });
-    let block_time =
-        options.plan.block_time.unwrap_or(if is_tour { TOUR_BLOCK_TIME } else { DEFAULT_BLOCK_TIME });
-    let accounts = options.accounts.unwrap_or(TOUR_ACCOUNTS);
-    let recipe = Recipe { profile: options.profile, accounts, seed: options.seed };
-    let plan = Plan { recipe: Some(recipe), block_time: Some(block_time), ..options.plan };
-
-    let folder = dir.to_owned();
-    let Stage { mut devnet, opening, keys, traffic } =
-        blocking(move || Stage::set(&folder, &plan, rate, options.seed)).await?;
-    let items =
-        [Range::Headers, Range::Entries].map(|range| opening.tree().totals(range).items).iter().sum::<u64>();
-    let items_per_block = options.items_per_block.or(is_tour.then(|| items.div_ceil(TOUR_BLOCKS)));
-    let validators = devnet.nodes.len();
-    let mut notes = vec![setting(validators, rate, block_time)?];
-    notes.extend(items_per_block.map(|items| slowed(items, options.items_per_block.is_none())));
-    notes.extend(traffic.caveat());
-    notes.iter().for_each(|note| eprintln!("{note}"));
-
-    let mut processes = devnet.start(program, Lifetime::Attached).await?;
-    let currency = SecondCurrency::new(keys[0].public(), traffic.owned(), rate, options.seed);
-    let giant = Some(traffic.giant().to_owned());
-    let setup = Setup { nodes: devnet.clients()?, keys, opening, giant, record: dir.join("record.jsonl") };
-    let mut load = Load::start(setup).await?;
-    let line = load.show_progress();
-    line.say(format_args!("Traffic is flowing. Watch it at {}", devnet.nodes[0].api));
-    load.play(traffic);
-    let ceiling = Ceiling { items: items_per_block, steps: None };
-    let trouble = tokio::select! {
-        result = upgrade(&devnet, &mut load, &line, ceiling, currency) => result.err(),
-        error = first_death(&devnet, &mut processes) => Some(error),
+    let defaults = match is_tour {
+        true => TOUR,
+        false => Size { rate: STANDARD_RATE, block_time: DEFAULT_BLOCK_TIME, ..TOUR },
     };
-    line.say("Waiting for the last transactions, then checking every answer against the books");
-    drop(line);
-    let mut report = load.finish(trouble).await?;
-    report.notes.splice(0..0, notes);
-    demand_everything(&mut report);
-    if let Err(error) = devnet.check_alive(&mut processes) {
-        report.fail(Check::Coverage, error);
-    }
-    if report.finish_height.is_some() {
-        verify(&devnet, processes, options.keep, &mut report).await;
-    }
+    let mut stage = Stage::set(dir, &options, defaults).await?;
+    let tree = stage.opening.tree();
+    let items = [Range::Headers, Range::Entries].map(|range| tree.totals(range).items).iter().sum::<u64>();
+    let items_per_block = options.items_per_block.or(is_tour.then(|| items.div_ceil(TOUR_BLOCKS)));
+    stage.notes.extend(items_per_block.map(|items| slowed(items, options.items_per_block.is_none())));
+    let processes = stage.start(program).await?;
+    let mut report = stage.perform(processes, items_per_block, async |_| Ok(())).await?;
+
+    // No fault is injected, so what `load` would only point out is a failure here.
+    let gaps = report.nodes.iter().map(|node| node.unchecked_blocks + node.untimed_blocks).sum();
+    demand_none(gaps, "blocks were not shown or not timed by a validator", &mut report);
+    demand_none(report.reads.unanswered, "reads were never answered", &mut report);
     Ok(report)
 }
 
+/// What a run uses where its options are silent.
+pub(crate) struct Size {
+    pub accounts: u64,
+    pub rate: u64,
+    pub block_time: Duration,
+}
+
 /// Everything that is made before the nodes start.
-struct Stage {
-    devnet: Devnet,
-    opening: State,
+pub(crate) struct Stage {
+    pub devnet: Devnet,
+    pub opening: State,
+    pub traffic: Standard,
+    pub notes: Vec<String>,
     keys: Vec<SecretKey>,
-    traffic: Standard,
+    currency: SecondCurrency,
+    keep: bool,
+}
+
+/// What work beside the main job can reach.
+pub(crate) struct Scene<'a> {
+    pub devnet: &'a Devnet,
+    pub processes: &'a Mutex<Processes>,
+    pub tips: Receiver<Tip>,
+    pub recorder: Recorder,
+    pub line: &'a ProgressLine,
 }
 
 impl Stage {
-    fn set(dir: &Path, plan: &Plan, rate: u64, seed: u64) -> Result<Self> {
-        let devnet = Devnet::create(dir, plan)?;
-        let opening = Snapshot::open(&devnet.genesis, Runtimes::default())?.state().clone();
-        let keys = keys::read_folder(&devnet.keys)?;
-        let traffic = Standard::new(&opening, keys.iter().map(SecretKey::public).collect(), rate, seed)?;
-        Ok(Self { devnet, opening, keys, traffic })
+    pub async fn set(dir: &Path, options: &Options, defaults: Size) -> Result<Self> {
+        let (dir, Options { plan, accounts, profile, seed, rate, keep, .. }) =
+            (dir.to_owned(), options.clone());
+        let (rate, block_time) =
+            (rate.unwrap_or(defaults.rate), plan.block_time.unwrap_or(defaults.block_time));
+        let recipe = Recipe { profile, accounts: accounts.unwrap_or(defaults.accounts), seed };
+        let plan = Plan { recipe: Some(recipe), block_time: Some(block_time), ..plan };
+        blocking(move || {
+            let devnet = Devnet::create(&dir, &plan)?;
+            let opening = Snapshot::open(&devnet.genesis, Runtimes::default())?.state().clone();
+            let keys = keys::read_folder(&devnet.keys)?;
+            let traffic = Standard::new(&opening, keys.iter().map(SecretKey::public).collect(), rate, seed)?;
+            let currency = SecondCurrency::new(keys[0].public(), traffic.owned(), rate, seed);
+            let mut notes = vec![setting(devnet.nodes.len(), rate, block_time)?];
+            notes.extend(traffic.caveat());
+            Ok(Self { devnet, opening, traffic, notes, keys, currency, keep })
+        })
+        .await
+    }
+
+    pub async fn start(&mut self, program: &Path) -> Result<Processes> {
+        self.notes.iter().for_each(|note| eprintln!("{note}"));
+        self.devnet.start(program, Lifetime::Attached).await
+    }
+
+    /// Does the main job on started nodes, and `beside` at the same time. Then it judges and verifies.
+    pub async fn perform(
+        self,
+        processes: Processes,
+        items_per_block: Option<u64>,
+        beside: impl AsyncFnOnce(Scene<'_>) -> Result<()>,
+    ) -> Result<Report> {
+        let Self { devnet, opening, traffic, notes, keys, currency, keep } = self;
+        let (giant, record) = (Some(traffic.giant().to_owned()), devnet.dir().join("record.jsonl"));
+        let mut load = Load::start(Setup { nodes: devnet.clients()?, keys, opening, giant, record }).await?;
+        let line = load.show_progress();
+        line.say(format_args!("Traffic is flowing. Watch it at {}", devnet.nodes[0].api));
+        load.play(traffic);
+
+        let (processes, tips, recorder) = (Mutex::new(processes), load.tip(), load.recorder());
+        let beside = beside(Scene { devnet: &devnet, processes: &processes, tips, recorder, line: &line });
+        let ceiling = Ceiling { items: items_per_block, steps: None };
+        let trouble = tokio::select! {
+            result = try_join(upgrade(&devnet, &mut load, &line, ceiling, currency), beside) => result.err(),
+            error = first_death(&devnet, &processes) => Some(error),
+        };
+        line.say("Waiting for the last transactions, then checking every answer against the books");
+        drop(line);
+        let mut report = load.finish(trouble).await?;
+        report.notes.splice(0..0, notes);
+        demand_everything(&mut report);
+        let mut processes = processes.into_inner();
+        if let Err(error) = devnet.check_alive(&mut processes) {
+            report.fail(Check::Coverage, error);
+        }
+        if report.finish_height.is_some() {
+            verify(&devnet, processes, keep, &mut report).await;
+        }
+        Ok(report)
     }
 }
 
@@ -131,13 +178,16 @@ async fn upgrade(
         "The operators authorized {} for height {}, and it is uploaded",
         terms.code_hash, terms.height
     ));
-    load.during(governance::await_ready(&devnet.connect()?, terms.code_hash)).await??;
+    let nodes = devnet.connect()?;
+    load.during(governance::await_ready(&nodes, terms.code_hash)).await??;
     line.say("A quorum of validators has compiled it and is ready");
     let header = reach(load, |header| header.height >= terms.height).await?;
     ensure!(header.code_hash == terms.code_hash, "the upgrade was not enacted at height {}", terms.height);
     line.say(format_args!("Enacted at height {}: v2 runs, and the migration has begun", terms.height));
 
-    let decision = load.during(devnet.decide(currency.creation())).await?.context("cannot add a currency")?;
+    let operators = devnet.operator_keys()?;
+    let adding = governance::decide(&nodes, currency.creation(), &operators);
+    let decision = load.during(adding).await?.context("cannot add a currency")?;
     line.say(format_args!(
         "Added {} at height {}. Issuing, transferring and holding it",
         currency::CODE,
@@ -165,30 +215,28 @@ async fn reach(load: &mut Load, wanted: impl Fn(&Header) -> bool) -> Result<Head
     load.during(async { Ok(tips.wait_for(|tip| wanted(&tip.header)).await?.header.clone()) }).await?
 }
 
-async fn first_death(devnet: &Devnet, processes: &mut Processes) -> anyhow::Error {
+async fn first_death(devnet: &Devnet, processes: &Mutex<Processes>) -> anyhow::Error {
     loop {
-        if let Err(error) = devnet.check_alive(processes) {
+        if let Err(error) = devnet.check_alive(&mut processes.lock()) {
             return error;
         }
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }
 
-/// No fault is injected, so what `load` would only point out is a failure here.
-fn demand_everything(report: &mut Report) {
-    let (writes, reads) = (report.writes, report.reads);
-    let gaps = report.nodes.iter().map(|node| node.unchecked_blocks + node.untimed_blocks).sum();
-    let shortfalls = [
-        (gaps, "blocks were not shown or not timed by a validator"),
-        (writes.never_accepted + writes.set_aside, "transactions never ran"),
-        (reads.unanswered, "reads were never answered"),
-        (writes.unchecked + reads.unchecked, "answers could not be checked"),
-    ];
-    for (count, what) in shortfalls.into_iter().filter(|(count, _)| *count > 0) {
+fn demand_none(count: u64, what: &str, report: &mut Report) {
+    if count > 0 {
         report.fail(Check::Coverage, format!("{count} {what}"));
     }
+}
+
+/// The whole job must be done and checked, with or without faults.
+fn demand_everything(report: &mut Report) {
+    let (writes, reads) = (report.writes, report.reads);
+    demand_none(writes.never_accepted + writes.set_aside, "transactions never ran", report);
+    demand_none(writes.unchecked + reads.unchecked, "answers could not be checked", report);
     if report.finish_height.is_none() {
-        report.fail(Check::Migration, "the migration did not finish");
+        report.fail(Check::Coverage, "the migration did not finish");
     } else if report.other_currency_writes == 0 {
         report.fail(Check::Coverage, "no transaction in the second currency took effect");
     }
@@ -199,7 +247,7 @@ async fn verify(devnet: &Devnet, mut processes: Processes, keep: bool, report: &
     eprintln!("Verifying against the offline migration");
     let audit = async {
         // One node is enough to serve the blocks, and the audit needs the others' disk and cores.
-        processes.keep_first();
+        processes.kill(|node| node > 0);
         for node in devnet.nodes.iter().skip(1).filter(|_| !keep) {
             std::fs::remove_dir_all(&node.home)?;
         }

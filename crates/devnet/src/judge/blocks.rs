@@ -4,7 +4,7 @@ use crate::{
     record::{Micros, Shown, Start},
     report::{BlockPoint, Check, NodeCoverage, Report, Spread},
 };
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 use stepwise_types::{
     Header, Height, Phase, Progress,
     governance::{Action, Decision, Upgrade},
@@ -16,6 +16,8 @@ pub struct Blocks {
     heights: BTreeMap<Height, Seen>,
     pub decisions: BTreeMap<u64, Decision>,
     pub locked_in: Vec<Upgrade>,
+    /// The blocks through which a fault had a node stopped or behind.
+    pub away: Vec<(usize, RangeInclusive<Height>)>,
     /// Whether two headers were given for one height.
     split: bool,
 }
@@ -165,6 +167,23 @@ impl Blocks {
         last_word == Some(true)
     }
 
+    /// Every block over the budget is counted. It fails the run unless each slow node was away.
+    fn check_budget(&self, height: Height, work_ms: &[Option<f64>], report: &mut Report) {
+        let is_away = |node| self.away.iter().any(|(away, blocks)| *away == node && blocks.contains(&height));
+        let timed = work_ms.iter().enumerate().filter_map(|(node, ms)| Some((node, (*ms)?)));
+        if timed.clone().next().is_none() && !(0..work_ms.len()).all(is_away) {
+            report.fail(Check::Coverage, format!("no node told its time on block {height}"));
+        }
+        let slow: Vec<_> = timed.filter(|(_, ms)| *ms > report.budget_ms as f64).collect();
+        report.over_budget_blocks += u64::from(!slow.is_empty());
+        match slow.iter().filter(|(node, _)| !is_away(*node)).max_by(|a, b| a.1.total_cmp(&b.1)) {
+            Some((node, ms)) => {
+                report.fail(Check::Budget, format!("node {node} spent {ms:.0} ms on block {height}"))
+            }
+            None => report.over_budget_explained += u64::from(!slow.is_empty()),
+        }
+    }
+
     /// Checks each node's time on each block of the run, and starts the series.
     pub fn check_work(&self, start: &Start, end: Height, report: &mut Report) {
         let mut samples = Vec::new();
@@ -178,22 +197,15 @@ impl Blocks {
                 coverage.checked_blocks += 1;
                 coverage.untimed_blocks += u64::from(sighting.work_ms.is_none());
             }
-            let timed = work_ms.iter().enumerate().filter_map(|(node, ms)| Some((node, (*ms)?)));
-            samples.extend(timed.clone().map(|(_, ms)| ms));
-            match timed.max_by(|a, b| a.1.total_cmp(&b.1)) {
-                Some((node, ms)) if ms > start.params.budget_ms as f64 => {
-                    report.over_budget_blocks += 1;
-                    report.fail(Check::Budget, format!("node {node} spent {ms:.0} ms on block {height}"));
-                }
-                Some(_) => {}
-                None => report.fail(Check::Coverage, format!("no node told its time on block {height}")),
-            }
-            let Header { time_ms, sweep_steps, migration: items, .. } = seen.header;
+            samples.extend(work_ms.iter().flatten());
+            self.check_budget(height, &work_ms, report);
+            let Header { time_ms, sweep_steps, weight, migration: items, .. } = seen.header;
             let point = BlockPoint {
                 height,
                 time_ms,
                 transactions: 0,
                 sweep_steps,
+                weight,
                 items,
                 work_ms,
                 finality_ms: None,

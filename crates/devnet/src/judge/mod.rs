@@ -99,6 +99,7 @@ impl Judge {
                     }
                 }
             }
+            Event::Away { node, first, last } => blocks.away.push((node, first..=last)),
             Event::End { height, .. } => self.end = Some(height),
         }
     }

@@ -2,6 +2,7 @@
 
 use super::Judge;
 use crate::{
+    chaos::{Promise, Verdict},
     record::{Answer, Event, FORMAT, Reading, Shown, Start, Status},
     report::{Check, Report},
 };
@@ -252,6 +253,18 @@ fn caught(report: Report, check: Check, words: &str) -> Report {
     let checks: BTreeSet<Check> = report.problems.iter().map(|problem| problem.check).collect();
     assert!(!report.passed && checks == BTreeSet::from([check]), "{:#?}", report.problems);
     assert!(report.problems.iter().any(|problem| problem.detail.contains(words)), "{:#?}", report.problems);
+    let broken = match check {
+        Check::Finality => Some(1),
+        Check::Agreement => Some(2),
+        Check::Enactment => Some(3),
+        Check::Budget | Check::Answers => Some(4),
+        Check::Migration => Some(5),
+        Check::Recovery | Check::Coverage => None,
+    };
+    let verdict = |number| {
+        broken.map_or(Verdict::Unproven, |it| if it == number { Verdict::Broken } else { Verdict::Held })
+    };
+    assert_eq!(Promise::all(&report, false).map(|promise| promise.verdict), [1, 2, 3, 4, 5].map(verdict));
     report
 }
 
@@ -365,6 +378,38 @@ fn a_slow_block_or_a_wrong_answer_breaks_the_fourth_promise() {
         answer: Answer::Rejected("no".into()),
     };
     caught(with(rejection), Check::Answers, "rejected the valid");
+}
+
+#[test]
+fn a_fault_explains_a_slow_block_only_on_its_own_node_and_in_its_own_blocks() {
+    let slow_while_away = |node, first, last| {
+        judge(
+            |run| run.extra.push(Event::Away { node, first, last }),
+            |events| {
+                for event in events {
+                    if let Event::Block {
+                        node: 1,
+                        height: 3,
+                        answer: Answer::Given(Shown::Final { work_ms, .. }),
+                        ..
+                    } = event
+                    {
+                        *work_ms = Some(5000.0);
+                    }
+                }
+            },
+        )
+    };
+    let explained = slow_while_away(1, 3, 3);
+    assert!(explained.passed);
+    assert_eq!((explained.over_budget_blocks, explained.over_budget_explained), (1, 1));
+    assert_eq!(explained.block_ms.unwrap().max, 5000.0);
+    for (node, first, last) in [(0, 1, 5), (1, 1, 2), (1, 4, 5)] {
+        assert_eq!(
+            caught(slow_while_away(node, first, last), Check::Budget, "node 1").over_budget_explained,
+            0
+        );
+    }
 }
 
 #[test]

@@ -151,6 +151,11 @@ impl Load {
         self.session.tip.subscribe()
     }
 
+    /// Adds events to the run's record.
+    pub fn recorder(&self) -> Recorder {
+        self.session.recorder.clone()
+    }
+
     /// Shows progress on stderr until the line is dropped.
     pub fn show_progress(&self) -> ProgressLine {
         ProgressLine::start(self.tip(), self.session.params)

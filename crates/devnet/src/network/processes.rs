@@ -36,9 +36,21 @@ pub enum Lifetime {
 pub struct Processes(Vec<(usize, Child)>);
 
 impl Processes {
-    /// Kills all but the first.
-    pub fn keep_first(&mut self) {
-        drop(Self(self.0.split_off(self.0.len().min(1))));
+    /// Kills these nodes at once, and waits until they have ended.
+    pub fn kill(&mut self, wanted: impl Fn(usize) -> bool) {
+        drop(Self(self.0.extract_if(.., |(index, _)| wanted(*index)).collect()));
+    }
+
+    /// Starts a killed node again, attached.
+    pub fn restart(&mut self, devnet: &Devnet, index: usize, program: &Path) -> Result<()> {
+        self.0.push((index, devnet.nodes[index].spawn(program, Lifetime::Attached)?));
+        Ok(())
+    }
+
+    /// Freezes a node, or wakes it.
+    pub fn set_paused(&self, index: usize, paused: bool) -> Result<()> {
+        let (_, child) = self.0.iter().find(|(node, _)| *node == index).context("the node is not running")?;
+        Ok(kill_process(Pid::from_child(child), if paused { Signal::STOP } else { Signal::CONT })?)
     }
 }
 

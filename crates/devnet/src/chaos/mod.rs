@@ -1,0 +1,57 @@
+//! The demo under faults, with a verdict on each promise.
+//!
+//! The [`route`] decides when each fault comes, and the [`cluster`] does it to real processes. The
+//! verdicts come from the load's record, and from what the nodes say while they recover.
+
+mod cluster;
+mod disks;
+mod kind;
+mod outcome;
+mod recovery;
+mod route;
+mod strike;
+mod sweep;
+mod trend;
+mod wires;
+
+pub use kind::Kind;
+pub use outcome::{Aim, Landed, Outcome, Promise, Timings, Verdict};
+pub use trend::{Soak, Stretch};
+
+use crate::demo::{self, Size, Stage};
+use anyhow::Result;
+use cluster::{Cluster, Rig};
+use outcome::Findings;
+use route::Route;
+use std::{path::Path, time::Duration};
+
+/// Small enough for 2 cores.
+const DEFAULT_SIZE: Size = Size { accounts: 50_000, rate: 300, block_time: Duration::from_secs(1) };
+
+/// What to run.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The main job. Its seed also picks the faults' order, victims and timing.
+    pub job: demo::Options,
+    /// The faults. With none, a run has every kind, and a soak has restarts.
+    pub faults: Vec<Kind>,
+    /// The blocks over which to spread the migration, with the faults repeated throughout.
+    pub soak: Option<u64>,
+}
+
+/// Runs the main job in `dir` under faults, with `program` as the nodes. Dropping the future kills them.
+/// An error means that the load never started; whatever goes wrong later is in the outcome.
+pub async fn run(options: Options, program: &Path, dir: &Path) -> Result<Outcome> {
+    let mut stage = Stage::set(dir, &options.job, DEFAULT_SIZE).await?;
+    let mut route = Route::new(&options, &stage)?;
+    let rig = Rig::new(&stage, program, &route.kinds, &options).await?;
+    let processes = stage.start(program).await?;
+    rig.settle_in(&stage.devnet, &processes).await?;
+
+    let findings = Findings::default();
+    let report = stage.perform(processes, Some(route.first_pace()), async |scene| {
+        route.follow(&Cluster::new(scene, &rig, &findings)?).await
+    });
+    let report = report.await?;
+    Ok(findings.conclude(report, options.soak.is_some()))
+}

@@ -1,0 +1,144 @@
+//! Heals a fault, and watches the nodes come back: in time, and without a word before they have caught up.
+
+use super::{
+    Kind,
+    cluster::{Cluster, POLL},
+    strike::now_ms,
+};
+use crate::{record::Event, report::Check};
+use anyhow::Result;
+use futures::future::{join, join_all};
+use serde_json::json;
+use std::time::Instant;
+use stepwise_types::{
+    Height,
+    api::{Cause, Condition, NodeStatus},
+};
+use tokio::time::sleep;
+
+/// How one node came back.
+struct Return {
+    /// The block under way when it had caught up.
+    height: Height,
+    seconds: f64,
+    blocks: u64,
+}
+
+impl Cluster<'_> {
+    /// Heals a fault, and returns when the chain goes on and every node serves and votes.
+    pub async fn recover(&self, kind: Kind, victims: &[usize]) -> Result<()> {
+        let restarts = !kind.cuts_wires() && kind != Kind::Pause;
+        let floor = if restarts { self.held_by_any_quorum().await } else { 0 };
+        let (healed, healed_ms) = (Instant::now(), now_ms());
+        self.heal(kind, victims)?;
+
+        let resumed = async {
+            self.reach(|tip| tip.time_ms >= healed_ms).await;
+            healed.elapsed().as_secs_f64()
+        };
+        let returns = join_all((0..self.clients.len()).map(async |node| {
+            let is_victim = victims.contains(&node);
+            if is_victim && kind == Kind::Damage {
+                self.read_damaged_page(node).await;
+            }
+            self.watch_return(node, if is_victim { floor } else { 0 }, healed).await
+        }));
+        let what = format!("the nodes to recover from {}", kind.name());
+        let (resumed_seconds, returns) = self.expect(&what, join(resumed, returns)).await?;
+        self.record_absences(&returns);
+
+        let block_seconds = self.block_time.as_secs_f64();
+        let slowest =
+            victims.iter().map(|&node| &returns[node]).max_by(|a, b| a.seconds.total_cmp(&b.seconds));
+        self.findings.amend(|fault| {
+            fault.back_seconds = slowest.map(|node| node.seconds);
+            fault.finality_after_blocks = kind.stops_chain().then_some(resumed_seconds / block_seconds);
+            let replayed =
+                slowest.filter(|_| !kind.stops_chain() && !matches!(kind, Kind::Empty | Kind::Damage));
+            fault.catch_up_speed = replayed
+                .filter(|node| node.blocks > 0)
+                .map(|node| node.blocks as f64 * block_seconds / node.seconds);
+        });
+        let is_whole = async {
+            while !self
+                .statuses()
+                .await
+                .iter()
+                .all(|it| it.as_ref().is_some_and(|it| it.voting && self.is_level(it)))
+            {
+                sleep(POLL).await;
+            }
+        };
+        self.expect(&what, is_whole).await
+    }
+
+    /// A height that more than f running nodes hold. A restarted node hears of it from any quorum.
+    async fn held_by_any_quorum(&self) -> Height {
+        let mut heights: Vec<Height> =
+            self.statuses().await.iter().flatten().map(|it| it.applied_height).collect();
+        heights.sort_unstable();
+        heights.into_iter().rev().nth(self.tolerated()).unwrap_or(0)
+    }
+
+    fn is_level(&self, status: &NodeStatus) -> bool {
+        status.condition == Condition::Serving && status.applied_height + 1 >= self.tip().height
+    }
+
+    /// Waits until a node serves the tip. Below `floor` it must neither serve nor vote.
+    async fn watch_return(&self, node: usize, mut floor: Height, healed: Instant) -> Return {
+        let mut first = None;
+        loop {
+            if let Ok(status) = self.clients[node].node().await {
+                let height = status.applied_height;
+                if let Some((check, deed)) = too_soon(&status, floor) {
+                    let detail = format!(
+                        "node {node} {deed} at block {height}, though block {floor} was final before it started"
+                    );
+                    self.findings.fail(check, detail);
+                    floor = 0;
+                }
+                // A node that is opening its disk reports no height.
+                first = first.or((height > 0).then_some(height));
+                if self.is_level(&status) {
+                    let (seconds, blocks) =
+                        (healed.elapsed().as_secs_f64(), height.saturating_sub(first.unwrap_or(height)));
+                    return Return { height: self.tip().height + 1, seconds, blocks };
+                }
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Reads the damaged account until the node says that it has halted.
+    async fn read_damaged_page(&self, node: usize) {
+        let request = json!({"account": {"account": self.rig.quiet_account}}).to_string();
+        loop {
+            match self.clients[node].query(&request, 0).await {
+                Err(error) if error.is(Cause::Halted) => return,
+                Err(_) => sleep(POLL).await,
+                Ok(_) => {
+                    let detail =
+                        format!("node {node} answered {request} from a damaged page, and did not stop");
+                    return self.findings.fail(Check::Answers, detail);
+                }
+            }
+        }
+    }
+
+    /// Tells the judge which nodes the faults since the last recovery have kept away, and for how long.
+    fn record_absences(&self, returns: &[Return]) {
+        for (node, first) in self.findings.take_absences() {
+            self.scene.recorder.add(Event::Away { node, first, last: returns[node].height });
+        }
+    }
+}
+
+/// What a node does that it may not do below `floor`.
+fn too_soon(status: &NodeStatus, floor: Height) -> Option<(Check, &'static str)> {
+    match status {
+        _ if status.applied_height >= floor => None,
+        NodeStatus { condition: Condition::Serving, .. } => Some((Check::Answers, "served clients")),
+        NodeStatus { voting: true, .. } => Some((Check::Recovery, "voted")),
+        _ => None,
+    }
+}
