@@ -34,12 +34,6 @@ pub struct Tree {
 }
 
 impl Tree {
-    /// The value of `key`.
-    pub fn get(&self, range: Range, key: &[u8]) -> Result<Option<Bytes>> {
-        let page = self.top(range).as_ref().map_or(Ok(None), |top| top.page_for(range, key))?;
-        Ok(page.and_then(|page| Reader::new(&page).find(key).map(|value| page.slice_ref(value))))
-    }
-
     /// The items from `from` on, in key order. The iterator ends after a fault.
     pub fn items(
         &self,

@@ -7,6 +7,7 @@
 
 pub mod apply;
 pub mod difference;
+pub mod get;
 pub mod link;
 pub mod rewrite;
 pub mod splice;

@@ -87,6 +87,12 @@ proptest! {
                 assert_eq!(tree.nth(range, index as u64).unwrap(), Some((key.clone(), value.clone().into())));
             }
             assert_eq!(tree.nth(range, items.len() as u64).unwrap(), None);
+            let mut keys: Vec<_> = items.keys().filter(|_| random.random_bool(0.4)).cloned().collect();
+            keys.extend((0..100).map(|_| key(random)));
+            assert!(matches!(tree.get_many(range, &keys), Err(Fault::Misuse(_))));
+            keys.sort();
+            let expected: Vec<_> = keys.iter().map(|key| items.get(key).cloned().map(Into::into)).collect();
+            assert_eq!(tree.get_many(range, &keys).unwrap(), expected);
             for _ in 0..30 {
                 let mut probe = key(random);
                 probe.resize([probe.len(), random.random_range(0..200), 9000][random.random_range(0..3)], 0);
