@@ -262,10 +262,7 @@ impl RangeBuilder {
         let location = match subtree.body {
             Body::Written(location) => location,
             Body::Open(children) => {
-                let mut record =
-                    Vec::with_capacity(record::branch_size(children.iter().map(|child| &child.0)));
-                let children = children.iter().map(|(summary, location)| (summary, *location));
-                record::put_branch(&mut record, &subtree.summary.hash, children);
+                let record = record::branch(&subtree.summary.hash, &children);
                 sink.add(Stream::of(self.range, false, Heat::Cold), record)?
             }
         };

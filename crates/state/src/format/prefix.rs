@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::BufMut;
 use smallvec::SmallVec;
 
-use super::{MAX_KEY_BYTES, varint::take_array};
+use super::MAX_KEY_BYTES;
 
 const BITS_PER_BYTE: u16 = 9;
 
@@ -112,28 +112,11 @@ impl Prefix {
         out.put_slice(&self.lowest);
     }
 
-    /// How many bytes [`Self::put`] appends.
-    pub fn encoded_size(&self) -> usize {
-        3 + self.lowest.len()
-    }
-
-    /// Takes a prefix that this node wrote off the front of `input`.
+    /// A prefix that this node encoded, so that its fields need no check.
     #[inline]
-    pub fn take(input: &mut &[u8]) -> Option<Self> {
-        take_fields(input).map(|(lowest, bits)| Self { lowest: SmallVec::from_slice(lowest), bits })
+    pub fn from_fields(lowest: &[u8], bits: u16) -> Self {
+        Self { lowest: SmallVec::from_slice(lowest), bits }
     }
-
-    /// Like [`Self::take`], but only tells whether the prefix covers `key`.
-    #[inline]
-    pub fn take_and_test(input: &mut &[u8], key: &[u8]) -> Option<bool> {
-        take_fields(input).map(|(lowest, bits)| first_difference(lowest, key) >= bits)
-    }
-}
-
-#[inline]
-fn take_fields<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], u16)> {
-    let [low, high, length] = take_array(input)?;
-    Some((input.split_off(..usize::from(length))?, u16::from_le_bytes([low, high])))
 }
 
 impl BorshSerialize for Prefix {

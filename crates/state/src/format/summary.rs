@@ -42,21 +42,6 @@ impl Summary {
         varint::put(out, self.totals.bytes);
         out.put_slice(&self.hash.0);
     }
-
-    /// How many bytes [`Self::put`] appends.
-    pub fn encoded_size(&self) -> usize {
-        self.prefix.encoded_size() + varint::size(self.totals.items) + varint::size(self.totals.bytes) + 32
-    }
-
-    /// Takes a summary that this node wrote off the front of `input`.
-    #[inline]
-    pub fn take(input: &mut &[u8]) -> Option<Self> {
-        Some(Self {
-            prefix: Prefix::take(input)?,
-            totals: Totals { items: varint::take(input)?, bytes: varint::take(input)? },
-            hash: Hash(varint::take_array(input)?),
-        })
-    }
 }
 
 impl AsRef<Self> for Summary {

@@ -11,11 +11,6 @@ pub fn put(out: &mut impl BufMut, mut number: u64) {
     out.put_u8(number as u8);
 }
 
-/// How many bytes [`put`] appends.
-pub fn size(number: u64) -> usize {
-    (number | 1).ilog2() as usize / 7 + 1
-}
-
 /// Takes a number off the front of `input`.
 #[inline]
 pub fn take(input: &mut &[u8]) -> Option<u64> {

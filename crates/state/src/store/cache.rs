@@ -2,11 +2,10 @@
 
 use std::{collections::HashMap, hash::BuildHasherDefault};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHasher;
 
-use super::record::Location;
+use super::record::{Location, Record};
 
 const CAPACITY_BYTES: usize = 128 << 20;
 const SHARDS: usize = 32;
@@ -20,41 +19,42 @@ pub struct Cache {
     shards: [Mutex<Shard>; SHARDS],
 }
 
-type Generation = HashMap<Location, Bytes, BuildHasherDefault<FxHasher>>;
-
 /// When the young generation is full it becomes the old one. What was not used meanwhile is dropped.
 #[derive(Default)]
+#[repr(align(64))]
 struct Shard {
-    young: Generation,
+    /// Each record, and whether it is young.
+    records: HashMap<Location, (Record, bool), BuildHasherDefault<FxHasher>>,
     young_bytes: usize,
-    old: Generation,
 }
 
 impl Cache {
     /// The record at `location`, if it is held.
-    pub fn get(&self, location: Location) -> Option<Bytes> {
+    pub fn get(&self, location: Location) -> Option<Record> {
         let mut shard = self.shard(location).lock();
-        if let Some(record) = shard.young.get(&location) {
-            return Some(record.clone());
+        let (record, is_young) = shard.records.get_mut(&location)?;
+        let record = record.clone();
+        if !std::mem::replace(is_young, true) {
+            shard.grow(location);
         }
-        let record = shard.old.remove(&location)?;
-        shard.insert(location, record.clone());
         Some(record)
     }
 
     /// Holds a record, unless it would push out a large share of the others.
-    pub fn insert(&self, location: Location, record: Bytes) {
+    pub fn insert(&self, location: Location, record: Record) {
         if record.len() <= GENERATION_BYTES / 8 {
-            self.shard(location).lock().insert(location, record);
+            let mut shard = self.shard(location).lock();
+            if !matches!(shard.records.insert(location, (record, true)), Some((_, true))) {
+                shard.grow(location);
+            }
         }
     }
 
     /// Drops a record that the latest commit no longer uses.
     pub fn remove(&self, location: Location) {
         let mut shard = self.shard(location).lock();
-        match shard.young.remove(&location) {
-            Some(record) => shard.young_bytes -= record.len() + OVERHEAD_BYTES,
-            None => drop(shard.old.remove(&location)),
+        if let Some((_, true)) = shard.records.remove(&location) {
+            shard.young_bytes -= held_bytes(location);
         }
     }
 
@@ -64,15 +64,16 @@ impl Cache {
 }
 
 impl Shard {
-    fn insert(&mut self, location: Location, record: Bytes) {
-        let bytes = record.len() + OVERHEAD_BYTES;
-        if self.young_bytes + bytes > GENERATION_BYTES {
-            std::mem::swap(&mut self.young, &mut self.old);
-            self.young.clear();
+    /// Counts a record that has just become young.
+    fn grow(&mut self, location: Location) {
+        self.young_bytes += held_bytes(location);
+        if self.young_bytes > GENERATION_BYTES {
+            self.records.retain(|_, (_, is_young)| std::mem::take(is_young));
             self.young_bytes = 0;
         }
-        if self.young.insert(location, record).is_none() {
-            self.young_bytes += bytes;
-        }
     }
+}
+
+fn held_bytes(location: Location) -> usize {
+    location.size as usize + OVERHEAD_BYTES
 }

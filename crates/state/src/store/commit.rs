@@ -6,16 +6,15 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
 use rayon::prelude::*;
 
 use super::{
     Store,
     files::Files,
     manifest::Manifest,
-    record::{self, Location},
+    record::Location,
     segment::{self, Segments, Stream},
-    space::{Cleaning, PARALLEL_TIER, Tally},
+    space::{Cleaning, Tally},
 };
 use crate::{
     Fault, Range, Result, Tree,
@@ -28,6 +27,9 @@ use crate::{
 
 /// Fewer nodes than this are not worth handing to another thread.
 const PARALLEL_NODES: usize = 4096;
+
+/// The children of this many levels of branch records are listed in parallel.
+const PARALLEL_DEPTH: usize = 3;
 
 /// The nodes in memory with the sizes of their records: for each stream, lists that are in key order
 /// when put end to end.
@@ -48,7 +50,7 @@ impl Store {
             tops: written
                 .tops
                 .each_ref()
-                .map(|top| top.as_ref().map(|top| (top.summary.clone(), destination(top)))),
+                .map(|top| top.as_ref().map(|top| (top.summary.clone(), top_slot(top).destination()))),
             segments: segments.all.iter().map(|(&number, segment)| (number, segment.usage)).collect(),
             heads: segments.heads.clone(),
             next_segment: self.next_segment(),
@@ -104,7 +106,9 @@ impl Store {
     fn place_new_records(&self, segments: &mut Segments, tree: &Tree) -> Result<Vec<(Location, Arc<Slot>)>> {
         let mut unwritten = Unwritten::new();
         for range in Range::ALL {
-            list_unwritten(range, tree.top(range).as_slice(), &mut unwritten);
+            if let Some(top) = tree.top(range) {
+                list_unwritten(range, top_slot(top), 0, &mut unwritten);
+            }
         }
         let full_size = segment::full_size(Range::ALL.map(|range| tree.totals(range).bytes).iter().sum());
         let mut plan = Vec::with_capacity(unwritten.values().flatten().map(Vec::len).sum());
@@ -120,7 +124,7 @@ impl Store {
             segment.usage.live += run.iter().map(|(location, _)| location.size).sum::<u32>();
         }
         plan.par_iter().with_min_len(PARALLEL_NODES).for_each(|(location, slot)| {
-            slot.destination.set(*location).expect("a node is written once");
+            slot.planned.set(*location).expect("a node is written once");
         });
         Ok(plan)
     }
@@ -134,49 +138,43 @@ impl Store {
                 buffer.extend_from_slice(page);
                 is_hot.then(|| page.clone())
             }
-            Node::Branch(hash, children) => {
-                record::put_branch(
-                    buffer,
-                    hash,
-                    children.iter().map(|child| (&child.summary, destination(child))),
-                );
-                is_hot.then(|| Bytes::copy_from_slice(&buffer[start..]))
+            Node::Branch(hash, branch) => {
+                branch.put(buffer, hash);
+                is_hot.then(|| buffer[start..].into())
             }
             Node::Stored(_) => unreachable!("only one commit runs at a time"),
         };
-        if let Some((record, location)) = record.zip(slot.destination.get()) {
+        if let Some((record, location)) = record.zip(slot.planned.get()) {
             self.shared.cache.insert(*location, record);
         }
     }
 }
 
-/// Adds the nodes under `links` that are still in memory to `out`, children first.
-fn list_unwritten(range: Range, links: &[Link], out: &mut Unwritten) {
-    if links.len() > 1 && links.iter().any(|link| record::tier(range, link.summary.totals) >= PARALLEL_TIER) {
-        let lists = links.par_chunks(1).map(|link| {
-            let mut list = Unwritten::new();
-            list_unwritten(range, link, &mut list);
-            list
-        });
-        for (stream, lists) in lists.collect::<Vec<_>>().into_iter().flatten() {
-            out.entry(stream).or_default().extend(lists);
-        }
-        return;
-    }
-    for slot in links.iter().filter_map(Link::slot) {
-        let (size, is_page) = match &*slot.node() {
-            Node::Stored(_) => continue,
-            Node::Page(page) => (page.len(), true),
-            Node::Branch(_, children) => {
-                list_unwritten(range, children, out);
-                (record::branch_size(children.iter().map(|child| &child.summary)), false)
+/// Adds a node and those under it to `out` if they are still in memory, children first.
+fn list_unwritten(range: Range, slot: &Arc<Slot>, depth: usize, out: &mut Unwritten) {
+    let (size, is_page) = match &*slot.node() {
+        Node::Stored(_) => return,
+        Node::Page(page) => (page.len(), true),
+        Node::Branch(_, branch) if depth < PARALLEL_DEPTH => {
+            let lists = Vec::from_iter(branch.slots()).into_par_iter().map(|child| {
+                let mut list = Unwritten::new();
+                list_unwritten(range, child, depth + 1, &mut list);
+                list
+            });
+            for (stream, lists) in lists.collect::<Vec<_>>().into_iter().flatten() {
+                out.entry(stream).or_default().extend(lists);
             }
-        };
-        let lists = out.entry(Stream::of(range, is_page, slot.heat)).or_default();
-        match lists.last_mut() {
-            Some(list) => list.push((size, slot.clone())),
-            None => lists.push(vec![(size, slot.clone())]),
+            (branch.size(), false)
         }
+        Node::Branch(_, branch) => {
+            branch.slots().for_each(|child| list_unwritten(range, child, depth + 1, out));
+            (branch.size(), false)
+        }
+    };
+    let lists = out.entry(Stream::of(range, is_page, slot.heat)).or_default();
+    match lists.last_mut() {
+        Some(list) => list.push((size, slot.clone())),
+        None => lists.push(vec![(size, slot.clone())]),
     }
 }
 
@@ -185,11 +183,8 @@ pub fn miscounted() -> Fault {
     Fault::Damaged("the counts of live bytes do not match the tree".into())
 }
 
-/// Where a node is, or will be after this commit.
-fn destination(link: &Link) -> Location {
-    link.location()
-        .or_else(|| link.slot()?.destination.get().copied())
-        .expect("every node has a place by now")
+fn top_slot(top: &Link) -> &Arc<Slot> {
+    top.slot().expect("tops have slots")
 }
 
 /// Points the written nodes and the tree's tops at the new commit, which frees their memory.
@@ -199,6 +194,6 @@ fn settle(plan: Vec<(Location, Arc<Slot>)>, tree: &Tree, manifest: &Manifest, fi
         |files, (location, slot)| slot.settle(Stored { location, files: files.clone() }),
     );
     for (top, (_, location)) in tree.tops.iter().flatten().zip(manifest.tops.iter().flatten()) {
-        top.slot().expect("tops have slots").settle(Stored { location: *location, files: files.clone() });
+        top_slot(top).settle(Stored { location: *location, files: files.clone() });
     }
 }

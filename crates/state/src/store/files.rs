@@ -2,12 +2,11 @@
 
 use std::{io, sync::Arc};
 
-use bytes::Bytes;
 use stepwise_types::Hash;
 
 use super::{
     cache::Cache,
-    record::{self, Location},
+    record::{self, Location, Record},
     segment::file_name,
 };
 use crate::{DiskFile, Fault, Result, format::page, trie::link::Heat};
@@ -37,19 +36,24 @@ impl Files {
         Self::new(self.0.segments.clone(), Arc::default())
     }
 
+    /// Whether both are handles of one commit.
+    pub fn is_same_commit(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// A checked page. Bulk work would nearly always miss the cache, so it does not look there.
-    pub fn page(&self, location: Location, hash: &Hash, heat: Heat) -> Result<Bytes> {
+    pub fn page(&self, location: Location, hash: &Hash, heat: Heat) -> Result<Record> {
         let cached = (heat == Heat::Hot).then(|| self.0.cache.get(location)).flatten();
         cached.map_or_else(|| self.load(location, heat, |bytes| page::hash(bytes) == *hash), Ok)
     }
 
     /// A checked branch record.
-    pub fn branch(&self, location: Location, hash: &Hash, heat: Heat) -> Result<Bytes> {
+    pub fn branch(&self, location: Location, hash: &Hash, heat: Heat) -> Result<Record> {
         let cached = self.0.cache.get(location);
         cached.map_or_else(|| self.load(location, heat, |bytes| record::is_branch(bytes, hash)), Ok)
     }
 
-    fn load(&self, location: Location, heat: Heat, is_intact: impl Fn(&[u8]) -> bool) -> Result<Bytes> {
+    fn load(&self, location: Location, heat: Heat, is_intact: impl Fn(&[u8]) -> bool) -> Result<Record> {
         let record = self.read(location)?;
         if !is_intact(&record) {
             return Err(damaged(location, "does not match its hash"));
@@ -61,13 +65,14 @@ impl Files {
     }
 
     /// Reads bytes from disk, unchecked.
-    pub fn read(&self, location: Location) -> Result<Bytes> {
+    pub fn read(&self, location: Location) -> Result<Record> {
         let Ok(index) = self.0.segments.binary_search_by_key(&location.segment, |(number, _)| *number) else {
             return Err(damaged(location, "is in no file of this commit"));
         };
-        let mut bytes = vec![0; location.size as usize];
-        match self.0.segments[index].1.read_at(location.offset.into(), &mut bytes) {
-            Ok(()) => Ok(bytes.into()),
+        let mut record: Record = std::iter::repeat_n(0, location.size as usize).collect();
+        let bytes = Arc::get_mut(&mut record).expect("it is new");
+        match self.0.segments[index].1.read_at(location.offset.into(), bytes) {
+            Ok(()) => Ok(record),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 Err(damaged(location, "is cut short"))
             }

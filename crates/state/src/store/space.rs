@@ -11,14 +11,17 @@ use super::{cache::Cache, manifest::Manifest, record::tier, segment::Usage};
 use crate::{
     Range, Result,
     format::Prefix,
-    trie::link::{Heat, Link},
+    trie::{
+        branch::Branch,
+        link::{Heat, Link},
+    },
 };
 
 /// Dead bytes are left alone up to this percentage of the live ones.
 const TOLERATED_PERCENT: u64 = 15;
 
 /// Subtrees in this tier and above are worth a thread each.
-pub const PARALLEL_TIER: u32 = 3;
+const PARALLEL_TIER: u32 = 3;
 
 /// What the cleaner should do.
 #[derive(Clone, Default)]
@@ -111,25 +114,30 @@ impl<'a> Tally<'a> {
                 self.open(range, &widest.prefix, sides)?;
             }
         }
+        if large.is_empty() {
+            return Ok(());
+        }
         large.into_par_iter().try_for_each(|(widest, sides)| self.open(range, &widest.prefix, sides))
     }
 
     /// Counts the records that have the widest prefix here, and compares what is below them. A
     /// record's descendants all have narrower prefixes, so the other side cannot share these two.
     fn open(&self, range: Range, widest: &Prefix, mut sides: [&[Link]; 2]) -> Result<()> {
-        let mut children = [None, None];
-        for ((side, children), sign) in sides.iter_mut().zip(&mut children).zip([-1, 1]) {
+        let mut branches = [None, None];
+        for ((side, branch), sign) in sides.iter_mut().zip(&mut branches).zip([-1, 1]) {
             if let [link] = *side
                 && link.summary.prefix.contains(widest)
             {
                 *side = &[];
                 if !range.is_page(link.summary.totals) {
-                    *children = Some(link.children(Heat::Cold)?);
+                    *branch = Some(link.branch(Heat::Cold)?);
                 }
                 self.count(link, sign);
             }
         }
-        let [old, new] = [0, 1].map(|side| children[side].as_deref().map_or(sides[side], Vec::as_slice));
+        let children = differing_children(&branches);
+        let [old, new] =
+            [0, 1].map(|side| if branches[side].is_some() { &children[side] } else { sides[side] });
         if old.is_empty() && new.is_empty() { Ok(()) } else { self.compare(range, old, new) }
     }
 
@@ -141,6 +149,23 @@ impl<'a> Tally<'a> {
         match self.changes.binary_search_by_key(&location.segment, |(number, _)| *number) {
             Ok(index) => _ = self.changes[index].1.fetch_add(sign * i64::from(location.size), Relaxed),
             Err(_) => self.met_removed_segment.store(true, Relaxed),
+        }
+    }
+}
+
+/// The children of each branch, less those that both have in the same position.
+fn differing_children(branches: &[Option<Branch>; 2]) -> [Vec<Link>; 2] {
+    let [mut old, mut new] = branches.each_ref().map(|branch| branch.as_ref().map(Branch::children));
+    let mut links = [Vec::new(), Vec::new()];
+    loop {
+        match [old.as_mut().and_then(Iterator::next), new.as_mut().and_then(Iterator::next)] {
+            [None, None] => return links,
+            [Some(old), Some(new)] if old.is_same(&new) => {}
+            children => {
+                for (links, child) in links.iter_mut().zip(children) {
+                    links.extend(child.map(|child| child.link()));
+                }
+            }
         }
     }
 }

@@ -1,19 +1,18 @@
 //! Looking up keys.
 
 use bytes::Bytes;
+use rayon::prelude::*;
 
 use super::{Trie, link::Link};
 use crate::{Fault, Range, Result, Tree, format::page::Reader};
 
 /// Fewer keys than this are not worth handing to another thread.
-const PARALLEL_KEYS: usize = 32;
+const PARALLEL_KEYS: usize = 64;
 
 impl Tree {
     /// The value of `key`.
     pub fn get(&self, range: Range, key: &[u8]) -> Result<Option<Bytes>> {
-        let mut value = [None];
-        Trie::hot(range).get(self.top(range).as_slice(), &[key], &mut value)?;
-        Ok(value[0].take())
+        Ok(self.get_many(range, &[key])?.pop().flatten())
     }
 
     /// The value of each of the sorted `keys`, on all cores. It visits each record once.
@@ -23,40 +22,44 @@ impl Tree {
             return Err(Fault::Misuse("the keys to get must be sorted".into()));
         }
         let mut values = vec![None; keys.len()];
-        Trie::hot(range).get(self.top(range).as_slice(), &keys, &mut values)?;
+        if let Some(top) = self.top(range) {
+            Trie::hot(range).get(top, &keys, &mut values)?;
+        }
         Ok(values)
     }
 }
 
 impl Trie {
-    /// Fills in the values of those `keys` that are under `links`.
-    fn get(self, links: &[Link], keys: &[&[u8]], values: &mut [Option<Bytes>]) -> Result<()> {
-        match links {
-            _ if links.is_empty() || keys.is_empty() => Ok(()),
-            [link] if keys.len() > 1 && !self.is_page(link) => {
-                self.get(&link.children(self.heat)?, keys, values)
+    /// Fills in the values of those `keys` that are under `link`.
+    fn get(self, link: &Link, mut keys: &[&[u8]], mut values: &mut [Option<Bytes>]) -> Result<()> {
+        if self.is_page(link) {
+            let page = link.page(self.heat)?;
+            for (key, value) in keys.iter().zip(values) {
+                *value = Reader::new(&page).find(key).map(Bytes::copy_from_slice);
             }
-            [link] => {
-                let Some(page) = link.page_for(self.range, keys[0])? else { return Ok(()) };
-                for (key, value) in keys.iter().zip(values) {
-                    *value = Reader::new(&page).find(key).map(|value| page.slice_ref(value));
-                }
-                Ok(())
+            return Ok(());
+        }
+        let is_parallel = keys.len() >= PARALLEL_KEYS;
+        let mut shares = Vec::new();
+        let branch = link.branch(self.heat)?;
+        for child in branch.children() {
+            let absent = keys.iter().take_while(|key| child.encoded.is_above(key)).count();
+            let end = absent + keys[absent..].iter().take_while(|key| child.encoded.covers(key)).count();
+            let share;
+            (share, values) = std::mem::take(&mut values).split_at_mut(end);
+            if end > absent && is_parallel {
+                shares.push((child.link(), &keys[absent..end], &mut share[absent..]));
+            } else if end > absent {
+                self.get(&child.link(), &keys[absent..end], &mut share[absent..])?;
             }
-            _ => {
-                let links = links.split_at(links.len() / 2);
-                let middle = keys.partition_point(|key| *key < links.1[0].summary.prefix.lowest());
-                let (keys, values) = (keys.split_at(middle), values.split_at_mut(middle));
-                if keys.0.len().min(keys.1.len()) < PARALLEL_KEYS {
-                    self.get(links.0, keys.0, values.0)?;
-                    return self.get(links.1, keys.1, values.1);
-                }
-                let (left, right) = rayon::join(
-                    || self.get(links.0, keys.0, values.0),
-                    || self.get(links.1, keys.1, values.1),
-                );
-                left.and(right)
+            keys = &keys[end..];
+            if keys.is_empty() {
+                break;
             }
         }
+        if shares.is_empty() {
+            return Ok(());
+        }
+        shares.into_par_iter().try_for_each(|(child, keys, values)| self.get(&child, keys, values))
     }
 }

@@ -2,18 +2,24 @@
 
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use parking_lot::{RwLock, RwLockReadGuard};
 use stepwise_types::Hash;
 
+use super::branch::Branch;
 use crate::{
-    Range, Result,
+    Result,
     format::Summary,
     store::{
         files::Files,
-        record::{self, Location},
+        record::{Location, Record},
     },
 };
+
+/// A subtree of at most this size is not shared out among threads.
+const ONE_THREAD_BYTES: u64 = 16 << 10;
+
+/// Few branches have more children.
+const USUAL_CHILDREN: usize = 20;
 
 /// How soon a record is likely to be used and replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,12 +35,16 @@ pub enum Heat {
 pub struct Link {
     /// What its parent's hash covers.
     pub summary: Summary,
-    place: Place,
+    /// Where its top node is.
+    pub place: Place,
 }
 
+/// Where a node is.
 #[derive(Clone)]
-enum Place {
+pub enum Place {
+    /// On disk.
     Stored(Stored),
+    /// In memory, until a commit writes it.
     Shared(Arc<Slot>),
 }
 
@@ -44,17 +54,16 @@ pub struct Slot {
     /// Which segments it should be written to.
     pub heat: Heat,
     /// Where the commit that is under way will put it.
-    pub destination: OnceLock<Location>,
+    pub planned: OnceLock<Location>,
     node: RwLock<Node>,
 }
 
 /// What a link leads to at this moment.
-#[derive(Clone)]
 pub enum Node {
     /// A page that has not been written.
-    Page(Bytes),
-    /// A branch that has not been written, as its hash and its children in key order.
-    Branch(Hash, Arc<Vec<Link>>),
+    Page(Record),
+    /// A branch that has not been written, with its hash.
+    Branch(Hash, Branch),
     /// Either kind, on disk.
     Stored(Stored),
 }
@@ -64,7 +73,7 @@ pub enum Node {
 pub struct Stored {
     /// Where the record is.
     pub location: Location,
-    /// The commit that it was reached from. The children of each branch that is read get a copy of
+    /// The commit that it was reached from. The children of each large branch get a copy of
     /// their own, so that threads do not fight over one reference count.
     pub files: Arc<Files>,
 }
@@ -72,8 +81,7 @@ pub struct Stored {
 impl Link {
     /// A link that a commit can redirect.
     pub fn shared(summary: Summary, node: Node, heat: Heat) -> Self {
-        let slot = Slot { heat, destination: OnceLock::new(), node: RwLock::new(node) };
-        Self { summary, place: Place::Shared(Arc::new(slot)) }
+        Self { summary, place: Place::Shared(Slot::new(node, heat)) }
     }
 
     /// Makes this the top of a tree. Each commit points the top at its own files, so that a range
@@ -82,14 +90,6 @@ impl Link {
         match self.place {
             Place::Stored(stored) => Self::shared(self.summary, Node::Stored(stored), Heat::Hot),
             Place::Shared(_) => self,
-        }
-    }
-
-    /// The node behind this link.
-    fn node(&self) -> Node {
-        match &self.place {
-            Place::Stored(stored) => Node::Stored(stored.clone()),
-            Place::Shared(slot) => slot.node.read().clone(),
         }
     }
 
@@ -105,60 +105,47 @@ impl Link {
     pub fn location(&self) -> Option<Location> {
         match &self.place {
             Place::Stored(stored) => Some(stored.location),
-            Place::Shared(slot) => match &*slot.node.read() {
-                Node::Stored(stored) => Some(stored.location),
-                Node::Page(_) | Node::Branch(..) => None,
-            },
+            Place::Shared(slot) => slot.location(),
         }
     }
 
     /// The bytes of a page.
-    pub fn page(&self, heat: Heat) -> Result<Bytes> {
-        match self.node() {
-            Node::Page(page) => Ok(page),
-            Node::Stored(Stored { location, files }) => files.page(location, &self.summary.hash, heat),
-            Node::Branch(..) => unreachable!("a subtree of page size is a page"),
-        }
+    pub fn page(&self, heat: Heat) -> Result<Record> {
+        let read = |stored: &Stored| stored.files.page(stored.location, &self.summary.hash, heat);
+        self.open(read, |node| if let Node::Page(page) = node { Some(page) } else { None })
+    }
+
+    /// The branch at the top of a subtree that is no page.
+    pub fn branch(&self, heat: Heat) -> Result<Branch> {
+        let read = |Stored { location, files }: &Stored| {
+            let record = files.branch(*location, &self.summary.hash, heat)?;
+            let is_large = self.summary.totals.bytes > ONE_THREAD_BYTES;
+            Ok(Branch::stored(record, if is_large { Arc::new(Files::clone(files)) } else { files.clone() }))
+        };
+        self.open(read, |node| if let Node::Branch(_, branch) = node { Some(branch) } else { None })
     }
 
     /// The children of a branch, in key order.
-    pub fn children(&self, heat: Heat) -> Result<Arc<Vec<Self>>> {
-        match self.node() {
-            Node::Branch(_, children) => Ok(children),
-            Node::Stored(Stored { location, files }) => {
-                let record = files.branch(location, &self.summary.hash, heat)?;
-                let files = Arc::new(Files::clone(&files));
-                let mut children = Vec::with_capacity(record.len() / record::LEAST_CHILD_BYTES);
-                for (summary, location) in record::children(&record) {
-                    children.push(Self {
-                        summary,
-                        place: Place::Stored(Stored { location, files: files.clone() }),
-                    });
-                }
-                Ok(Arc::new(children))
-            }
-            Node::Page(_) => unreachable!("a subtree above page size is a branch"),
-        }
+    pub fn children(&self, heat: Heat) -> Result<Vec<Self>> {
+        let mut children = Vec::with_capacity(USUAL_CHILDREN);
+        children.extend(self.branch(heat)?.children().map(|child| child.link()));
+        Ok(children)
     }
 
-    /// The one page below this link that could hold `key`.
-    pub fn page_for(&self, range: Range, key: &[u8]) -> Result<Option<Bytes>> {
-        let Stored { mut location, files } = match self.node() {
-            Node::Page(page) => return Ok(Some(page)),
-            Node::Branch(_, children) => {
-                let child = children.iter().find(|child| child.summary.prefix.covers(key));
-                return child.map_or(Ok(None), |child| child.page_for(range, key));
-            }
-            Node::Stored(stored) => stored,
+    /// The node from disk or from memory. No lock is held while it is read.
+    fn open<T: Clone>(
+        &self,
+        read: impl Fn(&Stored) -> Result<T>,
+        unwritten: impl Fn(&Node) -> Option<&T>,
+    ) -> Result<T> {
+        let stored = match &self.place {
+            Place::Stored(stored) => return read(stored),
+            Place::Shared(slot) => match &*slot.node() {
+                Node::Stored(stored) => stored.clone(),
+                node => return Ok(unwritten(node).expect("a subtree's size decides its kind").clone()),
+            },
         };
-        let Summary { mut hash, mut totals, .. } = self.summary;
-        while !range.is_page(totals) {
-            let Some(child) = record::child_covering(&files.branch(location, &hash, Heat::Hot)?, key) else {
-                return Ok(None);
-            };
-            (Summary { hash, totals, .. }, location) = child;
-        }
-        files.page(location, &hash, Heat::Hot).map(Some)
+        read(&stored)
     }
 }
 
@@ -169,6 +156,24 @@ impl AsRef<Summary> for Link {
 }
 
 impl Slot {
+    /// A slot that no commit has planned for.
+    pub fn new(node: Node, heat: Heat) -> Arc<Self> {
+        Arc::new(Self { heat, planned: OnceLock::new(), node: RwLock::new(node) })
+    }
+
+    /// Where the node is on disk, if it has been committed.
+    pub fn location(&self) -> Option<Location> {
+        match &*self.node() {
+            Node::Stored(stored) => Some(stored.location),
+            Node::Page(_) | Node::Branch(..) => None,
+        }
+    }
+
+    /// Where the node is, or will be after the commit that is under way.
+    pub fn destination(&self) -> Location {
+        self.location().or_else(|| self.planned.get().copied()).expect("every node has a place by now")
+    }
+
     /// The node as it is now.
     pub fn node(&self) -> RwLockReadGuard<'_, Node> {
         self.node.read()

@@ -6,6 +6,7 @@
 //! merging are written once, and no edit can make the root depend on history.
 
 pub mod apply;
+pub mod branch;
 pub mod difference;
 pub mod get;
 pub mod link;
@@ -21,6 +22,7 @@ use crate::{
     format::{Range, Summary, Totals, bit_at, first_difference, halves, page::Batch},
     store::record::tier,
 };
+use branch::BranchWriter;
 use link::{Heat, Link, Node};
 
 /// Less than this is not worth handing to another thread.
@@ -97,23 +99,27 @@ impl Trie {
             }
             return Ok(self.page(&batch, 0..batch.len()));
         }
-        let mut children = Vec::with_capacity(pieces.len().min(32));
+        let mut children = BranchWriter::new();
         let summary = self.gather(pieces, tier(self.range, totals), &mut children)?;
-        let node = Node::Branch(summary.hash, children.into());
+        let node = Node::Branch(summary.hash, children.finish());
         Ok(Link::shared(summary, node, self.heat))
     }
 
     /// Hashes the levels above `pieces` that are in one tier, and lists the subtrees below them.
-    fn gather(self, pieces: &[Link], record_tier: u32, children: &mut Vec<Link>) -> Result<Summary> {
-        if tier(self.range, totals(pieces)) < record_tier {
-            let child = self.join_some(pieces)?;
-            let summary = child.summary.clone();
-            children.push(child);
-            return Ok(summary);
-        }
+    fn gather(self, pieces: &[Link], record_tier: u32, children: &mut BranchWriter) -> Result<Summary> {
+        let is_below = tier(self.range, totals(pieces)) < record_tier;
         if let [piece] = pieces {
-            children.extend_from_slice(&piece.children(self.heat)?);
+            if is_below {
+                children.push(piece);
+            } else {
+                piece.children(self.heat)?.iter().for_each(|child| children.push(child));
+            }
             return Ok(piece.summary.clone());
+        }
+        if is_below {
+            let child = self.join_some(pieces)?;
+            children.push(&child);
+            return Ok(child.summary);
         }
         let (left, right) = halves(pieces);
         let left = self.gather(left, record_tier, children)?;

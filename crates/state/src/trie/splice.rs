@@ -1,7 +1,5 @@
 //! Taking out and putting in whole subtrees.
 
-use std::sync::Arc;
-
 use super::{Trie, link::Link};
 use crate::{
     Result,
@@ -30,7 +28,7 @@ impl Trie {
                         batch.push_page(&wider.page(self.heat)?, |key| prefix.covers(key));
                         return self.build(&batch);
                     }
-                    links = wider.children(self.heat)?.to_vec();
+                    links = wider.children(self.heat)?;
                 }
                 _ => return self.join(&links),
             }
@@ -65,7 +63,7 @@ impl Trie {
     /// A branch's children, or a page's items as one page each.
     fn take_apart(self, link: &Link) -> Result<Vec<Link>> {
         if !self.is_page(link) {
-            return link.children(self.heat).map(Arc::unwrap_or_clone);
+            return link.children(self.heat);
         }
         let mut batch = Batch::default();
         batch.push_page(&link.page(self.heat)?, |_| true);

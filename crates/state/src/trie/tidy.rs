@@ -15,7 +15,7 @@ use rayon::prelude::*;
 
 use super::{
     Trie,
-    link::{Link, Node},
+    link::{Link, Node, Place, Slot},
     splice::Graft,
 };
 use crate::{Range, Result, Tree};
@@ -114,23 +114,27 @@ impl<F: Fn(u32) -> bool> Mover<F> {
 
     /// An equal subtree with no record in those segments, or `None` if `link` already is one.
     pub fn evacuate(&self, trie: Trie, link: &Link) -> Result<Option<Link>> {
+        let slot = self.moved(trie, link)?;
+        Ok(slot.map(|slot| Link { summary: link.summary.clone(), place: Place::Shared(slot) }))
+    }
+
+    fn moved(&self, trie: Trie, link: &Link) -> Result<Option<Arc<Slot>>> {
         let location = link.location();
-        let mut must_move = location.is_some_and(|location| (self.is_leaving)(location.segment));
+        let must_move = location.is_some_and(|location| (self.is_leaving)(location.segment));
         let node = if trie.is_page(link) {
             must_move.then(|| link.page(trie.heat)).transpose()?.map(Node::Page)
         } else {
-            let mut children = Arc::unwrap_or_clone(link.children(trie.heat)?);
-            for child in &mut children {
-                if let Some(moved) = self.evacuate(trie, child)? {
-                    *child = moved;
-                    must_move = true;
-                }
-            }
-            must_move.then(|| Node::Branch(link.summary.hash, children.into()))
+            let branch = link.branch(trie.heat)?;
+            let changed = branch.with_moved(|child| {
+                let stays = trie.range.is_page(child.encoded.totals)
+                    && child.location().is_some_and(|location| !(self.is_leaving)(location.segment));
+                if stays { Ok(None) } else { self.moved(trie, &child.link()) }
+            })?;
+            changed.or(must_move.then_some(branch)).map(|branch| Node::Branch(link.summary.hash, branch))
         };
         Ok(node.map(|node| {
             self.moved_bytes.fetch_add(location.map_or(0, |location| location.size.into()), Relaxed);
-            Link::shared(link.summary.clone(), node, trie.heat)
+            Slot::new(node, trie.heat)
         }))
     }
 

@@ -1,11 +1,11 @@
 //! Going through a trie in key order, without filling the cache.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 
 use super::{Trie, link::Link};
-use crate::{Range, Result, format::page::Reader};
+use crate::{Range, Result, format::page::Reader, store::record::Record};
 
 /// Hands out the subtrees of a trie in key order, from the one that may hold a given key.
 pub struct Walk {
@@ -35,7 +35,7 @@ impl Walk {
     /// Replaces the next subtree with its children. Returns false if it has none.
     pub fn descend(&mut self) -> Result<bool> {
         let Some(branch) = self.peek().filter(|link| !self.trie.is_page(link)) else { return Ok(false) };
-        let children = Arc::unwrap_or_clone(branch.children(self.trie.heat)?);
+        let children = branch.children(self.trie.heat)?;
         self.skip();
         self.ahead
             .extend(children.into_iter().rev().filter(|child| !child.summary.prefix.is_below(&self.from)));
@@ -49,7 +49,7 @@ impl Walk {
     }
 
     /// The bytes of the next page.
-    pub fn next_page(&mut self) -> Result<Option<Bytes>> {
+    pub fn next_page(&mut self) -> Result<Option<Record>> {
         self.next_subtree(0)?.map(|link| link.page(self.trie.heat)).transpose()
     }
 }
@@ -72,6 +72,7 @@ impl Items {
     pub fn fill(&mut self) -> Result<()> {
         while self.open.is_empty() {
             let Some(page) = self.walk.next_page().inspect_err(|_| self.walk.ahead.clear())? else { break };
+            let page = Bytes::from_owner(page);
             let mut reader = Reader::new(&page);
             while let Some((key, value)) = reader.next_item() {
                 if key >= &self.walk.from[..] {
