@@ -22,7 +22,8 @@ impl Runtimes {
         Ok(self.0.lock().entry(hash).or_insert(runtime).clone())
     }
 
-    pub(crate) fn get(&self, hash: &Hash) -> Option<Runtime> {
+    /// The module with this hash, if it has been compiled.
+    pub fn get(&self, hash: &Hash) -> Option<Runtime> {
         self.0.lock().get(hash).cloned()
     }
 }

@@ -191,6 +191,18 @@ impl State {
         self.compiled(&self.system.code_hash)
     }
 
+    /// Compiles every module that the coming blocks may run, so that none of them has to.
+    pub fn compile_ahead(&self) -> Result<(), Fault> {
+        self.runtime()?;
+        self.conversion()?;
+        let pending = self.system.pending.as_ref().filter(|pending| pending.code_stored);
+        match pending.map(|pending| self.compiled(&pending.upgrade.code_hash)) {
+            // Code that does not compile is for the trial to report. It may never be enacted.
+            None | Some(Ok(_) | Err(Fault::Vm(_))) => Ok(()),
+            Some(Err(fault)) => Err(fault),
+        }
+    }
+
     /// The enacted conversion, while a migration is open.
     pub fn conversion(&self) -> Result<Option<Conversion>, Fault> {
         self.system.open_migration().map(|migration| self.conversion_of(migration)).transpose()

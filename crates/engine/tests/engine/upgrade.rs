@@ -2,7 +2,7 @@
 
 use crate::chain::*;
 use serde_json::json;
-use stepwise_engine::{Ending, MessageError};
+use stepwise_engine::{Ending, MessageError, Runtimes, State};
 use stepwise_types::{
     Hash, Outcome, Phase, SecretKey,
     governance::{Action, Ceiling, Message, Motion, Readiness, Upgrade},
@@ -172,4 +172,17 @@ fn a_second_currency_works_mid_migration_and_in_the_offline_reference() {
     assert_eq!((chain.balance("a1"), chain.balance("a2")), (1000, 1000));
     assert_eq!(chain.sweep(), Phase::Finished);
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
+}
+
+#[test]
+fn a_node_that_starts_just_before_the_enactment_leaves_no_compiling_to_that_block() {
+    let mut chain = Chain::new(&accounts(3, 1));
+    chain.prepare("marrow-v2");
+    let window = chain.history.iter().map(|(block, receipts, _)| (block.header.height, receipts.clone()));
+    let (runtimes, hash) = (Runtimes::default(), Hash::of(&code("marrow-v2")));
+    let state =
+        State::open(runtimes.clone(), chain.store.latest().0, chain.state.header().clone(), window).unwrap();
+    assert!(runtimes.get(&hash).is_none());
+    state.compile_ahead().unwrap();
+    assert!(runtimes.get(&hash).is_some());
 }

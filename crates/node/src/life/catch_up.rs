@@ -56,8 +56,7 @@ impl Node {
 
     /// Continues from a state that this process did not reach block by block.
     fn install(&self, data: &Data, state: State) -> Result<()> {
-        state.runtime()?;
-        state.conversion()?;
+        state.compile_ahead()?;
         let outcomes = self.read_outcomes(data, state.height())?;
         let mut forks = self.forks.lock();
         forks.reset(Some(state.clone()));
