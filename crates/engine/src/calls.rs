@@ -11,7 +11,7 @@ use stepwise_types::Outcome;
 use stepwise_vm::{Instance, Place, Runtime, Signer, Stop};
 
 /// Calls that are prepared together. It bounds the work between two checks of weight or time.
-pub(crate) const BATCH: usize = 1024;
+pub(crate) const BATCH: usize = 4096;
 
 /// The calls of one block, on top of its stored accounts.
 pub(crate) struct Calls<'a> {

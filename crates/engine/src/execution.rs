@@ -9,6 +9,7 @@ use crate::{
     records::{self, Changes},
     sweep::Stage,
 };
+use foldhash::fast::RandomState;
 use rayon::prelude::*;
 use std::collections::HashSet;
 use stepwise_state::Range;
@@ -46,7 +47,7 @@ pub(crate) struct Execution<'a> {
     messages: usize,
     message_bytes: usize,
     transaction_bytes: usize,
-    ids: HashSet<Hash>,
+    ids: HashSet<Hash, RandomState>,
     receipts: Vec<Receipt>,
 }
 
@@ -67,7 +68,7 @@ impl<'a> Execution<'a> {
             messages: 0,
             message_bytes: 0,
             transaction_bytes: 0,
-            ids: HashSet::new(),
+            ids: HashSet::default(),
             receipts: Vec::new(),
         })
     }
@@ -104,16 +105,16 @@ impl<'a> Execution<'a> {
     ) -> Result<Vec<(Hash, Fate)>, Fault> {
         assert!(batch.len() <= BATCH);
         let parent = self.parent;
-        let checked = (batch.par_iter().with_min_len(64))
+        let checked: Vec<_> = (batch.par_iter().with_min_len(64))
             .map(|transaction| {
                 let id = transaction.id(parent.chain_id());
-                let fate = match parent.check_envelope(transaction)? {
+                let fate = match parent.check_envelope(transaction) {
                     Ok(()) if parent.has_run(&id, transaction.expires) => Err(LeftOut::Repeated),
                     checked => checked.map_err(LeftOut::Rejected),
                 };
-                Ok((id, fate))
+                (id, fate)
             })
-            .collect::<Result<Vec<_>, Fault>>()?;
+            .collect();
         let runnable = batch.iter().zip(&checked).filter(|(_, (_, fate))| fate.is_ok());
         let calls: Vec<_> = runnable.map(|(transaction, _)| transaction.call.as_str()).collect();
         let mut prepared = self.calls.prepare(&calls)?.into_iter();
@@ -188,7 +189,7 @@ impl<'a> Execution<'a> {
             weight: self.sweep_weight + calls_weight,
             migration: system.progress(),
         };
-        let state = parent.child(tree, header, system, &receipts);
+        let state = parent.child(tree, header, system, &receipts)?;
         Ok(Applied { state, receipts, sweep_weight: self.sweep_weight })
     }
 }

@@ -9,6 +9,7 @@ use crate::{
     weight,
 };
 use bytes::Bytes;
+use foldhash::fast::RandomState;
 use rayon::prelude::*;
 use std::{
     collections::{BTreeSet, HashMap},
@@ -17,6 +18,9 @@ use std::{
 use stepwise_state::{Range, Tree};
 use stepwise_types::{Hash, Layout};
 use stepwise_vm::{Abort, Place};
+
+/// Fewer items than this are not worth handing to another thread.
+const PARALLEL_ITEMS: usize = 64;
 
 /// Stored accounts, and the means to bring them to the current layout.
 #[derive(Clone, Copy)]
@@ -38,8 +42,7 @@ pub(crate) enum Halted {
 /// The items that a block has touched.
 pub(crate) struct Ledger<'a> {
     stored: Stored<'a>,
-    converter: Option<Converter>,
-    accounts: HashMap<String, Account>,
+    accounts: HashMap<String, Account, RandomState>,
     slots: Vec<Slot>,
     /// The slots that the current call was the first to touch.
     first_touched: Vec<usize>,
@@ -48,17 +51,20 @@ pub(crate) struct Ledger<'a> {
     halted: Option<Halted>,
 }
 
+#[derive(Default)]
 struct Account {
     key: Hash,
     generation: Generation,
     header: usize,
-    entries: HashMap<Vec<u8>, usize>,
+    entries: HashMap<Vec<u8>, usize, RandomState>,
     written_entries: BTreeSet<Vec<u8>>,
 }
 
 #[derive(Default)]
 struct Slot {
     body: Option<Bytes>,
+    /// Of a header: which entries are its account's.
+    generation: Generation,
     /// Whether the stored item has the old layout.
     is_old: bool,
     /// Whether it is old and no conversion succeeds on it.
@@ -76,30 +82,14 @@ pub(crate) struct Written {
 }
 
 impl Stored<'_> {
-    fn account(
-        &self,
-        id: &str,
-        converter: &mut Option<Converter>,
-    ) -> Result<(Hash, Generation, Slot), Fault> {
-        let key = item::account_key(id);
-        let Some(value) = self.tree.get(Range::Headers, &key.0)? else {
-            return Ok((key, 0, Slot { load_weight: weight::RANDOM_READ, ..Slot::default() }));
-        };
-        let (_, generation) = Item::parse(Range::Headers, &key.0, &value)?.account()?;
-        Ok((key, generation, self.slot(Range::Headers, &key.0, value, converter)?))
-    }
-
-    fn entry(
-        &self,
-        account: &Account,
-        sub_key: &[u8],
-        converter: &mut Option<Converter>,
-    ) -> Result<Slot, Fault> {
-        let key = item::entry_key(&account.key, account.generation, sub_key);
-        match self.tree.get(Range::Entries, &key)? {
-            Some(value) => self.slot(Range::Entries, &key, value, converter),
+    /// Reads and converts the items under sorted `keys`, on all cores.
+    fn load(&self, range: Range, keys: &[impl AsRef<[u8]> + Sync]) -> Result<Vec<Slot>, Fault> {
+        let items = keys.par_iter().zip(self.tree.get_many(range, keys)?).with_min_len(PARALLEL_ITEMS);
+        let load = |converter: &mut _, (key, value): (&_, _)| match value {
+            Some(value) => self.slot(range, AsRef::as_ref(key), value, converter),
             None => Ok(Slot { load_weight: weight::RANDOM_READ, ..Slot::default() }),
-        }
+        };
+        items.map_init(|| None, load).collect()
     }
 
     fn slot(
@@ -111,8 +101,14 @@ impl Stored<'_> {
     ) -> Result<Slot, Fault> {
         let item = Item::parse(range, key, &value)?;
         let load_weight = weight::RANDOM_READ + weight::of_bytes(value.len());
+        let generation = if item.entry.is_none() { item.account()?.1 } else { 0 };
         if item.layout == self.layout {
-            return Ok(Slot { body: Some(value.slice_ref(item.body)), load_weight, ..Slot::default() });
+            return Ok(Slot {
+                body: Some(value.slice_ref(item.body)),
+                generation,
+                load_weight,
+                ..Slot::default()
+            });
         }
         let converter = match (converter, self.conversion) {
             (Some(converter), _) => converter,
@@ -125,7 +121,7 @@ impl Stored<'_> {
         let is_parked = converted.failure.is_some();
         let body = if is_parked { None } else { Some(new.slice_ref(Item::parse(range, key, &new)?.body)) };
         let load_weight = load_weight + converted.weight.min(self.step_weight);
-        Ok(Slot { body, is_old: true, is_parked, load_weight, ..Slot::default() })
+        Ok(Slot { body, generation, is_old: true, is_parked, load_weight, ..Slot::default() })
     }
 }
 
@@ -133,8 +129,7 @@ impl<'a> Ledger<'a> {
     pub fn new(stored: Stored<'a>) -> Self {
         Self {
             stored,
-            converter: None,
-            accounts: HashMap::new(),
+            accounts: HashMap::default(),
             slots: Vec::new(),
             first_touched: Vec::new(),
             weight: 0,
@@ -144,30 +139,8 @@ impl<'a> Ledger<'a> {
 
     /// Reads and converts `places` on all cores.
     pub fn prefetch<'p>(&mut self, places: impl Iterator<Item = &'p Place> + Clone) -> Result<(), Fault> {
-        let stored = self.stored;
-        let ids = places.clone().map(|place| place.account.as_str());
-        let ids: BTreeSet<_> = ids.filter(|id| !self.accounts.contains_key(*id)).collect();
-        let loaded = (Vec::from_iter(ids).into_par_iter())
-            .map_init(|| None, |converter, id| Ok((id, stored.account(id, converter)?)))
-            .collect::<Result<Vec<_>, Fault>>()?;
-        for (id, account) in loaded {
-            self.add_account(id, account);
-        }
-
-        let entries = places.filter_map(|place| Some((place.account.as_str(), place.entry.as_deref()?)));
-        let entries: BTreeSet<_> =
-            entries.filter(|(id, key)| !self.accounts[*id].entries.contains_key(*key)).collect();
-        let accounts = &self.accounts;
-        let loaded = (Vec::from_iter(entries).into_par_iter())
-            .map_init(
-                || None,
-                |converter, (id, key)| Ok((id, key, stored.entry(&accounts[id], key, converter)?)),
-            )
-            .collect::<Result<Vec<_>, Fault>>()?;
-        for (id, key, slot) in loaded {
-            self.add_entry(id, key, slot);
-        }
-        Ok(())
+        self.load_headers(places.clone().map(|place| place.account.as_str()))?;
+        self.load_entries(places.filter_map(|place| Some((place.account.as_str(), place.entry.as_deref()?))))
     }
 
     /// Charges the current call for `place`, and gives its slot.
@@ -254,26 +227,19 @@ impl<'a> Ledger<'a> {
     }
 
     fn touch_header(&mut self, id: &str) -> Result<usize, Fault> {
-        let index = match self.accounts.get(id) {
-            Some(account) => account.header,
-            None => {
-                let account = self.stored.account(id, &mut self.converter)?;
-                self.add_account(id, account)
-            }
+        let Some(account) = self.accounts.get(id) else {
+            self.load_headers([id].into_iter())?;
+            return self.touch_header(id);
         };
-        Ok(self.charge(index))
+        Ok(self.charge(account.header))
     }
 
     fn touch_entry(&mut self, id: &str, sub_key: &[u8]) -> Result<usize, Fault> {
-        let account = &self.accounts[id];
-        let index = match account.entries.get(sub_key) {
-            Some(index) => *index,
-            None => {
-                let slot = self.stored.entry(account, sub_key, &mut self.converter)?;
-                self.add_entry(id, sub_key, slot)
-            }
+        let Some(index) = self.accounts[id].entries.get(sub_key) else {
+            self.load_entries([(id, sub_key)].into_iter())?;
+            return self.touch_entry(id, sub_key);
         };
-        Ok(self.charge(index))
+        Ok(self.charge(*index))
     }
 
     fn charge(&mut self, index: usize) -> usize {
@@ -286,20 +252,34 @@ impl<'a> Ledger<'a> {
         index
     }
 
-    fn add_account(&mut self, id: &str, (key, generation, slot): (Hash, Generation, Slot)) -> usize {
-        let header = self.slots.len();
-        self.slots.push(slot);
-        let account =
-            Account { key, generation, header, entries: HashMap::new(), written_entries: BTreeSet::new() };
-        self.accounts.insert(id.to_owned(), account);
-        header
+    fn load_headers<'p>(&mut self, ids: impl Iterator<Item = &'p str>) -> Result<(), Fault> {
+        let missing = ids.filter(|id| !self.accounts.contains_key(*id));
+        let (keys, ids) = in_key_order(missing.map(|id| (item::account_key(id).0, id)));
+        for ((key, id), slot) in keys.iter().zip(ids).zip(self.stored.load(Range::Headers, &keys)?) {
+            let account = Account {
+                key: Hash(*key),
+                generation: slot.generation,
+                header: self.slots.len(),
+                ..Account::default()
+            };
+            self.accounts.insert(id.to_owned(), account);
+            self.slots.push(slot);
+        }
+        Ok(())
     }
 
-    fn add_entry(&mut self, id: &str, sub_key: &[u8], slot: Slot) -> usize {
-        let index = self.slots.len();
-        self.slots.push(slot);
-        self.account_mut(id).entries.insert(sub_key.to_vec(), index);
-        index
+    /// Their accounts must be loaded.
+    fn load_entries<'p>(&mut self, entries: impl Iterator<Item = (&'p str, &'p [u8])>) -> Result<(), Fault> {
+        let (keys, ids) = in_key_order(entries.filter_map(|(id, sub_key)| {
+            let Account { key, generation, entries, .. } = &self.accounts[id];
+            (!entries.contains_key(sub_key)).then(|| (item::entry_key(key, *generation, sub_key), id))
+        }));
+        for ((key, id), slot) in keys.iter().zip(ids).zip(self.stored.load(Range::Entries, &keys)?) {
+            let index = self.slots.len();
+            self.account_mut(id).entries.insert(key[ENTRY_PREFIX_BYTES..].to_vec(), index);
+            self.slots.push(slot);
+        }
+        Ok(())
     }
 
     fn account_mut(&mut self, id: &str) -> &mut Account {
@@ -340,6 +320,14 @@ impl<'a> Ledger<'a> {
         self.halted = Some(halted);
         Abort
     }
+}
+
+/// Distinct keys in order, and the account id of each.
+fn in_key_order<'p, K: Ord>(items: impl Iterator<Item = (K, &'p str)>) -> (Vec<K>, Vec<&'p str>) {
+    let mut items = Vec::from_iter(items);
+    items.sort_unstable();
+    items.dedup();
+    items.into_iter().unzip()
 }
 
 impl stepwise_vm::Ledger for Ledger<'_> {

@@ -3,7 +3,7 @@
 use crate::{Fault, Parked, System};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Range, Tree};
 use stepwise_types::{Genesis, Hash, PublicKey, encode, governance::Decision};
 
@@ -74,12 +74,8 @@ pub(crate) fn code(tree: &Tree, hash: &Hash) -> Result<Option<Bytes>, Fault> {
     Ok(tree.get(Range::System, &[CODE, &hash.0].concat())?)
 }
 
-pub(crate) fn is_member(tree: &Tree, key: &PublicKey) -> Result<bool, Fault> {
-    Ok(tree.get(Range::System, &[MEMBER, &key.0].concat())?.is_some())
-}
-
-pub(crate) fn members(tree: &Tree) -> impl Iterator<Item = Result<PublicKey, Fault>> {
-    under(tree, MEMBER, &[]).map(|record| decode(&record?.0))
+pub(crate) fn members(tree: &Tree) -> Result<Arc<[PublicKey]>, Fault> {
+    under(tree, MEMBER, &[]).map(|record| decode(&record?.0)).collect()
 }
 
 pub(crate) fn decision(tree: &Tree, sequence: u64) -> Result<Option<Decision>, Fault> {

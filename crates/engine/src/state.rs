@@ -31,6 +31,8 @@ pub struct State {
     pub(crate) tree: Tree,
     header: Arc<Header>,
     pub(crate) system: Arc<System>,
+    /// Sorted.
+    members: Arc<[PublicKey]>,
     recent: Arc<Recent>,
 }
 
@@ -102,22 +104,26 @@ impl State {
             chain_id: genesis.chain_id(),
             genesis: Arc::new(genesis),
             system: Arc::new(records::system(&tree)?),
+            members: records::members(&tree)?,
             tree,
             header: Arc::new(header),
             recent: Arc::new(recent),
         })
     }
 
-    pub(crate) fn child(&self, tree: Tree, header: Header, system: System, receipts: &[Receipt]) -> Self {
+    pub(crate) fn child(
+        &self,
+        tree: Tree,
+        header: Header,
+        system: System,
+        receipts: &[Receipt],
+    ) -> Result<Self, Fault> {
         let mut recent = Recent::clone(&self.recent);
         recent.add(header.height, receipts);
-        Self {
-            tree,
-            header: Arc::new(header),
-            system: Arc::new(system),
-            recent: Arc::new(recent),
-            ..self.clone()
-        }
+        let has_decided = system.ballots.sequence > self.system.ballots.sequence;
+        let members = if has_decided { records::members(&tree)? } else { self.members.clone() };
+        let (header, system, recent) = (Arc::new(header), Arc::new(system), Arc::new(recent));
+        Ok(Self { tree, header, system, members, recent, ..self.clone() })
     }
 
     /// All stored items.
@@ -156,8 +162,8 @@ impl State {
     }
 
     /// The keys that may sign transactions, in order.
-    pub fn members(&self) -> impl Iterator<Item = Result<PublicKey, Fault>> {
-        records::members(&self.tree)
+    pub fn members(&self) -> &[PublicKey] {
+        &self.members
     }
 
     /// The parked items, in key order.
@@ -232,13 +238,11 @@ impl State {
     pub fn admit(&self, transactions: &[Transaction]) -> Result<Vec<Result<Hash, Rejection>>, Fault> {
         let is_batch_signed = all_signed(&self.chain_id, transactions);
         let check = |transaction: &Transaction| {
-            Ok(self.check_envelope(transaction)?.and_then(|()| {
-                let is_signed = is_batch_signed || transaction.is_signed(&self.chain_id);
-                is_signed.then(|| transaction.id(&self.chain_id)).ok_or(Rejection::BadSignature)
-            }))
+            self.check_envelope(transaction)?;
+            let is_signed = is_batch_signed || transaction.is_signed(&self.chain_id);
+            is_signed.then(|| transaction.id(&self.chain_id)).ok_or(Rejection::BadSignature)
         };
-        let mut verdicts =
-            transactions.par_iter().with_min_len(64).map(check).collect::<Result<Vec<_>, Fault>>()?;
+        let mut verdicts: Vec<_> = transactions.par_iter().with_min_len(64).map(check).collect();
 
         let signed = transactions.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
         let calls: Vec<_> = signed.map(|(transaction, _)| transaction.call.as_str()).collect();
@@ -281,19 +285,19 @@ impl State {
     }
 
     /// Checks a transaction's size, expiry and signer for the next block.
-    pub(crate) fn check_envelope(&self, transaction: &Transaction) -> Result<Result<(), Rejection>, Fault> {
+    pub(crate) fn check_envelope(&self, transaction: &Transaction) -> Result<(), Rejection> {
         let next = self.height() + 1;
-        Ok(if transaction.call.len() > MAX_CALL_BYTES {
+        if transaction.call.len() > MAX_CALL_BYTES {
             Err(Rejection::TooLarge)
         } else if transaction.expires < next {
             Err(Rejection::Expired { next })
         } else if transaction.expires > next + EXPIRY_WINDOW {
             Err(Rejection::TooEarly { latest: next + EXPIRY_WINDOW })
-        } else if !records::is_member(&self.tree, &transaction.signer)? {
+        } else if self.members.binary_search(&transaction.signer).is_err() {
             Err(Rejection::NotMember(transaction.signer))
         } else {
             Ok(())
-        })
+        }
     }
 
     pub(crate) fn next_governance(&self) -> Governance<'_> {

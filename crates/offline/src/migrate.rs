@@ -52,7 +52,7 @@ pub fn migrate(snapshot: &Path, code: &[u8], out: &Path) -> Result<Migrated, Err
     let problems = conversion.problems();
     let ledger_root = problems.is_empty().then(|| tree.ledger_root());
     if problems.is_empty() {
-        founding::finish(writer, tree, state.members().collect::<Result<_, _>>()?, code)?;
+        founding::finish(writer, tree, state.members().to_vec(), code)?;
         folder.keep()?;
     }
     Ok(Migrated {
