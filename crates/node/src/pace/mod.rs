@@ -9,8 +9,9 @@ use std::time::Duration;
 /// The most steps that a node runs ahead, which bounds a report's size.
 pub const MAX_STEPS: usize = 1000;
 
-/// The steps that a block takes however busy it is, so that a migration ends.
-const FLOOR: u32 = 1;
+/// The percent of the budget that the sweep gets however busy a block is, so that a migration ends.
+/// It always gets one step.
+const FLOOR_PERCENT: u32 = 5;
 
 /// The percent of the budget that a block aims at. The rest absorbs noise.
 const TARGET_PERCENT: u32 = 75;
@@ -95,6 +96,8 @@ pub struct Pace {
 pub struct Capacity {
     /// The most transactions that fit beside the floor.
     pub transactions: u32,
+    /// The steps that it takes beside any number of transactions.
+    pub floor: u32,
     /// For each step that it has run, the transactions that fit beside that step and those before it.
     pub beside_step: Vec<u32>,
 }
@@ -145,19 +148,23 @@ impl Pace {
     pub fn wants_step(&self, done: &[Step]) -> bool {
         let Some(last) = done.last() else { return true };
         let fitting = self.beside_each(done.iter().chain([last]));
-        done.len() < MAX_STEPS
-            && fitting.get(done.len()).is_some_and(|&room| u64::from(room) >= self.transactions.usual)
+        let fits = fitting.get(done.len()).is_some_and(|&room| u64::from(room) >= self.transactions.usual);
+        done.len() < MAX_STEPS && (fits || self.floor(done.iter().chain([last])).0 > done.len())
     }
 
     /// What this node can take, given the steps that it has run.
     pub fn capacity(&self, done: &[Step]) -> Capacity {
-        let floor = done.first().copied().unwrap_or_default();
+        let (steps, floor) = self.floor(done.iter());
         let costs = (self.signature_ns.usual + self.execution_ns.usual, self.commit_ns_per_mib.usual);
         // However slow a step is, transactions keep a share.
         let floor = Step { time: floor.time.min(self.budget / 2), ..floor };
-        let fitting = self.fit(TRANSACTIONS_PERCENT, floor, costs).unwrap_or(0);
+        let most = self.fit(TRANSACTIONS_PERCENT, floor, costs).unwrap_or(0);
+        // A burst gets only what would fit at the recent worst, until blocks that large have been timed.
+        let timed = u32::try_from(self.transactions.usual * 5 / 4).unwrap_or(u32::MAX);
+        let fitting = most.min(timed.max(self.fit(TARGET_PERCENT, floor, self.worst_costs()).unwrap_or(0)));
         Capacity {
             transactions: fitting.max(FIXED_TRANSACTIONS as u32),
+            floor: steps as u32,
             beside_step: self.beside_each(done.iter()),
         }
     }
@@ -178,16 +185,27 @@ impl Pace {
         (self.budget * TRANSACTIONS_PERCENT / 100).saturating_sub(spent).max(self.budget / 10)
     }
 
+    /// The first steps that fit in the floor's share with their commit, and their sum.
+    fn floor<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> (usize, Step) {
+        let fits = |sum: &Step| {
+            let cost = nanos(sum.time) + writing_ns(self.commit_ns_per_mib.peak, sum.bytes);
+            cost <= nanos(self.budget * FLOOR_PERCENT / 100) && sum.bytes <= self.proven_bytes()
+        };
+        (1..).zip(sums(steps)).take_while(|(count, sum)| *count == 1 || fits(sum)).last().unwrap_or_default()
+    }
+
     fn beside_each<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> Vec<u32> {
-        let proven = self.sweep_bytes.peak * GROWTH + self.budget.as_millis() as u64 * UNPROVEN_BYTES_PER_MS;
-        let costs = (self.signature_ns.peak + self.execution_ns.peak, self.commit_ns_per_mib.peak);
-        let mut sum = Step::default();
-        steps
-            .map_while(|step| {
-                sum = Step { time: sum.time + step.time, bytes: sum.bytes + step.bytes };
-                self.fit(TARGET_PERCENT, sum, costs).filter(|_| sum.bytes <= proven)
-            })
-            .collect()
+        let proven = sums(steps).take_while(|sum| sum.bytes <= self.proven_bytes());
+        proven.map_while(|sum| self.fit(TARGET_PERCENT, sum, self.worst_costs())).collect()
+    }
+
+    fn worst_costs(&self) -> (u64, u64) {
+        (self.signature_ns.peak + self.execution_ns.peak, self.commit_ns_per_mib.peak)
+    }
+
+    /// The most that a sweep may write.
+    fn proven_bytes(&self) -> u64 {
+        self.sweep_bytes.peak * GROWTH + self.budget.as_millis() as u64 * UNPROVEN_BYTES_PER_MS
     }
 
     /// The transactions that fit in a share of the budget beside a sweep, if the sweep itself fits.
@@ -202,9 +220,9 @@ impl Pace {
 }
 
 impl Capacity {
-    /// The steps that fit beside this many transactions.
+    /// The steps that fit beside this many transactions, and at least the floor.
     pub fn steps(&self, transactions: u32) -> u32 {
-        self.beside_step.iter().take_while(|&&room| room >= transactions).count() as u32
+        self.floor.max(self.beside_step.iter().take_while(|&&room| room >= transactions).count() as u32)
     }
 
     /// Plans a block. `waiting` transactions go first, and the sweep takes what is left. `lag` counts
@@ -213,18 +231,29 @@ impl Capacity {
         if lag >= MAX_LAG {
             return Plan { steps: 0, transactions: 0 };
         }
-        let within = |limit: &dyn Fn(&Capacity) -> u32| {
-            let mut limits: Vec<u32> = peers.iter().chain([self]).map(limit).collect();
-            limits.sort_unstable();
-            // A slow validator and a liar look alike, so the lowest f can only halve the limit.
-            let honest = limits[faults.min(limits.len() - 1)];
-            limits[0].max(honest / 2).min(limit(self))
+        // A slow validator and a liar look alike. So the lowest f reports count only down to what a
+        // machine half as fast as the next could take, on which transactions cost twice as much too.
+        let within = |limit: &dyn Fn(&Capacity, u32) -> u32| {
+            let at = |slowness, rank: usize| {
+                let mut limits: Vec<u32> = peers.iter().chain([self]).map(|it| limit(it, slowness)).collect();
+                limits.sort_unstable();
+                limits[rank.min(peers.len())] / slowness
+            };
+            at(1, 0).max(at(2, faults)).min(limit(self, 1))
         };
-        let transactions = waiting.min(within(&|capacity| capacity.transactions));
-        let steps = within(&|capacity| capacity.steps(transactions));
+        let transactions = waiting.min(within(&|capacity, _| capacity.transactions));
+        let steps = within(&|capacity, slowness| capacity.steps(transactions.saturating_mul(slowness)));
         // One unfinalized ancestor is usual when blocks are short. Each further one halves the sweep.
-        Plan { steps: (steps >> lag.saturating_sub(1)).max(FLOOR), transactions }
+        Plan { steps: (steps >> lag.saturating_sub(1)).max(1), transactions }
     }
+}
+
+/// The cost of the first step, of the first two, and so on.
+fn sums<'a>(steps: impl Iterator<Item = &'a Step>) -> impl Iterator<Item = Step> {
+    steps.scan(Step::default(), |sum, step| {
+        *sum = Step { time: sum.time + step.time, bytes: sum.bytes + step.bytes };
+        Some(*sum)
+    })
 }
 
 fn nanos(time: Duration) -> u64 {

@@ -106,11 +106,26 @@ fn a_burst_takes_its_time_from_the_sweep() {
 }
 
 #[test]
+fn a_backlog_stays_in_budget_on_machines_that_are_a_third_slower_now_and_then() {
+    let mut machines = vec![Machine::new(3, 400); 4];
+    let mut slowly = |waiting, slowness| {
+        machines.iter_mut().for_each(|machine| machine.slowness = slowness);
+        block(&mut machines, waiting, &|_| step(5, 0))
+    };
+    for slowness in [3, 3, 3, 3, 4, 3] {
+        slowly(USUAL / 2, slowness);
+    }
+    let (plan, time) = slowly(4 * USUAL, 4);
+    assert!(plan.transactions > USUAL * 3 / 4 && time < BUDGET, "{plan:?} took {time:?}");
+}
+
+#[test]
 fn an_overload_is_cut_and_leaves_the_floor() {
     let mut machines = warm(Machine::new(1, 400));
     for _ in 0..10 {
         let (plan, time) = block(&mut machines, 50 * USUAL, &|_| step(30, 1));
-        assert!(plan.steps == FLOOR && plan.transactions > 2 * USUAL && time < BUDGET, "{plan:?} {time:?}");
+        assert!(plan.transactions > 2 * USUAL && time < BUDGET, "{plan:?} took {time:?}");
+        assert!((2..=3).contains(&plan.steps), "{plan:?} is not a twentieth of the budget");
     }
 }
 
@@ -124,10 +139,19 @@ fn a_validator_half_as_fast_stays_in_budget() {
 }
 
 #[test]
-fn liars_can_only_halve_a_block() {
-    let honest = Capacity { transactions: 1000, beside_step: vec![1000; 40] };
-    let low = Capacity { transactions: 0, beside_step: Vec::new() };
-    let high = Capacity { transactions: u32::MAX, beside_step: vec![u32::MAX; MAX_STEPS] };
+fn a_validator_half_as_fast_stays_in_budget_when_transactions_take_most_of_its_time() {
+    let mut machines = warm(Machine::new(2, 400));
+    for _ in 0..10 {
+        let (plan, time) = block(&mut machines, 30_000, &|_| step(30, 1));
+        assert!(plan.transactions == 30_000 && time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
+    }
+}
+
+#[test]
+fn liars_count_only_as_a_machine_half_as_fast() {
+    let honest = Capacity { transactions: 1000, floor: 1, beside_step: vec![1000; 40] };
+    let low = Capacity { transactions: 0, floor: 0, beside_step: Vec::new() };
+    let high = Capacity { transactions: u32::MAX, floor: u32::MAX, beside_step: vec![u32::MAX; MAX_STEPS] };
     let plan = |peers: &[Capacity]| honest.plan(peers, 1, 5000, 0);
     assert_eq!(plan(&[low.clone(), honest.clone(), honest.clone()]), Plan { steps: 20, transactions: 500 });
     assert_eq!(plan(&[low]), Plan { steps: 20, transactions: 500 });
@@ -136,7 +160,7 @@ fn liars_can_only_halve_a_block() {
 
 #[test]
 fn lagging_finality_shrinks_the_sweep() {
-    let own = Capacity { transactions: 1000, beside_step: vec![1000; 40] };
+    let own = Capacity { transactions: 1000, floor: 1, beside_step: vec![1000; 40] };
     let steps: Vec<u32> = (0..=MAX_LAG).map(|lag| own.plan(&[], 1, 10, lag).steps).collect();
     assert_eq!(steps, [40, 40, 20, 10, 5, 2, 1, 1, 0]);
 }
