@@ -17,6 +17,9 @@ const BLOCKS_HELD: usize = 4;
 /// A transaction that has waited this many blocks shows that the network is behind.
 const PATIENCE: Height = 3;
 
+/// Under contention, this node's clients count on one in so many of a block's transactions.
+const CONTENDED_SHARE: usize = 16;
+
 /// The longest wait before a transaction that was set aside is offered again.
 const MAX_REST: Height = 8;
 
@@ -59,6 +62,8 @@ pub struct Queue {
     forwarded: Shares,
     /// The transactions that fit in a block, once known.
     block_capacity: Option<usize>,
+    /// Whether the last block was over half full, or left this node's transactions waiting.
+    contended: bool,
     congested: bool,
 }
 
@@ -83,7 +88,8 @@ impl Queue {
         if let Some(peer) = peer {
             return self.forwarded.has_room(peer, size, room, false);
         }
-        let blocks_ahead = self.local.count().saturating_sub(self.local_passed_over) / capacity;
+        let share = if self.contended { capacity.div_ceil(CONTENDED_SHARE) } else { capacity };
+        let blocks_ahead = self.local.count().saturating_sub(self.local_passed_over) / share;
         transaction.expires > self.height + blocks_ahead as u64
             && self.local.has_room(&transaction.signer, size, room, self.congested)
     }
@@ -149,8 +155,9 @@ impl Queue {
 
         let local = || self.entries.values().filter(|entry| entry.admitted.peer.is_none());
         let oldest = local().find(|entry| entry.passed_over == 0);
-        self.congested = 2 * receipts.len() >= block_capacity
-            && oldest.is_some_and(|entry| entry.arrived + PATIENCE <= height);
+        let is_busy = 2 * receipts.len() >= block_capacity;
+        let is_late = oldest.is_some_and(|entry| entry.arrived + PATIENCE <= height);
+        (self.contended, self.congested) = (is_busy || is_late, is_busy && is_late);
         self.local_passed_over = local().filter(|entry| entry.passed_over > 0).count();
         self.block_capacity = Some(block_capacity.max(1));
         expired

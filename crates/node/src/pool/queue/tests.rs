@@ -101,6 +101,23 @@ fn refuses_what_would_expire_in_the_queue() {
 }
 
 #[test]
+fn a_retry_near_its_expiry_is_refused_when_other_nodes_fill_the_blocks() {
+    let (mut queue, mut number, mut accepted) = (queue(), 0, 0);
+    for round in 0..200 {
+        for _ in 0..CAPACITY / 2 {
+            number += 1;
+            let blocks_left = if round < 20 { 50 } else { 1 + number % 50 };
+            accepted += usize::from(queue.insert(admitted(0, number, queue.height + blocks_left)));
+        }
+        let mut block = offered(&queue);
+        block.truncate(CAPACITY / 4);
+        block.resize(CAPACITY, Hash::default());
+        assert_eq!(finalize(&mut queue, block), []);
+    }
+    assert!(accepted > 150 * CAPACITY / 4, "only {accepted} were accepted");
+}
+
+#[test]
 fn a_transaction_that_cannot_run_is_retried_less_and_less_until_it_expires() {
     let mut queue = queue();
     queue.insert(admitted(0, 0, 50));
