@@ -21,6 +21,8 @@ use stepwise_types::{
 
 const OPEN: &str = r#"{"open":{"account":"newcomer"}}"#;
 
+const LIGHT_BLOCK: u64 = 200 * TYPICAL_TRANSACTION;
+
 #[test]
 fn a_cancelled_upgrade_never_runs_and_its_approvals_cannot_bring_it_back() {
     let network = Network::up(200);
@@ -80,8 +82,8 @@ fn a_key_can_sign_only_while_the_operators_keep_it_a_member() {
 fn a_flood_is_refused_at_the_door_while_the_sweep_goes_on_and_the_brakes_work() {
     let network = Network::up(3000);
     let devnet = Devnet::open(&network.path().join("net")).unwrap();
-    let (flooder, block_weight) = (keys::generate(), 4 * devnet.params.step_weight);
-    // The lightest blocks that the rules allow, so that a small machine can flood them.
+    let (flooder, block_weight) = (keys::generate(), LIGHT_BLOCK.max(4 * devnet.params.step_weight));
+    // Light blocks, so that a small machine can flood them.
     for action in [Action::AddMembers(vec![flooder.public()]), Action::BlockWeight(block_weight)] {
         network.ask(0, async |_| devnet.decide(action).await).unwrap();
     }

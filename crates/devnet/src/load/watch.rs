@@ -2,12 +2,15 @@
 
 use super::{
     send,
-    session::{Session, Tip, failure},
+    session::{Open, Session, Tip, failure},
 };
 use crate::record::{Answer, Event, Shown};
 use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
+use serde_json::{Value, json};
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
+    future::ready,
     ops::RangeInclusive,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
@@ -22,6 +25,12 @@ use tokio::time::sleep;
 /// How long a node holds a request for the next block. A paused node is noticed after this and the
 /// client's timeout.
 const POLL: Duration = Duration::from_secs(1);
+
+/// A transaction this close to its expiry is suspected of needing a parked item.
+const LATE_BLOCKS: u64 = 35;
+
+/// The reads that look for parked items at once.
+const PROBES: usize = 16;
 
 const REST: Duration = Duration::from_millis(200);
 
@@ -175,18 +184,36 @@ async fn record_governance(
         session.recorder.add(Event::LockedIn(pending.terms));
     }
     if header.migration.parked > 0 {
-        let items = client.parked().await?.items;
+        let mut accounts: Vec<_> =
+            client.parked().await?.items.into_iter().map(|item| item.account).collect();
+        accounts.extend(unlisted_parked(session, client, header.height).await);
         let mut known = session.parked.lock();
-        let accounts: Vec<String> = items
-            .into_iter()
-            .map(|item| item.account)
-            .filter(|account| known.insert(account.clone()))
-            .collect();
+        accounts.retain(|account| known.insert(account.clone()));
         if !accounts.is_empty() {
             session.recorder.add(Event::Parked { accounts });
         }
     }
     Ok(())
+}
+
+/// The chain lists a failing item only once the sweep has passed it. So this reads the accounts of
+/// transactions that are about to expire, and gives those that are refused as parked.
+async fn unlisted_parked(session: &Session, client: &Client, height: Height) -> Vec<String> {
+    let named = |open: &Open| {
+        let call: Value = serde_json::from_str(&open.transaction.call).ok()?;
+        let fields = call.as_object()?.values().next()?;
+        let name = |field| Some(fields.get(field)?.as_str()?.to_owned());
+        Some(["from", "to", "account"].map(name))
+    };
+    let is_late = |open: &&Open| open.transaction.expires < height + LATE_BLOCKS;
+    let mut suspects: BTreeSet<String> =
+        session.open.lock().values().filter(is_late).filter_map(named).flatten().flatten().collect();
+    suspects.retain(|account| !session.parked.lock().contains(account));
+    let probe = |account: String| async move {
+        let answer = client.query(&json!({"account": {"account": account}}).to_string(), 0).await;
+        answer.is_err_and(|error| error.is(Cause::Parked)).then_some(account)
+    };
+    stream::iter(suspects).map(probe).buffer_unordered(PROBES).filter_map(ready).collect().await
 }
 
 /// Sends a final transaction again, which must not run it again, and asks every node for its status.
