@@ -6,19 +6,29 @@ use super::{
     compare::shortened,
 };
 use crate::{Error, Finding, Findings, reader::Names};
+use rayon::prelude::*;
 use std::{
     collections::{BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 use stepwise_chain::History;
 use stepwise_engine::{Draft, Proposal, State, item::Item};
-use stepwise_node::pace::{Measured, Pace, Step};
+use stepwise_node::pace::{Measured, Pace, Plan, Step};
 use stepwise_state::Store;
 use stepwise_types::{Outcome, Transaction};
 use stepwise_vm::Failure;
 
 /// Calls that have waited this many blocks are turned away, as a full pool would.
 const PATIENCE_BLOCKS: usize = 8;
+
+/// The validators that share the clients, if the state names none.
+const DEFAULT_VALIDATORS: usize = 4;
+
+/// A busy node checks what its clients have sent this often.
+const DOOR_BATCH_MS: u64 = 5;
+
+/// The calls that one thread prepares in a row.
+const PREPARE_BATCH: usize = 256;
 
 /// One validator's disk, pace and pool.
 pub struct Leader {
@@ -38,6 +48,7 @@ pub struct Tally {
     pub writes: Writes,
     pub traps: Findings,
     pub peak_disk_bytes: u64,
+    pub largest_block_bytes: u64,
     pub peak_rss_bytes: Option<u64>,
 }
 
@@ -57,15 +68,16 @@ impl Leader {
 
     /// Lets the pace learn from a block that is thrown away, as a node's has from the blocks before H.
     pub fn warm_up(&mut self, old: &State, calls: Vec<Transaction>) -> Result<(), Error> {
-        let signatures = Some(self.signature_time(&calls)?);
+        self.sign_twins(&calls);
+        let started = Instant::now();
+        check_twins(self.state.chain_id(), &self.twins[..calls.len()])?;
+        let signatures = Some(started.elapsed());
         let (draft, started) = (old.draft()?, Instant::now());
-        let transactions = draft.propose(0, 0, Vec::new(), calls, &|| true)?.applied.receipts.len() as u64;
-        self.pace.observe(Measured {
-            transactions,
-            signatures,
-            execution: started.elapsed(),
-            ..Measured::default()
-        });
+        let applied = draft.propose(0, 0, Vec::new(), calls, &|| true)?.applied;
+        let (transactions, execution) = (applied.receipts.len() as u64, started.elapsed());
+        self.store.commit(applied.state.tree(), &[])?;
+        let commit = started.elapsed() - execution;
+        self.pace.observe(Measured { transactions, signatures, execution, sweep_bytes: 0, commit });
         Ok(())
     }
 
@@ -77,15 +89,12 @@ impl Leader {
         let preparing = started.elapsed();
         let steps = self.sweep(&mut draft)?;
 
-        let waiting = self.waiting.iter().flatten();
-        let plan = self.pace.capacity(&steps).plan(&[], 0, waiting.clone().count() as u32, 0);
-        let candidates: Vec<_> = waiting.take(plan.transactions as usize).cloned().collect();
+        let (plan, candidates, signatures) = self.plan(&steps)?;
         let time_ms = self.state.header().time_ms + self.state.params().block_time_ms;
         let started = Instant::now();
         let proposal = draft.propose(plan.steps, time_ms, Vec::new(), candidates, &|| true)?;
         let execution = started.elapsed();
         let Proposal { block, applied, .. } = &proposal;
-        let signatures = self.signature_time(&block.body.transactions)?;
         let commit = self.commit(&proposal)?;
         drop(draft);
 
@@ -93,13 +102,7 @@ impl Leader {
         let sweep = preparing + taken.iter().map(|step| step.time).sum::<Duration>();
         let transactions = applied.receipts.len() as u64;
         let sweep_bytes = taken.iter().map(|step| step.bytes).sum();
-        self.pace.observe(Measured {
-            transactions,
-            signatures: Some(signatures),
-            execution,
-            sweep_bytes,
-            commit,
-        });
+        self.pace.observe(Measured { transactions, signatures: None, execution, sweep_bytes, commit });
         let before = if self.state.system().open_migration().is_some() {
             self.state.system().progress().done()
         } else {
@@ -121,6 +124,43 @@ impl Leader {
         };
         self.settle(proposal)?;
         Ok(cost)
+    }
+
+    /// Chooses the block's steps and calls, and gives the time that admitting those calls took.
+    fn plan(&mut self, steps: &[Step]) -> Result<(Plan, Vec<Transaction>, Duration), Error> {
+        let report = self.pace.capacity(steps);
+        let waiting = self.waiting.iter().flatten().take(report.transactions as usize);
+        let mut calls: Vec<_> = waiting.cloned().collect();
+        let (checking, count) = (self.admission_time(&calls)?, calls.len() as u32);
+        let plan = self.pace.leading(checking, count.into()).capacity(steps).plan(&[report], 1, count, 0);
+        calls.truncate(plan.transactions as usize);
+        Ok((plan, calls, checking * plan.transactions / count.max(1)))
+    }
+
+    /// A leader pays more than the others: it checks its own clients' calls a few at a time as they
+    /// come, and has the runtime look at every call.
+    fn admission_time(&mut self, calls: &[Transaction]) -> Result<Duration, Error> {
+        self.sign_twins(calls);
+        let (chain_id, runtime) = (self.state.chain_id(), self.state.runtime()?);
+        let validators = self.state.genesis_document().validators.len().max(DEFAULT_VALIDATORS);
+        let (own, forwarded) = self.twins[..calls.len()].split_at(calls.len() / validators);
+        let batches = self.state.params().block_time_ms / DOOR_BATCH_MS;
+        let started = Instant::now();
+        for batch in own.chunks(own.len().div_ceil(batches as usize).max(1)) {
+            check_twins(chain_id, batch)?;
+        }
+        check_twins(chain_id, forwarded)?;
+        calls.par_chunks(PREPARE_BATCH).try_for_each(|calls| {
+            let mut instance = runtime.instance()?;
+            calls.iter().try_for_each(|it| instance.prepare(&it.call).map(drop))
+        })?;
+        Ok(started.elapsed())
+    }
+
+    fn sign_twins(&mut self, transactions: &[Transaction]) {
+        if let Some(more) = transactions.get(self.twins.len()..) {
+            self.twins.extend(twins(self.state.chain_id(), more));
+        }
     }
 
     fn admit(&mut self, arriving: Vec<Transaction>) {
@@ -154,16 +194,6 @@ impl Leader {
         Ok(steps)
     }
 
-    fn signature_time(&mut self, transactions: &[Transaction]) -> Result<Duration, Error> {
-        let chain_id = self.state.chain_id();
-        if let Some(more) = transactions.get(self.twins.len()..) {
-            self.twins.extend(twins(chain_id, more));
-        }
-        let started = Instant::now();
-        check_twins(chain_id, &self.twins[..transactions.len()])?;
-        Ok(started.elapsed())
-    }
-
     /// Counts a committed block's calls, and takes them out of the pool.
     fn settle(&mut self, Proposal { block, applied, set_aside }: Proposal) -> Result<(), Error> {
         let trapped = [Failure::Trapped(String::new()), Failure::OutOfGas].map(|failure| failure.to_string());
@@ -183,6 +213,8 @@ impl Leader {
                 });
             }
         }
+        let bytes = block.body.transactions.iter().map(|it| it.encoded_size() as u64).sum();
+        self.tally.largest_block_bytes = self.tally.largest_block_bytes.max(bytes);
         self.tally.writes.finalized += applied.receipts.len() as u64;
         self.tally.writes.refused += set_aside.len() as u64;
         let gone: BTreeSet<_> = applied.receipts.iter().map(|receipt| receipt.id).chain(set_aside).collect();

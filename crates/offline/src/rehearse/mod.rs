@@ -31,7 +31,7 @@ use std::{
 };
 use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
-use stepwise_state::Store;
+use stepwise_state::{Store, TOLERATED_PERCENT};
 use stepwise_types::{Header, Params, Phase, Progress, Transaction, governance::Ceiling};
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
@@ -39,6 +39,9 @@ pub const MAX_RATE: u64 = 100_000;
 
 /// The blocks of traffic for code that converts nothing.
 const LOGIC_ONLY_BLOCKS: usize = 10;
+
+/// Consensus's folder was measured at 8 to 24 times the size of a block.
+const CONSENSUS_BLOCKS: u64 = 24;
 
 /// The block time for a genesis folder, which has none of its own.
 const DEFAULT_BLOCK_TIME: Duration = Duration::from_secs(6);
@@ -82,6 +85,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let (conversion, disagreement) = run_offline(old, &logic, &last, &history, &scratch)?;
 
     let (is_finished, budget_ms) = (!last.migration.phase.is_open(), params.budget_ms as f64);
+    let peak_disk_bytes = tally.peak_disk_bytes + running_bytes(&snapshot, &tally);
     let worst = costs.iter().max_by(|a, b| a.total_ms.total_cmp(&b.total_ms));
     let report = Rehearsal {
         passed: false,
@@ -118,10 +122,17 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         ledger_root: is_finished.then_some(last.ledger_root),
         peak_rss_bytes: tally.peak_rss_bytes,
         disk_bytes_before: snapshot.store().disk_bytes(),
-        peak_disk_bytes: tally.peak_disk_bytes,
+        peak_disk_bytes,
+        costs,
     };
     let problems = problems(&report, disagreement);
     Ok(Rehearsal { passed: problems.is_empty(), problems, ..report })
+}
+
+/// What a running validator holds beyond a fresh copy: the dead pages that its store tolerates, and
+/// consensus's recent blocks.
+fn running_bytes(snapshot: &Snapshot, tally: &Tally) -> u64 {
+    snapshot.store().live_bytes() * TOLERATED_PERCENT / 100 + tally.largest_block_bytes * CONSENSUS_BLOCKS
 }
 
 fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String> {

@@ -65,8 +65,10 @@ pub struct Rehearsal {
     pub peak_rss_bytes: Option<u64>,
     /// The state on disk before H.
     pub disk_bytes_before: u64,
-    /// The most that the state and the new blocks took on disk.
+    /// A projection of the most that a validator holds, apart from its history from before H.
     pub peak_disk_bytes: u64,
+    /// Every block, in order.
+    pub costs: Vec<BlockCost>,
 }
 
 /// Percentiles, in milliseconds.
@@ -87,7 +89,7 @@ pub struct BlockCost {
     pub total_ms: f64,
     /// The sweep steps that it ran.
     pub sweep_ms: f64,
-    /// Checking as many signatures as it has transactions.
+    /// Checking as many signatures and calls as it has, as its leader would.
     pub signatures_ms: f64,
     /// Its calls and its roots.
     pub execution_ms: f64,

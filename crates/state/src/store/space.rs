@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Dead bytes are left alone up to this percentage of the live ones.
-const TOLERATED_PERCENT: u64 = 15;
+pub const TOLERATED_PERCENT: u64 = 15;
 
 /// Subtrees in this tier and above are worth a thread each.
 const PARALLEL_TIER: u32 = 3;
