@@ -31,6 +31,8 @@ pub struct Link {
     pub(crate) inbox: Inbox,
     pub(crate) committee: Committee,
     pub(crate) connected: Arc<Mutex<Vec<PublicKey>>>,
+    /// Only a simulation sets it.
+    pub(crate) rewrite: Option<crate::sim::Rewrite>,
 }
 
 impl Link {
@@ -47,6 +49,7 @@ impl Link {
     }
 
     fn transmit(&self, recipients: Recipients<Peer>, message: Bytes) -> usize {
+        let message = self.rewrite.iter().fold(message, |message, rewrite| rewrite(message));
         if message.len() > self.max_bytes() {
             return 0;
         }

@@ -55,6 +55,8 @@ pub struct Network {
     pub(crate) oracle: lookup::Oracle<Peer>,
     pub(crate) channels: Channels,
     pub(crate) roll_call: Link,
+    /// Only a simulation sets it.
+    pub(crate) wrap: Option<crate::sim::Wrap>,
 }
 
 /// The channels that the library's actors use.
@@ -115,7 +117,7 @@ impl Network {
         };
         builder.start(6);
         let (host, context, keys) = (host.clone(), context.child("consensus"), keys.clone());
-        Ok((Self { host, context, keys, committee, oracle, channels, roll_call }, links))
+        Ok((Self { host, context, keys, committee, oracle, channels, roll_call, wrap: None }, links))
     }
 
     /// The chain's validators.
@@ -157,7 +159,8 @@ impl Builder {
 
     fn link(&mut self, number: u64, per_second: u32, max_message_bytes: usize) -> Link {
         let (sender, inbox) = self.channel(number, per_second, max_message_bytes);
-        Link { sender, inbox, committee: self.committee.clone(), connected: self.connected.clone() }
+        let (committee, connected) = (self.committee.clone(), self.connected.clone());
+        Link { sender, inbox, committee, connected, rewrite: None }
     }
 
     /// The library lists connected peers only as the recipients of a broadcast, which spends quota.

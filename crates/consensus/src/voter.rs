@@ -77,7 +77,8 @@ impl Network {
     /// Consensus keeps only recent blocks. Whenever [`Status::tip`] stays ahead of the node, the node
     /// must fetch blocks itself and call [`Voter::raise_floor`].
     pub async fn vote(self, app: Arc<dyn App>, floor: Floor) -> Result<Voter, Error> {
-        let Self { host, context, keys, committee, oracle, channels, roll_call } = self;
+        let Self { host, context, keys, committee, oracle, channels, roll_call, wrap } = self;
+        let app = wrap.into_iter().fold(app, |app, wrap| wrap(app));
         let identity = keys.identity.public();
         // Another chain's or validator's files are never taken for ours.
         let prefix = format!("v1-{:.16}", Hash::of_parts(&[&committee.namespace(), &identity.0]));

@@ -15,9 +15,12 @@
 pub(crate) mod disk;
 pub(crate) mod net;
 mod votes;
+mod wrap;
 
 pub use disk::DiskImage;
 pub use votes::{Choice, SignedVote};
+pub(crate) use wrap::{Rewrite, Wrap};
+pub use wrap::{rewrite_sent, wrap_app};
 
 use crate::{Host, runtime::Context};
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};

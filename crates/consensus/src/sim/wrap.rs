@@ -1,0 +1,21 @@
+//! Stands between a node and its peers, so that a simulation can watch it, slow it or make it lie.
+
+use crate::{App, Link, Network};
+use bytes::Bytes;
+use std::sync::Arc;
+
+pub type Wrap = Box<dyn FnOnce(Arc<dyn App>) -> Arc<dyn App> + Send + Sync>;
+pub type Rewrite = Arc<dyn Fn(Bytes) -> Bytes + Send + Sync>;
+
+/// Makes consensus call what `wrap` builds around the app that [`Network::vote`] is given.
+pub fn wrap_app(
+    network: &mut Network,
+    wrap: impl FnOnce(Arc<dyn App>) -> Arc<dyn App> + Send + Sync + 'static,
+) {
+    network.wrap = Some(Box::new(wrap));
+}
+
+/// Passes every message that `link` sends through `rewrite`.
+pub fn rewrite_sent(link: &mut Link, rewrite: impl Fn(Bytes) -> Bytes + Send + Sync + 'static) {
+    link.rewrite = Some(Arc::new(rewrite));
+}
