@@ -1,0 +1,139 @@
+//! Marrow's rules a second time, with no runtime, layout or migration.
+
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use stepwise_types::{Outcome, PublicKey};
+
+/// The holds that one question asks for. So few never reach the page's limit on memos.
+pub const PAGE: usize = 2;
+
+/// What a client asks the ledger to do.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "the names are those of docs/marrow.md")]
+pub enum Call {
+    Open { account: String },
+    Transfer { from: String, to: String, amount: u64 },
+    PlaceHold { account: String, hold: u64, amount: u64, memo: String },
+    ReleaseHold { account: String, hold: u64 },
+}
+
+/// What a client reads.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "the names are those of docs/marrow.md")]
+pub enum Question {
+    Account { account: String },
+    Hold { account: String, hold: u64 },
+    Holds { account: String, after: u64 },
+}
+
+/// Every account, by id.
+#[derive(Clone, Default)]
+pub struct Books(pub(crate) BTreeMap<String, Account>);
+
+#[derive(Clone)]
+pub struct Account {
+    pub owner: PublicKey,
+    pub balance: u64,
+    /// The amount and memo of each hold.
+    pub holds: BTreeMap<u64, (u64, String)>,
+}
+
+impl Call {
+    pub(crate) fn text(&self) -> String {
+        match self {
+            Self::Open { account } => json!({"open": {"account": account}}),
+            Self::Transfer { from, to, amount } => {
+                json!({"transfer": {"from": from, "to": to, "amount": amount}})
+            }
+            Self::PlaceHold { account, hold, amount, memo } => {
+                json!({"place_hold": {"account": account, "hold": hold, "amount": amount, "memo": memo}})
+            }
+            Self::ReleaseHold { account, hold } => {
+                json!({"release_hold": {"account": account, "hold": hold}})
+            }
+        }
+        .to_string()
+    }
+}
+
+impl Question {
+    pub(crate) fn text(&self) -> String {
+        match self {
+            Self::Account { account } => json!({"account": {"account": account}}),
+            Self::Hold { account, hold } => json!({"hold": {"account": account, "hold": hold}}),
+            Self::Holds { account, after } => {
+                json!({"holds": {"account": account, "after": after, "limit": PAGE}})
+            }
+        }
+        .to_string()
+    }
+}
+
+impl Account {
+    pub fn row(&self, id: &str) -> Value {
+        json!({"account": id, "owner": self.owner, "balance": self.balance.to_string()})
+    }
+
+    pub fn hold_row(&self, id: &str, hold: u64) -> Option<Value> {
+        let (amount, memo) = self.holds.get(&hold)?;
+        Some(json!({"account": id, "hold": hold.to_string(), "amount": amount.to_string(), "memo": memo}))
+    }
+
+    fn page(&self, id: &str, after: u64) -> Value {
+        let later: Vec<u64> = self.holds.range(after + 1..).take(PAGE + 1).map(|(hold, _)| *hold).collect();
+        let rows: Vec<_> = later.iter().take(PAGE).map(|&hold| self.hold_row(id, hold)).collect();
+        json!({"holds": rows, "next": (later.len() > PAGE).then(|| later[PAGE - 1].to_string())})
+    }
+}
+
+impl Books {
+    /// The right answer.
+    pub(crate) fn answer(&self, question: &Question) -> Value {
+        let answer = match question {
+            Question::Account { account } => self.0.get(account).map(|found| found.row(account)),
+            Question::Hold { account, hold } => {
+                self.0.get(account).and_then(|found| found.hold_row(account, *hold))
+            }
+            Question::Holds { account, after } => {
+                self.0.get(account).map(|found| found.page(account, *after))
+            }
+        };
+        answer.unwrap_or_default()
+    }
+
+    /// Runs a call, and says whether `outcome` is the right one.
+    pub(crate) fn confirms(&mut self, signer: &PublicKey, call: &Call, outcome: &Outcome) -> bool {
+        self.run(signer, call).is_some() == (*outcome == Outcome::Succeeded)
+    }
+
+    /// Gives nothing, and changes nothing, if the call must fail.
+    fn run(&mut self, signer: &PublicKey, call: &Call) -> Option<()> {
+        match call {
+            Call::Open { account } => {
+                (!self.0.contains_key(account)).then_some(())?;
+                self.0
+                    .insert(account.clone(), Account { owner: *signer, balance: 0, holds: BTreeMap::new() });
+            }
+            Call::Transfer { from, to, amount } => {
+                self.0.get(to)?;
+                let sender = self.owned(from, signer)?;
+                sender.balance = sender.balance.checked_sub(*amount)?;
+                self.0.get_mut(to)?.balance += amount;
+            }
+            Call::PlaceHold { account, hold, amount, memo } => {
+                let account = self.owned(account, signer).filter(|found| !found.holds.contains_key(hold))?;
+                account.balance = account.balance.checked_sub(*amount)?;
+                account.holds.insert(*hold, (*amount, memo.clone()));
+            }
+            Call::ReleaseHold { account, hold } => {
+                let account = self.owned(account, signer)?;
+                account.balance += account.holds.remove(hold)?.0;
+            }
+        }
+        Some(())
+    }
+
+    fn owned(&mut self, account: &str, signer: &PublicKey) -> Option<&mut Account> {
+        self.0.get_mut(account).filter(|account| account.owner == *signer)
+    }
+}

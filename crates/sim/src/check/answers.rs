@@ -1,0 +1,61 @@
+//! Every outcome and every read is right by independent books. Only a marked item may be refused.
+
+use crate::{
+    Answer, Books, Question, Record, Said,
+    books::PAGE,
+    founding::{GIANT, MARKED, MARKED_HOLD, account_id},
+};
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+
+pub fn check(record: &Record) -> Result<()> {
+    let mut answers: Vec<&Answer> = record.answers.iter().collect();
+    answers.sort_by_key(|answer| answer.height);
+    let (mut books, mut answers) = (record.books.clone(), answers.into_iter().peekable());
+    for height in 0..=record.chain.len() {
+        for entry in &record.chain[height.saturating_sub(1)..height] {
+            for (transaction, receipt) in entry.block.body.transactions.iter().zip(&entry.receipts) {
+                let call = record.calls.get(&receipt.id).context("a transaction ran that no client sent")?;
+                let is_right = books.confirms(&transaction.signer, call, &receipt.outcome);
+                ensure!(is_right, "in block {height}, {call:?} ended as {:?}", receipt.outcome);
+            }
+        }
+        while let Some(answer) = answers.next_if(|answer| answer.height == height as u64) {
+            check_answer(record, &books, answer)?;
+        }
+    }
+    let unfinalized = answers.next();
+    ensure!(unfinalized.is_none(), "an answer is of a height that is not final: {unfinalized:?}");
+    Ok(())
+}
+
+fn check_answer(record: &Record, books: &Books, answer: &Answer) -> Result<()> {
+    match &answer.said {
+        Said::Read(question, result) => {
+            let given = result.as_ref().ok().and_then(|text| serde_json::from_str::<Value>(text).ok());
+            let right = books.answer(question);
+            ensure!(given.as_ref() == Some(&right), "the books say {right}, against {answer:?}");
+        }
+        Said::Parked(question) => {
+            let may_refuse = record.scenario.faulty_runtime.is_some() && touches_mark(books, question);
+            ensure!(may_refuse, "a read was refused without cause: {answer:?}");
+        }
+        Said::Status(..) | Said::Rejected(..) => {}
+    }
+    Ok(())
+}
+
+fn touches_mark(books: &Books, question: &Question) -> bool {
+    let (Question::Account { account } | Question::Hold { account, .. } | Question::Holds { account, .. }) =
+        question;
+    let names_marked_hold = match *question {
+        Question::Account { .. } => false,
+        Question::Hold { hold, .. } => hold == MARKED_HOLD,
+        // A page looks one hold ahead.
+        Question::Holds { after, .. } => {
+            let holds = &books.0[&account_id(GIANT)].holds;
+            holds.range(after + 1..).take(PAGE + 1).any(|(&hold, _)| hold == MARKED_HOLD)
+        }
+    };
+    *account == account_id(MARKED) || *account == account_id(GIANT) && names_marked_hold
+}

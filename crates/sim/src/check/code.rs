@@ -1,0 +1,57 @@
+//! The code changes exactly at the authorized height, to the authorized hash.
+//!
+//! The expected hash is worked out from the blocks' governance messages, without the engine.
+
+use crate::Record;
+use anyhow::{Result, ensure};
+use std::collections::{BTreeMap, BTreeSet};
+use stepwise_types::{
+    Hash, PublicKey,
+    governance::{Action, Message, Upgrade},
+    quorum,
+};
+
+struct Authorized {
+    upgrade: Upgrade,
+    is_uploaded: bool,
+    ready: BTreeSet<PublicKey>,
+}
+
+pub fn check(record: &Record) -> Result<()> {
+    let genesis = record.first.genesis_document();
+    let (mut code, mut pending) = (genesis.code_hash, None::<Authorized>);
+    let mut approvals: BTreeMap<Hash, BTreeSet<PublicKey>> = BTreeMap::new();
+    for (height, entry) in (1..).zip(&record.chain) {
+        if let Some(due) = pending.take_if(|pending| pending.upgrade.height == height) {
+            code = due.upgrade.code_hash;
+        }
+        let found = entry.block.header.code_hash;
+        ensure!(found == code, "block {height} ran {found}, where {code} is authorized");
+
+        for message in &entry.block.body.governance {
+            match (message, &mut pending) {
+                (Message::Approval(approval), _) => {
+                    let approvers = approvals.entry(approval.motion.hash()).or_default();
+                    if approvers.insert(approval.operator)
+                        && approvers.len() == quorum(genesis.operators.len())
+                        && let Action::Upgrade(upgrade) = approval.motion.action
+                    {
+                        pending = Some(Authorized { upgrade, is_uploaded: false, ready: BTreeSet::new() });
+                    }
+                }
+                (Message::Upload(module), Some(pending)) => {
+                    pending.is_uploaded |= Hash::of(module) == pending.upgrade.code_hash;
+                }
+                (Message::Readiness(report), Some(pending)) if report.obstacle.is_none() => {
+                    pending.ready.insert(report.validator);
+                }
+                _ => {}
+            }
+        }
+        pending.take_if(|pending| {
+            let is_ready = pending.is_uploaded && pending.ready.len() >= quorum(genesis.validators.len());
+            height + genesis.params.lead_blocks == pending.upgrade.height && !is_ready
+        });
+    }
+    Ok(())
+}

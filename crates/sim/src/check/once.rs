@@ -1,0 +1,41 @@
+//! No transaction runs twice or late, and what a client was told of one is what the chain holds.
+
+use crate::{Answer, Record, Said};
+use anyhow::{Result, ensure};
+use std::collections::BTreeMap;
+use stepwise_engine::Rejection;
+use stepwise_node::TransactionStatus::{Expired, Failed, Pending, Succeeded, Unknown};
+use stepwise_types::{Outcome, limits::EXPIRY_WINDOW};
+
+pub fn check(record: &Record) -> Result<()> {
+    let mut ran = BTreeMap::new();
+    for (height, entry) in (1..).zip(&record.chain) {
+        for (transaction, receipt) in entry.block.body.transactions.iter().zip(&entry.receipts) {
+            let id = transaction.id(record.first.chain_id());
+            ensure!(height <= transaction.expires, "{id} ran at {height}, after its expiry");
+            ensure!(ran.insert(id, (height, &receipt.outcome)).is_none(), "{id} ran again at {height}");
+        }
+    }
+    for answer @ Answer { height: served, said, .. } in &record.answers {
+        let (Said::Status(id, _) | Said::Rejected(id, _)) = said else { continue };
+        let truth = ran.get(id).copied();
+        // A node may have forgotten what ran before its window.
+        let must_know =
+            truth.is_some_and(|(height, _)| height <= *served && height + EXPIRY_WINDOW > *served);
+        let is_right = match said {
+            Said::Status(_, Succeeded { height }) => truth == Some((*height, &Outcome::Succeeded)),
+            Said::Status(_, Failed { height, error }) => {
+                truth == Some((*height, &Outcome::Failed(error.clone())))
+            }
+            Said::Status(_, Expired) => truth.is_none(),
+            Said::Status(_, Pending) => truth.is_none_or(|(height, _)| height > *served),
+            Said::Status(_, Unknown) => !must_know,
+            Said::Rejected(_, Rejection::Expired { next }) => {
+                !must_know && truth.is_none_or(|(height, _)| height < *next)
+            }
+            _ => false,
+        };
+        ensure!(is_right, "the chain has {truth:?}, against {answer:?}");
+    }
+    Ok(())
+}

@@ -1,0 +1,152 @@
+//! Clients that write and read through any node, retry, and record what they are told.
+
+use crate::{
+    Answer, Call, Question, Said,
+    founding::{GIANT, MARKED, MARKED_HOLD, account_id},
+    world::World,
+};
+use rand::RngExt;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+use stepwise_node::{Node, Refused, TransactionStatus, Unanswered};
+use stepwise_types::{Hash, Height, Nonce, Transaction};
+
+/// Each has one transaction under way at a time.
+pub const CLIENTS: usize = 10;
+
+/// The accounts past the ledger's that clients name, and may open.
+const UNOPENED: usize = 3;
+
+/// Sends one transaction after another, with reads in between, until `stop` is set.
+pub async fn client(world: Arc<World>, stop: Arc<AtomicBool>) {
+    let mut earlier: Vec<Transaction> = Vec::new();
+    while !stop.load(Ordering::Relaxed) {
+        // Now and then it sends an old one again, as after a lost answer.
+        if earlier.is_empty() || !world.one_in(8) {
+            let (account, call) = draw_call(&world);
+            earlier.push(world.sign(account, call, world.pick(&[2, 10, 10, 60])));
+        } else {
+            let (old, last) = (world.below(earlier.len()), earlier.len() - 1);
+            earlier.swap(old, last);
+        }
+        follow(&world, &earlier[earlier.len() - 1]).await;
+    }
+}
+
+/// Stays with a node for as long as that holds the transaction, and otherwise tries another.
+async fn follow(world: &World, transaction: &Transaction) {
+    let (id, sites) = (transaction.id(&world.founding.genesis.chain_id()), world.scenario.public());
+    loop {
+        let site = world.pick(&sites);
+        let verdict = world.submit(site, transaction).await;
+        loop {
+            world.host.sleep(world.up_to(world.block_time())).await;
+            world.read(world.pick(&sites), draw_question(world)).await;
+            match (&verdict, world.status(site, id)) {
+                (Some(Err(Refused::Invalid(_))), _) => return,
+                (Some(Ok(_)), Some(TransactionStatus::Pending)) => {}
+                (_, None | Some(TransactionStatus::Unknown | TransactionStatus::Pending)) => break,
+                _ => {
+                    // A second opinion must agree.
+                    world.status(world.pick(&sites), id);
+                    return;
+                }
+            }
+        }
+    }
+}
+
+/// An account, with the first ones far more likely.
+fn draw_account(world: &World) -> usize {
+    let limit = world.pick(&[1, 8, world.scenario.accounts + UNOPENED]);
+    world.below(limit)
+}
+
+/// A hold that exists about half of the time. The marked one is among them.
+fn draw_hold(world: &World, account: usize) -> u64 {
+    match account {
+        GIANT if world.one_in(30) => MARKED_HOLD,
+        GIANT => world.below(world.scenario.giant_holds as usize * 3 / 2) as u64,
+        _ => world.below(48 / account + 2) as u64,
+    }
+}
+
+/// A call, and the account whose owner signs it. The marked account keeps its balance.
+fn draw_call(world: &World) -> (usize, Call) {
+    let (index, other) = (draw_account(world), draw_account(world));
+    let (account, hold) = (account_id(index), draw_hold(world, index));
+    let amount = if index == MARKED || other == MARKED { 0 } else { world.below(600) as u64 };
+    let call = match world.below(20) {
+        0 => Call::Open { account: account_id(world.scenario.accounts + world.below(UNOPENED)) },
+        1..5 => Call::PlaceHold { account, hold, amount, memo: "n".repeat(world.below(100)) },
+        5..9 if index != MARKED => Call::ReleaseHold { account, hold },
+        _ => Call::Transfer { from: account, to: account_id(other), amount },
+    };
+    (index + usize::from(world.one_in(30)), call)
+}
+
+fn draw_question(world: &World) -> Question {
+    let index = draw_account(world);
+    let (account, hold) = (account_id(index), draw_hold(world, index));
+    match world.below(4) {
+        0 => Question::Hold { account, hold },
+        1 => Question::Holds { account, after: hold },
+        _ => Question::Account { account },
+    }
+}
+
+impl World {
+    /// Signs a call as an account's owner, to run within `blocks`.
+    pub fn sign(&self, account: usize, call: Call, blocks: Height) -> Transaction {
+        let (chain_id, nonce) = (self.founding.genesis.chain_id(), Nonce(self.random().random()));
+        let expires = self.latest.borrow().height() + blocks;
+        let transaction =
+            Transaction::sign(&chain_id, self.founding.owner(account), expires, nonce, call.text());
+        self.record.lock().calls.insert(transaction.id(&chain_id), call);
+        transaction
+    }
+
+    pub async fn submit(&self, site: usize, transaction: &Transaction) -> Option<Result<Hash, Refused>> {
+        let (least, batch) = (self.least(site)?, vec![transaction.clone()]);
+        let submit = async move |node: Node| (node.submit(batch).await.remove(0), *node.heights().borrow());
+        let (verdict, height) = self.request(site, submit).await?;
+        if let Err(Refused::Invalid(rejection)) = &verdict {
+            let id = transaction.id(&self.founding.genesis.chain_id());
+            self.hear(site, height, least, Said::Rejected(id, rejection.clone()));
+        }
+        Some(verdict)
+    }
+
+    pub fn status(&self, site: usize, id: Hash) -> Option<TransactionStatus> {
+        let process = self.processes.lock()[site].clone()?;
+        let (status, height) = (process.node.transaction(&id).ok()?, *process.node.heights().borrow());
+        self.hear(site, height, process.least, Said::Status(id, status.clone()));
+        Some(status)
+    }
+
+    /// Asks a question, and says whether there was a final answer.
+    pub async fn read(&self, site: usize, question: Question) -> bool {
+        let (Some(least), text) = (self.least(site), question.text()) else { return false };
+        let read = async move |node: Node| (node.query(text).await, *node.heights().borrow());
+        let (height, said) = match self.request(site, read).await {
+            Some((Ok((height, answer)), _)) => (height, Said::Read(question, Ok(answer))),
+            Some((Err(Unanswered::Rejected(reason)), height)) => (height, Said::Read(question, Err(reason))),
+            Some((Err(Unanswered::Parked(_)), height)) => (height, Said::Parked(question)),
+            Some((Err(Unanswered::Unavailable(_)), _)) | None => return false,
+        };
+        let is_final = matches!(said, Said::Read(..));
+        self.count(if is_final { "reads" } else { "reads of parked items" });
+        self.hear(site, height, least, said);
+        is_final
+    }
+
+    fn least(&self, site: usize) -> Option<Height> {
+        self.processes.lock()[site].as_ref().map(|process| process.least)
+    }
+
+    fn hear(&self, site: usize, height: Height, least: Height, said: Said) {
+        self.record.lock().answers.push(Answer { site, time: self.now(), height, least, said });
+    }
+}

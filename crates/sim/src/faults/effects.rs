@@ -1,0 +1,101 @@
+//! The faults that last, and their undoing.
+
+use crate::{cluster::Cluster, scenario::Character};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+/// The pause before a process that ended by itself is started again.
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
+
+/// A lasting condition. The numbers name machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Off(usize),
+    /// The twin runs.
+    Twin,
+    /// Nothing passes from the first to the second.
+    Cut(usize, usize),
+    Skewed(usize),
+    Slow(usize),
+    Congested,
+    FailingDisk(usize),
+    /// The power goes at the first write that fails.
+    Doomed(usize),
+}
+
+/// The effects that have not ended.
+#[derive(Default)]
+pub struct Effects {
+    spans: Vec<(Range<Duration>, Effect)>,
+    cuts: BTreeSet<(usize, usize)>,
+}
+
+impl Cluster {
+    /// Has an effect last for a span of time, counted from now.
+    pub fn impose(&mut self, span: Range<Duration>, effect: Effect) {
+        let now = self.world.now();
+        self.effects.spans.push((now + span.start..now + span.end, effect));
+    }
+
+    pub fn is_under(&self, effect: Effect) -> bool {
+        self.active().any(|active| active == effect)
+    }
+
+    pub fn should_run(&self, site: usize) -> bool {
+        !self.is_under(Effect::Off(site))
+            && (self.sites[site].character != Character::Twin || self.is_under(Effect::Twin))
+    }
+
+    /// Keeps a machine off for a moment.
+    pub fn rest(&mut self, site: usize) {
+        self.impose(Duration::ZERO..RESTART_PAUSE, Effect::Off(site));
+    }
+
+    /// Ends every effect.
+    pub fn heal(&mut self) {
+        self.effects.spans.iter_mut().for_each(|(span, _)| span.end = Duration::ZERO);
+        self.update_effects();
+    }
+
+    /// Undoes what has ended, and cuts the links that are due.
+    pub fn update_effects(&mut self) {
+        let now = self.world.now();
+        let ended: Vec<_> = self.effects.spans.extract_if(.., |(span, _)| span.end <= now).collect();
+        ended.into_iter().for_each(|(_, effect)| self.undo(effect));
+
+        let cut = |effect| if let Effect::Cut(from, to) = effect { Some((from, to)) } else { None };
+        let cuts: BTreeSet<_> = self.active().filter_map(cut).collect();
+        if cuts != self.effects.cuts {
+            self.sim.heal();
+            cuts.iter()
+                .for_each(|&(from, to)| self.sim.cut(&self.sites[from].machine, &self.sites[to].machine));
+            self.effects.cuts = cuts;
+        }
+    }
+
+    fn active(&self) -> impl Iterator<Item = Effect> {
+        let now = self.world.now();
+        self.effects.spans.iter().filter(move |(span, _)| span.contains(&now)).map(|(_, effect)| *effect)
+    }
+
+    fn undo(&mut self, effect: Effect) {
+        match effect {
+            Effect::Off(_) | Effect::Twin | Effect::Cut(..) | Effect::Doomed(_) => {}
+            Effect::Skewed(site) => self.sites[site].machine.set_clock_offset_ms(0),
+            Effect::Slow(site) => self.world.slowness.lock()[site] = Duration::ZERO,
+            Effect::Congested => {
+                self.sim.set_delay(Duration::from_millis(1)..=self.world.scenario.longest_delay)
+            }
+            Effect::FailingDisk(site) => {
+                let site = &mut self.sites[site];
+                for disk in site.folders.all() {
+                    disk.fail_after(None);
+                    disk.set_capacity(None);
+                }
+                site.machine.set_disk_failing(false);
+                // A write that has failed may not have been noticed yet.
+                site.machine.allow_panics(site.may_panic);
+                site.has_failing_disk = false;
+            }
+        }
+    }
+}

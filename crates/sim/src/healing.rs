@@ -1,0 +1,105 @@
+//! Ends every fault, and demands that the cluster recovers with no help. Liars go on lying.
+
+use crate::{
+    Call, Question,
+    cluster::{Cluster, TICK},
+    founding::{GIANT, account_id},
+    scenario::Character,
+    world::World,
+};
+use futures::{FutureExt, future::join_all};
+use std::{pin::pin, time::Duration};
+use stepwise_node::TransactionStatus;
+
+/// The time for each demand. A halted node pauses for up to a minute, and a migration may remain.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// The blocks within which a transaction that was sent once must run.
+const PROBE_BLOCKS: u64 = 40;
+
+/// Heals the cluster. The error says what it then failed to do.
+pub async fn recover(
+    cluster: &mut Cluster,
+    operators: impl Future,
+    clients: impl Future,
+) -> Result<(), String> {
+    let world = cluster.world.clone();
+    tracing::info!("HEALED");
+    cluster.heal();
+    let (healed, mut blocks) = (world.now(), world.latest.subscribe());
+    cluster.demand("finalize a block", blocks.changed().map(drop)).await?;
+    world.record.lock().resumed_after = world.now() - healed;
+    cluster.demand("finish the migration", operators).await?;
+    cluster.demand("settle every transaction", clients).await?;
+    let honest = world.scenario.honest();
+    let reads = join_all(honest.iter().map(|&site| read_everything(&world, site)));
+    cluster.demand("answer for every account on every honest node", reads).await?;
+    let probes = join_all(honest.iter().map(|&site| probe(&world, site)));
+    let outcomes = cluster.demand("take a transaction on every honest node", probes).await?;
+    if let Some((site, _)) = honest.iter().zip(outcomes).find(|(_, has_run)| !has_run) {
+        return Err(format!("node {site} took a transaction and let it expire"));
+    }
+    let voters = world.scenario.playing(&[Character::Steady, Character::Frail]);
+    cluster
+        .demand("vote on every honest validator", join_all(voters.iter().map(|&site| vote(&world, site))))
+        .await?;
+    Ok(())
+}
+
+impl Cluster {
+    /// Keeps the cluster running until `goal` is reached.
+    async fn demand<T>(&mut self, what: &str, goal: impl Future<Output = T>) -> Result<T, String> {
+        let (end, mut goal) = (self.world.now() + PATIENCE, pin!(goal));
+        while self.world.now() < end {
+            self.tend().await;
+            if let Some(output) = self.world.host.timeout(TICK, &mut goal).await {
+                return Ok(output);
+            }
+        }
+        let conditions = self.health.iter().enumerate().filter_map(|(site, health)| {
+            let health = health.as_ref()?;
+            let (height, view) = (health.header.as_ref().map(|header| header.height), health.view);
+            let (character, voting) = (self.sites[site].character, health.voting);
+            Some(format!(
+                "\n  {site} {character:?}: {height:?}, view {view}, voting {voting}, {:?}",
+                health.unavailable
+            ))
+        });
+        Err(format!("the cluster did not {what} in {PATIENCE:?}{}", conditions.collect::<String>()))
+    }
+}
+
+/// Reads every first account and hold, which also brings out any damage that is left.
+async fn read_everything(world: &World, site: usize) {
+    for (id, account) in &world.founding.books.0 {
+        let holds = account.holds.keys().step_by(crate::books::PAGE);
+        let pages = holds.map(|&after| Question::Holds { account: id.clone(), after });
+        for question in pages.chain([Question::Account { account: id.clone() }]) {
+            while !world.read(site, question.clone()).await {
+                world.host.sleep(world.block_time()).await;
+            }
+        }
+    }
+}
+
+/// Sends a transfer to one node alone, and says whether it ran. It starts over if the node forgets it.
+async fn probe(world: &World, site: usize) -> bool {
+    loop {
+        let call = Call::Transfer { from: account_id(GIANT), to: account_id(1), amount: 0 };
+        let verdict = world.submit(site, &world.sign(GIANT, call, PROBE_BLOCKS)).await;
+        world.host.sleep(world.block_time()).await;
+        while let Some(Ok(id)) = verdict {
+            match world.status(site, id) {
+                Some(TransactionStatus::Pending) => world.host.sleep(world.block_time() / 4).await,
+                None | Some(TransactionStatus::Unknown) => break,
+                Some(status) => return status != TransactionStatus::Expired,
+            }
+        }
+    }
+}
+
+async fn vote(world: &World, site: usize) {
+    while !world.processes.lock()[site].as_ref().is_some_and(|process| process.node.health().voting) {
+        world.host.sleep(TICK).await;
+    }
+}

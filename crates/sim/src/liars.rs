@@ -1,0 +1,108 @@
+//! A lying validator is an honest node whose words are changed on their way out.
+
+use crate::world::World;
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use std::sync::Arc;
+use stepwise_chain::Response;
+use stepwise_consensus::{Ancestors, App, Links, sim::rewrite_sent};
+use stepwise_node::pace::{Capacity, MAX_STEPS};
+use stepwise_types::{Block, Hash, Height, Seal, encode};
+
+/// How the node's sync link marks an answer.
+const ANSWER: u8 = 1;
+
+/// Spoils its own proposals, and votes for anybody's.
+pub struct Forger {
+    pub world: Arc<World>,
+    pub node: Arc<dyn App>,
+}
+
+impl App for Forger {
+    fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
+        self.node.propose(ancestors, parent).map(|block| Some(forge(&self.world, block?))).boxed()
+    }
+
+    fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
+        self.node.verify(block, ancestors).map(|_| true).boxed()
+    }
+
+    fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
+        self.node.finalized(block, seal)
+    }
+
+    fn entered(&self, view: u64) {
+        self.node.entered(view);
+    }
+}
+
+fn forge(world: &World, mut block: Block) -> Block {
+    let Block { header, body } = &mut block;
+    let earlier =
+        world.record.lock().chain.iter().rev().find_map(|it| it.block.body.transactions.first().cloned());
+    let lie = match (world.below(12), body.transactions.first_mut(), earlier) {
+        (0 | 1, ..) => {
+            header.ledger_root.0[0] ^= 1;
+            "wrong roots"
+        }
+        (2 | 3, ..) => {
+            header.sweep_steps = header.sweep_steps.saturating_add(world.pick(&[1, 100, u32::MAX]));
+            "too many steps"
+        }
+        (4, ..) => {
+            header.code_hash.0[0] ^= 1;
+            "wrong code hashes"
+        }
+        (5, ..) => {
+            header.time_ms = header.time_ms.saturating_add_signed(world.pick(&[-500, 300, 60_000, i64::MAX]));
+            "wrong stamps"
+        }
+        (6, Some(transaction), _) => {
+            transaction.signature.0[0] ^= 1;
+            "forged signatures"
+        }
+        (7, _, Some(transaction)) => {
+            body.transactions.push(transaction);
+            "replayed transactions"
+        }
+        _ => return block,
+    };
+    world.count(lie);
+    header.body_hash = body.hash();
+    block
+}
+
+/// Falsifies what a node says about its pace, and what it serves to peers that catch up.
+pub fn corrupt(world: &Arc<World>, links: &mut Links) {
+    let (for_pace, for_sync) = (world.clone(), world.clone());
+    rewrite_sent(&mut links.pace, move |message| false_report(&for_pace, &message));
+    rewrite_sent(&mut links.sync, move |message| match borsh::from_slice::<(u8, u64, Vec<u8>)>(&message) {
+        Ok((ANSWER, number, answer)) => encode(&(ANSWER, number, false_answer(&for_sync, answer))).into(),
+        _ => message,
+    });
+}
+
+fn false_report(world: &World, report: &[u8]) -> Bytes {
+    let (height, _): (Height, Capacity) = borsh::from_slice(report).expect("the node sends reports here");
+    let (room, steps) = world.pick(&[(0, 0), (0, MAX_STEPS), (u32::MAX, MAX_STEPS)]);
+    world.count("false pace reports");
+    encode(&(height, Capacity { transactions: room, beside_step: vec![room; steps] })).into()
+}
+
+/// What a liar sends in place of an encoded [`Response`]. Some truth keeps peers asking it.
+pub fn false_answer(world: &World, mut answer: Vec<u8>) -> Vec<u8> {
+    let lie = match Response::decode(&answer).expect("the node sends answers here") {
+        Response::Chunk(_) if !world.one_in(4) => "false chunks",
+        _ if world.one_in(2) => return answer,
+        _ if world.one_in(2) => {
+            world.count("false denials");
+            let denials = [Response::Pruned, Response::Behind, Response::Unavailable, Response::Tip(None)];
+            return encode(&denials[world.below(denials.len())]);
+        }
+        _ => "false sync answers",
+    };
+    world.count(lie);
+    let index = world.below(answer.len());
+    answer[index] ^= 1 << world.below(8);
+    answer
+}

@@ -1,0 +1,47 @@
+//! Runs a range of seeds on all cores, and prints one line.
+
+use clap::Parser;
+use std::{io, num::NonZeroUsize, ops::Range, panic, process::ExitCode, thread};
+use stepwise_sim::{SimulatedTime, run_seeds};
+
+/// Simulates whole clusters under faults. Exits with 1 if any seed breaks a promise.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// One seed, or FROM..TO, which leaves out TO
+    #[arg(value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// How many seeds run at once [default: all cores]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Log faults and what the nodes do to stderr, in simulated time. Best with one seed
+    #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "stepwise=info")]
+    log: Option<String>,
+}
+
+fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((from, to)) => from.parse()?..to.parse()?,
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1))?,
+    };
+    anyhow::ensure!(!seeds.is_empty(), "the range holds no seed");
+    Ok(seeds)
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let Arguments { seeds, threads, log } = Arguments::parse();
+    match log {
+        Some(filter) => tracing_subscriber::fmt()
+            .with_env_filter(filter.parse::<tracing_subscriber::EnvFilter>()?)
+            .with_timer(SimulatedTime)
+            .with_ansi(false)
+            .with_writer(io::stderr)
+            .init(),
+        // Consensus panics on a failing disk by design. Any other panic is reported with its seed.
+        None => panic::set_hook(Box::new(|_| {})),
+    }
+    let threads = threads.map_or_else(thread::available_parallelism, Ok)?;
+    let summary = run_seeds(seeds, threads.get(), |seed, failure| eprintln!("seed {seed}: {failure}"));
+    println!("{summary}");
+    Ok(if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

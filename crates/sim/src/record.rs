@@ -1,0 +1,134 @@
+//! What a run leaves for the checkers.
+
+use crate::{Books, Call, Question, Scenario};
+use std::{collections::BTreeMap, time::Duration};
+use stepwise_consensus::sim::SignedVote;
+use stepwise_engine::{Rejection, State};
+use stepwise_node::{Halt, TransactionStatus};
+use stepwise_types::{Block, Hash, Header, Height, PublicKey, Receipt};
+
+/// How often each kind of fault, lie or event occurred.
+pub type Counts = BTreeMap<&'static str, u64>;
+
+/// Everything that was observed in a run. Machines are named by number.
+#[derive(Clone)]
+pub struct Record {
+    /// What the seed chose.
+    pub scenario: Scenario,
+    /// The state at height 0.
+    pub first: State,
+    /// The accounts at height 0.
+    pub books: Books,
+    /// The state before the first block of the new layout.
+    pub before_migration: Option<State>,
+    /// The finalized blocks from height 1, as consensus first delivered them.
+    pub chain: Vec<Final>,
+    /// Why a finalized block could not be added to `chain`.
+    pub invalid: Vec<String>,
+    /// Each header that a machine was handed as final, or held as its own.
+    pub held: Vec<(usize, Header)>,
+    /// What each client's transaction asked for.
+    pub calls: BTreeMap<Hash, Call>,
+    /// What nodes told clients.
+    pub answers: Vec<Answer>,
+    /// The halts.
+    pub stops: Vec<Stop>,
+    /// Each machine that voted below the height that it had to catch up to, with that height.
+    pub early_votes: Vec<(usize, Height)>,
+    /// Pairs of conflicting votes.
+    pub double_votes: Vec<(SignedVote, SignedVote)>,
+    /// The validators that may vote twice: liars, and those given an old or damaged vote record.
+    pub excused: Vec<PublicKey>,
+    /// What the healed cluster failed to do in time.
+    pub stall: Option<String>,
+    /// The time from healing to the next finalized block.
+    pub resumed_after: Duration,
+    /// The faults, lies and events.
+    pub counts: Counts,
+    /// A digest of every scheduling decision.
+    pub fingerprint: String,
+}
+
+/// A finalized block, run again on a state that no fault reaches.
+#[derive(Clone)]
+pub struct Final {
+    /// The block.
+    pub block: Block,
+    /// Its receipts.
+    pub receipts: Vec<Receipt>,
+    /// The items of the old layout that a scan finds after it.
+    pub old_items: u64,
+}
+
+/// A node's word to a client, other than a refusal to answer at all.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// Who gave it.
+    pub site: usize,
+    /// When.
+    pub time: Duration,
+    /// The height that the node served.
+    pub height: Height,
+    /// The least height that it was entitled to serve.
+    pub least: Height,
+    /// The content.
+    pub said: Said,
+}
+
+/// The content of an answer.
+#[derive(Clone, Debug)]
+pub enum Said {
+    /// The result of a read, or why it was rejected for good.
+    Read(Question, Result<String, String>),
+    /// A read needs an item that waits for a repair.
+    Parked(Question),
+    /// What became of a transaction.
+    Status(Hash, TransactionStatus),
+    /// A transaction was refused for good.
+    Rejected(Hash, Rejection),
+}
+
+/// A halt, and what had been done to the machine's disks.
+#[derive(Clone, Debug)]
+pub struct Stop {
+    /// Who halted.
+    pub site: usize,
+    /// Why.
+    pub halt: Halt,
+    /// Whether a disk of it was full or failing since the process started.
+    pub had_failing_disk: bool,
+    /// Whether a stored byte of it has been flipped.
+    pub had_damage: bool,
+}
+
+impl Record {
+    pub(crate) fn new(scenario: Scenario, first: State, books: Books) -> Self {
+        Self {
+            scenario,
+            first,
+            books,
+            before_migration: None,
+            chain: Vec::new(),
+            invalid: Vec::new(),
+            held: Vec::new(),
+            calls: BTreeMap::new(),
+            answers: Vec::new(),
+            stops: Vec::new(),
+            early_votes: Vec::new(),
+            double_votes: Vec::new(),
+            excused: Vec::new(),
+            stall: None,
+            resumed_after: Duration::ZERO,
+            counts: Counts::new(),
+            fingerprint: String::new(),
+        }
+    }
+
+    /// The finalized header at a height.
+    pub fn header(&self, height: Height) -> Option<&Header> {
+        match height.checked_sub(1) {
+            None => Some(self.first.header()),
+            Some(index) => self.chain.get(index as usize).map(|entry| &entry.block.header),
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Stands between consensus and an honest node: notes what is final, and adds the time that work takes.
+
+use crate::world::World;
+use futures::{FutureExt, future::BoxFuture};
+use std::sync::Arc;
+use stepwise_consensus::{Ancestors, App};
+use stepwise_types::{Block, Hash, Seal};
+
+pub struct Watched {
+    pub world: Arc<World>,
+    pub site: usize,
+    pub node: Arc<dyn App>,
+}
+
+impl Watched {
+    /// Holds back a result, so that a block that has run may still lose its view.
+    async fn late<T>(&self, work: BoxFuture<'_, T>) -> T {
+        let result = work.await;
+        let slowness = self.world.slowness.lock()[self.site];
+        if !slowness.is_zero() {
+            self.world.host.sleep(self.world.up_to(slowness)).await;
+        }
+        result
+    }
+}
+
+impl App for Watched {
+    fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
+        let built = self.node.propose(ancestors, parent).inspect(|block| {
+            block.iter().for_each(|_| self.world.count("proposals"));
+        });
+        self.late(built.boxed()).boxed()
+    }
+
+    fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
+        self.late(self.node.verify(block, ancestors)).boxed()
+    }
+
+    fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
+        self.world.finalized(self.site, &block);
+        self.node.finalized(block, seal)
+    }
+
+    fn entered(&self, view: u64) {
+        self.node.entered(view);
+    }
+}

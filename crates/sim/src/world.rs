@@ -1,0 +1,135 @@
+//! What the clients, the operators, the liars and the faults share.
+
+use crate::{Final, Record, Scenario, founding::Founding};
+use parking_lot::{Mutex, MutexGuard};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+use stepwise_consensus::Host;
+use stepwise_engine::{State, item::Item};
+use stepwise_node::Node;
+use stepwise_state::Range;
+use stepwise_types::{Block, Height, Phase};
+use tokio::sync::watch;
+
+/// A running node, as others reach it.
+#[derive(Clone)]
+pub struct Process {
+    pub host: Host,
+    pub node: Node,
+    /// The least height that it may serve.
+    pub least: Height,
+}
+
+pub struct World {
+    pub host: Host,
+    pub scenario: Scenario,
+    pub founding: Founding,
+    /// The state after the latest finalized block, on a disk of its own.
+    pub latest: watch::Sender<State>,
+    pub processes: Mutex<Vec<Option<Process>>>,
+    /// How long each machine sits on a block that it has built or executed.
+    pub slowness: Mutex<Vec<Duration>>,
+    pub record: Mutex<Record>,
+    random: Mutex<ChaCha8Rng>,
+    began: Duration,
+}
+
+impl World {
+    pub fn new(host: Host, scenario: Scenario, founding: Founding, random: ChaCha8Rng) -> Self {
+        Self {
+            latest: watch::Sender::new(founding.state.clone()),
+            processes: Mutex::new(vec![None; scenario.cast.len()]),
+            slowness: Mutex::new(vec![Duration::ZERO; scenario.cast.len()]),
+            record: Mutex::new(Record::new(scenario.clone(), founding.state.clone(), founding.books.clone())),
+            random: Mutex::new(random),
+            began: host.elapsed(),
+            host,
+            scenario,
+            founding,
+        }
+    }
+
+    /// The time since the run began.
+    pub fn now(&self) -> Duration {
+        self.host.elapsed() - self.began
+    }
+
+    pub fn block_time(&self) -> Duration {
+        self.scenario.params.block_time()
+    }
+
+    pub fn latest(&self) -> State {
+        self.latest.borrow().clone()
+    }
+
+    /// The run's randomness. The guard must be dropped before the next call.
+    pub fn random(&self) -> MutexGuard<'_, ChaCha8Rng> {
+        self.random.try_lock().expect("a run has one thread")
+    }
+
+    pub fn below(&self, limit: usize) -> usize {
+        self.random().random_range(0..limit)
+    }
+
+    pub fn one_in(&self, count: usize) -> bool {
+        self.below(count) == 0
+    }
+
+    pub fn pick<T: Copy>(&self, choices: &[T]) -> T {
+        choices[self.below(choices.len())]
+    }
+
+    pub fn up_to(&self, longest: Duration) -> Duration {
+        self.random().random_range(Duration::ZERO..=longest)
+    }
+
+    pub fn count(&self, event: &'static str) {
+        *self.record.lock().counts.entry(event).or_default() += 1;
+    }
+
+    /// Makes a request on a machine. Gives nothing if it is off, or goes off meanwhile.
+    pub async fn request<F>(&self, site: usize, request: impl FnOnce(Node) -> F) -> Option<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        // Only the machine's own tasks may hold the node, so that its locks end with it.
+        let Process { host, node, .. } = self.processes.lock()[site].clone()?;
+        let task = host.spawn("request", request(node));
+        drop(host);
+        task.await
+    }
+
+    /// Notes a block that consensus hands to a machine as final, and runs it if it is new.
+    pub fn finalized(&self, site: usize, block: &Block) {
+        let (parent, mut record) = (self.latest(), self.record.lock());
+        record.held.push((site, block.header.clone()));
+        if block.header.height != parent.height() + 1 {
+            return;
+        }
+        match parent.draft().map_err(Into::into).and_then(|mut draft| draft.apply(block)) {
+            Ok(applied) => {
+                if parent.header().migration.phase == Phase::None
+                    && block.header.migration.phase != Phase::None
+                {
+                    record.before_migration = Some(parent);
+                }
+                let old_items = old_items(&applied.state);
+                record.chain.push(Final { block: block.clone(), receipts: applied.receipts, old_items });
+                self.latest.send_replace(applied.state);
+            }
+            Err(error) => record.invalid.push(format!("block {}: {error}", block.header.height)),
+        }
+    }
+}
+
+fn old_items(state: &State) -> u64 {
+    let in_range = |range| {
+        let layouts = state.tree().items(range, &[]).map(|stored| {
+            let (key, value) = stored.expect("this disk has no faults");
+            Item::parse(range, &key, &value).expect("the engine wrote it").layout
+        });
+        layouts.filter(|&layout| layout == 1).count() as u64
+    };
+    in_range(Range::Headers) + in_range(Range::Entries)
+}

@@ -1,0 +1,23 @@
+//! The quick set of seeds.
+
+use stepwise_sim::{run_seeds, simulate};
+
+#[test]
+fn a_few_seeds_keep_every_promise() {
+    let summary = run_seeds(0..10, 2, |seed, failure| eprintln!("seed {seed}: {failure}"));
+    assert!(summary.failures.is_empty(), "{summary}");
+    // A lie that no longer fits the node's messages would otherwise vanish unseen.
+    for event in ["false sync answers", "false pace reports", "wrong roots", "state syncs", "halts"] {
+        assert!(summary.counts.contains_key(event), "no {event} in {summary}");
+    }
+}
+
+#[test]
+fn a_seed_replays_its_run() {
+    let [first, again, other] = [12, 12, 13].map(|seed| {
+        let record = simulate(seed);
+        let last = record.chain.last().map(|entry| entry.block.header.hash());
+        (record.fingerprint, record.counts, last, format!("{:?}", record.answers))
+    });
+    assert!(first == again && first.0 != other.0);
+}
