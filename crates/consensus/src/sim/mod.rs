@@ -15,6 +15,7 @@
 pub(crate) mod disk;
 pub(crate) mod net;
 mod votes;
+mod wake;
 mod wrap;
 
 pub use disk::DiskImage;
@@ -53,7 +54,7 @@ const START: Duration = Duration::from_secs(1_800_000_000);
 pub fn run<F: Future>(seed: u64, test: impl FnOnce(Sim) -> F) -> F::Output {
     let config =
         deterministic::Config::new().with_seed(seed).with_cycle(CYCLE).with_start_time(UNIX_EPOCH + START);
-    deterministic::Runner::new(config).start(|context| {
+    let start = |context| {
         let world = Arc::new(World {
             context,
             net: Arc::new(net::Net::new(ChaCha8Rng::seed_from_u64(seed))),
@@ -61,8 +62,9 @@ pub fn run<F: Future>(seed: u64, test: impl FnOnce(Sim) -> F) -> F::Output {
             machines: AtomicUsize::new(0),
         });
         let host = Machine::new(&world, None).boot();
-        test(Sim { world, host })
-    })
+        wake::ordered(test(Sim { world, host }))
+    };
+    wake::apart(|| deterministic::Runner::new(config).start(start))
 }
 
 /// A simulated world.
@@ -207,11 +209,11 @@ impl Machine {
         // When the root task ends, the runtime aborts every task below it.
         root.spawn(move |context| {
             let _ = sender.send(context.child("host"));
-            async move {
+            wake::ordered(async move {
                 let _ = hardware.power.subscribe().wait_for(|power| *power == Power::Failing).await;
                 hardware.disk.restore(&hardware.disk.image());
                 hardware.power.send_replace(Power::Off);
-            }
+            })
         });
         Host::new(Context::simulated(receiver.try_recv().expect("spawning runs its closure at once"), boot))
     }
@@ -300,7 +302,7 @@ impl Boot {
 
     /// Runs one of this machine's tasks.
     pub async fn supervise<T>(self: Arc<Self>, task: BoxFuture<'static, T>) -> T {
-        match AssertUnwindSafe(task).catch_unwind().await {
+        match AssertUnwindSafe(wake::ordered(task)).catch_unwind().await {
             Ok(output) => return output,
             Err(_) if self.hardware.may_panic.load(Ordering::Relaxed) => self.hardware.fail(),
             Err(panic) => std::panic::resume_unwind(panic),
