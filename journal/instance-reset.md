@@ -53,8 +53,8 @@ Marks cost no gas, so none of this is protocol.
   fixed, and there is no start function.
 - The list is in a second memory. The module was validated with one, so it cannot name it.
 - The reset runs before a call, not after it. So a trap, an abort or a panic in the host cannot skip it.
-- The host reads the list through wasmtime's safe interface. The only unsafe code in the crate lends
-  the ledger to the host functions.
+- The crate has unsafe code in two places. One lends the ledger to the host functions. The other keeps
+  the addresses of the two memories, which cannot grow and so never move.
 
 A bump allocator suits this: its state is two words, and the reset frees everything.
 

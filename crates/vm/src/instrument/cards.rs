@@ -24,22 +24,26 @@ const GROUP_BYTES: u64 = 64;
 /// How far a store can end beyond the card that it marked: the rounding, and its own width.
 const OVERHANG_BYTES: usize = GROUP_BYTES as usize + 8;
 
+const RESTORED_BYTES: usize = CARD_BYTES + OVERHANG_BYTES;
+
 const _: () = assert!(LIST_START + 3 * (MAX_MEMORY_PAGES * PAGE_BYTES / CARD_BYTES) <= PAGE_BYTES);
 
 fn flags_start(memory_bytes: usize) -> usize {
     PAGE_BYTES - memory_bytes / CARD_BYTES
 }
 
-/// Moves the list from the card memory to `written`, as ranges of the module's memory.
+/// Empties the list in the card memory, and tells `written` each range of the module's memory.
 #[inline]
-pub(crate) fn drain(cards: &mut [u8], memory_bytes: usize, written: &mut Vec<Range<usize>>) {
+pub(crate) fn drain(cards: &mut [u8], memory_bytes: usize, mut written: impl FnMut(Range<usize>)) {
     let (list, flags) = cards.split_at_mut(flags_start(memory_bytes));
     let (length, list) =
         list.split_first_chunk_mut::<LIST_START>().expect("the flags leave room for the list");
     for card in list[..u32::from_le_bytes(std::mem::take(length)) as usize].as_chunks().0 {
         let card = usize::from(u16::from_le_bytes(*card));
         flags[card] = 0;
-        written.push(card * CARD_BYTES..memory_bytes.min((card + 1) * CARD_BYTES + OVERHANG_BYTES));
+        // The last card's range is moved back, so that all have one length and their copy is inlined.
+        let start = (card * CARD_BYTES).min(memory_bytes - RESTORED_BYTES);
+        written(start..start + RESTORED_BYTES);
     }
 }
 

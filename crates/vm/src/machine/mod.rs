@@ -10,9 +10,11 @@ use crate::instrument::{self, cards};
 use crate::ledger::{Interrupt, Session};
 use crate::limits::MAX_INPUT_BYTES;
 use crate::{Failure, Fault, Metered, Stop, gas};
+use std::ops::Range;
+use std::ptr::NonNull;
 use std::sync::Arc;
 use stepwise_abi::Reply;
-use wasmtime::{Global, InstancePre, Memory, Store, Trap, TypedFunc};
+use wasmtime::{Global, InstancePre, Store, Trap, TypedFunc};
 
 /// The functions that a module exports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,15 +66,29 @@ impl EntryPoint {
 /// Takes the input's address and length and the gas. Gives the reply and the gas left.
 type Wrapper = TypedFunc<(u32, u32, i64), (u64, i64)>;
 
+struct Memories([NonNull<[u8]>; 2]);
+
+// SAFETY: they belong to the store beside them, which is `Send`, and move with it.
+#[allow(unsafe_code)]
+unsafe impl Send for Memories {}
+
 pub(crate) struct Machine {
     store: Store<Host>,
-    memory: Memory,
-    cards: Memory,
+    /// The module's memory and the card memory. Asking wasmtime for them was a twentieth of a sweep.
+    memories: Memories,
     gas: Global,
     stack: Global,
     entry_points: [Option<Wrapper>; EntryPoint::ALL.len()],
     /// The memory of a fresh instance.
     image: Arc<[u8]>,
+}
+
+/// What a reset works on.
+struct Parts<'a> {
+    memory: &'a mut [u8],
+    cards: &'a mut [u8],
+    host: &'a mut Host,
+    image: &'a [u8],
 }
 
 impl Machine {
@@ -88,7 +104,8 @@ impl Machine {
             EntryPoint::ALL.map(|entry| instance.get_typed_func(&mut store, entry.name()).ok());
         let image = image.unwrap_or_else(|| memory.data(&store).into());
         store.data_mut().exports = Some((memory, gas));
-        Ok(Self { store, memory, cards, gas, stack, entry_points, image })
+        let memories = Memories([memory, cards].map(|memory| memory.data_mut(&mut store).into()));
+        Ok(Self { store, memories, gas, stack, entry_points, image })
     }
 
     pub fn image(&self) -> Arc<[u8]> {
@@ -123,15 +140,22 @@ impl Machine {
         }
     }
 
+    #[inline]
+    #[allow(unsafe_code)]
+    fn parts(&mut self) -> Parts<'_> {
+        // SAFETY: the two memories are separate and live as long as the store. Their maximum is their
+        // size, so they never move. Nothing else can use them while the store is borrowed with `self`.
+        let [memory, cards] = self.memories.0.map(|mut memory| unsafe { memory.as_mut() });
+        Parts { memory, cards, host: self.store.data_mut(), image: &self.image }
+    }
+
     /// Undoes what the last call wrote, and puts the next input at the top of memory.
     #[inline]
     fn reset_and_load(&mut self, head: &[u8], tail: &[u8]) -> usize {
-        let (cards, host) = self.cards.data_and_store_mut(&mut self.store);
-        cards::drain(cards, self.image.len(), &mut host.written);
-        let (memory, host) = self.memory.data_and_store_mut(&mut self.store);
-        for range in host.written.drain(..) {
-            memory[range.clone()].copy_from_slice(&self.image[range]);
-        }
+        let Parts { memory, cards, host, image } = self.parts();
+        let mut restore = |range: Range<usize>| memory[range.clone()].copy_from_slice(&image[range]);
+        cards::drain(cards, image.len(), &mut restore);
+        host.written.drain(..).for_each(restore);
         let address = memory.len() - head.len() - tail.len();
         memory[address..][..head.len()].copy_from_slice(head);
         memory[address + head.len()..].copy_from_slice(tail);
@@ -140,8 +164,8 @@ impl Machine {
     }
 
     #[inline]
-    fn output(&self, reply: Reply) -> Result<&[u8], Failure> {
-        let output = host::slice(self.memory.data(&self.store), (reply.address, reply.length))?;
+    fn output(&mut self, reply: Reply) -> Result<&[u8], Failure> {
+        let output = host::slice(self.parts().memory, (reply.address, reply.length))?;
         if reply.rejected { Err(Failure::Rejected(crate::outcome::message(output))) } else { Ok(output) }
     }
 

@@ -40,7 +40,7 @@ fn trace(machine: &mut Machine, input: &[u8]) -> Trace {
     let Metered { gas, result } =
         machine.call(EntryPoint::Holdings, [&[], input], Some(&mut session)).unwrap();
     let outcome = Metered { gas, result: result.map(<[u8]>::to_vec) };
-    Trace { outcome, writes: session.into_writes(), memory: machine.memory.data(&machine.store).to_vec() }
+    Trace { outcome, writes: session.into_writes(), memory: machine.parts().memory.to_vec() }
 }
 
 fn random_module(seed: u64) -> (Vec<u8>, impl Iterator<Item = Vec<u8>>) {
@@ -80,7 +80,8 @@ fn a_reused_instance_behaves_as_a_fresh_one() {
 /// Lets a test edit the cards that the next reset will restore.
 fn edit_cards(machine: &mut Machine, edit: fn(&mut Vec<Range<usize>>)) {
     let mut listed = Vec::new();
-    cards::drain(machine.cards.data_mut(&mut machine.store), machine.image.len(), &mut listed);
+    let parts = machine.parts();
+    cards::drain(parts.cards, parts.image.len(), |range| listed.push(range));
     edit(&mut listed);
     machine.store.data_mut().written.extend(listed);
 }
