@@ -16,6 +16,10 @@ use super::{Disk, DiskFile, DiskLock};
 /// Freeing a removed file of this size takes some tens of milliseconds.
 const SLOW_CLOSE_BYTES: u64 = 128 << 20;
 
+/// A write of this size is sent to the device at once.
+#[cfg(target_os = "linux")]
+const EARLY_WRITE_BYTES: usize = 256 << 10;
+
 /// A folder on the real file system.
 #[derive(Clone, Debug)]
 pub struct OsDisk {
@@ -131,8 +135,14 @@ impl DiskFile for OsFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let _writing = self.writing.lock();
-        self.file().write_all_at(bytes, offset)
+        let writing = self.writing.lock();
+        self.file().write_all_at(bytes, offset)?;
+        drop(writing);
+        #[cfg(target_os = "linux")]
+        if bytes.len() >= EARLY_WRITE_BYTES {
+            start_writing_back(self.file(), offset, bytes.len());
+        }
+        Ok(())
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
@@ -156,4 +166,13 @@ impl Drop for OsFile {
             let _ = thread::Builder::new().name("close-file".into()).spawn(move || drop(file));
         }
     }
+}
+
+/// Sets the device to work now, so that the sync has less to wait for. The sync reports any failure.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn start_writing_back(file: &File, offset: u64, length: usize) {
+    use std::os::fd::AsRawFd;
+    // SAFETY: the call touches no memory of this process, and the file is open.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE) };
 }
