@@ -120,7 +120,10 @@ impl Node {
             let header = self.condition.lock().state.as_ref().map(|state| state.header().clone());
             if let Some(header) = header {
                 match self.apply_blocks(peers.blocks(header)).await {
-                    Err(Error::Pruned(height)) => tracing::warn!(height, "peers have pruned the next block"),
+                    Err(Error::Pruned(height)) if self.give_up_state_below(height).await => {
+                        tracing::warn!(height, "peers have pruned the next block");
+                    }
+                    Err(Error::Pruned(_)) => continue,
                     Err(Error::Retry(reason)) => {
                         tracing::debug!(reason, "could not fetch blocks");
                         break;
@@ -145,14 +148,24 @@ impl Node {
         Ok(())
     }
 
-    async fn sync(&self, data: &Data, peers: &Peers) -> Result<()> {
-        self.blocking(|node| {
-            node.forks.lock().reset(None);
+    /// Gives up the state, unless consensus has brought the block at `height` meanwhile. A sync would
+    /// then wait for a later state, on a chain that may be waiting for this validator.
+    async fn give_up_state_below(&self, height: Height) -> bool {
+        self.blocking(move |node| {
+            let mut forks = node.forks.lock();
+            if forks.committed().is_some_and(|state| state.height() >= height) {
+                return false;
+            }
+            forks.reset(None);
             node.head.send_replace(None);
             let mut condition = node.condition.lock();
             (condition.state, condition.caught_up) = (None, None);
+            true
         })
-        .await;
+        .await
+    }
+
+    async fn sync(&self, data: &Data, peers: &Peers) -> Result<()> {
         tracing::info!("fetching the state from peers");
         let logged = Mutex::new(self.host.elapsed());
         let progress = |Transfer { done_bytes, total_bytes, height }| {
