@@ -37,6 +37,9 @@ impl App for Forger {
 }
 
 fn forge(world: &World, mut block: Block) -> Block {
+    if !world.is_founded() {
+        return block;
+    }
     let Block { header, body } = &mut block;
     let earlier =
         world.record.lock().chain.iter().rev().find_map(|it| it.block.body.transactions.first().cloned());
@@ -86,7 +89,7 @@ fn false_report(world: &World, report: &[u8]) -> Bytes {
     let (height, _): (Height, Capacity) = borsh::from_slice(report).expect("the node sends reports here");
     let (room, steps) = world.pick(&[(0, 0), (0, MAX_STEPS), (u32::MAX, MAX_STEPS)]);
     world.count("false pace reports");
-    encode(&(height, Capacity { transactions: room, beside_step: vec![room; steps] })).into()
+    encode(&(height, Capacity { transactions: room, floor: room, beside_step: vec![room; steps] })).into()
 }
 
 /// What a liar sends in place of an encoded [`Response`]. Some truth keeps peers asking it.

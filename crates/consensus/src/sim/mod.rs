@@ -38,6 +38,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering},
     },
+    task::{Poll, Waker},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use tokio::sync::watch;
@@ -93,6 +94,8 @@ struct Hardware {
     clock_offset_ms: AtomicI64,
     power: watch::Sender<Power>,
     may_panic: AtomicBool,
+    /// While it is paused, the tasks that are ready to run.
+    held: Mutex<Option<Vec<Waker>>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -190,6 +193,7 @@ impl Machine {
             clock_offset_ms: AtomicI64::new(0),
             power: watch::Sender::new(Power::Off),
             may_panic: AtomicBool::new(false),
+            held: Mutex::default(),
         }))
     }
 
@@ -221,9 +225,20 @@ impl Machine {
     /// Cuts the power: its tasks are dropped and its unsynced consensus writes are lost.
     pub async fn crash(&self) {
         self.0.fail();
+        self.set_paused(false);
         let _ = self.0.power.subscribe().wait_for(|power| *power == Power::Off).await;
         // Aborted tasks are dropped, and release what they hold, when they are next scheduled.
         self.0.world.context.sleep(4 * CYCLE).await;
+    }
+
+    /// Stops its tasks from running, as SIGSTOP would, or lets them go on. Its clocks keep running.
+    pub fn set_paused(&self, paused: bool) {
+        let mut held = self.0.held.lock();
+        if paused {
+            held.get_or_insert_default();
+        } else {
+            held.take().into_iter().flatten().for_each(Waker::wake);
+        }
     }
 
     /// Whether it has been booted and has not crashed since.
@@ -301,7 +316,12 @@ impl Boot {
     }
 
     /// Runs one of this machine's tasks.
-    pub async fn supervise<T>(self: Arc<Self>, task: BoxFuture<'static, T>) -> T {
+    pub async fn supervise<T>(self: Arc<Self>, mut task: BoxFuture<'static, T>) -> T {
+        let hardware = self.hardware.clone();
+        let task = std::future::poll_fn(move |context| {
+            let is_held = hardware.held.lock().as_mut().map(|held| held.push(context.waker().clone()));
+            if is_held.is_some() { Poll::Pending } else { task.poll_unpin(context) }
+        });
         match AssertUnwindSafe(wake::ordered(task)).catch_unwind().await {
             Ok(output) => return output,
             Err(_) if self.hardware.may_panic.load(Ordering::Relaxed) => self.hardware.fail(),

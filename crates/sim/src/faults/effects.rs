@@ -14,6 +14,7 @@ pub enum Effect {
     Twin,
     /// Nothing passes from the first to the second.
     Cut(usize, usize),
+    Paused(usize),
     Skewed(usize),
     Slow(usize),
     Congested,
@@ -80,6 +81,7 @@ impl Cluster {
     fn undo(&mut self, effect: Effect) {
         match effect {
             Effect::Off(_) | Effect::Twin | Effect::Cut(..) | Effect::Doomed(_) => {}
+            Effect::Paused(site) => self.sites[site].machine.set_paused(false),
             Effect::Skewed(site) => self.sites[site].machine.set_clock_offset_ms(0),
             Effect::Slow(site) => self.world.slowness.lock()[site] = Duration::ZERO,
             Effect::Congested => {

@@ -14,6 +14,7 @@ use crate::{
 };
 use effects::Effect;
 use std::time::Duration;
+use stepwise_node::Unavailable;
 
 /// Faults stop after this many block times, and the blocks before the upgrade, even if they have
 /// kept the migration from ending.
@@ -24,6 +25,9 @@ const AFTERMATH_BLOCKS: u64 = 2;
 
 /// A backup of a frail machine is taken at one block in this many.
 const BACKUP_ODDS: usize = 6;
+
+/// A machine that is fetching a state is hit at one tick in this many.
+const SYNC_ODDS: usize = 25;
 
 /// Runs the cluster under faults.
 pub async fn storm(cluster: &mut Cluster) {
@@ -45,19 +49,21 @@ pub async fn storm(cluster: &mut Cluster) {
             }
             if let Some(moment) = aim::moment(&world.latest())
                 && world.one_in(if moment == aim::MID_ACCOUNT { 5 } else { 2 })
-                && cluster.strike(&backups).await
+                && cluster.strike(None, &backups).await
             {
                 world.count(moment);
             }
+        } else if let Some(site) = cluster.fetching_state()
+            && world.one_in(SYNC_ODDS)
+        {
+            if cluster.strike(Some(site), &backups).await {
+                world.count("aimed at a state sync");
+            }
         } else if world.now() >= next {
-            cluster.strike(&backups).await;
+            cluster.strike(None, &backups).await;
             // A chain that stands still gets longer to recover, so that most faults meet a moving one.
-            let is_moving = cluster
-                .health
-                .iter()
-                .flatten()
-                .any(|health| health.since_last_block.is_some_and(|idle| idle < 3 * world.block_time()));
-            next = world.now() + world.up_to(world.scenario.longest_calm * if is_moving { 1 } else { 5 });
+            next = world.now()
+                + world.up_to(world.scenario.longest_calm * if cluster.is_moving() { 1 } else { 5 });
         }
     }
 }
@@ -69,6 +75,22 @@ fn is_over(cluster: &Cluster) -> bool {
 }
 
 impl Cluster {
+    /// A machine that has no state, beside a chain that moves.
+    fn fetching_state(&self) -> Option<usize> {
+        let is_fetching = |site: &usize| {
+            let health = self.health[*site].as_ref();
+            health.is_some_and(|health| {
+                health.header.is_none() && health.unavailable == Some(Unavailable::Syncing)
+            })
+        };
+        (0..self.sites.len()).find(is_fetching).filter(|_| self.is_moving())
+    }
+
+    fn is_moving(&self) -> bool {
+        let mut idle = self.health.iter().flatten().filter_map(|health| health.since_last_block);
+        idle.any(|idle| idle < 3 * self.world.block_time())
+    }
+
     /// A commit takes no simulated time, so a failed write stands in for a power cut in its midst.
     async fn cut_doomed(&mut self) {
         for site in 0..self.sites.len() {

@@ -10,6 +10,8 @@ use stepwise_state::Disk;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Kill,
+    Pause,
+    Outage,
     PowerCut,
     Blackout,
     TornCommit,
@@ -30,7 +32,9 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 20] = [
+        Self::Pause,
+        Self::Outage,
         Self::Kill,
         Self::PowerCut,
         Self::Blackout,
@@ -54,6 +58,8 @@ impl Fault {
     fn name(self) -> &'static str {
         match self {
             Self::Kill => "kills",
+            Self::Pause => "paused processes",
+            Self::Outage => "outages",
             Self::PowerCut => "power cuts",
             Self::Blackout => "blackouts",
             Self::TornCommit => "doomed writes",
@@ -89,24 +95,28 @@ impl Fault {
     }
 }
 
+/// Long enough for peers with a short history to prune what the machine misses.
+const OUTAGE_BLOCKS: u32 = 14;
+
 const NOW: Duration = Duration::ZERO;
 
 impl Cluster {
-    /// Injects one of the scenario's faults, and says whether any could be.
-    pub(super) async fn strike(&mut self, backups: &[Vec<Backup>]) -> bool {
+    /// Injects one of the scenario's faults, on `target` or on any machine, and says whether any could be.
+    pub(super) async fn strike(&mut self, target: Option<usize>, backups: &[Vec<Backup>]) -> bool {
         let world = self.world.clone();
-        // Until it has voted, a validator has no vote record, and so is one of the f itself.
-        let is_founded = self.sites[..world.scenario.validators].iter().all(|site| site.has_voted);
-        let is_possible = |fault: &Fault| {
-            !world.scenario.playing(fault.victims()).is_empty()
-                && (is_founded || fault.victims().contains(&Character::Steady))
+        let victims = |fault: Fault| {
+            let mut sites = world.scenario.playing(fault.victims());
+            let is_allowed = world.is_founded() || fault.victims().contains(&Character::Steady);
+            sites.retain(|&site| is_allowed && target.is_none_or(|target| target == site));
+            sites
         };
-        let faults: Vec<Fault> = world.scenario.faults.iter().copied().filter(is_possible).collect();
+        let mut faults = world.scenario.faults.clone();
+        faults.retain(|&fault| !victims(fault).is_empty());
         if faults.is_empty() {
             return false;
         }
         let fault = world.pick(&faults);
-        let site = world.pick(&world.scenario.playing(fault.victims()));
+        let site = world.pick(&victims(fault));
         let time = world.up_to(world.block_time() * world.pick(&[1, 1, 5, 5, 25]));
         tracing::info!(?fault, site, ?time, "FAULT");
         world.count(fault.name());
@@ -123,6 +133,11 @@ impl Cluster {
                 self.sites[site].kill(&world).await;
                 self.impose(NOW..time, Effect::Off(site));
             }
+            Fault::Pause => {
+                self.sites[site].machine.set_paused(true);
+                self.impose(NOW..time, Effect::Paused(site));
+            }
+            Fault::Outage => self.switch_off(site, time + OUTAGE_BLOCKS * world.block_time()).await,
             Fault::PowerCut => self.switch_off(site, time).await,
             Fault::Blackout => {
                 for site in 0..self.sites.len() {

@@ -1,0 +1,136 @@
+//! Each checker passes a true record, and catches one thing changed in it.
+
+use std::sync::LazyLock;
+use stepwise_consensus::sim::{Choice, SignedVote};
+use stepwise_engine::Rejection;
+use stepwise_node::{Halt, TransactionStatus};
+use stepwise_sim::{Answer, Final, Record, Said, Stop, check::judge, simulate};
+use stepwise_types::{Hash, Outcome, Phase};
+
+static RECORD: LazyLock<Record> = LazyLock::new(|| simulate(20));
+
+#[track_caller]
+fn catches(checker: &str, plant: impl FnOnce(&mut Record)) {
+    let mut record = RECORD.clone();
+    assert_eq!(judge(&record).len(), 0);
+    plant(&mut record);
+    let found = judge(&record);
+    assert!(found.iter().any(|violation| violation.checker == checker), "{found:?}");
+}
+
+fn answer(record: &mut Record, is_wanted: impl Fn(&Said) -> bool) -> &mut Answer {
+    record.answers.iter_mut().find(|answer| is_wanted(&answer.said)).unwrap()
+}
+
+fn success(record: &mut Record) -> (Hash, &mut Answer) {
+    let answer = answer(record, |said| matches!(said, Said::Status(_, TransactionStatus::Succeeded { .. })));
+    let Said::Status(id, _) = answer.said else { unreachable!() };
+    (id, answer)
+}
+
+fn busy_block(record: &mut Record) -> &mut Final {
+    record.chain.iter_mut().find(|entry| !entry.receipts.is_empty()).unwrap()
+}
+
+/// The block that is this far from H.
+fn near_enactment(record: &mut Record, distance: i64) -> &mut Final {
+    let before = record.before_migration.as_ref().unwrap().height();
+    &mut record.chain[before.saturating_add_signed(distance) as usize]
+}
+
+#[test]
+fn a_transaction_that_is_lost_repeated_or_denied() {
+    catches("once", |record| {
+        let (id, _) = success(record);
+        let entry = record.chain.iter_mut().find(|entry| entry.receipts.iter().any(|ran| ran.id == id));
+        entry.unwrap().block.body.transactions.clear();
+    });
+    catches("once", |record| {
+        let Final { block, receipts, .. } = busy_block(record);
+        block.body.transactions.push(block.body.transactions[0].clone());
+        receipts.push(receipts[0].clone());
+    });
+    for status in [TransactionStatus::Expired, TransactionStatus::Unknown, TransactionStatus::Pending] {
+        catches("once", |record| {
+            let (id, answer) = success(record);
+            answer.said = Said::Status(id, status);
+        });
+    }
+    catches("once", |record| {
+        let (id, answer) = success(record);
+        answer.said = Said::Rejected(id, Rejection::Expired { next: answer.height + 1 });
+    });
+}
+
+#[test]
+fn a_second_root_at_one_height() {
+    catches("roots", |record| record.held[9].1.ledger_root = Hash::default());
+    catches("roots", |record| record.invalid.push("block 3".to_owned()));
+}
+
+#[test]
+fn code_that_starts_a_block_early_or_late() {
+    for (spoiled, copied) in [(-1, 0), (0, -1)] {
+        catches("code", |record| {
+            let code_hash = near_enactment(record, copied).block.header.code_hash;
+            near_enactment(record, spoiled).block.header.code_hash = code_hash;
+        });
+    }
+}
+
+#[test]
+fn a_wrong_read_outcome_or_refusal() {
+    let is_balance = |said: &Said| matches!(said, Said::Read(_, Ok(text)) if text.contains("balance"));
+    catches("answers", |record| {
+        let Said::Read(_, Ok(text)) = &mut answer(record, is_balance).said else { unreachable!() };
+        *text = text.replace(r#""balance":""#, r#""balance":"1"#);
+    });
+    catches("answers", |record| answer(record, is_balance).height = u64::MAX);
+    catches("answers", |record| {
+        let question = stepwise_sim::Question::Account { account: "a1".to_owned() };
+        answer(record, is_balance).said = Said::Parked(question);
+    });
+    catches("answers", |record| {
+        let outcome = &mut busy_block(record).receipts[0].outcome;
+        *outcome =
+            if *outcome == Outcome::Succeeded { Outcome::Failed(String::new()) } else { Outcome::Succeeded };
+    });
+}
+
+#[test]
+fn an_honest_double_vote() {
+    catches("votes", |record| {
+        let mut identities = record.first.genesis_document().validators.iter().map(|it| it.identity);
+        let signer = identities.find(|identity| !record.excused.contains(identity)).unwrap();
+        let vote = |choice| SignedVote { signer, view: 9, choice };
+        record.double_votes.push((vote(Choice::Nullify), vote(Choice::Finalize(Hash::default()))));
+    });
+}
+
+#[test]
+fn a_vote_or_an_answer_before_catching_up() {
+    catches("catching up", |record| record.early_votes.push((1, 9)));
+    catches("catching up", |record| record.answers[0].least = record.answers[0].height + 1);
+}
+
+#[test]
+fn counters_that_do_not_close() {
+    catches("counters", |record| near_enactment(record, 1).block.header.migration.swept += 1);
+    catches("counters", |record| near_enactment(record, 1).old_items += 1);
+    catches("counters", |record| near_enactment(record, 1).block.header.migration.phase = Phase::Finished);
+}
+
+#[test]
+fn a_halt_without_cause_and_a_stall() {
+    catches("halts", |record| {
+        let halt = Halt::Fault { height: 3, reason: String::new(), damaged: true };
+        record.stops.push(Stop { site: 1, halt, had_failing_disk: true, had_damage: false });
+    });
+    catches("progress", |record| record.stall = Some("no block".to_owned()));
+}
+
+#[test]
+fn a_root_that_is_not_the_offline_one() {
+    catches("offline", |record| record.chain.last_mut().unwrap().block.header.ledger_root = Hash::default());
+    catches("offline", |record| record.before_migration = None);
+}
