@@ -59,13 +59,15 @@ pub struct Measured {
     pub commit: Duration,
 }
 
-/// A noisy quantity, followed two ways.
+/// A noisy quantity, followed three ways.
 #[derive(Clone, Copy, Debug, Default)]
 struct Estimate {
     /// The last few samples, newest first.
     recent: Option<[u64; 5]>,
     /// Their median, which one slow block does not move.
     usual: u64,
+    /// The second highest, which follows noise that recurs.
+    high: u64,
     /// Rises at once and falls slowly.
     peak: u64,
 }
@@ -75,7 +77,8 @@ impl Estimate {
         let [a, b, c, d, _] = self.recent.unwrap_or([sample; 5]);
         let mut recent = [sample, a, b, c, d];
         self.recent = Some(recent);
-        self.usual = *recent.select_nth_unstable(2).1;
+        recent.sort_unstable();
+        (self.usual, self.high) = (recent[2], recent[3]);
         self.peak = (self.peak - self.peak.div_ceil(4) + sample / 4).max(sample);
     }
 }
@@ -141,7 +144,7 @@ impl Pace {
     /// The model for a block that this node leads, whose transactions took `checking` to admit.
     pub fn leading(&self, checking: Duration, transactions: u64) -> Self {
         let each = nanos(checking) / (FIXED_TRANSACTIONS + transactions);
-        Self { signature_ns: Estimate { recent: None, usual: each, peak: each }, ..self.clone() }
+        Self { signature_ns: Estimate { recent: None, usual: each, high: each, peak: each }, ..self.clone() }
     }
 
     /// Whether one more step like the last would fit beside the usual traffic.
@@ -155,13 +158,14 @@ impl Pace {
     /// What this node can take, given the steps that it has run.
     pub fn capacity(&self, done: &[Step]) -> Capacity {
         let (steps, floor) = self.floor(done.iter());
-        let costs = (self.signature_ns.usual + self.execution_ns.usual, self.commit_ns_per_mib.usual);
         // However slow a step is, transactions keep a share.
         let floor = Step { time: floor.time.min(self.budget / 2), ..floor };
-        let most = self.fit(TRANSACTIONS_PERCENT, floor, costs).unwrap_or(0);
-        // A burst gets only what would fit at the recent worst, until blocks that large have been timed.
+        let fit = |percent, cost| self.fit(percent, floor, self.costs(cost)).unwrap_or(0);
+        // The margin follows the noise: a full block must also survive a slow spell like the recent ones.
+        let most = fit(TRANSACTIONS_PERCENT, |it| it.usual).min(fit(100, |it| it.high));
+        // A burst gets more margin, until blocks that large have been timed.
         let timed = u32::try_from(self.transactions.usual * 5 / 4).unwrap_or(u32::MAX);
-        let fitting = most.min(timed.max(self.fit(TARGET_PERCENT, floor, self.worst_costs()).unwrap_or(0)));
+        let fitting = most.min(timed.max(fit(TARGET_PERCENT, |it| it.high)));
         Capacity {
             transactions: fitting.max(FIXED_TRANSACTIONS as u32),
             floor: steps as u32,
@@ -196,11 +200,12 @@ impl Pace {
 
     fn beside_each<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> Vec<u32> {
         let proven = sums(steps).take_while(|sum| sum.bytes <= self.proven_bytes());
-        proven.map_while(|sum| self.fit(TARGET_PERCENT, sum, self.worst_costs())).collect()
+        proven.map_while(|sum| self.fit(TARGET_PERCENT, sum, self.costs(|it| it.peak))).collect()
     }
 
-    fn worst_costs(&self) -> (u64, u64) {
-        (self.signature_ns.peak + self.execution_ns.peak, self.commit_ns_per_mib.peak)
+    /// The time of a transaction, and of a MiB in a commit.
+    fn costs(&self, cost: fn(Estimate) -> u64) -> (u64, u64) {
+        (cost(self.signature_ns) + cost(self.execution_ns), cost(self.commit_ns_per_mib))
     }
 
     /// The most that a sweep may write.

@@ -112,11 +112,31 @@ fn a_backlog_stays_in_budget_on_machines_that_are_a_third_slower_now_and_then() 
         machines.iter_mut().for_each(|machine| machine.slowness = slowness);
         block(&mut machines, waiting, &|_| step(5, 0))
     };
-    for slowness in [3, 3, 3, 3, 4, 3] {
+    for slowness in [3, 3, 4, 3, 4, 3] {
         slowly(USUAL / 2, slowness);
     }
     let (plan, time) = slowly(4 * USUAL, 4);
     assert!(plan.transactions > USUAL * 3 / 4 && time < BUDGET, "{plan:?} took {time:?}");
+}
+
+#[test]
+fn full_blocks_leave_room_for_a_machine_that_is_often_half_as_fast() {
+    let mut machines = warm(Machine::new(1, 400));
+    for height in 0..30 {
+        machines[3].slowness = if height % 2 == 0 { 2 } else { 1 };
+        let (plan, time) = block(&mut machines, 50 * USUAL, &|_| step(30, 1));
+        assert!(height < 4 || time < BUDGET, "{plan:?} took {time:?}");
+    }
+}
+
+#[test]
+fn one_stalled_commit_does_not_cut_the_usual_traffic() {
+    let mut machines = warm(Machine::new(1, 400));
+    let commit = Duration::from_secs(5);
+    machines[0].pace.observe(Measured { transactions: USUAL.into(), commit, ..Measured::default() });
+    for _ in 0..10 {
+        assert_eq!(block(&mut machines, USUAL, &|_| step(30, 1)).0.transactions, USUAL);
+    }
 }
 
 #[test]
