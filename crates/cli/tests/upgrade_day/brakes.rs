@@ -113,8 +113,9 @@ fn a_flood_is_refused_at_the_door_while_the_sweep_goes_on_and_the_brakes_work() 
     assert!(pooled <= most && refused > most, "{pooled} pooled at most, {refused} refused");
     network.run("devnet pace --dir net");
     network.status_when(0, "the finish", |status| status.migration.progress.phase == Phase::Finished);
-    let report = load.finish();
-    assert_eq!(report["writes"]["final"], report["writes"]["submitted"]);
+    // A busy member may be refused for as long as the flood lasts. Whatever was accepted has to run.
+    let writes = &load.finish()["writes"];
+    assert_eq!(count(&writes["final"]) + count(&writes["never_accepted"]), count(&writes["submitted"]));
 }
 
 /// Gives one node the approvals, and checks that the third block made after that has decided the motion.

@@ -28,6 +28,10 @@ const BATCH_BYTES: usize = MAX_BODY_BYTES / 64;
 /// The furthest expiry that every node must accept.
 const EXPIRY_BLOCKS: u64 = 50;
 
+/// With fewer blocks left, a refused transaction is given up. The next blocks may be made already, so
+/// no node could answer for it.
+const LAST_OFFER_BLOCKS: u64 = 10;
+
 /// One batch in this many also goes to a second node, to test that an id runs at most once.
 const REPEAT_EVERY: u64 = 100;
 
@@ -148,7 +152,7 @@ pub fn resend_orphans(session: &Arc<Session>) {
     }
 }
 
-/// Offers transactions to one node after another, until each is taken, final or expired.
+/// Offers transactions to one node after another, until each is taken, final or about to expire.
 async fn deliver(session: Arc<Session>, mut node: usize, mut batch: Vec<Transaction>) {
     for attempt in 1.. {
         batch = submit(&session, node, batch).await;
@@ -156,8 +160,8 @@ async fn deliver(session: Arc<Session>, mut node: usize, mut batch: Vec<Transact
             return;
         }
         node = session.fail_over(node, attempt).await;
-        let open = session.open.lock();
-        batch.retain(|transaction| open.contains_key(&transaction.id(&session.chain_id)));
+        let (least_expiry, open) = (session.height() + LAST_OFFER_BLOCKS, session.open.lock());
+        batch.retain(|it| it.expires >= least_expiry && open.contains_key(&it.id(&session.chain_id)));
         if batch.is_empty() {
             return;
         }
