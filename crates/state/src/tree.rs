@@ -52,7 +52,7 @@ impl Tree {
     ) -> Result<(), E> {
         let mut walk = self.walk(range, from);
         while let Some(page) = walk.next_page()? {
-            let mut reader = Reader::new(&page);
+            let mut reader = Reader::new(page);
             while let Some((key, value)) = reader.next_item() {
                 if key >= from && !visit(key, value)? {
                     return Ok(());

@@ -44,20 +44,21 @@ impl Files {
     /// A checked page. Bulk work would nearly always miss the cache, so it does not look there.
     pub fn page(&self, location: Location, hash: &Hash, heat: Heat) -> Result<Record> {
         let cached = (heat == Heat::Hot).then(|| self.0.cache.get(location)).flatten();
-        cached.map_or_else(|| self.load(location, heat, |bytes| page::hash(bytes) == *hash), Ok)
+        cached.map_or_else(|| self.load(location, heat, |bytes| check_page(location, hash, bytes)), Ok)
     }
 
     /// A checked branch record.
     pub fn branch(&self, location: Location, hash: &Hash, heat: Heat) -> Result<Record> {
         let cached = self.0.cache.get(location);
-        cached.map_or_else(|| self.load(location, heat, |bytes| record::is_branch(bytes, hash)), Ok)
+        cached.map_or_else(
+            || self.load(location, heat, |bytes| matches(location, record::is_branch(bytes, hash))),
+            Ok,
+        )
     }
 
-    fn load(&self, location: Location, heat: Heat, is_intact: impl Fn(&[u8]) -> bool) -> Result<Record> {
+    fn load(&self, location: Location, heat: Heat, check: impl Fn(&[u8]) -> Result<()>) -> Result<Record> {
         let record = self.read(location)?;
-        if !is_intact(&record) {
-            return Err(damaged(location, "does not match its hash"));
-        }
+        check(&record)?;
         if heat == Heat::Hot {
             self.0.cache.insert(location, record.clone());
         }
@@ -79,6 +80,15 @@ impl Files {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+/// Checks the bytes that were read from a page's location.
+pub fn check_page(location: Location, hash: &Hash, bytes: &[u8]) -> Result<()> {
+    matches(location, page::hash(bytes) == *hash)
+}
+
+fn matches(location: Location, is_intact: bool) -> Result<()> {
+    is_intact.then_some(()).ok_or_else(|| damaged(location, "does not match its hash"))
 }
 
 fn damaged(location: Location, problem: &str) -> Fault {

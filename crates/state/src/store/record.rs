@@ -4,7 +4,7 @@
 //! levels of the binary trie. It lists the summary and location of each subtree below those levels,
 //! and ends with a checksum, since no Merkle hash covers locations.
 
-use std::sync::Arc;
+use std::{ops::Range as Span, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_types::Hash;
@@ -45,6 +45,13 @@ pub fn tier(range: Range, totals: Totals) -> u32 {
 }
 
 impl Location {
+    /// Which bytes of `outer` these are, if they are all inside it.
+    pub fn within(self, outer: Self) -> Option<Span<usize>> {
+        let start = self.offset.checked_sub(outer.offset)? as usize;
+        let end = start + self.size as usize;
+        (self.segment == outer.segment && end <= outer.size as usize).then_some(start..end)
+    }
+
     fn encode(self) -> [[u8; 4]; 3] {
         [self.segment, self.offset, self.size].map(u32::to_le_bytes)
     }

@@ -222,7 +222,7 @@ impl<R: Rewriter> Worker<'_, R> {
         while let Some(page) = walk.next_subtree(0)? {
             let replaced = part.replaced;
             if part.next.is_none() && !page.summary.prefix.is_below(self.from) {
-                self.visit(&page.page(self.trie.heat)?, limit, &mut part)?;
+                self.visit(walk.read(&page)?, limit, &mut part)?;
             }
             if part.replaced == replaced {
                 pieces.push(page);

@@ -4,8 +4,23 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::{Trie, link::Link};
-use crate::{Range, Result, format::page::Reader, store::record::Record};
+use super::{
+    Trie,
+    link::{Link, Place, Stored},
+};
+use crate::{
+    Range, Result,
+    format::page::Reader,
+    store::{
+        files::check_page,
+        record::{Location, Record},
+    },
+};
+
+/// Pages within this many bytes of each other on disk are read at once.
+const STRETCH_BYTES: u32 = 16 << 10;
+/// How many of the coming subtrees are looked at for that.
+const STRETCH_LINKS: usize = 24;
 
 /// Hands out the subtrees of a trie in key order, from the one that may hold a given key.
 pub struct Walk {
@@ -13,13 +28,23 @@ pub struct Walk {
     from: Vec<u8>,
     /// What is left, with the lowest keys last.
     ahead: Vec<Link>,
+    /// The last page that was read alone.
+    page: Record,
+    /// The last several that were read at once, unchecked.
+    stretch: (Location, Record),
 }
 
 impl Walk {
     /// Starts at `from`. The first subtree may also hold lower keys.
     pub fn new(range: Range, top: Option<Link>, from: &[u8]) -> Self {
         let ahead = top.into_iter().filter(|top| !top.summary.prefix.is_below(from)).collect();
-        Self { trie: Trie::cold(range), from: from.to_vec(), ahead }
+        Self {
+            trie: Trie::cold(range),
+            from: from.to_vec(),
+            ahead,
+            page: Record::default(),
+            stretch: Default::default(),
+        }
     }
 
     /// The next subtree, whatever its size.
@@ -49,8 +74,33 @@ impl Walk {
     }
 
     /// The bytes of the next page.
-    pub fn next_page(&mut self) -> Result<Option<Record>> {
-        self.next_subtree(0)?.map(|link| link.page(self.trie.heat)).transpose()
+    pub fn next_page(&mut self) -> Result<Option<&[u8]>> {
+        self.next_subtree(0)?.map(|page| self.read(&page)).transpose()
+    }
+
+    /// The bytes of the page that was handed out last. Its neighbours on disk come with it.
+    pub fn read(&mut self, page: &Link) -> Result<&[u8]> {
+        if let Place::Stored(Stored { location, files }) = &page.place {
+            if location.within(self.stretch.0).is_none()
+                && let Some(stretch) = self.stretch_from(*location)
+            {
+                self.stretch = (stretch, files.read(stretch)?);
+            }
+            if let Some(span) = location.within(self.stretch.0) {
+                let bytes = &self.stretch.1[span];
+                return check_page(*location, &page.summary.hash, bytes).map(|()| bytes);
+            }
+        }
+        self.page = page.page(self.trie.heat)?;
+        Ok(&self.page)
+    }
+
+    /// The bytes from `first` to the end of the furthest coming record that is near it, if any is.
+    fn stretch_from(&self, first: Location) -> Option<Location> {
+        let near = Location { size: STRETCH_BYTES, ..first };
+        let coming = self.ahead.iter().rev().take(STRETCH_LINKS).filter_map(Link::location);
+        let end = coming.filter_map(|location| Some(location.within(near)?.end)).max()?;
+        Some(Location { size: end as u32, ..first })
     }
 }
 
@@ -71,8 +121,8 @@ impl Items {
     /// Opens pages until an item is at hand or none is left.
     pub fn fill(&mut self) -> Result<()> {
         while self.open.is_empty() {
-            let Some(page) = self.walk.next_page().inspect_err(|_| self.walk.ahead.clear())? else { break };
-            let page = Bytes::from_owner(page);
+            let page = self.walk.next_page().map(|page| page.map(Bytes::copy_from_slice));
+            let Some(page) = page.inspect_err(|_| self.walk.ahead.clear())? else { break };
             let mut reader = Reader::new(&page);
             while let Some((key, value)) = reader.next_item() {
                 if key >= &self.walk.from[..] {
