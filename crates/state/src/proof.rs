@@ -5,10 +5,7 @@ use stepwise_types::Hash;
 
 use crate::{
     Range, Result, Tree,
-    format::{
-        Summary, halves,
-        page::{self, Reader},
-    },
+    format::{Summary, halves, page},
     trie::{Trie, link::Link},
 };
 
@@ -58,7 +55,7 @@ impl Proof {
             expected = sides.iter().find(|side| side.prefix.covers(key)).map(|side| side.hash);
         }
         match expected {
-            Some(hash) if hash == page::hash(&self.page) => Ok(Reader::new(&self.page).find(key)),
+            Some(hash) if hash == page::hash(&self.page) => Ok(page::find(&self.page, key)),
             None if self.page.is_empty() => Ok(None),
             _ => Err(FalseProof),
         }

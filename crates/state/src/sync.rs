@@ -69,7 +69,7 @@ impl Tree {
         let mut walk = Walk::new(id.range, Some(subtree), &[]);
         let mut batch = Batch::default();
         while let Some(page) = walk.next_page()? {
-            batch.push_page(&page, |_| true);
+            batch.push_page(page, |_| true);
         }
         Ok(Some(Chunk(Content::Items(batch.encode(0..batch.len())))))
     }

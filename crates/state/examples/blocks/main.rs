@@ -126,8 +126,9 @@ impl Chain {
         let tidy = lap();
         let forks = self.sweep(tidied)?;
         let (tree, sweep) = (&forks[forks.len() - 1], lap());
-        let headers = keys.into_par_iter().map(|key| {
-            let old = tree.get(Range::Headers, &key)?.context("a header is missing")?;
+        let values = tree.get_many(Range::Headers, &keys)?;
+        let headers = keys.into_par_iter().zip(values).map(|(key, old)| {
+            let old = old.context("a header is missing")?;
             let new = workload::update(&key, &old, self.height);
             Ok((key, Some(new)))
         });

@@ -3,7 +3,7 @@
 //! A page is its items in key order. Each is: how many bytes its key shares with the one before
 //! (one byte), how many follow (one byte), the value's length (LEB128), those key bytes, the value.
 
-use std::ops::Range as Span;
+use std::{cmp::Ordering, ops::Range as Span};
 
 use stepwise_types::Hash;
 
@@ -31,21 +31,40 @@ impl<'a> Reader<'a> {
     /// The next key and value.
     #[inline]
     pub fn next_item(&mut self) -> Option<(&[u8], &'a [u8])> {
-        let [shared, added] = varint::take_array(&mut self.rest)?.map(usize::from);
-        let value_bytes = usize::try_from(varint::take(&mut self.rest)?).ok()?;
-        self.key.get_mut(shared..shared + added)?.copy_from_slice(self.rest.split_off(..added)?);
-        Some((&self.key[..shared + added], self.rest.split_off(..value_bytes)?))
+        let (shared, added, value) = take_item(&mut self.rest)?;
+        let key = self.key.get_mut(..shared + added.len())?;
+        key[shared..].copy_from_slice(added);
+        Some((key, value))
     }
+}
 
-    /// The value of `wanted`, if it is among the remaining items.
-    pub fn find(mut self, wanted: &[u8]) -> Option<&'a [u8]> {
-        loop {
-            let (key, value) = self.next_item()?;
-            if key >= wanted {
-                return (key == wanted).then_some(value);
+/// The value of `wanted` in a checked page, found without putting any key together.
+pub fn find<'a>(mut page: &'a [u8], wanted: &[u8]) -> Option<&'a [u8]> {
+    // How many bytes the last key, which is below `wanted`, shares with it.
+    let mut matched = 0;
+    loop {
+        let (shared, added, value) = take_item(&mut page)?;
+        if shared < matched {
+            return None;
+        }
+        if shared == matched {
+            let common = shared_bytes(added, &wanted[matched..]);
+            matched += common;
+            match added.get(common).cmp(&wanted.get(matched)) {
+                Ordering::Less => {}
+                Ordering::Equal => return Some(value),
+                Ordering::Greater => return None,
             }
         }
     }
+}
+
+/// Takes how many bytes a key shares with the one before, its further bytes, and the value.
+#[inline]
+fn take_item<'a>(page: &mut &'a [u8]) -> Option<(usize, &'a [u8], &'a [u8])> {
+    let [shared, added] = varint::take_array(page)?.map(usize::from);
+    let value_bytes = usize::try_from(varint::take(page)?).ok()?;
+    Some((shared, page.split_off(..added)?, page.split_off(..value_bytes)?))
 }
 
 /// Items in key order, packed into one reusable buffer on their way into pages.

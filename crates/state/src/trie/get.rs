@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 
 use super::{Trie, link::Link};
-use crate::{Fault, Range, Result, Tree, format::page::Reader};
+use crate::{Fault, Range, Result, Tree, format::page};
 
 /// Fewer keys than this are not worth handing to another thread.
 const PARALLEL_KEYS: usize = 64;
@@ -35,7 +35,7 @@ impl Trie {
         if self.is_page(link) {
             let page = link.page(self.heat)?;
             for (key, value) in keys.iter().zip(values) {
-                *value = Reader::new(&page).find(key).map(Bytes::copy_from_slice);
+                *value = page::find(&page, key).map(Bytes::copy_from_slice);
             }
             return Ok(());
         }
