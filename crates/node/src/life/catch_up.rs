@@ -2,6 +2,7 @@
 
 use crate::{
     Halt, Node, Storage,
+    condition::Anchor,
     driver::Head,
     pool::{self, Outcomes},
 };
@@ -64,7 +65,11 @@ impl Node {
         self.head.send_replace(Some(Head::new(state.clone())));
         let mut pool = self.pool.lock();
         pool.jump(&state, outcomes);
-        self.condition.lock().state = Some(state.clone());
+        let mut condition = self.condition.lock();
+        // Without this, a cluster that starts with its clocks behind would wait for them to catch up.
+        condition.anchor = Some(Anchor { time_ms: state.header().time_ms, seen: self.host.elapsed() });
+        condition.state = Some(state.clone());
+        drop(condition);
         self.heights.send_replace(state.height());
         Ok(())
     }

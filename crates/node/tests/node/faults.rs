@@ -114,6 +114,21 @@ fn clocks_are_thirty_seconds_off() {
 }
 
 #[test]
+fn the_cluster_comes_back_with_its_clocks_an_hour_behind() {
+    in_mid_migration(11, async |cluster| {
+        let height = cluster.height(0).unwrap();
+        for &index in ALL {
+            cluster.crash(index).await;
+            cluster.sites[index].machine.set_clock_offset_ms(-3_600_000);
+        }
+        for &index in ALL {
+            cluster.start(index).await;
+        }
+        cluster.reach(height + 2, ALL).await;
+    });
+}
+
+#[test]
 fn a_disk_fills_and_is_cleared() {
     in_mid_migration(6, async |cluster| {
         let disk = cluster.sites[3].folders.state.clone();
