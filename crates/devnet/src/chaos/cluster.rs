@@ -45,7 +45,7 @@ pub struct Rig {
     backup: Option<(usize, PathBuf)>,
     /// The account whose page `damage` hits. Traffic seldom touches it.
     pub quiet_account: String,
-    pub is_soak: bool,
+    is_soak: bool,
 }
 
 impl Rig {
@@ -151,7 +151,8 @@ impl<'a> Cluster<'a> {
         join_all(self.clients.iter().map(async |client| client.node().await.ok())).await
     }
 
-    /// The node that leads after the one that proposed `height`, if any says that it did.
+    /// The node that leads after the one that proposed `height`, if any says that it did. A soak
+    /// spares the witness.
     pub async fn leader_after(&self, height: Height) -> Option<usize> {
         let has_led = async |&node: &usize| {
             let block = self.clients[node].block(height, Duration::from_secs(1)).await;
@@ -159,7 +160,7 @@ impl<'a> Cluster<'a> {
         };
         let turns = &self.rig.turns;
         let turn = join_all(turns.iter().map(has_led)).await.into_iter().position(|has_led| has_led)?;
-        Some(turns[(turn + 1) % turns.len()])
+        Some(turns[(turn + 1) % turns.len()]).filter(|&node| !(self.rig.is_soak && node == WITNESS))
     }
 
     /// Draws the nodes that a fault hits. For a split, they are one of the halves.

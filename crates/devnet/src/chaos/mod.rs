@@ -43,7 +43,7 @@ pub struct Options {
 /// An error means that the load never started; whatever goes wrong later is in the outcome.
 pub async fn run(options: Options, program: &Path, dir: &Path) -> Result<Outcome> {
     let mut stage = Stage::set(dir, &options.job, DEFAULT_SIZE).await?;
-    let mut route = Route::new(&options, &stage)?;
+    let mut route = Route::new(&options, &mut stage)?;
     let rig = Rig::new(&stage, program, &route.kinds, &options).await?;
     let processes = stage.start(program).await?;
     rig.settle_in(&stage.devnet, &processes).await?;

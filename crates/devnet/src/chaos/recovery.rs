@@ -85,17 +85,15 @@ impl Cluster<'_> {
     }
 
     /// Waits until a node serves the tip. Below `floor` it must neither serve nor vote.
-    async fn watch_return(&self, node: usize, mut floor: Height, healed: Instant) -> Return {
-        let mut first = None;
+    async fn watch_return(&self, node: usize, floor: Height, healed: Instant) -> Return {
+        let (mut first, mut is_sound) = (None, true);
         loop {
+            let shown = (self.scene.shown_by)(node);
             if let Ok(status) = self.clients[node].node().await {
                 let height = status.applied_height;
-                if let Some((check, deed)) = too_soon(&status, floor) {
-                    let detail = format!(
-                        "node {node} {deed} at block {height}, though block {floor} was final before it started"
-                    );
-                    self.findings.fail(check, detail);
-                    floor = 0;
+                if is_sound && let Some((check, deed)) = too_soon(&status, shown, floor) {
+                    self.findings.fail(check, format!("node {node} at block {height} {deed}"));
+                    is_sound = false;
                 }
                 // A node that is opening its disk reports no height.
                 first = first.or((height > 0).then_some(height));
@@ -133,12 +131,16 @@ impl Cluster<'_> {
     }
 }
 
-/// What a node does that it may not do below `floor`.
-fn too_soon(status: &NodeStatus, floor: Height) -> Option<(Check, &'static str)> {
-    match status {
-        _ if status.applied_height >= floor => None,
-        NodeStatus { condition: Condition::Serving, .. } => Some((Check::Answers, "served clients")),
-        NodeStatus { voting: true, .. } => Some((Check::Recovery, "voted")),
-        _ => None,
+/// What a node does that it may not. It has shown block `shown`, and `floor` was final when it started.
+fn too_soon(status: &NodeStatus, shown: Height, floor: Height) -> Option<(Check, String)> {
+    let (height, serves) = (status.applied_height, status.condition == Condition::Serving);
+    if serves && height < shown {
+        Some((Check::Finality, format!("served clients, after it had shown block {shown} as final")))
+    } else if serves && height < floor {
+        Some((Check::Answers, format!("served clients, though block {floor} was final when it started")))
+    } else if status.voting && height < floor {
+        Some((Check::Recovery, format!("voted, though block {floor} was final when it started")))
+    } else {
+        None
     }
 }

@@ -17,7 +17,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 use stepwise_types::{Height, Phase, api::Status};
 use tokio::time::sleep;
 
@@ -39,6 +39,8 @@ const ITEM_WEIGHT: u64 = 4000;
 pub struct Route {
     pub kinds: Vec<Kind>,
     map: Map,
+    /// The giant account's entries, if they leave room for a fault.
+    giant: Option<Range<u64>>,
     random: ChaCha8Rng,
     /// The blocks that one fault is given.
     allowance: u64,
@@ -50,7 +52,7 @@ pub struct Route {
 }
 
 impl Route {
-    pub fn new(options: &Options, stage: &Stage) -> Result<Self> {
+    pub fn new(options: &Options, stage: &mut Stage) -> Result<Self> {
         let (map, params) =
             (Map::new(stage.opening.tree().clone(), stage.traffic.giant())?, stage.devnet.params);
         let kinds = match (options.faults.as_slice(), options.soak) {
@@ -59,10 +61,17 @@ impl Route {
             (kinds, _) => kinds,
         };
         let top_pace = options.soak.map(|blocks| (map.items / blocks).max(1)).or(options.job.items_per_block);
+        let allowance = FAULT_BLOCKS + FAULT_TIME.as_millis() as u64 / params.block_time_ms;
+        let has_room =
+            map.giant.end - map.giant.start >= BRAKING_BLOCKS && map.items - map.giant.start >= allowance;
+        if !has_room {
+            stage.notes.push("No account is large enough to aim a fault at its inside.".to_owned());
+        }
         Ok(Self {
             kinds: kinds.to_vec(),
             random: ChaCha8Rng::seed_from_u64(options.job.seed.rotate_left(16) ^ 3),
-            allowance: FAULT_BLOCKS + FAULT_TIME.as_millis() as u64 / params.block_time_ms,
+            giant: has_room.then(|| map.giant.clone()),
+            allowance,
             top_pace: top_pace.unwrap_or(u64::MAX),
             steady_pace: (map.items / 50).min(params.step_weight / ITEM_WEIGHT),
             is_soak: options.soak.is_some(),
@@ -72,7 +81,7 @@ impl Route {
 
     /// The ceiling that the upgrade is authorized with.
     pub fn first_pace(&self) -> u64 {
-        self.bounded(self.map.giant.start / self.allowance)
+        self.bounded(self.giant.as_ref().map_or(self.map.items, |giant| giant.start) / self.allowance)
     }
 
     fn bounded(&self, pace: u64) -> u64 {
@@ -88,21 +97,16 @@ impl Route {
         while nodes.retry(|client| async move { client.governance().await }).await?.sequence < 2 {
             cluster.next_status().await?;
         }
-        let [at_giant, at_end] = [(); 2].map(|()| self.draw(&mut deck, |_| true).expect("there is a kind"));
-
-        // Each side of the giant gets its share of the other faults.
-        let (giant, items) = (self.map.giant.clone(), self.map.items);
-        let after = deck.split_off((deck.len() as u64 * giant.end).div_ceil(items) as usize);
-        self.hit_stretch(cluster, deck, giant.start).await?;
-        let pace = ((giant.end - giant.start) / BRAKING_BLOCKS).min((items - giant.start) / self.allowance);
-        self.approach(cluster, giant.start, self.bounded(pace)).await?;
-        let mut status = cluster.status().await?;
-        while self.map.position(&status)? <= giant.start.min(items - 1) {
-            status = cluster.next_status().await?;
+        let at_end = self.draw_any(&mut deck);
+        let items = self.map.items;
+        if let Some(giant) = self.giant.clone() {
+            let at_giant = self.draw_any(&mut deck);
+            // Each side of the giant gets its share of the other faults.
+            let before = deck.drain(..(deck.len() as u64 * giant.end).div_ceil(items) as usize).collect();
+            self.hit_stretch(cluster, before, giant.start).await?;
+            self.hit_giant(cluster, at_giant, giant).await?;
         }
-        self.hit(cluster, at_giant, Aim::Giant, Some(&status)).await?;
-
-        self.hit_stretch(cluster, after, items).await?;
+        self.hit_stretch(cluster, deck, items).await?;
         let pace = self.bounded(self.steady_pace);
         self.approach(cluster, items, pace).await?;
         // Traffic converts a few items too.
@@ -119,6 +123,10 @@ impl Route {
         fitting.choose(&mut self.random).copied()
     }
 
+    fn draw_any(&mut self, deck: &mut Vec<Kind>) -> Kind {
+        self.draw(deck, |_| true).expect("a run has at least one kind")
+    }
+
     /// Hits H-1, H and H+1 without a rest. They are too brief to test a kind in full, so it stays in the deck.
     async fn hit_enactment(&mut self, cluster: &Cluster<'_>, deck: &mut Vec<Kind>) -> Result<()> {
         let enactment = authorized_height(cluster).await?;
@@ -128,13 +136,24 @@ impl Route {
         for (aim, parent) in aims.into_iter().zip(enactment - 2..) {
             let (kind, is_brief) = match self.draw(&mut brief, Kind::may_overlap) {
                 Some(kind) => (kind, aim != Aim::AfterEnactment),
-                None if aim == Aim::Enactment => (self.draw(deck, |_| true).expect("there is a kind"), false),
+                None if aim == Aim::Enactment => (self.draw_any(deck), false),
                 None => continue,
             };
             cluster.expect(format_args!("block {parent}"), cluster.reach(|tip| tip.height >= parent)).await?;
             cluster.strike(Strike { kind, aim, is_brief, inside_giant: None }, &mut self.random).await?;
         }
         Ok(())
+    }
+
+    async fn hit_giant(&mut self, cluster: &Cluster<'_>, kind: Kind, giant: Range<u64>) -> Result<()> {
+        let pace =
+            ((giant.end - giant.start) / BRAKING_BLOCKS).min((self.map.items - giant.start) / self.allowance);
+        self.approach(cluster, giant.start, self.bounded(pace)).await?;
+        let mut status = cluster.status().await?;
+        while self.map.position(&status)? <= giant.start {
+            status = cluster.next_status().await?;
+        }
+        self.hit(cluster, kind, Aim::Giant, Some(&status)).await
     }
 
     /// Injects `kinds` before the sweep reaches `end`. A soak goes on for as long as there is room.
@@ -151,7 +170,7 @@ impl Route {
             for _ in 0..if self.is_soak { SOAK_REST_BLOCKS } else { 0 } {
                 cluster.next_status().await?;
             }
-            let kind = self.draw(&mut kinds, |_| true).expect("there is a kind");
+            let kind = self.draw_any(&mut kinds);
             self.hit(cluster, kind, Aim::Anywhere, Some(&cluster.next_status().await?)).await?;
         }
     }

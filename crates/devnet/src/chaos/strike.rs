@@ -2,7 +2,7 @@
 
 use super::{
     Aim, Kind, Landed,
-    cluster::{Cluster, POLL, WITNESS},
+    cluster::{Cluster, POLL},
 };
 use crate::report::Check;
 use anyhow::Result;
@@ -35,13 +35,14 @@ impl Cluster<'_> {
     /// every node has recovered by then.
     pub async fn strike(&self, strike: Strike, random: &mut ChaCha8Rng) -> Result<()> {
         let Strike { kind, aim, is_brief, inside_giant } = strike;
-        let victims = match kind {
-            Kind::Leader if aim == Aim::Anywhere => {
-                vec![self.expect("a leader", self.coming_leader()).await?]
-            }
-            Kind::Leader => vec![self.leader_after(self.tip().height).await.unwrap_or(1)],
-            _ => self.victims(kind, random),
+        let leader = match (kind, aim) {
+            (Kind::Leader, Aim::Anywhere) => Some(self.expect("a leader", self.coming_leader()).await?),
+            (Kind::Leader, _) => self.leader_after(self.tip().height).await,
+            _ => None,
         };
+        // An aimed fault cannot wait for a better block.
+        let kind = if kind == Kind::Leader && leader.is_none() { Kind::Kill } else { kind };
+        let victims = leader.map_or_else(|| self.victims(kind, random), |leader| vec![leader]);
         // The other nodes commit a block just after the first has shown it, so many faults come at once.
         let share = random.random_range(-0.9f64..0.9).max(0.0);
         if aim != Aim::LastStep {
@@ -72,7 +73,6 @@ impl Cluster<'_> {
             let height = self.reach(|tip| tip.height > last).await.height;
             if let Some(node) = self.leader_after(height).await
                 && self.tip().height == height
-                && !(self.rig.is_soak && node == WITNESS)
             {
                 return node;
             }

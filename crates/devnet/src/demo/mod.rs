@@ -20,7 +20,7 @@ use stepwise_client::{governance, keys};
 use stepwise_engine::{Runtimes, State};
 use stepwise_offline::{MARROW_V2, Profile, Recipe, VerifyOptions};
 use stepwise_state::Range;
-use stepwise_types::{Header, Phase, SecretKey, governance::Ceiling};
+use stepwise_types::{Header, Height, Phase, SecretKey, governance::Ceiling};
 use tokio::sync::watch::Receiver;
 
 /// The transfers a second of standard traffic.
@@ -98,6 +98,8 @@ pub(crate) struct Scene<'a> {
     pub devnet: &'a Devnet,
     pub processes: &'a Mutex<Processes>,
     pub tips: Receiver<Tip>,
+    /// The highest block that a node has shown.
+    pub shown_by: &'a dyn Fn(usize) -> Height,
     pub recorder: Recorder,
     pub line: &'a ProgressLine,
 }
@@ -143,7 +145,9 @@ impl Stage {
         load.play(traffic);
 
         let (processes, tips, recorder) = (Mutex::new(processes), load.tip(), load.recorder());
-        let beside = beside(Scene { devnet: &devnet, processes: &processes, tips, recorder, line: &line });
+        let shown_by = &load.floors();
+        let beside =
+            beside(Scene { devnet: &devnet, processes: &processes, tips, shown_by, recorder, line: &line });
         let ceiling = Ceiling { items: items_per_block, steps: None };
         let trouble = tokio::select! {
             result = try_join(upgrade(&devnet, &mut load, &line, ceiling, currency), beside) => result.err(),

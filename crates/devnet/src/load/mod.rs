@@ -156,6 +156,12 @@ impl Load {
         self.session.recorder.clone()
     }
 
+    /// Tells the highest block that a node has shown.
+    pub fn floors(&self) -> impl Fn(usize) -> Height + use<> {
+        let session = self.session.clone();
+        move |node| session.nodes[node].floor.load(Relaxed)
+    }
+
     /// Shows progress on stderr until the line is dropped.
     pub fn show_progress(&self) -> ProgressLine {
         ProgressLine::start(self.tip(), self.session.params)
