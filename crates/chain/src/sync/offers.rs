@@ -19,7 +19,8 @@ pub(super) struct Lease {
 }
 
 impl Peers {
-    /// Leases the state at `preferred` if a peer has it, and otherwise the latest, at `least` or above.
+    /// Leases the state at `preferred` if over a third of the peers asked have it, and otherwise the
+    /// latest, at `least` or above.
     pub(super) async fn lease(&self, preferred: Option<Height>, least: Height) -> Result<Lease> {
         let mut reason = String::from("there is no peer to ask");
         for peers in self.ranked(self.everyone()).chunks(LEASED_PEERS) {
@@ -27,9 +28,13 @@ impl Peers {
                 Some(_) => self.offers(peers, preferred, &mut reason).await,
                 None => Vec::new(),
             };
-            if offers.is_empty() {
-                offers = self.offers(peers, None, &mut reason).await;
-                offers.retain(|(_, offer)| offer.height() >= least);
+            // So few may all be liars, who would offer that height for ever and never serve it.
+            if offers.len() <= peers.len() / 3 {
+                let mut latest = self.offers(peers, None, &mut reason).await;
+                latest.retain(|(_, offer)| offer.height() >= least);
+                if !latest.is_empty() {
+                    offers = latest;
+                }
             }
             let Some(offer) =
                 offers.iter().map(|(_, offer)| offer).max_by_key(|offer| offer.height()).cloned()

@@ -147,6 +147,18 @@ fn after_a_lost_lease_and_a_power_cut_a_sync_goes_on_at_a_later_height() {
 }
 
 #[test]
+fn one_peer_cannot_hold_a_sync_to_a_height_that_it_never_serves() {
+    let (early, late) = (Machine::at(4).open().unwrap(), Machine::at(100).open().unwrap());
+    let data = Machine::default().open().unwrap();
+    simulate(0, async |host| {
+        let (withholding, _) = metered(host, &early, STATE_BYTES / 2);
+        assert!(matches!(sync(&peers(host, [withholding.clone()]), &data).await, Err(Error::Retry(_))));
+        let mixed = peers(host, [withholding, honest(host, &late), honest(host, &late)]);
+        assert_state(&sync(&mixed, &data).await.unwrap(), 100);
+    });
+}
+
+#[test]
 fn an_interrupted_save_goes_on_with_its_lease_while_the_chain_moves() {
     let (source, dir) = (Machine::at(MIGRATING).open().unwrap(), TempDir::new().unwrap());
     simulate(0, async |host| {
