@@ -11,7 +11,9 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use stepwise_chain::{Data, Disks, Options, Request, Response, Server, Snapshot, Source, SourceError};
+use stepwise_chain::{
+    Data, Disks, Options, Request, Response, Retention, Server, Snapshot, Source, SourceError,
+};
 use stepwise_consensus::{Committee, Keys};
 use stepwise_engine::{Applied, Proposal, State, item::account_key};
 use stepwise_state::{Range, Tree};
@@ -106,7 +108,17 @@ pub struct Chain {
 
 impl Chain {
     pub fn new() -> Self {
+        Self::on(ledger(), Options::default())
+    }
+
+    /// Served by an archive follower that keeps as little other history as it can.
+    pub fn archived() -> Self {
         let ledger = ledger();
+        let archive = Some(ledger.root.path().join("archive"));
+        Self::on(ledger, Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive })
+    }
+
+    fn on(ledger: Ledger, options: Options) -> Self {
         let snapshot = Snapshot::open(&ledger.path, crate::runtimes()).unwrap();
         let validators: Vec<_> = (20..24).map(|number| Keys::from_seed([number; 32])).collect();
         let genesis = Genesis {
@@ -116,7 +128,7 @@ impl Chain {
             ..snapshot.genesis().clone()
         };
         let disks = Disks::at(&ledger.root.path().join("node")).unwrap();
-        let data = Data::open(disks, &genesis, crate::runtimes(), Options::default()).unwrap();
+        let data = Data::open(disks, &genesis, crate::runtimes(), options).unwrap();
         let state = data.found(&snapshot).unwrap();
         let traffic = Traffic::new(1, sample(&state, 1000, &|owner| *owner == key(1).public()).unwrap());
         Self {
@@ -156,6 +168,7 @@ impl Chain {
     pub fn commit(&mut self, Proposal { block, applied, .. }: Proposal, is_sealed: bool) {
         let seal = is_sealed.then(|| self.committee.seal(&self.validators, &block.header).unwrap());
         self.data.commit(&block, &applied, seal.as_ref()).unwrap();
+        self.data.prune().unwrap();
         self.state = applied.state;
     }
 

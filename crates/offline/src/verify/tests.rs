@@ -74,6 +74,23 @@ async fn an_honest_migration_passes_from_any_snapshot_before_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_archive_is_enough_once_the_migration_has_been_pruned() {
+    let mut chain = Chain::archived();
+    let enactment = chain.authorize(MARROW_V2);
+    let finish = chain.sweep();
+    (0..130).for_each(|_| chain.block(Vec::new()));
+    let archive = chain.ledger.root.path().join(format!("archive/{}", enactment - 1));
+    let audit = audit_of(&chain, &archive, chain.node()).await;
+    assert!(audit.passed && audit.offline_root_matches, "{audit}");
+    assert_eq!((audit.enactment_height, audit.finish_height), (Some(enactment), Some(finish)));
+    assert_eq!(audit.checked_height, chain.state.height());
+
+    let options = VerifyOptions { scratch: chain.ledger.root.path().to_owned(), chain_id: None };
+    let from_genesis = verify(&chain.ledger.path, chain.node(), &options).await;
+    assert!(matches!(from_genesis, Err(Error::Pruned(_))), "the blocks before H are gone");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_parked_item_is_unfinished_until_its_repair() {
     let mut chain = Chain::new();
     chain.authorize(&faulty("lose-cent"));
