@@ -150,6 +150,16 @@ impl Draft {
 
     /// The same as [`Self::apply`], for a caller that has run `all_signed` on the block itself.
     pub fn apply_signed(&mut self, block: &Block) -> Result<Applied, ApplyError> {
+        let applied = self.result_of(block)?;
+        match applied.state.header() {
+            ours if *ours == block.header => Ok(applied),
+            ours => Err(ApplyError::Mismatch { ours: Box::new(ours.clone()) }),
+        }
+    }
+
+    /// What a block runs to here, whatever its header states. It is for explaining a mismatch, and
+    /// checks no transaction's signature.
+    pub fn result_of(&mut self, block: &Block) -> Result<Applied, ApplyError> {
         let Block { header, body } = block;
         if header.parent != self.parent.header().hash() || header.height != self.parent.height() + 1 {
             return Err(ApplyError::Invalid(format!("it does not follow block {}", self.parent.height())));
@@ -171,11 +181,7 @@ impl Draft {
                 return Err(ApplyError::Invalid(format!("transaction {id}: {left_out}")));
             }
         }
-        let applied = execution.finish(header.sweep_steps, header.time_ms, body)?;
-        match applied.state.header() {
-            ours if ours == header => Ok(applied),
-            ours => Err(ApplyError::Mismatch { ours: Box::new(ours.clone()) }),
-        }
+        Ok(execution.finish(header.sweep_steps, header.time_ms, body)?)
     }
 
     /// Transactions go first: cuts `steps` until typical candidates fit, but keeps one.

@@ -53,6 +53,8 @@ pub struct Condition {
     /// When the node caught up, unless it has fallen far behind since.
     pub caught_up: Option<Duration>,
     pub halt: Option<Halt>,
+    /// This node's own result of the finalized block that it could not reproduce.
+    pub disputed: Option<State>,
     /// Why a run that has not halted cannot start yet.
     pub obstacle: Option<Halt>,
     /// The highest height that is known, by a certificate, to be final.

@@ -21,5 +21,5 @@ mod readiness;
 pub use condition::Failure;
 pub use gossip::Upstream;
 pub use health::{Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work};
-pub use life::{MIN_FREE_BYTES, Role, Validator, WipeVotes};
+pub use life::{MIN_FREE_BYTES, Role, Validator, WipeVotes, recorded_differences};
 pub use node::{Node, Storage};

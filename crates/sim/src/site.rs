@@ -273,6 +273,11 @@ impl Source for Direct {
 }
 
 impl Upstream for Direct {
+    fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>> {
+        let serving = self.call(async |node| node.serving().map(drop));
+        async { serving.await?.map_err(|error| SourceError(error.to_string())) }.boxed()
+    }
+
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
         self.call(async move |node| drop(node.submit(transactions).await)).boxed()
     }

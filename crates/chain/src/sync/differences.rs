@@ -1,13 +1,17 @@
 //! Listing the keys on which a local tree and the peers' finalized state disagree.
 
-use super::Peers;
-use crate::Result;
+use super::{Peers, offers::Lease};
+use crate::{Error, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_engine::item::Item;
-use stepwise_state::{Bytes, Importer, Range, Tree};
-use stepwise_types::Height;
+use stepwise_state::{Importer, Range, Tree};
+use stepwise_types::{Height, encode};
+
+/// Starts the stored form of [`Differences`], and names its version.
+const MAGIC: &[u8] = b"stepwise-differences-v1";
 
 /// One key whose value differs.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Difference {
     /// The key's range.
     pub range: Range,
@@ -16,13 +20,13 @@ pub struct Difference {
     /// The account that it belongs to, unless it is system state.
     pub account: Option<String>,
     /// The local value.
-    pub ours: Option<Bytes>,
+    pub ours: Option<Vec<u8>>,
     /// The finalized value.
-    pub theirs: Option<Bytes>,
+    pub theirs: Option<Vec<u8>>,
 }
 
 /// The result of a comparison.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Differences {
     /// The height of the peers' state. If it is not the local one, the list includes the later changes.
     pub height: Height,
@@ -32,11 +36,32 @@ pub struct Differences {
     pub is_complete: bool,
 }
 
+impl Differences {
+    /// The stored form.
+    pub fn encode(&self) -> Vec<u8> {
+        [MAGIC, &encode(self)].concat()
+    }
+
+    /// Reads the stored form.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let decoded = bytes.strip_prefix(MAGIC).and_then(|rest| borsh::from_slice(rest).ok());
+        decoded.ok_or_else(|| Error::Refused("this is not a list of differences in format 1".into()))
+    }
+}
+
 impl Peers {
     /// Lists up to `limit` keys that differ between `ours` and the finalized state at `height`, or the
     /// latest if no peer has that one. Only the subtrees that differ are fetched.
     pub async fn differences(&self, ours: &Tree, height: Height, limit: usize) -> Result<Differences> {
-        let lease = self.lease(Some(height), 0).await?;
+        self.compare(ours, self.lease(Some(height), 0).await?, limit).await
+    }
+
+    /// The same, but it fails with [`Error::Retry`] if no peer has the state at `height`.
+    pub async fn differences_at(&self, ours: &Tree, height: Height, limit: usize) -> Result<Differences> {
+        self.compare(ours, self.lease(Some(height), Height::MAX).await?, limit).await
+    }
+
+    async fn compare(&self, ours: &Tree, lease: Lease, limit: usize) -> Result<Differences> {
         let (ours, roots, height) = (ours.clone(), lease.offer.roots, lease.offer.height());
         let theirs = self.import(&lease, Importer::new(ours.clone(), roots), None, &|_| {}).await?;
         let compare = move |_: &Self| {
@@ -58,7 +83,13 @@ fn list(ours: &Tree, theirs: &Tree, limit: usize) -> Result<Vec<Difference>> {
             Some(account_key) if range != Range::System => account_id([theirs, ours], account_key)?,
             _ => None,
         };
-        Ok(Difference { range, key, account, ours: difference.ours, theirs: difference.theirs })
+        Ok(Difference {
+            range,
+            key,
+            account,
+            ours: difference.ours.map(Vec::from),
+            theirs: difference.theirs.map(Vec::from),
+        })
     });
     named.collect()
 }

@@ -5,8 +5,8 @@ use crate::{
     history::{append, entries},
 };
 use std::{fs, sync::Arc};
-use stepwise_chain::{History, Offer, Part, Request, Response, Retention, Sealed};
-use stepwise_state::{Disk, Importer, MemDisk, Store};
+use stepwise_chain::{Difference, Differences, History, Offer, Part, Request, Response, Retention, Sealed};
+use stepwise_state::{Disk, Importer, MemDisk, Range, Store};
 use stepwise_types::{Hash, Seal, encode};
 
 #[test]
@@ -88,4 +88,16 @@ fn responses() {
     for (response, expected) in responses {
         assert_eq!(hex::encode(encode(&response)), expected);
     }
+}
+
+#[test]
+fn recorded_differences() {
+    let (account, ours) = (Some("a".to_owned()), Some(vec![9]));
+    let listed = vec![Difference { range: Range::Entries, key: vec![8], account, ours, theirs: None }];
+    let differences = Differences { height: 7, listed, is_complete: true };
+    let stored = b"stepwise-differences-v1\x07\0\0\0\0\0\0\0\x01\0\0\0\
+        \x01\x01\0\0\0\x08\x01\x01\0\0\0a\x01\x01\0\0\0\x09\0\x01";
+    assert_eq!(differences.encode(), stored);
+    assert_eq!(Differences::decode(stored), Ok(differences));
+    assert!(Differences::decode(&stored[1..]).is_err());
 }

@@ -19,6 +19,10 @@ impl Source for Http {
 }
 
 impl Upstream for Http {
+    fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>> {
+        async move { self.0.ready().await.map_err(|error| SourceError(error.to_string())) }.boxed()
+    }
+
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
         async move {
             for batch in transactions.chunks(MAX_BATCH) {

@@ -4,10 +4,11 @@ use super::remote::{Nodes, persevere, read_genesis, served_genesis};
 use crate::output::{Exit, Output};
 use serde::Serialize;
 use std::{fmt, path::PathBuf};
-use stepwise_chain::{Difference, Disks, Peers};
+use stepwise_chain::{Difference, Differences, Disks, Peers};
 use stepwise_consensus::Host;
 use stepwise_engine::item::ENTRY_PREFIX_BYTES;
-use stepwise_state::Range;
+use stepwise_node::recorded_differences;
+use stepwise_state::{OsDisk, Range};
 use stepwise_types::Height;
 use tokio::runtime::Runtime;
 
@@ -27,6 +28,8 @@ pub struct Diff {
 struct Report {
     local_height: Height,
     node_height: Height,
+    /// Whether this is the list that the node made when it halted, from its own result of the block.
+    recorded_at_halt: bool,
     complete: bool,
     differences: Vec<Line>,
 }
@@ -46,7 +49,7 @@ impl Diff {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         let report = Runtime::new()?.block_on(self.compare())?;
         output.print(&report, &report)?;
-        if !report.complete || !report.differences.is_empty() {
+        if report.recorded_at_halt || !report.complete || !report.differences.is_empty() {
             return Err(Exit::CheckFailed("the states differ".into()).into());
         }
         Ok(())
@@ -54,19 +57,31 @@ impl Diff {
 
     async fn compare(self) -> anyhow::Result<Report> {
         let (tree, header) = Disks::peek(&self.home)?;
+        let recorded = recorded_differences(&OsDisk::new(&self.home))?;
+        if let Some(mut found) = recorded.filter(|found| found.height == header.height + 1) {
+            found.is_complete &= found.listed.len() <= self.limit as usize;
+            found.listed.truncate(self.limit as usize);
+            return Ok(Report { recorded_at_halt: true, ..Report::of(found.height, found) });
+        }
         let genesis = read_genesis(&self.home.join("genesis.json"))?;
         // A genesis folder that no network has adopted can be compared with any chain.
         let chain_id = (!genesis.validators.is_empty()).then(|| genesis.chain_id());
         let sources = self.nodes.sources()?;
         let peers = Peers::new(Host::current(), &served_genesis(&sources, chain_id).await?, sources)?;
         let attempt = async || peers.differences(&tree, header.height, self.limit as usize).await;
-        let found = persevere(attempt).await?;
-        Ok(Report {
-            local_height: header.height,
+        Ok(Report::of(header.height, persevere(attempt).await?))
+    }
+}
+
+impl Report {
+    fn of(local_height: Height, found: Differences) -> Self {
+        Self {
+            local_height,
             node_height: found.height,
+            recorded_at_halt: false,
             complete: found.is_complete,
             differences: found.listed.into_iter().map(Line::of).collect(),
-        })
+        }
     }
 }
 
@@ -107,7 +122,9 @@ impl fmt::Display for Report {
             f,
             "{more}{count} keys differ between height {local_height} here and height {node_height} there."
         )?;
-        if local_height != node_height {
+        if self.recorded_at_halt {
+            write!(f, "\nThe node recorded this when it halted, from its own result of that block.")?;
+        } else if local_height != node_height {
             write!(
                 f,
                 "\nThe node has no state at height {local_height}, so this includes the blocks between."

@@ -43,7 +43,11 @@ impl Node {
         }
         forks.execute(block).map_err(|error| match error {
             ApplyError::Invalid(reason) => disagreement(header, None, &reason),
-            ApplyError::Mismatch { ref ours } => disagreement(header, Some(ours), &error.to_string()),
+            ApplyError::Mismatch { ref ours } => {
+                let disputed = forks.disputed(block);
+                self.condition.lock().disputed = disputed;
+                disagreement(header, Some(ours), &error.to_string())
+            }
             ApplyError::Fault(fault) => Failure::from(fault).at(height),
         })?;
         let executed = forks.advance(header.hash()).expect("a child of the committed block has just run");

@@ -103,6 +103,11 @@ impl Forks {
         Ok(Some(self.insert(executed)))
     }
 
+    /// What a block that does not match its header runs to here.
+    pub fn disputed(&mut self, block: &Block) -> Option<State> {
+        Some(self.ahead(&block.header.parent).ok()??.draft.result_of(block).ok()?.state)
+    }
+
     /// Keeps the result of a block whose parent is here.
     pub fn insert(&mut self, executed: Executed) -> State {
         let state = executed.applied.state.clone();

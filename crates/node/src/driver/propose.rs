@@ -51,10 +51,10 @@ impl Node {
             ahead.step(&self.host)?;
         }
 
-        let Candidates { mut transactions, checking } = self.candidates(&state);
+        let faults = (self.genesis.validators.len() - 1) / 3;
+        let Candidates { mut transactions, checking } = self.candidates(&state, faults);
         let checked = checking.iter().map(|(_, time)| *time).sum();
         let pace = self.pace.lock().leading(checked, transactions.len() as u64);
-        let faults = (self.genesis.validators.len() - 1) / 3;
         let peers = self.reported(state.height() + 1);
         let plan = pace.capacity(&ahead.steps).plan(&peers, faults, transactions.len() as u32, lag);
         transactions.truncate(plan.transactions as usize);
@@ -78,10 +78,10 @@ impl Node {
         Ok(Some((proposal.block, forks.insert(executed))))
     }
 
-    fn candidates(&self, parent: &State) -> Candidates {
+    fn candidates(&self, parent: &State, faults: usize) -> Candidates {
         let (mut candidates, mut bytes) = (Candidates::default(), 0);
         let pool = self.pool.lock();
-        for admitted in pool.queue.candidates().filter(|admitted| admitted.can_follow(parent)) {
+        for admitted in pool.queue.in_block_order(parent, faults) {
             bytes += admitted.transaction.encoded_size();
             if bytes > MAX_TRANSACTIONS_BYTES {
                 break;

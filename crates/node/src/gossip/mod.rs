@@ -5,7 +5,7 @@ mod leaders;
 mod relay;
 
 pub use exchange::Exchange;
-pub use relay::Upstream;
+pub use relay::{Upstream, Vouching};
 
 use crate::{Node, driver::Head};
 use stepwise_types::{Height, Transaction};

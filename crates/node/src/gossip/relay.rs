@@ -1,10 +1,10 @@
-//! A follower passes its clients' submissions to an upstream node.
+//! A follower's upstream nodes, to which it passes its clients' submissions.
 
 use super::Sent;
 use crate::{Node, driver::Head};
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use std::{convert::Infallible, sync::Arc};
-use stepwise_chain::{Source, SourceError};
+use stepwise_chain::{Request, Response, Source, SourceError};
 use stepwise_types::{Height, Transaction, governance::Message};
 
 /// What is still waiting after this many blocks is sent again, to the next upstream node.
@@ -12,11 +12,34 @@ const RESEND_BLOCKS: Height = 2;
 
 /// A node that a follower reads from and relays to. A call fails only if it is worth repeating.
 pub trait Upstream: Source {
+    /// Fails unless the node answers clients, and so is up to date.
+    fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>>;
+
     /// Hands over transactions.
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>>;
 
     /// Hands over a governance message.
     fn govern(&self, message: Message) -> BoxFuture<'_, Result<(), SourceError>>;
+}
+
+/// An upstream node as a source. A node shows peers its latest block even while it is far behind, and a
+/// follower has no quorum to make up for that. So it takes a tip only from a node that is ready.
+pub struct Vouching(pub Arc<dyn Upstream>);
+
+impl Source for Vouching {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        async move {
+            if let Request::Tip = request {
+                self.0.ready().await?;
+            }
+            self.0.ask(request).await
+        }
+        .boxed()
+    }
+
+    fn name(&self) -> String {
+        self.0.name()
+    }
 }
 
 impl Node {

@@ -93,7 +93,7 @@ impl Node {
     }
 
     /// The highest sealed height that enough peers show now. For a validator that is a quorum with
-    /// itself. A follower has to trust one of its upstream nodes to be up to date.
+    /// itself. A follower has to trust an upstream node that says it is up to date.
     pub(super) async fn fresh_tip(&self, peers: &Peers) -> Height {
         let enough = if self.identity.is_some() { quorum(self.genesis.validators.len()) - 1 } else { 1 };
         loop {
@@ -105,6 +105,14 @@ impl Node {
                 }
             }
             self.host.sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Tells a follower how far the chain is. The blocks that it fetches cannot: it may be slow.
+    pub(super) async fn watch_tip(&self, peers: &Peers) -> Infallible {
+        loop {
+            self.host.sleep(self.block_time()).await;
+            self.fresh_tip(peers).await;
         }
     }
 
@@ -201,7 +209,11 @@ impl Node {
             // Fetching may take long, so the tip that counts is one asked for after it.
             self.fetch(data, peers).await?;
             let tip = self.fresh_tip(peers).await;
-            while self.condition.lock().height() < tip {
+            let is_behind = || {
+                let condition = self.condition.lock();
+                condition.height() < tip || condition.is_far_behind(self.block_time())
+            };
+            while is_behind() {
                 self.fetch(data, peers).await?;
                 self.host.sleep(self.tick()).await;
             }

@@ -3,11 +3,19 @@
 use crate::{Halt, Node, Unavailable};
 use serde::{Deserialize, Serialize};
 use std::{io, time::Duration};
+use stepwise_chain::{Differences, Error, Peers};
 use stepwise_state::Disk;
 
 /// The record's name in the home.
 const FILE: &str = "halted.json";
 const VERSION: u32 = 1;
+
+/// Holds the keys on which a halted node disagreed, up to the count below.
+const DIFFERENCES: &str = "halted.differences";
+const LISTED_DIFFERENCES: usize = 1000;
+
+/// How often peers are asked for the disputed state, half a block time apart. They may not have it yet.
+const COMPARISONS: u32 = 6;
 
 /// The free space without which a node does not start.
 pub const MIN_FREE_BYTES: u64 = 64 << 20;
@@ -28,9 +36,17 @@ pub struct Record {
 
 /// Removes the record from a home, if it has one.
 pub fn remove_record(home: &dyn Disk) -> io::Result<()> {
-    match home.remove(FILE) {
+    [DIFFERENCES, FILE].into_iter().try_for_each(|name| match home.remove(name) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed.and_then(|()| home.sync()),
+    })
+}
+
+/// The keys on which the node in `home` differed from the block that halted it, if it could list them.
+pub fn recorded_differences(home: &dyn Disk) -> stepwise_chain::Result<Option<Differences>> {
+    match home.read(DIFFERENCES) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => Differences::decode(&read?).map(Some),
     }
 }
 
@@ -78,6 +94,25 @@ impl Node {
             tracing::warn!(%error, "could not write {FILE}");
         }
         FIRST_PAUSE.saturating_mul(2u32.saturating_pow(earlier)).min(MAX_PAUSE)
+    }
+
+    /// Records the keys on which this node's result differs from the finalized one. It cannot wait for an
+    /// operator: the result is only in memory, and peers keep a state for two blocks.
+    pub(super) async fn record_differences(&self, peers: &Peers) {
+        let Some(ours) = self.condition.lock().disputed.take() else { return };
+        let compare = async {
+            for _ in 1..COMPARISONS {
+                match peers.differences_at(ours.tree(), ours.height(), LISTED_DIFFERENCES).await {
+                    Err(Error::Retry(_)) => self.host.sleep(self.block_time() / 2).await,
+                    result => return result,
+                }
+            }
+            peers.differences_at(ours.tree(), ours.height(), LISTED_DIFFERENCES).await
+        };
+        let write = |found: Differences| Ok(self.storage.home.replace(DIFFERENCES, &found.encode())?);
+        if let Err(error) = compare.await.and_then(write) {
+            tracing::warn!(%error, "could not record the keys that differ");
+        }
     }
 
     /// Stays halted while the disk is full.

@@ -5,9 +5,12 @@
 mod catch_up;
 mod halt;
 
-pub use halt::{MIN_FREE_BYTES, remove_record};
+pub use halt::{MIN_FREE_BYTES, recorded_differences, remove_record};
 
-use crate::{Halt, Node, Upstream, gossip::Exchange};
+use crate::{
+    Halt, Node, Upstream,
+    gossip::{Exchange, Vouching},
+};
 use std::{
     convert::Infallible,
     future::pending,
@@ -63,10 +66,12 @@ impl Node {
     pub async fn run(&self, role: Role) -> Halt {
         match role {
             Role::Follower(upstream) => {
-                let sources = upstream.iter().map(|node| node.clone() as Arc<dyn Source>).collect();
+                let sources =
+                    upstream.iter().map(|node| Arc::new(Vouching(node.clone())) as Arc<dyn Source>).collect();
                 let work = async |data: Data, peers: Peers| {
                     together!(
                         self.keep_up(&data, &peers, self.tick()),
+                        self.watch_tip(&peers),
                         self.sweep_ahead(|_, _| ()),
                         self.relay(&upstream),
                         self.prepare_upgrades(None),
@@ -102,8 +107,9 @@ impl Node {
             }
             return pending().await;
         }
+        let peers = Peers::new(self.host.clone(), &self.genesis, sources);
         let run = async {
-            let peers = Peers::new(self.host.clone(), &self.genesis, sources)?;
+            let peers = peers.clone()?;
             if let Some(Halt::Fault { height, damaged: true, .. }) = earlier {
                 self.drop_damaged(&peers, height).await?;
             }
@@ -119,6 +125,9 @@ impl Node {
         let halt = self.condition.lock().halt.clone().expect("the node has halted");
         let pause = self.write_record(halt.clone());
         if let Halt::Disagreement { .. } = halt {
+            if let Ok(peers) = &peers {
+                self.record_differences(peers).await;
+            }
             return pending().await;
         }
         self.host.sleep(pause).await;

@@ -10,7 +10,7 @@ use std::{
 };
 use stepwise_chain::{Data, Disks, Options, Request, Response, Snapshot, Source, SourceError};
 use stepwise_consensus::{
-    Host, Keys, Network,
+    Host, Keys, Links, Network,
     sim::{self, Sim},
 };
 use stepwise_engine::{Runtimes, State, item};
@@ -112,6 +112,8 @@ pub struct Cluster {
     pub sites: Vec<Site>,
     /// Every transfer that a node accepted. Each moves one cent from "a0" to "a1".
     pub accepted: Vec<Transaction>,
+    /// What it takes a follower to fetch one block.
+    pub fetch_time: Arc<Mutex<Duration>>,
     nonce: u128,
 }
 
@@ -129,7 +131,8 @@ pub fn simulate(seed: u64, test: impl AsyncFnOnce(&mut Cluster)) -> String {
         .found(&snapshot)
         .unwrap();
     sim::run(seed, |sim| async move {
-        let mut cluster = Cluster { sim, genesis, sites: Vec::new(), accepted: Vec::new(), nonce: 0 };
+        let (sites, accepted, fetch_time) = Default::default();
+        let mut cluster = Cluster { sim, genesis, sites, accepted, fetch_time, nonce: 0 };
         for _ in 0..4 {
             cluster.add(seeded.copy());
         }
@@ -166,19 +169,17 @@ impl Cluster {
         let node = Node::new(host.clone(), self.genesis.clone(), identity, site.folders.storage());
         let role = match keys {
             Some(keys) => {
-                let validators = self.genesis.validators.iter().zip(&self.sites);
-                let peers = validators
-                    .map(|(peer, site)| (peer.identity, site.machine.address().to_string()))
-                    .collect();
-                let (network, links) =
-                    Network::start(&host, &keys, &self.genesis, site.machine.address(), &peers)
-                        .await
-                        .unwrap();
+                let (network, links) = self.connect(&host, index).await;
                 Role::Validator(Box::new(Validator { keys, network, links, wipe_votes: None }))
             }
-            None => Role::Follower(
-                self.sites[..2].iter().map(|site| Arc::new(Direct(site.running.clone())) as _).collect(),
-            ),
+            None => {
+                let direct = |site: &Site| Direct {
+                    running: site.running.clone(),
+                    host: host.clone(),
+                    fetch_time: self.fetch_time.clone(),
+                };
+                Role::Follower(self.sites[..2].iter().map(|site| Arc::new(direct(site)) as _).collect())
+            }
         };
         *site.running.lock() = Some(node.clone());
         let has_ended = site.has_ended.clone();
@@ -186,6 +187,15 @@ impl Cluster {
             node.run(role).await;
             *has_ended.lock() = true;
         });
+    }
+
+    /// Connects a validator's machine to the others.
+    pub async fn connect(&self, host: &Host, index: usize) -> (Network, Links) {
+        let validators = self.genesis.validators.iter().zip(&self.sites);
+        let peers =
+            validators.map(|(peer, site)| (peer.identity, site.machine.address().to_string())).collect();
+        let listen = self.sites[index].machine.address();
+        Network::start(host, &keys()[index], &self.genesis, listen, &peers).await.unwrap()
     }
 
     /// Cuts the power, which loses unsynced writes.
@@ -316,17 +326,28 @@ pub fn transfer(from: &str, to: &str, amount: u64) -> Value {
 }
 
 /// An upstream node, called directly.
-struct Direct(Arc<Mutex<Option<Node>>>);
+struct Direct {
+    running: Arc<Mutex<Option<Node>>>,
+    host: Host,
+    fetch_time: Arc<Mutex<Duration>>,
+}
 
 impl Direct {
     fn node(&self) -> Result<Node, SourceError> {
-        self.0.lock().clone().ok_or_else(|| SourceError("it is off".to_owned()))
+        self.running.lock().clone().ok_or_else(|| SourceError("it is off".to_owned()))
     }
 }
 
 impl Source for Direct {
     fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
-        async move { Ok(self.node()?.answer(request).await) }.boxed()
+        async move {
+            if let Request::Piece { .. } = request {
+                let time = *self.fetch_time.lock();
+                self.host.sleep(time).await;
+            }
+            Ok(self.node()?.answer(request).await)
+        }
+        .boxed()
     }
 
     fn name(&self) -> String {
@@ -335,6 +356,11 @@ impl Source for Direct {
 }
 
 impl Upstream for Direct {
+    fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>> {
+        async move { self.node()?.serving().map(drop).map_err(|error| SourceError(error.to_string())) }
+            .boxed()
+    }
+
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
         async move {
             self.node()?.submit(transactions).await;

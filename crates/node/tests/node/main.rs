@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod followers;
 mod home;
 mod races;
 mod serving;

@@ -36,6 +36,10 @@ impl Source for Late {
 }
 
 impl Upstream for Late {
+    fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>> {
+        async { Ok(()) }.boxed()
+    }
+
     fn submit(&self, _: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
         unreachable!("no client uses the follower")
     }

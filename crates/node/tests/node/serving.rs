@@ -3,7 +3,7 @@
 use crate::cluster::{ACCOUNTS, BALANCE, BLOCK_TIME, Folders, simulate, transfer};
 use stepwise_engine::{Ending, Rejection};
 use stepwise_node::{Refused, TransactionStatus};
-use stepwise_types::{Hash, Phase};
+use stepwise_types::{Hash, Phase, encode};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
 
@@ -169,4 +169,27 @@ fn a_transfer_on_a_parked_account_waits_for_the_repair_and_delays_nobody() {
 fn a_seed_replays_a_run() {
     let run = || simulate(5, async |cluster| cluster.traffic(3, ALL).await);
     assert_eq!(run(), run());
+}
+
+#[test]
+fn a_validator_that_back_dates_a_flood_cannot_keep_others_out() {
+    simulate(7, async |cluster| {
+        cluster.crash(3).await;
+        let (_network, links) = cluster.connect(&cluster.sites[3].machine.boot(), 3).await;
+        let mut paid = Vec::new();
+        for turn in 0..40 {
+            let expires = cluster.height(0).unwrap() + 90;
+            let flood = (0..330).map(|_| (0u64, cluster.sign(expires, transfer("a2", "a3", 1))));
+            links.transactions.broadcast(encode(&Vec::from_iter(flood)).into());
+            cluster.pass(BLOCK_TIME / 2).await;
+            if (15..18).contains(&turn) {
+                paid.push(cluster.pay(turn % 3).await);
+            }
+        }
+        assert!(cluster.balance(0, "a3").await > Some(BALANCE + 1000), "the flood runs");
+        for id in paid {
+            let status = cluster.node(0).transaction(&id);
+            assert!(matches!(status, Ok(TransactionStatus::Succeeded { .. })), "{status:?}");
+        }
+    });
 }

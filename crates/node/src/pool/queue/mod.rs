@@ -1,5 +1,7 @@
 //! Admitted transactions, in arrival order, until they are final or expired.
 
+mod order;
+
 use super::shares::{Room, Shares};
 use std::{
     collections::{BTreeMap, HashMap},
