@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 
 use super::{Disk, DiskFile, DiskLock};
 
-/// Freeing a removed file of this size takes some tens of milliseconds.
-const SLOW_CLOSE_BYTES: u64 = 128 << 20;
+/// Freeing a removed file of this size takes about a millisecond.
+const SLOW_CLOSE_BYTES: u64 = 8 << 20;
 
 /// A write of this size is sent to the device at once.
 #[cfg(target_os = "linux")]

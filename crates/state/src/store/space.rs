@@ -7,7 +7,12 @@ use std::{
 
 use rayon::prelude::*;
 
-use super::{cache::Cache, manifest::Manifest, record::tier, segment::Usage};
+use super::{
+    cache::Cache,
+    manifest::Manifest,
+    record::{Location, tier},
+    segment::Usage,
+};
 use crate::{
     Range, Result,
     format::Prefix,
@@ -22,6 +27,9 @@ pub const TOLERATED_PERCENT: u64 = 15;
 
 /// Subtrees in this tier and above are worth a thread each.
 const PARALLEL_TIER: u32 = 3;
+
+/// How a record counts in the old tree and in the new.
+const SIGNS: [i64; 2] = [-1, 1];
 
 /// What the cleaner should do.
 #[derive(Clone, Default)]
@@ -124,7 +132,7 @@ impl<'a> Tally<'a> {
     /// record's descendants all have narrower prefixes, so the other side cannot share these two.
     fn open(&self, range: Range, widest: &Prefix, mut sides: [&[Link]; 2]) -> Result<()> {
         let mut branches = [None, None];
-        for ((side, branch), sign) in sides.iter_mut().zip(&mut branches).zip([-1, 1]) {
+        for ((side, branch), sign) in sides.iter_mut().zip(&mut branches).zip(SIGNS) {
             if let [link] = *side
                 && link.summary.prefix.contains(widest)
             {
@@ -132,40 +140,43 @@ impl<'a> Tally<'a> {
                 if !range.is_page(link.summary.totals) {
                     *branch = Some(link.branch(Heat::Cold)?);
                 }
-                self.count(link, sign);
+                self.count(link.location(), sign);
             }
         }
-        let children = differing_children(&branches);
+        let children = self.count_pages(range, &branches);
         let [old, new] =
             [0, 1].map(|side| if branches[side].is_some() { &children[side] } else { sides[side] });
         if old.is_empty() && new.is_empty() { Ok(()) } else { self.compare(range, old, new) }
     }
 
-    fn count(&self, link: &Link, sign: i64) {
-        let Some(location) = link.location() else { return };
+    /// Counts the children that are pages and returns the others, less what both have in the same
+    /// position. A page that both trees have elsewhere is counted twice, which cancels out.
+    fn count_pages(&self, range: Range, branches: &[Option<Branch>; 2]) -> [Vec<Link>; 2] {
+        let [mut old, mut new] = branches.each_ref().map(|branch| branch.as_ref().map(Branch::children));
+        let mut others = [Vec::new(), Vec::new()];
+        loop {
+            let pair = match [old.as_mut().and_then(Iterator::next), new.as_mut().and_then(Iterator::next)] {
+                [None, None] => return others,
+                [Some(old), Some(new)] if old.is_same(&new) => continue,
+                pair => pair,
+            };
+            for ((child, others), sign) in pair.into_iter().zip(&mut others).zip(SIGNS) {
+                match child {
+                    Some(page) if range.is_page(page.encoded.totals) => self.count(page.location(), sign),
+                    branch => others.extend(branch.map(|branch| branch.link())),
+                }
+            }
+        }
+    }
+
+    fn count(&self, location: Option<Location>, sign: i64) {
+        let Some(location) = location else { return };
         if sign < 0 {
             self.cache.remove(location);
         }
         match self.changes.binary_search_by_key(&location.segment, |(number, _)| *number) {
             Ok(index) => _ = self.changes[index].1.fetch_add(sign * i64::from(location.size), Relaxed),
             Err(_) => self.met_removed_segment.store(true, Relaxed),
-        }
-    }
-}
-
-/// The children of each branch, less those that both have in the same position.
-fn differing_children(branches: &[Option<Branch>; 2]) -> [Vec<Link>; 2] {
-    let [mut old, mut new] = branches.each_ref().map(|branch| branch.as_ref().map(Branch::children));
-    let mut links = [Vec::new(), Vec::new()];
-    loop {
-        match [old.as_mut().and_then(Iterator::next), new.as_mut().and_then(Iterator::next)] {
-            [None, None] => return links,
-            [Some(old), Some(new)] if old.is_same(&new) => {}
-            children => {
-                for (links, child) in links.iter_mut().zip(children) {
-                    links.extend(child.map(|child| child.link()));
-                }
-            }
         }
     }
 }

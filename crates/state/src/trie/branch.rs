@@ -92,9 +92,9 @@ impl Branch {
 }
 
 impl Child<'_> {
-    /// Where it is on disk, if the record alone says so.
+    /// Where it is on disk, if it has been committed.
     pub fn location(&self) -> Option<Location> {
-        self.slot.is_none().then(|| self.encoded.location())
+        self.slot.map_or_else(|| Some(self.encoded.location()), |slot| slot.location())
     }
 
     /// Whether both are plainly the same record.
