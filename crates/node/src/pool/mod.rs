@@ -16,7 +16,7 @@ pub use queue::Admitted;
 use crate::TransactionStatus;
 use queue::Queue;
 use stepwise_engine::{State, weight::TYPICAL_TRANSACTION};
-use stepwise_types::{Hash, Receipt};
+use stepwise_types::{Hash, PublicKey, Receipt};
 
 /// Waiting transactions and recent outcomes, both as of the same finalized block.
 pub struct Pool {
@@ -48,6 +48,11 @@ impl Pool {
         let expired =
             self.queue.finalized(state.height(), receipts, by_weight.min(block_capacity.into()) as usize);
         self.outcomes.add(state.height(), self.outcomes.digest(receipts, &expired));
+        // What a removed member has sent would stay at the front, and keep all behind it out of blocks.
+        let is_removed = |signer: &PublicKey| state.members().binary_search(signer).is_err();
+        if self.queue.signers().any(is_removed) {
+            self.queue.advance(state.height(), |admitted| is_removed(&admitted.transaction.signer));
+        }
     }
 
     /// Moves to a state whose blocks were not seen one by one. What is past its expiry may have run in

@@ -45,6 +45,10 @@ impl Shares {
         self.bytes -= bytes;
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.held.keys()
+    }
+
     pub fn count(&self) -> usize {
         self.count
     }

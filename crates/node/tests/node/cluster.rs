@@ -281,14 +281,20 @@ impl Cluster {
         let ceiling = Ceiling { steps: None, items: Some(50) };
         let action =
             Action::Upgrade(Upgrade { code_hash: Hash::of(code), height, layout: 2, ceiling, skip_trial });
-        let sequence = node.serving().unwrap().system().ballots.sequence;
-        let motion = Motion { chain_id: node.chain_id(), sequence, expires: height, action };
+        self.decide(action).await;
+        node.govern(Message::Upload(code.to_vec())).await.unwrap();
+        height
+    }
+
+    /// Passes a motion, and waits until node 0 has it.
+    pub async fn decide(&self, action: Action) {
+        let decided = || self.node(0).serving().unwrap().system().ballots.sequence;
+        let (sequence, expires) = (decided(), self.height(0).unwrap() + 9);
+        let motion = Motion { chain_id: self.genesis.chain_id(), sequence, expires, action };
         for (index, key) in operators().iter().enumerate() {
             self.node(index).govern(Message::Approval(motion.approve(key))).await.unwrap();
         }
-        self.until("authorized", || node.serving().unwrap().system().pending.is_some()).await;
-        node.govern(Message::Upload(code.to_vec())).await.unwrap();
-        height
+        self.until("decided", || decided() > sequence).await;
     }
 
     pub fn phase(&self, index: usize) -> Option<Phase> {

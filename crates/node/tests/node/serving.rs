@@ -3,7 +3,7 @@
 use crate::cluster::{ACCOUNTS, BALANCE, BLOCK_TIME, Folders, simulate, transfer};
 use stepwise_engine::{Ending, Rejection};
 use stepwise_node::{Refused, TransactionStatus};
-use stepwise_types::{Hash, Phase, encode};
+use stepwise_types::{Hash, Nonce, Phase, SecretKey, Transaction, encode, governance::Action};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
 
@@ -191,5 +191,29 @@ fn a_validator_that_back_dates_a_flood_cannot_keep_others_out() {
             let status = cluster.node(0).transaction(&id);
             assert!(matches!(status, Ok(TransactionStatus::Succeeded { .. })), "{status:?}");
         }
+    });
+}
+
+#[test]
+fn a_removed_members_backlog_holds_nobody_up() {
+    simulate(8, async |cluster| {
+        let flooder = SecretKey::from_seed([9; 32]);
+        cluster.decide(Action::AddMembers(vec![flooder.public()])).await;
+        cluster.pass(BLOCK_TIME).await;
+        let (chain_id, expires) = (cluster.genesis.chain_id(), cluster.height(0).unwrap() + 90);
+        let call = transfer("a2", "a3", 1).to_string() + &" ".repeat(127 << 10);
+        let sign = |nonce: u128| {
+            Transaction::sign(&chain_id, &flooder, expires, Nonce(nonce.to_be_bytes()), call.clone())
+        };
+        let flood = Vec::from_iter((0..300).map(sign));
+        for &index in ALL {
+            assert!(cluster.node(index).submit(flood.clone()).await.iter().all(Result::is_ok));
+        }
+        cluster.decide(Action::RemoveMembers(vec![flooder.public()])).await;
+        cluster.pass(4 * BLOCK_TIME).await;
+        for &index in ALL {
+            cluster.pay(index).await;
+        }
+        cluster.settle(ALL).await;
     });
 }

@@ -82,6 +82,11 @@ impl Queue {
         self.local.bytes() + self.forwarded.bytes()
     }
 
+    /// Who signed the transactions that clients sent here.
+    pub fn signers(&self) -> impl Iterator<Item = &PublicKey> {
+        self.local.keys()
+    }
+
     /// Whether the transaction would be taken now.
     pub fn has_room(&self, transaction: &Transaction, peer: Option<&PublicKey>) -> bool {
         let capacity = self.block_capacity.unwrap_or(MAX_COUNT);
