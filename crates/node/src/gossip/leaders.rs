@@ -5,9 +5,10 @@ use crate::{
     Node,
     driver::Head,
     pace::{Capacity, MAX_STEPS},
+    pool::MESSAGE_BATCH,
 };
 use borsh::BorshDeserialize;
-use std::{collections::BTreeMap, convert::Infallible};
+use std::{collections::BTreeMap, convert::Infallible, io};
 use stepwise_consensus::{Committee, Link};
 use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
 
@@ -54,16 +55,14 @@ impl Node {
 
     pub(crate) async fn receive_transactions(&self, link: &Link) -> Infallible {
         loop {
-            let (peer, batch) = receive::<Vec<(Height, Transaction)>>(link).await;
-            if batch.len() <= BATCH_COUNT {
-                self.blocking(move |node| node.hold_forwarded(peer, batch)).await;
-            }
+            let (peer, Batch::<(Height, Transaction), BATCH_COUNT>(batch)) = receive(link).await;
+            self.blocking(move |node| node.hold_forwarded(peer, batch)).await;
         }
     }
 
     pub(crate) async fn receive_messages(&self, link: &Link) -> Infallible {
         loop {
-            let (_, batch) = receive::<Vec<Message>>(link).await;
+            let (_, Batch::<Message, MESSAGE_BATCH>(batch)) = receive(link).await;
             self.blocking(move |node| node.admit_forwarded_messages(batch)).await;
         }
     }
@@ -87,6 +86,19 @@ impl Node {
     }
 }
 
+/// A list whose length is checked before its elements are read. A few bytes can decode to many.
+struct Batch<T, const MOST: usize>(Vec<T>);
+
+impl<T: BorshDeserialize, const MOST: usize> BorshDeserialize for Batch<T, MOST> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let count = u32::deserialize_reader(reader)? as usize;
+        if count > MOST {
+            return Err(io::Error::other(format!("a batch holds {MOST} at most")));
+        }
+        (0..count).map(|_| T::deserialize_reader(reader)).collect::<io::Result<_>>().map(Self)
+    }
+}
+
 /// The next message that decodes.
 pub(super) async fn receive<T: BorshDeserialize>(link: &Link) -> (PublicKey, T) {
     loop {
@@ -95,5 +107,18 @@ pub(super) async fn receive<T: BorshDeserialize>(link: &Link) -> (PublicKey, T) 
             Ok(message) => return (peer, message),
             Err(error) => tracing::debug!(%peer, %error, "dropped a malformed message"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_batch_is_refused_by_its_length_alone() {
+        let read = |bytes: &[u8]| borsh::from_slice::<Batch<Message, 2>>(bytes).map(|batch| batch.0);
+        let uploads = |count| vec![Message::Upload(vec![7]); count];
+        assert_eq!(read(&encode(&uploads(2))).unwrap(), uploads(2));
+        assert_eq!(read(&encode(&uploads(3))[..4]).unwrap_err().to_string(), "a batch holds 2 at most");
     }
 }

@@ -9,7 +9,7 @@ use stepwise_types::{Hash, PublicKey, governance::Message, limits::MAX_OPEN_APPR
 const PER_SIGNER: usize = 2 * MAX_OPEN_APPROVALS;
 
 /// The messages forwarded together.
-const BATCH: usize = 64;
+pub const MESSAGE_BATCH: usize = 64;
 
 struct Held {
     id: Hash,
@@ -34,7 +34,7 @@ impl Messages {
     /// them. An upload ends a batch.
     pub fn outgoing(&self, from: u64) -> (Vec<Message>, u64) {
         let (mut batch, mut next) = (Vec::new(), from);
-        for (number, held) in self.held.range(from..).filter(|(_, held)| held.is_local).take(BATCH) {
+        for (number, held) in self.held.range(from..).filter(|(_, held)| held.is_local).take(MESSAGE_BATCH) {
             batch.push(held.message.clone());
             next = number + 1;
             if matches!(held.message, Message::Upload(_)) {
@@ -91,7 +91,7 @@ impl Node {
     /// Takes what a peer forwarded. It sends again whatever is dropped here.
     pub(crate) fn admit_forwarded_messages(&self, batch: Vec<Message>) {
         let Some(head) = self.head.borrow().clone() else { return };
-        for message in batch.into_iter().take(BATCH) {
+        for message in batch {
             let _ = self.admit_message(&head.state, message, false);
         }
     }

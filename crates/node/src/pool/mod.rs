@@ -9,7 +9,7 @@ mod shares;
 
 pub use door::{Door, aside};
 pub use forwarded::Forwarded;
-pub use messages::Messages;
+pub use messages::{MESSAGE_BATCH, Messages};
 pub use outcomes::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes};
 pub use queue::Admitted;
 
