@@ -29,6 +29,10 @@ const TRANSACTION_BYTES: u64 = 2 << 10;
 /// What any disk is trusted to write in each millisecond of the budget, before it is measured.
 const UNPROVEN_BYTES_PER_MS: u64 = 8 << 10;
 
+/// What a transaction is taken to cost before any block has been timed. After a restart, caches are
+/// cold and a backlog waits.
+const UNPROVEN_TRANSACTION_NS: u64 = 400_000;
+
 /// A sweep may write this many times more than recent blocks did.
 const GROWTH: u64 = 4;
 
@@ -205,6 +209,9 @@ impl Pace {
 
     /// The time of a transaction, and of a MiB in a commit.
     fn costs(&self, cost: fn(Estimate) -> u64) -> (u64, u64) {
+        if self.execution_ns.recent.is_none() {
+            return (UNPROVEN_TRANSACTION_NS, 0);
+        }
         (cost(self.signature_ns) + cost(self.execution_ns), cost(self.commit_ns_per_mib))
     }
 

@@ -97,6 +97,14 @@ fn does_not_trust_an_unmeasured_disk() {
 }
 
 #[test]
+fn the_backlog_after_a_restart_waits_until_one_block_has_been_timed() {
+    let mut machines = vec![Machine::new(4, 100); 4];
+    let blocks: Vec<_> = (0..4).map(|_| block(&mut machines, 4 * USUAL, &|_| step(30, 1))).collect();
+    assert!(blocks.iter().all(|(_, time)| *time < BUDGET), "{blocks:?}");
+    assert!(blocks[1].0.transactions > 3 * blocks[0].0.transactions, "{blocks:?}");
+}
+
+#[test]
 fn a_burst_takes_its_time_from_the_sweep() {
     let mut machines = warm(Machine::new(1, 400));
     let usual = (0..5).map(|_| block(&mut machines, USUAL, &|_| step(30, 1)).0).last().unwrap();
