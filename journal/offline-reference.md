@@ -74,9 +74,8 @@ to 320 ms of a 333 ms budget before H, and nearly every block then ran one step.
 
 Three causes are not yet separated. The validators competed with each other and with unrelated jobs. A live node
 also admits transactions and answers reads, which the rehearsal does not. And a leader stays within its peers'
-reports, each built on that peer's recent worst case, while the rehearsal has only its own. The comparison has to
-be repeated with one quiet machine for each validator before a model is fitted to it. Until then the figure is a
-lower bound.
+reports, each built on that peer's recent worst case, while the rehearsal has only its own. [upgrade-day.md](upgrade-day.md)
+repeats the comparison on idle machines, and has what we changed.
 
 ## Generating and importing
 

@@ -53,11 +53,13 @@ The falling peak lands on the target. The median would sweep half as much again,
 
 ## What remains
 
-- When transactions alone take over half the budget on a noisy machine, the sweep stays at its floor of one step. In the eight-core
+[upgrade-day.md](upgrade-day.md) has the later changes to the floor, the bound on slow reports and the margin, and runs on idle machines.
+
+- When transactions alone take over half the budget on a noisy machine, the sweep stays at its floor. In the eight-core
   trace it did so for 21 blocks in a row. Cheaper transactions are the cure.
 - The policy cannot prevent a machine slowing threefold after the steps were timed. That run had 3 such heights in 40.
 - With the host at five times its cores, the limit on transactions fell to a third of the offered traffic, and blocks still passed the
-  budget. No run on a quiet machine has been made yet.
+  budget.
 - Discarded steps are run again for the next block, on a different parent. They were 0 to 200 ms a block in these runs, and 360 at most.
 - Validators that share a machine all sweep at the same moment. Taking turns would speed up a local demo and nothing else, so we did not.
 - A fixed chunk, and sweeping after the proposal, have not been run against this design.

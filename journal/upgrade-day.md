@@ -1,0 +1,88 @@
+# Upgrade day: what broke when we staged it
+
+## The problem
+
+The engine's tests showed that parking, repair and governance follow their rules, and the pace had tests against a model of a
+machine. Neither says what an operator meets. So we staged the day on real processes in two forms. Tests assert what must be true on
+any machine. `scripts/stress` times blocks, and needs an idle one.
+
+The planted bugs and the brakes passed at the first attempt. Everything below came from the timed runs, or from running the tests on
+starved cores. Unless it says otherwise, a figure is one run on an idle 8-core virtual machine, with one core for each of four
+validators, one shared disk, 6 s blocks and 1,000 transfers a second. Those machines' times swing twofold from block to block.
+
+## One step was too large a unit
+
+A step weighed a 32nd of the budget, whatever the cores, and every block takes at least one. With holds that are 20 times as slow
+for their gas, that step took 1,370 to 2,050 ms, and 18 of the 19 blocks in the holds overran. No policy can help with that.
+
+| Option | Verdict |
+|---|---|
+| Let a block take no step | The migration never ends |
+| Price gas higher | The measured spread is 1,200-fold, so no price is right |
+| **A step is a 128th of the block weight** | It takes the same share of the budget on any number of cores |
+
+That made the floor, one step, a quarter as fast on one core, and a busy network already sat at it: 6 million items took 95 blocks
+under overload. So the floor is now the steps that fit 5% of the budget, as timed. A tenth would come out of the payments of a machine
+that barely carries them.
+
+## Half the steps is too many for a machine half as fast
+
+A leader followed the lowest report, but took at least half the steps of the (f+1)-th lowest, so that liars could only halve the
+pace. We guessed that this also covers a validator half as fast. It does not, because its transactions take twice as long too. If they
+take T on the others, it spends 1,500 ms + T, and overruns once T passes 500 ms. The model's test had T near 430 and passed.
+
+The bound is now what a half-speed machine could take: half the steps that fit beside twice the transactions. The price is that one
+liar can hold the sweep at its floor once transactions take 750 ms. We prefer a slow migration to a missed budget.
+
+## Full blocks had a fixed margin
+
+Transactions could fill 85% of the budget at the median cost. A backlog of 38,401 calls took 2,033 ms on one node and 1,146 on
+another. Pricing by the falling peak would have undone an earlier fix: one stalled commit would cut ten ordinary blocks. The second
+highest of five samples ignores one stall and follows noise that recurs. A full block must fit the whole budget at that cost, and a
+burst 75% of it. We chose this in the model and did not run the alternatives live.
+
+A model that had measured nothing took transactions to be free. So the first block after every validator restarted held the whole
+backlog, and took 577 ms of 333. Until one block has been timed, a transaction now counts as 0.4 ms.
+
+## Accepted, then expired
+
+Under a tenfold overload, clients retried for most of their 50 blocks, were at last accepted, and expired in the pool. The door
+reckoned a transaction's turn as if the node had every block to itself. Under contention it now counts on a sixteenth. A first try
+used the node's own recent share, which refuses nearly everything on a node whose clients were idle until the burst.
+
+No door can answer for a transaction with one or two blocks left, since those blocks may be made already. `load` now gives up on a
+refused transaction 10 blocks before its expiry, and counts it as never accepted.
+
+`load` also called a transaction lost if it waited for an item that fails to convert but lies ahead of the cursor. The chain lists
+such an item only once the sweep has passed it. `load` now finds these by reading them.
+
+## The rehearsal was too hopeful
+
+| Scenario | Rehearsed | Live | Disk, rehearsed | Live |
+|---|---|---|---|---|
+| Large items | 60 s | 132 s | 1,794 MB | 2,042 MB |
+| Giant account | 30 s | 48 s | 206 MB | 315 MB |
+| Slow gas, at the floor in both | 126 s | 138 s | 101 MB | 158 MB |
+
+The sweep gets what the rest leaves, so a small error in the rest is a large one in the duration. We found three:
+
+- A leader pays about 280 ms for signatures where the others pay 110. It checks its own clients' calls one by one as they come, and
+  prepares every call. The rehearsal now does the same work.
+- The rehearsal's first block assumed that a commit is free. It now times one.
+- The comparison was unfair: one rehearsal had the disk and the caches that four validators then shared. The benchmark now rehearses
+  on all four validators' cores at once.
+
+The disk figure lacked the 15% of dead pages that a running store tolerates, and consensus's folder, which we measured at 12 to 35 MB
+for blocks of 1.5 MB. Both are now added. The benchmark also no longer counts history from before H, which no rehearsal can know.
+
+We did not multiply the times by a fitted constant. It would be right for one machine and one kind of client.
+
+## What remains
+
+- A follower's execution took two to three times the leader's when clients were busy on the same core. Running blocks on threads of
+  higher priority than the API's should cure that, and would make rehearsals closer. We have not built it: part of a block runs on
+  the shared blocking pool.
+- A rehearsal serves no clients, and has no slower peer. It errs on the short side, and most where traffic takes much of the budget.
+- A conversion that scrambles an owner passes the holdings check, and a repair never sees an item that converted. Only the rehearsal
+  catches it.
+- Steps stay large if the operators lower the block weight, because the step weight is fixed at genesis.
