@@ -62,6 +62,21 @@ Leases are by height, with no holder and no release. A release would let one pee
 and a place for each holder would let one peer take them all. When the places are full, a newcomer shares the
 newest. A lease cannot know what it will pin, so it ends once half of the free space that it began with is gone.
 
+## History after a sync
+
+At first a synced node took only what safety needs: 100 blocks of receipts. An outside client then emptied one disk
+of a small chain at height 130. That node answered 410 for blocks 0 to 19, said `unknown` for 69 payments that had
+succeeded, and could not serve `verify`. Replacing each disk in turn would have erased the blocks that an audit needs.
+
+| Option | For | Against |
+|---|---|---|
+| Ask peers when a client wants an old block | No delay in the sync | A client's request becomes peer traffic, and no copy is restored |
+| Fill in history in the background | Any depth | The logs only append, so it needs a second history |
+| Recall recent blocks beside the download (chosen) | No new format or request | Bounded by 64 MiB and 3 s: all of a young chain, but about 12 blocks at full rate, by arithmetic |
+
+So a busy chain's audit still needs an archive. The download's history is synced once and not per block, since a crash
+wipes it anyway.
+
 ## Wrong guesses
 
 - **A minute's timeout is harmless if a slow peer is hedged after 2 s.** An early run of four processes

@@ -1,6 +1,9 @@
 //! Records at consecutive heights, spread over files called `NAME-FIRSTHEIGHT.log`.
 
-use super::segment::{MAX_RECORDS, Segment};
+use super::{
+    Durability,
+    segment::{MAX_RECORDS, Segment},
+};
 use crate::Result;
 use parking_lot::Mutex;
 use std::{
@@ -115,8 +118,14 @@ impl Log {
         newest.sync()
     }
 
-    /// Adds the record at `height`, durably. It starts a new file once the newest has `file_bytes`.
-    pub fn append(&self, height: Height, payload: &[u8], file_bytes: u64) -> Result<()> {
+    /// Adds the record at `height`. It starts a new file once the newest has `file_bytes`.
+    pub fn append(
+        &self,
+        height: Height,
+        payload: &[u8],
+        file_bytes: u64,
+        durability: Durability,
+    ) -> Result<()> {
         let newest = self.newest();
         assert!(newest.as_ref().is_none_or(|newest| newest.next() == height), "a gap in {}", self.name);
         let has_room = |segment: &Segment| {
@@ -124,9 +133,14 @@ impl Log {
         };
         let mut segment = match &newest {
             Some(newest) if has_room(newest) => Segment::clone(newest),
-            _ => Segment::create(&*self.disk, self.file_name(height), height)?,
+            _ => {
+                if durability == Durability::Later {
+                    self.sync()?;
+                }
+                Segment::create(&*self.disk, self.file_name(height), height)?
+            }
         };
-        segment.append(payload)?;
+        segment.append(payload, durability)?;
 
         let mut files = self.files.lock();
         if let Some(filled) = newest.filter(|newest| newest.first() != segment.first()) {
@@ -134,6 +148,11 @@ impl Log {
         }
         files.newest = Some(Arc::new(segment));
         Ok(())
+    }
+
+    /// Makes every record durable. Full files are already.
+    pub fn sync(&self) -> Result<()> {
+        self.newest().map_or(Ok(()), |newest| newest.sync())
     }
 
     /// Where the log would start without its oldest file. The newest file is never removed.

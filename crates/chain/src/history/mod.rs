@@ -64,6 +64,14 @@ struct Shared {
     archives: RwLock<Vec<History>>,
 }
 
+/// When a write is synced.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Durability {
+    Now,
+    /// At [`History::sync`].
+    Later,
+}
+
 enum Tail {
     Empty,
     Header(Height, Hash),
@@ -189,15 +197,29 @@ impl History {
 
     /// Adds the next block, durably.
     pub fn append(&self, block: &Block, receipts: &[Receipt], seal: Option<&Seal>) -> Result<()> {
-        self.write(&block.header, Some(&encode(&block.body)), receipts, seal)
+        self.write(&block.header, Some(&encode(&block.body)), receipts, seal, Durability::Now)
     }
 
     /// Adds the next block without its body. Such blocks come before all whole ones.
     pub fn append_header(&self, header: &Header, receipts: &[Receipt], seal: Option<&Seal>) -> Result<()> {
-        if self.0.bodies.newest().is_some() {
-            return Err(Error::Refused("a block without a body cannot follow a whole one".into()));
-        }
-        self.write(header, None, receipts, seal)
+        self.write(header, None, receipts, seal, Durability::Now)
+    }
+
+    /// Adds the next block of a download, whose files are wiped if it crashes before [`History::sync`].
+    pub(crate) fn append_unsynced(
+        &self,
+        header: &Header,
+        body: Option<&[u8]>,
+        receipts: &[Receipt],
+        seal: Option<&Seal>,
+    ) -> Result<()> {
+        self.write(header, body, receipts, seal, Durability::Later)
+    }
+
+    /// Makes every block durable.
+    pub(crate) fn sync(&self) -> Result<()> {
+        let mut tail = self.writable_tail()?;
+        self.logs().into_iter().try_for_each(Log::sync).inspect_err(|_| *tail = Tail::Closed)
     }
 
     fn write(
@@ -206,8 +228,12 @@ impl History {
         body: Option<&[u8]>,
         receipts: &[Receipt],
         seal: Option<&Seal>,
+        durability: Durability,
     ) -> Result<()> {
         let mut tail = self.writable_tail()?;
+        if body.is_none() && self.0.bodies.newest().is_some() {
+            return Err(Error::Refused("a block without a body cannot follow a whole one".into()));
+        }
         let height = header.height;
         if let Tail::Header(last, hash) = *tail
             && (last + 1, hash) != (height, header.parent)
@@ -217,10 +243,10 @@ impl History {
         *tail = Tail::Closed;
         let file_bytes = self.0.retention.file_bytes();
         if let Some(body) = body {
-            self.0.bodies.append(height, body, file_bytes)?;
+            self.0.bodies.append(height, body, file_bytes, durability)?;
         }
-        self.0.receipts.append(height, &encode(&receipts), file_bytes)?;
-        self.0.headers.append(height, &encode(&(header, seal)), file_bytes)?;
+        self.0.receipts.append(height, &encode(&receipts), file_bytes, durability)?;
+        self.0.headers.append(height, &encode(&(header, seal)), file_bytes, durability)?;
         *tail = Tail::Header(height, header.hash());
         Ok(())
     }

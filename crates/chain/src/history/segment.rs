@@ -3,6 +3,7 @@
 //! The file starts with [`MAGIC`]. A record is its height (8 bytes), its payload's length (4), the
 //! payload's CRC-32 (4), the CRC-32 of those 16 bytes (4) and the payload. Integers are little-endian.
 
+use super::Durability;
 use crate::{Error, Result};
 use std::sync::Arc;
 use stepwise_state::{Disk, DiskFile};
@@ -159,14 +160,16 @@ impl Segment {
         Ok(self.file.sync()?)
     }
 
-    /// Adds the next record, durably.
-    pub fn append(&mut self, payload: &[u8]) -> Result<()> {
+    /// Adds the next record.
+    pub fn append(&mut self, payload: &[u8], durability: Durability) -> Result<()> {
         let length = u32::try_from(payload.len()).expect("the protocol's limits are far below 4 GiB");
         let prefix = Prefix { height: self.next(), length, checksum: crc32fast::hash(payload) };
         let start = self.end() + PREFIX_BYTES as u64;
         self.file.write_at(self.end(), &prefix.encode())?;
         self.file.write_at(start, payload)?;
-        self.sync()?;
+        if durability == Durability::Now {
+            self.sync()?;
+        }
         self.bounds.push(start + u64::from(length));
         Ok(())
     }

@@ -123,7 +123,11 @@ impl Peers {
         self.part(Part::Receipts, header).await
     }
 
-    async fn part<T: BorshDeserialize + Send + 'static>(&self, part: Part, header: &Header) -> Result<T> {
+    pub(super) async fn part<T: BorshDeserialize + Send + 'static>(
+        &self,
+        part: Part,
+        header: &Header,
+    ) -> Result<T> {
         let patience = self.large_patience();
         let attempt = |peer| async move {
             let (bytes, header) = (self.pieces(peer, part, header, patience).await?, header.clone());

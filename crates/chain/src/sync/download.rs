@@ -2,6 +2,7 @@
 
 use super::{
     Peers, Request, Response, Sealed, Transfer, import::interrupted_height, offers::Lease, peers::Miss,
+    recall::Recalled,
 };
 use crate::{
     Data, Error, History, Result, Snapshot,
@@ -15,8 +16,17 @@ use stepwise_engine::{Runtimes, State};
 use stepwise_state::{Importer, Range, Store};
 use stepwise_types::{Hash, Header, encode};
 
-/// The blocks whose receipts are on their way at once.
-const PARALLEL_RECEIPTS: usize = 4;
+/// The blocks that are on their way at once.
+pub(super) const PARALLEL_BLOCKS: usize = 4;
+
+/// How much history goes with a state.
+#[derive(Clone, Copy)]
+enum Depth {
+    /// The headers and receipts of its window.
+    Window,
+    /// Those, and the whole blocks that [`Peers::recall`] gets.
+    Recall,
+}
 
 impl Peers {
     /// Replaces a node's state and history with a later finalized state. Nothing is given up before a peer
@@ -28,7 +38,7 @@ impl Peers {
         let lease = self.lease(interrupted, least).await?;
         let (beginning, finishing) = (data.clone(), data.clone());
         let store = self.blocking(move |_| beginning.begin_download()).await?;
-        self.download(&lease, &store, &data.history(), data.runtimes(), progress).await?;
+        self.download(&lease, &store, &data.history(), Depth::Recall, data.runtimes(), progress).await?;
         self.blocking(move |_| finishing.finish_download(store)).await
     }
 
@@ -52,7 +62,7 @@ impl Peers {
             None => wipe(&*disk, &[]).and_then(|()| Ok(Store::create(disk)?)),
         };
         let store = self.blocking(begin).await?;
-        self.download(&lease, &store, &folder.history, runtimes.clone(), progress).await?;
+        self.download(&lease, &store, &folder.history, Depth::Window, runtimes.clone(), progress).await?;
         let finish = move |_: &Self| {
             let (tree, header) = committed_state(&store)?;
             let state = folder.history.open_state(runtimes.clone(), tree, header)?;
@@ -68,6 +78,7 @@ impl Peers {
         lease: &Lease,
         store: &Store,
         history: &History,
+        depth: Depth,
         runtimes: Runtimes,
         progress: &(dyn Fn(Transfer) + Sync),
     ) -> Result<()> {
@@ -79,7 +90,7 @@ impl Peers {
         let import =
             self.import(lease, Importer::new(store.latest().0, roots), Some(store.clone()), progress);
         if let Some(sealed) = &lease.offer.sealed {
-            let (tree, ()) = try_join(import, self.fetch_window(sealed, &history)).await?;
+            let (tree, ()) = try_join(import, self.fetch_history(sealed, &history, depth)).await?;
             let note = encode(&sealed.header);
             return self.blocking(move |_| Ok(store.commit(&tree, &note)?)).await;
         }
@@ -107,18 +118,29 @@ impl Peers {
         self.require(self.everyone(), |peer| attempt(peer).boxed()).await
     }
 
-    async fn fetch_window(&self, sealed: &Sealed, history: &History) -> Result<()> {
-        let fetch =
-            |header: Header| async move { self.receipts(&header).await.map(|receipts| (header, receipts)) };
+    async fn fetch_history(&self, sealed: &Sealed, history: &History, depth: Depth) -> Result<()> {
+        let fetch = |header: Header| async move {
+            self.receipts(&header).await.map(|receipts| Recalled { header, body: None, receipts })
+        };
         let fetch_all = async {
-            let headers = self.window_headers(&sealed.header).await?;
-            let mut results = stream::iter(headers).map(fetch).buffered(PARALLEL_RECEIPTS).boxed();
-            while let Some((header, receipts)) = results.next().await.transpose()? {
+            let mut window = self.window_headers(&sealed.header).await?;
+            let whole = match depth {
+                Depth::Window => Vec::new(),
+                Depth::Recall => self.recall(&sealed.header).await,
+            };
+            window.truncate(window.len().saturating_sub(whole.len()));
+            let older = stream::iter(window).map(fetch).buffered(PARALLEL_BLOCKS);
+            let mut blocks = older.chain(stream::iter(whole.into_iter().rev().map(Ok))).boxed();
+            while let Some(Recalled { header, body, receipts }) = blocks.next().await.transpose()? {
                 let (history, seal) =
                     (history.clone(), (header == sealed.header).then(|| sealed.seal.clone()));
-                self.blocking(move |_| history.append_header(&header, &receipts, seal.as_ref())).await?;
+                self.blocking(move |_| {
+                    history.append_unsynced(&header, body.as_deref(), &receipts, seal.as_ref())
+                })
+                .await?;
             }
-            Ok(())
+            let history = history.clone();
+            self.blocking(move |_| history.sync()).await
         };
         // The next attempt takes a later state, whose window the peers still hold.
         fetch_all.await.map_err(|error| {
@@ -126,7 +148,7 @@ impl Peers {
         })
     }
 
-    async fn window_headers(&self, last: &Header) -> Result<Vec<Header>> {
+    pub(super) async fn window_headers(&self, last: &Header) -> Result<Vec<Header>> {
         let attempt = |peer| async move {
             let headers: Vec<_> = match self.ask(peer, Request::Window(last.height)).await? {
                 Response::Headers(headers) => headers.into_iter().map(|(header, _)| header).collect(),

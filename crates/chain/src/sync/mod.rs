@@ -11,6 +11,7 @@ mod import;
 mod offers;
 mod peers;
 mod protocol;
+mod recall;
 mod server;
 mod timing;
 

@@ -265,6 +265,10 @@ impl Peers {
         }
     }
 
+    pub(super) fn host(&self) -> &Host {
+        &self.0.host
+    }
+
     /// Like [`Peers::first_answer`], for something that is known to exist.
     pub(super) async fn require<'a, T: Send + 'a>(
         &'a self,

@@ -11,7 +11,7 @@ use std::{
     },
     time::{Duration, SystemTime},
 };
-use stepwise_chain::{Data, Error, Peers, Request, Response, Server, Source};
+use stepwise_chain::{Data, Error, Part, Peers, Request, Response, Server, Source};
 use stepwise_consensus::Host;
 use stepwise_engine::{State, item};
 use stepwise_state::{Disk, Range};
@@ -62,6 +62,29 @@ fn a_synced_node_can_serve_the_next() {
         sync(&peers(host, [honest(host, &source)]), &second).await.unwrap();
         assert_state(&sync(&peers(host, [honest(host, &second)]), &third).await.unwrap(), MIGRATING);
     });
+}
+
+#[test]
+fn a_synced_node_holds_the_recent_blocks_that_its_peers_still_have() {
+    let source = Machine::at(MIGRATING).open().unwrap();
+    for first in [1, 5, 60, MIGRATING + 1] {
+        let machine = Machine::default();
+        simulate(first, async |host| {
+            let pruning = peer(host, &source, move |request: &Request, response| match request {
+                Request::Piece { part: Part::Body, height, .. } if *height < first => Some(Response::Pruned),
+                _ => Some(response),
+            });
+            sync(&peers(host, [pruning]), &machine.open().unwrap()).await.unwrap();
+        });
+        machine.history.crash(first);
+        let history = machine.open().unwrap().history();
+        assert_eq!(history.first(), (first <= MIGRATING).then_some(first));
+        assert_eq!(history.header(0).unwrap().is_some(), first == 1);
+        for height in first..=MIGRATING {
+            assert_eq!(history.block(height).unwrap().unwrap(), CHAIN.block(height).0);
+            assert_eq!(history.receipts(height).unwrap(), source.history().receipts(height).unwrap());
+        }
+    }
 }
 
 #[test]

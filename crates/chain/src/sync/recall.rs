@@ -1,0 +1,67 @@
+//! Fetching the whole blocks that led to a downloaded state.
+//!
+//! A state needs only the receipts of its window. Without more, a node whose disk was replaced could
+//! not give recent blocks and outcomes, or serve the audit of an upgrade that has just ended.
+
+use super::{Part, Peers, download::PARALLEL_BLOCKS};
+use crate::Result;
+use futures::{StreamExt, future::try_join, stream};
+use std::time::Duration;
+use stepwise_types::{Body, Header, Receipt, encode};
+
+/// The blocks are held in memory, and the node waits for them, so both size and time are bounded.
+const RECALL_BYTES: usize = 64 << 20;
+const RECALL_TIME: Duration = Duration::from_secs(3);
+
+/// A finalized block and its receipts.
+pub(super) struct Recalled {
+    pub header: Header,
+    /// The encoded body. Height 0 has none.
+    pub body: Option<Vec<u8>>,
+    pub receipts: Vec<Receipt>,
+}
+
+impl Peers {
+    /// As many blocks as the bounds and the peers allow, from the finalized `last` backwards.
+    pub(super) async fn recall(&self, last: &Header) -> Vec<Recalled> {
+        let mut blocks = Vec::new();
+        if let Some(Err(error)) = self.host().timeout(RECALL_TIME, self.recall_into(last, &mut blocks)).await
+        {
+            tracing::debug!(%error, "the peers gave no older blocks");
+        }
+        blocks
+    }
+
+    async fn recall_into(&self, last: &Header, blocks: &mut Vec<Recalled>) -> Result<()> {
+        let (mut oldest, mut bytes) = (last.clone(), 0);
+        while oldest.height > 0 {
+            let mut headers = self.window_headers(&oldest).await?;
+            // Each window ends with the first block of the one after it.
+            if !blocks.is_empty() {
+                headers.pop();
+            }
+            let fetches = stream::iter(headers.into_iter().rev()).map(|header| self.recall_one(header));
+            let mut fetched = fetches.buffered(PARALLEL_BLOCKS).boxed();
+            while let Some(block) = fetched.next().await.transpose()? {
+                bytes += size_of::<Recalled>() + block.body.as_ref().map_or(0, Vec::len);
+                bytes += size_of_val(&*block.receipts);
+                oldest = block.header.clone();
+                blocks.push(block);
+                if bytes >= RECALL_BYTES {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn recall_one(&self, header: Header) -> Result<Recalled> {
+        if header.height == 0 {
+            return Ok(Recalled { header, body: None, receipts: Vec::new() });
+        }
+        let (body, receipts) =
+            try_join(self.part::<Body>(Part::Body, &header), self.receipts(&header)).await?;
+        let body = self.blocking(move |_| encode(&body)).await;
+        Ok(Recalled { header, body: Some(body), receipts })
+    }
+}
