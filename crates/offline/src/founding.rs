@@ -35,12 +35,23 @@ pub struct Founded {
     pub holds: u64,
     /// The keys that own them.
     pub members: u64,
+    /// The accounts that nobody can spend from, if there are any.
+    pub frozen: Option<Frozen>,
     /// The size of all keys and values.
     pub bytes: u64,
     /// The root of the accounts.
     pub ledger_root: Hash,
     /// The runtime that reads them.
     pub code_hash: Hash,
+}
+
+/// Imported accounts whose owner is not a usable Ed25519 key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Frozen {
+    /// How many there are.
+    pub accounts: u64,
+    /// The line of the first.
+    pub first_line: u64,
 }
 
 impl fmt::Display for Founded {
@@ -90,6 +101,7 @@ pub fn found(
         accounts: tree.totals(Range::Headers).items,
         holds: tree.totals(Range::Entries).items,
         members: members.len() as u64,
+        frozen: None,
         bytes: ledger_bytes(&tree),
         ledger_root: tree.ledger_root(),
         code_hash: runtime.hash(),

@@ -28,7 +28,7 @@ pub use error::Error;
 pub use export::{Format, export, rows};
 pub use findings::{Finding, Findings, MAX_LISTED};
 pub use folder::{discard_and_exit, scratch_beside};
-pub use founding::Founded;
+pub use founding::{Founded, Frozen};
 pub use generate::{MAX_ACCOUNTS, Profile, Recipe, generate};
 pub use import::{MAX_MEMBERS, import};
 pub use migrate::{Migrated, migrate};

@@ -1,6 +1,7 @@
 //! Makes v1 state from a file of rows, in any order and of any size.
 
 mod lines;
+mod owners;
 pub(crate) mod row;
 mod sorter;
 mod table;
@@ -8,7 +9,7 @@ mod table;
 mod tests;
 
 use crate::{
-    Error, Founded,
+    Error, Founded, Frozen,
     folder::Folder,
     founding::{BATCH_BYTES, Part, found},
     meter::{Meter, note},
@@ -16,11 +17,11 @@ use crate::{
 };
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use lines::{Line, Lines};
+use owners::Owners;
 use rayon::prelude::*;
 use row::{Kind, Values, shown};
 use sorter::{Placed, Sorter};
 use std::{
-    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{BufReader, Read},
     path::Path,
@@ -50,7 +51,7 @@ pub fn import(file: &Path, out: &Path) -> Result<Founded, Error> {
 fn import_from(source: impl Read + Send, size: u64, out: &Path, memory: usize) -> Result<Founded, Error> {
     let folder = Folder::output(out)?;
     let mut sorter = Sorter::new(folder.path(), memory)?;
-    let (members, count) = read(source, size, &mut sorter)?;
+    let (owners, count) = read(source, size, &mut sorter)?;
     if count == 0 {
         return Err(Error::Refused("the file holds no rows".to_owned()));
     }
@@ -61,9 +62,15 @@ fn import_from(source: impl Read + Send, size: u64, out: &Path, memory: usize) -
         meter.add(batch.iter().flatten().map(|part| part.rows.len() as u64).sum());
         batch.map(|parts| (!parts.is_empty()).then_some(parts)).transpose()
     });
-    let founded = found(&folder, members.into_iter().collect(), batches)?;
+    let founded = found(&folder, owners.members(), batches)?;
     folder.keep()?;
-    Ok(founded)
+    if let Some(Frozen { accounts, first_line }) = owners.frozen() {
+        note(format_args!(
+            "warning: line {first_line}: the owner is not a usable Ed25519 key, so nobody can spend from \
+             this account. Such accounts in the file: {accounts}"
+        ));
+    }
+    Ok(Founded { frozen: owners.frozen(), ..founded })
 }
 
 /// A row that is cut out of the file but not parsed yet.
@@ -73,16 +80,12 @@ enum Raw {
 }
 
 /// Checks each row by itself and hands it to the sorter. Returns the owners and the number of rows.
-fn read(
-    source: impl Read + Send,
-    size: u64,
-    sorter: &mut Sorter,
-) -> Result<(BTreeSet<PublicKey>, u64), Error> {
+fn read(source: impl Read + Send, size: u64, sorter: &mut Sorter) -> Result<(Owners, u64), Error> {
     let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source);
     let mut lines = Lines::new(BufReader::with_capacity(1 << 20, text));
-    let (mut members, mut count) = (BTreeSet::new(), 0);
+    let (mut owners, mut count) = (Owners::default(), 0);
     let (table, mut first) = match first_line(&mut lines)? {
-        None => return Ok((members, 0)),
+        None => return Ok((owners, 0)),
         Some(line) if line.text.trim_start().starts_with('{') => (None, Some(Raw::Json(line))),
         Some(line) => (Some(find_table(line, &mut lines)?), None),
     };
@@ -108,18 +111,16 @@ fn read(
         }
     };
     pipeline(produce, |rows| {
-        let mut newcomers = BTreeMap::new();
+        let mut named = Vec::new();
         for row in rows {
             let Some((placed, owner)) = row? else { continue };
-            if let Some(owner) = owner.filter(|owner| !members.contains(owner)) {
-                newcomers.entry(owner).or_insert(placed.line);
-            }
+            named.extend(owner.map(|owner| (owner, placed.line)));
             count += 1;
             sorter.push(placed)?;
         }
-        admit(&mut members, newcomers)
+        owners.add(&named)
     })?;
-    Ok((members, count))
+    Ok((owners, count))
 }
 
 fn first_line(lines: &mut Lines) -> Result<Option<Line>, Error> {
@@ -160,23 +161,6 @@ fn parse(raw: Raw, table: Option<&Table>) -> Result<Option<(Placed, Option<Publi
     };
     let json = row.to_json();
     Ok(Some((Placed { key: account_key(&row.account), hold, line, account: row.account, json }, owner)))
-}
-
-/// Makes owners members. `newcomers` has the first line of each.
-fn admit(members: &mut BTreeSet<PublicKey>, newcomers: BTreeMap<PublicKey, u64>) -> Result<(), Error> {
-    let unusable = newcomers.par_iter().filter(|(key, _)| !key.is_sound()).min_by_key(|(_, line)| **line);
-    if let Some((key, line)) = unusable {
-        let cause =
-            format!("the owner {key} is not a usable Ed25519 key: nobody, or everybody, could sign for it");
-        return Err(Error::line(*line, cause));
-    }
-    members.extend(newcomers.into_keys());
-    if members.len() > MAX_MEMBERS {
-        return Err(Error::Refused(format!(
-            "the file has more than the limit of {MAX_MEMBERS} different owners"
-        )));
-    }
-    Ok(())
 }
 
 /// Groups sorted rows by account, and refuses duplicates and holds without an account. `previous`

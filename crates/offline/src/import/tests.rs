@@ -6,6 +6,7 @@ use crate::{
 };
 use proptest::prelude::*;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 
 const HEADER: &str = "account,owner,balance,hold,amount,memo\n";
 
@@ -63,6 +64,30 @@ fn ids_are_neither_trimmed_nor_merged() {
 }
 
 #[test]
+fn an_owner_that_is_no_usable_key_keeps_its_accounts_and_cannot_sign() {
+    let (forgeable, off_curve) = ("0".repeat(64), format!("02{}", "0".repeat(62)));
+    let file =
+        filled(&format!("{HEADER}a,KEY,1,,,\nb,{forgeable},2,,,\nc,{off_curve},3,,,\nd,{forgeable},4,,,\n"));
+    let out = tempfile::tempdir().unwrap();
+    let founded = import_from(file.as_bytes(), 0, out.path(), SORT_BYTES).unwrap();
+    assert_eq!((founded.accounts, founded.frozen), (4, Some(Frozen { accounts: 3, first_line: 3 })));
+    assert_eq!(
+        stepwise_chain::Snapshot::open(out.path(), crate::runtimes()).unwrap().genesis().members,
+        [key(1).public()]
+    );
+    assert!(rows_of(&file).contains(&json!({"account": "c", "owner": off_curve, "balance": "3"})));
+}
+
+#[test]
+fn an_exported_row_is_one_line_by_any_definition() {
+    let memo = "a\u{85}b\u{2028}c\u{2029}\u{b}\u{1c}";
+    let hold = json!({"account": "a", "hold": "1", "amount": "1", "memo": memo});
+    let file = filled(&format!("{hold}\n{}", r#"{"account":"a","owner":"KEY","balance":1}"#));
+    assert!(exported(&Ledger::import(&file).unwrap().state(), Format::JsonLines).is_ascii());
+    assert_eq!(rows_of(&file)[1], hold);
+}
+
+#[test]
 fn a_bad_row_is_refused_with_its_line_and_cause() {
     let check = |file: String, line: u64, cause: &str| match Ledger::import(filled(&file)) {
         Err(Error::Line { line: found, cause: text }) => {
@@ -86,7 +111,6 @@ fn a_bad_row_is_refused_with_its_line_and_cause() {
         ("b,KEY,,,,", "this row has account, owner"),
         (",KEY,1,,,", "`account` is missing"),
         ("b,12ab,1,,,", "64 hex digits"),
-        (&format!("b,{},1,,,", "0".repeat(64)), "not a usable Ed25519 key"),
         ("a,,,2,9,one,two", "belongs to no field"),
         ("a,,,2,9,\"open\nb,KEY,1,,,", "never closed"),
         ("a,,,2,9,\"open\nb,KEY,1,,,\na,,,3,9,\"again\"", "follows a closing quote"),
