@@ -38,7 +38,7 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
     let append = |(text, count): &mut (Vec<u8>, u64), row: &str| {
         *count += 1;
         match format {
-            Format::JsonLines => text.extend([row, "\n"].iter().flat_map(|part| part.as_bytes())),
+            Format::JsonLines => append_line(text, row),
             Format::JsonArray => text.extend([separator, "\n", row].iter().flat_map(|part| part.as_bytes())),
             Format::Csv => sheet::append(text, row)?,
         }
@@ -51,6 +51,22 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
     })?;
     out.write_all(closing.as_bytes()).and_then(|()| out.flush()).map_err(failed())?;
     Ok(total)
+}
+
+/// JSON allows three characters in a string that some readers take for the end of a line.
+fn append_line(text: &mut Vec<u8>, row: &str) {
+    let mut start = 0;
+    if !row.is_ascii() {
+        for (index, found) in
+            row.char_indices().filter(|(_, it)| matches!(it, '\u{85}' | '\u{2028}' | '\u{2029}'))
+        {
+            text.extend(&row.as_bytes()[start..index]);
+            text.extend(format!("\\u{:04x}", u32::from(found)).bytes());
+            start = index + found.len_utf8();
+        }
+    }
+    text.extend(&row.as_bytes()[start..]);
+    text.push(b'\n');
 }
 
 /// Calls `visit` with the JSON of each row that [`export`] would print, from many threads.
