@@ -14,6 +14,9 @@ use stepwise_types::SecretKey;
 /// The file that lists a folder's public keys.
 pub const PUBLIC_FILE: &str = "public.txt";
 
+/// Where a genesis folder or a devnet keeps its members' keys.
+pub const MEMBERS_FOLDER: &str = "keys";
+
 /// More than a key and its line ending, so that a wrong file is refused unread.
 const MAX_KEY_FILE_BYTES: u64 = 128;
 
@@ -59,9 +62,13 @@ pub fn read_file(path: &Path) -> io::Result<SecretKey> {
     key.ok_or_else(|| at(path)(io::Error::new(ErrorKind::InvalidData, "a key file holds 64 hex digits")))
 }
 
-/// Reads a key file, or every key of a folder.
+/// Reads a key file, or every key of a folder. A genesis folder or a devnet stands for its members' keys.
 pub fn read(path: &Path) -> io::Result<Vec<SecretKey>> {
-    if path.is_dir() { read_folder(path) } else { Ok(vec![read_file(path)?]) }
+    if !path.is_dir() {
+        return Ok(vec![read_file(path)?]);
+    }
+    let members = path.join(MEMBERS_FOLDER);
+    read_folder(if members.is_dir() && key_names(path)?.is_empty() { &members } else { path })
 }
 
 fn seed_line(key: &SecretKey) -> String {

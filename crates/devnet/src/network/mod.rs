@@ -20,7 +20,7 @@ use stepwise_types::{Hash, Params, SecretKey};
 
 const MANIFEST: &str = "devnet.json";
 const OPERATORS: &str = "operators";
-const KEYS: &str = "keys";
+const KEYS: &str = keys::MEMBERS_FOLDER;
 const FORMAT: u32 = 1;
 
 /// A devnet's folder. Its JSON form is `devnet.json`.

@@ -73,7 +73,7 @@ pub fn generate(recipe: Recipe, out: &Path) -> Result<Founded, Error> {
     let members: Vec<_> = keys.iter().map(SecretKey::public).collect();
     let population = Population::new(recipe, members.clone());
     folder.require_space(population.expected_bytes())?;
-    stepwise_client::keys::write_folder(&out.join("keys"), &keys)
+    stepwise_client::keys::write_folder(&out.join(stepwise_client::keys::MEMBERS_FOLDER), &keys)
         .map_err(Error::io("cannot write the keys"))?;
     let meter = Meter::new("generating", recipe.accounts, "accounts");
     let mut slices = in_key_order(recipe.accounts).flat_map(|(key, index)| population.slices(key, index));

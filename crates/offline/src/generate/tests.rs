@@ -26,7 +26,7 @@ fn the_profiles_have_their_shape() {
     let state = open(out.path());
     let giant = &sample(&state, 100, &|_| true).unwrap()[0];
     assert_eq!(state.tree().totals_under(Range::Entries, &account_key(&giant.id).0).unwrap().items, 5000);
-    let keys = stepwise_client::keys::read_folder(&out.path().join("keys")).unwrap();
+    let keys = stepwise_client::keys::read(out.path()).unwrap();
     assert!(keys.iter().all(|key| state.genesis_document().members.contains(&key.public())));
     assert_eq!(keys.len() as u64, standin.members);
 
