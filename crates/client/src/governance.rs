@@ -68,7 +68,7 @@ pub fn draft(chain: &Governance, action: Action, blocks: u64) -> Motion {
 
 /// Drafts a motion, approves it with every key, and waits until it is decided and carried out.
 pub async fn decide(nodes: &Nodes, action: Action, keys: &[SecretKey]) -> Result<Decision, Failure> {
-    let chain = nodes.retry(|client| async move { client.governance().await }).await?;
+    let chain = nodes.retry(|client| async move { nodes.governance(&client).await }).await?;
     let motion = draft(&chain, action, PROMPT_BLOCKS);
     let approvals: Vec<_> = keys.iter().map(|key| motion.approve(key)).collect();
     let Tally { approvals, threshold, decision, .. } = submit(nodes, &approvals).await?;
@@ -82,7 +82,7 @@ pub async fn submit(nodes: &Nodes, approvals: &[Approval]) -> Result<Tally, Fail
         _ => return Err(Failure::RuledOut("the approvals must be for exactly one motion".to_owned())),
     };
     let step = |client: Client| async move {
-        let chain = client.governance().await?;
+        let chain = nodes.governance(&client).await?;
         if chain.chain_id != motion.chain_id {
             return Ok(Err(format!("the motion is for chain {}, not {}", motion.chain_id, chain.chain_id)));
         }
@@ -112,7 +112,7 @@ pub async fn upload(nodes: &Nodes, code: &[u8]) -> Result<PendingUpgrade, Failur
     let (hash, message) = (Hash::of(code), &Message::Upload(code.to_vec()));
     let has_waited = &AtomicBool::new(false);
     let step = |client: Client| async move {
-        let chain = client.governance().await?;
+        let chain = nodes.governance(&client).await?;
         match &chain.pending {
             // The authorization may have been seen on a node that is a moment ahead of this one.
             None if !has_waited.swap(true, Ordering::Relaxed) => {
@@ -138,7 +138,7 @@ pub async fn await_ready(nodes: &Nodes, code_hash: Hash) -> Result<Option<Pendin
     let was_enacted =
         |ended: &EndedUpgrade| ended.ending == Ending::Enacted && ended.upgrade.terms.code_hash == code_hash;
     let step = |client: Client| async move {
-        let chain = client.governance().await?;
+        let chain = nodes.governance(&client).await?;
         match chain.pending.as_ref().filter(|pending| pending.terms.code_hash == code_hash) {
             None if chain.ended.as_ref().is_some_and(was_enacted) => Ok(Ok(None)),
             None => Ok(Err(nothing_pending(&chain))),

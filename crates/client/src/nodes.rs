@@ -4,13 +4,13 @@ use crate::{Client, Error};
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
 use stepwise_types::{
     Hash, Height, Transaction,
-    api::{Cause, Fate, Problem, TransactionStatus},
+    api::{Cause, Fate, Governance, Problem, TransactionStatus},
 };
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -26,6 +26,8 @@ pub struct Nodes {
     clients: Arc<[Client]>,
     /// The node that answered last, which is asked first.
     preferred: Arc<AtomicUsize>,
+    /// The highest height at which any node has shown governance.
+    governed: Arc<AtomicU64>,
     deadline: Instant,
 }
 
@@ -35,7 +37,12 @@ impl Nodes {
         if clients.is_empty() {
             return Err(Error::Address("no node was named".to_owned()));
         }
-        let nodes = Self { clients: clients.into(), preferred: Arc::default(), deadline: Instant::now() };
+        let nodes = Self {
+            clients: clients.into(),
+            preferred: Arc::default(),
+            governed: Arc::default(),
+            deadline: Instant::now(),
+        };
         Ok(nodes.with_patience(patience))
     }
 
@@ -85,6 +92,17 @@ impl Nodes {
             last = Some(error);
             sleep_until(free_at[index]).await;
         }
+    }
+
+    /// One node's view of governance. It is refused if a node has shown a later one, since a step that
+    /// went back in time would take what the last step did for undone.
+    pub(crate) async fn governance(&self, client: &Client) -> Result<Governance, Error> {
+        let chain = client.governance().await?;
+        let seen = self.governed.fetch_max(chain.height, Ordering::Relaxed);
+        if chain.height < seen {
+            return Err(not_yet(format!("it is at {}, not {seen}", chain.height)));
+        }
+        Ok(chain)
     }
 
     /// Returns once a node has finalized `height`.

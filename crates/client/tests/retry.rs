@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
-use stepwise_client::{Client, Error, Nodes};
+use stepwise_client::{Client, Error, Nodes, governance};
 use stepwise_types::{
     Hash, Nonce, Outcome, SecretKey, Transaction,
     api::{Cause, Fate, Problem, TransactionStatus},
@@ -113,4 +113,26 @@ async fn a_refusal_is_final_if_no_node_can_have_taken_the_transaction() {
         vec![node(vec![refusal(Cause::Syncing)]).await.0, node(vec![READY, refusal(Cause::BadCall)]).await.0];
     let result = Nodes::new(clients, PATIENCE).unwrap().finalize(&chain_id, &transaction).await;
     assert!(result.unwrap_err().is(Cause::BadCall));
+}
+
+#[tokio::test]
+async fn a_governance_step_passes_over_a_node_that_is_behind_the_last_step() {
+    let at = |height: u64| {
+        let migration = serde_json::json!({"phase": "none", "total": 0, "swept": 0, "on_access": 0, "deleted": 0, "parked": 0, "remaining": 0});
+        let chain = serde_json::json!({
+            "chain_id": Hash::default(), "height": height, "code_hash": Hash::default(), "layout": 1,
+            "block_weight": 1, "notice_blocks": 5, "sequence": 0, "operators": [], "threshold": 3,
+            "motions": [], "migration": migration, "decisions": [],
+        });
+        (200, chain.to_string())
+    };
+    let (client, asked) = node(vec![at(20), at(17), at(20)]).await;
+    let nodes = Nodes::new(vec![client], PATIENCE).unwrap();
+    for expected in [1, 3] {
+        let failure = governance::await_ready(&nodes, Hash::default()).await.unwrap_err();
+        assert_eq!(
+            (failure.to_string(), asked.lock().unwrap().len()),
+            ("no upgrade is pending".to_owned(), expected)
+        );
+    }
 }

@@ -3,7 +3,7 @@
 use crate::network::Devnet;
 use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
-use stepwise_client::governance;
+use stepwise_client::{Nodes, governance};
 use stepwise_types::{
     Hash, Height,
     governance::{Action, Ceiling, Decision, Upgrade},
@@ -32,15 +32,28 @@ impl Devnet {
 
     /// Authorizes `code` for a height a little ahead, and uploads it.
     pub async fn upgrade(&self, code: &[u8], ceiling: Ceiling, skip_trial: bool) -> Result<Upgrade> {
+        self.upgrade_through(&self.connect()?, code, ceiling, skip_trial).await
+    }
+
+    /// The same through `nodes`, which then pass over any node that has not seen the upload.
+    pub(crate) async fn upgrade_through(
+        &self,
+        nodes: &Nodes,
+        code: &[u8],
+        ceiling: Ceiling,
+        skip_trial: bool,
+    ) -> Result<Upgrade> {
         let manifest =
             stepwise_vm::check(code).map_err(|refusal| anyhow!("this is not a usable runtime: {refusal}"))?;
-        let chain = self.connect()?.retry(|client| async move { client.governance().await }).await?;
+        let chain = nodes.retry(|client| async move { client.governance().await }).await?;
         let code_hash = Hash::of(code);
         anyhow::ensure!(chain.code_hash != code_hash, "the devnet runs this code already");
         let height = chain.height + self.notice_blocks();
         let upgrade = Upgrade { code_hash, height, layout: manifest.layout, ceiling, skip_trial };
-        self.decide(Action::Upgrade(upgrade)).await.context("the upgrade was not authorized")?;
-        governance::upload(&self.connect()?, code).await.context("the code was not stored")?;
+        governance::decide(nodes, Action::Upgrade(upgrade), &self.operator_keys()?)
+            .await
+            .context("the upgrade was not authorized")?;
+        governance::upload(nodes, code).await.context("the code was not stored")?;
         Ok(upgrade)
     }
 }

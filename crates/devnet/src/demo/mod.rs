@@ -177,12 +177,12 @@ async fn upgrade(
     ceiling: Ceiling,
     currency: SecondCurrency,
 ) -> Result<()> {
-    let terms = load.during(devnet.upgrade(MARROW_V2, ceiling, false)).await??;
+    let nodes = devnet.connect()?;
+    let terms = load.during(devnet.upgrade_through(&nodes, MARROW_V2, ceiling, false)).await??;
     line.say(format_args!(
         "The operators authorized {} for height {}, and it is uploaded",
         terms.code_hash, terms.height
     ));
-    let nodes = devnet.connect()?;
     load.during(governance::await_ready(&nodes, terms.code_hash)).await??;
     line.say("A quorum of validators has compiled it and is ready");
     let header = reach(load, |header| header.height >= terms.height).await?;
