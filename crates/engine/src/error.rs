@@ -49,7 +49,7 @@ pub enum Rejection {
     #[error("the call is longer than the limit of {MAX_CALL_BYTES} bytes")]
     TooLarge,
     /// It can no longer run.
-    #[error("it expired: the next block is {next}")]
+    #[error("the next block is {next}, past its expiry; a copy that was sent earlier may have run")]
     Expired {
         /// The next block.
         next: Height,

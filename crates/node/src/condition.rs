@@ -9,6 +9,9 @@ use stepwise_types::Height;
 const STALE_BLOCKS: u32 = 5;
 const STALE_AFTER: Duration = Duration::from_secs(15);
 
+/// An expiry this far ahead of any node's height is never refused for good.
+const PROMISED_EXPIRY: Height = 50;
+
 /// The blocks whose [`Work`] is remembered.
 const WORK_BLOCKS: usize = 10_000;
 
@@ -63,6 +66,7 @@ pub struct Condition {
     pub has_fetched: bool,
     pub view: u64,
     pub voting: bool,
+    pub dependable: bool,
     pub peers: usize,
     pub work: BTreeMap<Height, Work>,
     pub over_budget_blocks: u64,
@@ -104,6 +108,12 @@ impl Condition {
     }
 }
 
+/// Whether `expires` may be within the promised distance of a tip that a serving node has not heard of.
+pub fn may_be_in_reach(expires: Height, height: Height, block_time: Duration) -> bool {
+    let unnoticed = stale_after(block_time).as_millis().div_ceil(block_time.as_millis().max(1)) as u64;
+    expires.saturating_sub(height) <= PROMISED_EXPIRY + unnoticed
+}
+
 fn stale_after(block_time: Duration) -> Duration {
     (block_time * STALE_BLOCKS).max(STALE_AFTER)
 }
@@ -135,5 +145,21 @@ impl Node {
     /// How often the node's loops look for work.
     pub(crate) fn tick(&self) -> Duration {
         (self.block_time() / 20).clamp(Duration::from_millis(20), Duration::from_millis(100))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_promised_expiry_is_in_reach_of_every_node_that_still_serves() {
+        for block_time in [50, 100, 250, 7000].map(Duration::from_millis) {
+            let serves = |network_height| {
+                !Condition { network_height, ..Condition::default() }.is_far_behind(block_time)
+            };
+            let tip = (0..).take_while(|&tip| serves(tip)).last().unwrap();
+            assert!(may_be_in_reach(tip + 50, 0, block_time) && !may_be_in_reach(tip + 52, 0, block_time));
+        }
     }
 }

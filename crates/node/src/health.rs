@@ -67,7 +67,7 @@ pub enum Refused {
     /// The governance message is on chain already, or its moment has passed.
     #[error("{0}")]
     Stale(String),
-    /// The governance message may apply after a later block. Retryable.
+    /// It may be taken after a later block. Retryable.
     #[error("{0}")]
     Early(String),
     /// The pool, or this member's share of it, is full. Retryable.

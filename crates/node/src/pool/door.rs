@@ -1,7 +1,7 @@
 //! Admission: checks transactions in batches, away from the threads that run blocks.
 
 use super::Admitted;
-use crate::{Node, Refused, Unavailable, driver::timed};
+use crate::{Node, Refused, Unavailable, condition::may_be_in_reach, driver::timed};
 use std::{convert::Infallible, sync::LazyLock, time::Duration};
 use stepwise_engine::{Rejection, State};
 use stepwise_types::{Hash, Height, PublicKey, Transaction};
@@ -145,7 +145,7 @@ impl Node {
         let mut pool = self.pool.lock();
         // A block may have been committed during the checks.
         let latest = self.condition.lock().state.clone().ok_or(Unavailable::Syncing)?;
-        let place = |((transaction, verdict), (peer, since))| match verdict {
+        let place = |((transaction, verdict), (peer, since)): ((Transaction, _), _)| match verdict {
             Ok(id) => {
                 let admitted = Admitted { id, transaction, checking, peer, since };
                 if admitted.can_follow(&latest) {
@@ -155,6 +155,11 @@ impl Node {
                 } else {
                     Err(Refused::Invalid(Rejection::Expired { next: latest.height() + 1 }))
                 }
+            }
+            Err((rejection @ Rejection::TooEarly { .. }, _))
+                if may_be_in_reach(transaction.expires, state.height(), self.block_time()) =>
+            {
+                Err(Refused::Early(rejection.to_string()))
             }
             Err((rejection, repeat)) => Option::ok_or(repeat, Refused::Invalid(rejection)),
         };
