@@ -101,6 +101,13 @@ last final view past the evidence.
 A validator with no record needs the others to pass T. If more than f have none, the chain stays stopped. Letting them
 nullify when all n answer would be safe unless someone lies, but they already exceed the fault bound, so we do not.
 
+### Readiness
+
+`/readyz` first meant only "answers clients", and the manual said to wait for `voting` as well. An outside client emptied
+four validators in turn, each after the one before was ready, as an orchestrator would. Each was ready within 2 s, none had
+voted yet, and the chain stopped for good. Now a validator is ready only if its record covers the current view. Waiting for
+`voting` in every case would also be safe, but would add three views to each ordinary restart.
+
 ## Attacks
 
 `tests/network/coming_back.rs` has the scenarios. `random_faults.rs` mixes crashes, power losses, cuts, slow machines,

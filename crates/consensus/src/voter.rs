@@ -37,6 +37,9 @@ pub struct Status {
     pub tip: Option<Height>,
     /// Whether it votes in the current view.
     pub signing: bool,
+    /// Whether the others can count on it: it votes, or would if the chain stalled. One that has lost
+    /// its vote record cannot until the chain has moved on without it.
+    pub dependable: bool,
     /// How many other validators are connected.
     pub peers: usize,
 }
@@ -66,6 +69,8 @@ pub(crate) struct Shared {
     /// Whether a quorum has answered the roll call.
     pub answered: watch::Sender<bool>,
     pub caught_up: AtomicBool,
+    /// Whether the vote record covers the current view.
+    pub covered: AtomicBool,
     /// Tells the roll call that the view or `caught_up` changed.
     pub changed: Notify,
 }
@@ -110,6 +115,7 @@ impl Network {
             applied: watch::Sender::new(height),
             answered: watch::Sender::new(false),
             caught_up: AtomicBool::new(false),
+            covered: AtomicBool::new(false),
             changed: Notify::new(),
         });
         let parts = engine::Parts { shared: shared.clone(), app, scheme, oracle, prefix, anchor };
@@ -162,6 +168,7 @@ impl Voter {
             view,
             tip: answered.then(|| shared.witness.lock().height()),
             signing: shared.gate.is_open(view),
+            dependable: shared.gate.is_open(view) || shared.covered.load(Ordering::SeqCst),
             peers: shared.roll_call.peers().len(),
         }
     }

@@ -104,6 +104,11 @@ impl Node {
         self.condition.lock().serving(self.host.elapsed(), self.block_time()).cloned()
     }
 
+    /// Whether this is a validator that could not take the place of another that stopped now.
+    pub fn is_rejoining(&self) -> bool {
+        self.identity.is_some() && !self.condition.lock().dependable
+    }
+
     /// The node's condition.
     pub fn health(&self) -> Health {
         let (pool_transactions, pool_bytes) = {

@@ -133,3 +133,23 @@ fn a_wrong_conversion_that_every_validator_agrees_on_is_caught_by_the_books() {
     assert_eq!((ended.code, &ended.json["roots_agree"]), (Some(3), &true.into()));
     assert!(count(&ended.json["reads"]["wrong"]) > 0 && count(&ended.json["writes"]["wrong"]) > 0);
 }
+
+#[test]
+fn every_disk_can_be_replaced_in_turn_by_waiting_for_readiness_alone() {
+    let network = Network::up(50);
+    network.status_when(0, "a block", |status| status.height > 0);
+    let mut restarted = Vec::new();
+    for node in 0..4 {
+        let home = network.path().join(format!("net/node{node}"));
+        signal(network.pid(node), "KILL");
+        eventually("it to end", || stepwise_node::home::running_pid(&home).unwrap().is_none().then_some(()));
+        for folder in ["state", "history", "consensus"] {
+            fs::remove_dir_all(home.join(folder)).unwrap();
+        }
+        restarted.push(network.start(&format!("node --home net/node{node}")));
+        eventually("it to be ready", || network.ask(node, async |client| client.ready().await).ok());
+    }
+    let height = network.status_when(3, "a status", |_| true).height;
+    network.status_when(0, "more blocks", |status| status.height > height + 3);
+    network.ask(3, async |client| client.block(1, Duration::ZERO).await).unwrap();
+}

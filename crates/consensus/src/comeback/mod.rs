@@ -115,6 +115,7 @@ impl RollCall {
             tracing::info!(view = permit.from, "signing starts");
         }
         self.permit = permit;
+        self.shared.covered.store(self.rules.covers(self.shared.pacer.view().0), Ordering::SeqCst);
         let answered = self.rules.is_answered();
         self.shared.answered.send_if_modified(|known| std::mem::replace(known, answered) != answered);
     }

@@ -106,6 +106,11 @@ impl Rules {
         self.replies.len() + 1 >= self.quorum()
     }
 
+    /// Whether the record covers `view`, so that a chain that stalls there can go on with this validator.
+    pub fn covers(&self, view: u64) -> bool {
+        self.is_answered() && self.memory.complete_from.is_some_and(|from| from <= view.max(MARGIN + 1))
+    }
+
     /// Notes a peer's answer to this run's nonce. Its certificates and votes come first.
     pub fn reply(&mut self, peer: usize, reply: Reply) {
         self.replies.insert(peer, reply);
@@ -241,6 +246,19 @@ mod tests {
         rules.evidence(&ballot(25));
         assert_eq!(rules.permit(&STALLED), Permit { from: Some(26), nullify: None });
         assert_eq!(rules.complete_from(), Some(26));
+    }
+
+    #[test]
+    fn a_lost_or_contradicted_record_covers_no_view_below_the_bound() {
+        assert!(!rules(Some(3), 3).covers(21));
+        let mut old = rules(Some(3), 5);
+        assert!(old.covers(21));
+        old.evidence(&ballot(17));
+        for mut rules in [old, rules(None, 5)] {
+            assert!(!rules.covers(21));
+            rules.permit(&AT_TIP);
+            assert!(!rules.covers(22) && rules.covers(23));
+        }
     }
 
     #[test]

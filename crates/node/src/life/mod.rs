@@ -194,6 +194,7 @@ impl Node {
             let (is_level, has_fetched) = {
                 let mut condition = self.condition.lock();
                 (condition.voting, condition.peers) = (status.signing, status.peers);
+                condition.dependable = status.dependable;
                 condition.view = condition.view.max(status.view);
                 let is_level =
                     condition.caught_up.is_some() && first_tip.is_some_and(|tip| condition.height() >= tip);

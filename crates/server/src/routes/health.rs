@@ -10,7 +10,7 @@ use axum::{
 };
 use stepwise_types::{
     Genesis,
-    api::{NodeStatus, Problem, Status},
+    api::{Cause, NodeStatus, Problem, Status},
 };
 
 const DASHBOARD: &str = concat!(
@@ -60,10 +60,15 @@ pub async fn live() -> &'static str {
 
 /// Check that the node answers clients
 ///
-/// A migrating node is ready. One that is syncing, stale or halted refuses, and says why.
+/// A migrating node is ready. One that is syncing, stale or halted refuses, and says why. So does a
+/// validator that has lost its vote record, until it votes again: a rolling restart must wait for it.
 #[utoipa::path(get, path = "/readyz", responses((status = 200, description = "It does", body = String)))]
 pub async fn ready(State(app): Shared) -> Result<&'static str, Refusal> {
     app.node.serving()?;
+    if app.node.is_rejoining() {
+        let detail = "it answers clients, but cannot vote yet; stop no other validator";
+        return Err(Problem::new(Cause::Syncing, detail).into());
+    }
     Ok("ok\n")
 }
 
