@@ -142,7 +142,7 @@ async fn up(dir: &Path, plan: Plan, output: Output) -> Result<()> {
     }
     let (api, dir) = (&devnet.nodes[0].api, dir.display());
     text += &format!(
-        "\nOpen {api} in a browser, or try:\n  curl {api}/v1/status\n  stepwise devnet upgrade --dir {dir} \
+        "\nOpen {api} in a browser, or try:\n  export STEPWISE_NODE={api}\n  stepwise status\n  stepwise devnet upgrade --dir {dir} \
          --items-per-block 1000\n  stepwise load --dir {dir} --rate 300 --duration 3m\n  stepwise devnet down --dir {dir}"
     );
     output.print(&devnet, text)
