@@ -44,6 +44,7 @@ impl Pool {
     /// Takes in the next finalized block. The queue holds only transactions that have not run, and it
     /// sees every block, so what expires in it has never run.
     pub fn finalized(&mut self, state: &State, receipts: &[Receipt], block_capacity: u32) {
+        self.queue.has_parked_items = state.header().migration.parked > 0;
         let by_weight = state.system().block_weight / TYPICAL_TRANSACTION;
         let expired =
             self.queue.finalized(state.height(), receipts, by_weight.min(block_capacity.into()) as usize);

@@ -67,6 +67,8 @@ pub struct Queue {
     /// Whether the last block was over half full, or left this node's transactions waiting.
     contended: bool,
     congested: bool,
+    /// Whether some items wait for a repair, so that leaders set aside every transaction on them.
+    pub has_parked_items: bool,
 }
 
 impl Queue {
@@ -150,10 +152,10 @@ impl Queue {
     /// Takes out what a finalized block ran, and gives the ids that it left expired.
     pub fn finalized(&mut self, height: Height, receipts: &[Receipt], block_capacity: usize) -> Vec<Hash> {
         let ran = receipts.iter().filter_map(|receipt| self.remove(&receipt.id));
-        let newest_local =
-            ran.filter(|(_, entry)| entry.admitted.peer.is_none()).map(|(number, _)| number).max();
+        let ran = ran.filter(|(_, entry)| entry.admitted.peer.is_none()).map(|(number, _)| number).collect();
+        let front = self.front(ran);
         // Leaders keep the order, so they set these aside or never received them.
-        for (_, entry) in self.entries.range_mut(..newest_local.unwrap_or(0)) {
+        for (_, entry) in self.entries.range_mut(..front) {
             if entry.admitted.peer.is_none() && entry.resumes < height {
                 entry.pass_over(height);
             }
@@ -168,6 +170,20 @@ impl Queue {
         self.local_passed_over = local().filter(|entry| entry.passed_over > 0).count();
         self.block_capacity = Some(block_capacity.max(1));
         expired
+    }
+
+    /// How far a block got through this node's transactions, given the arrival numbers that it ran.
+    ///
+    /// A resend that another node also holds may run long before its turn here. So one counts only if
+    /// no more were left out before it than ran, unless parked items can explain any number.
+    fn front(&self, mut ran: Vec<u64>) -> u64 {
+        ran.sort_unstable();
+        let is_fresh = |entry: &Entry| entry.admitted.peer.is_none() && entry.passed_over == 0;
+        let mut left =
+            self.entries.iter().filter(|(_, entry)| is_fresh(entry)).map(|(&number, _)| number).skip(1);
+        let is_in_turn =
+            |number: &u64| left.next().is_none_or(|left| left > *number) || self.has_parked_items;
+        ran.into_iter().filter(is_in_turn).max().unwrap_or(0)
     }
 
     /// Moves to a height, drops what is `done` or cannot run after it, and gives the ids past expiry.

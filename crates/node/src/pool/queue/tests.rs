@@ -147,3 +147,31 @@ fn a_peers_copy_lapses_unless_a_client_sends_it_too() {
     assert_eq!(queue.outgoing(0).map(|(_, admitted)| admitted.id).collect::<Vec<_>>(), [id(2)]);
     assert_eq!(queue.count(), 1);
 }
+
+#[test]
+fn a_resend_that_runs_through_another_node_does_not_put_the_backlog_to_rest() {
+    let (mut queue, mut number) = (queue(), 0);
+    for _ in 0..200 {
+        for _ in 0..CAPACITY / 2 {
+            number += 1;
+            queue.insert(admitted(0, number, queue.height + 50));
+        }
+        let waiting: Vec<Hash> = queue.outgoing(0).map(|(_, admitted)| admitted.id).collect();
+        assert_eq!(waiting.len(), queue.count());
+        // The newest has waited longer on another node, so it runs with the oldest.
+        let mut block: Vec<Hash> =
+            waiting.iter().take(CAPACITY / 10).chain(waiting.last()).copied().collect();
+        block.resize(CAPACITY, Hash::default());
+        assert_eq!(finalize(&mut queue, block), []);
+    }
+}
+
+#[test]
+fn any_number_may_be_passed_over_while_items_are_parked() {
+    for (has_parked_items, passed_over) in [(false, 0), (true, 20)] {
+        let mut queue = Queue { has_parked_items, ..queue() };
+        (0..=20).for_each(|number| assert!(queue.insert(admitted(0, number, 50))));
+        finalize(&mut queue, [id(20)]);
+        assert_eq!(queue.local_passed_over, passed_over);
+    }
+}
