@@ -1,0 +1,103 @@
+# Findings of a review
+
+A model that had written none of the code read `engine`, `node`, `chain`, `server` and `offline/src/verify`, looking only for
+wrong answers, lost data, stalls, panics and unbounded memory. It did not read `state`, `vm` or `consensus` beyond the
+places where those crates meet a peer's bytes. Findings 1 to 5 each have a test that failed before the fix. Test paths are
+under `crates/`.
+
+## Fixed
+
+### 1. A follower served old state on the word of a node that was behind
+
+A node shows peers its latest sealed block in every condition. A validator makes up for that by asking a quorum, but a
+follower took the first answer. With one upstream node off and the other back from an old disk, a restarted follower
+answered at height 3 while the chain was at 23.
+
+A follower now takes a tip only from an upstream node that is ready. Having every node withhold its tip until it serves
+would have been shorter, but then validators could not restart together, and `verify` could not read a stalled chain.
+
+Test: `node/tests/node/followers.rs`, `an_upstream_node_that_is_behind_cannot_vouch_for_the_tip`.
+
+### 2. A slow follower never learnt that it was behind
+
+It knew the network's height only from the blocks that it was applying, and each of those kept it from being stale. So
+its lag had no bound. It passed 9 blocks in the test, where the documented limit is 7. It now asks for the tip once in
+every block time. No node declares itself caught up while it knows that it is far behind.
+
+Test: the same file, `a_follower_that_is_slower_than_the_chain_stops_answering`.
+
+### 3. One peer could hold a state sync for ever
+
+A resumed sync preferred its earlier height if any peer offered it. An offer is a sealed header, which a liar can keep
+showing without serving a chunk. One validator could so keep a recovering one out, and then hold the deciding vote.
+
+The earlier height now needs over a third of the peers asked, unless nobody offers another. Marking the peers that
+failed to deliver was the other option, but it misses a peer that serves slowly.
+
+Test: `chain/tests/chain/download.rs`, `one_peer_cannot_hold_a_sync_to_a_height_that_it_never_serves`.
+
+### 4. One validator with a member's key could keep all payments out
+
+Leaders took the oldest transactions first, and a forwarded transaction's age is its sender's word. A validator that
+forwarded a flood dated at height 0 filled every honest leader's block. An honest payment was still pending over 20 s later, at
+2 s blocks.
+
+What one node sends past 1/(f+1) of a block now goes behind everyone else's. Bounding the claimed age would not do: the
+flood would tie with every honest transaction that had waited as long, and it arrives first.
+
+Test: `node/tests/node/serving.rs`, `a_validator_that_back_dates_a_flood_cannot_keep_others_out`.
+
+### 5. Removing a flooding member stopped payments
+
+Its transactions stayed at the front of each pool until they expired, up to 100 blocks later. They could not run, yet they
+used up the bytes that a node forwards in a view and that a leader considers. So the operators' cure for a flood stopped
+the payments behind it. A pool now drops what a removed member has signed.
+
+Test: the same file, `a_removed_members_backlog_holds_nobody_up`.
+
+### 6. A peer's 4 MiB decoded to 172 MiB
+
+A list of 838,859 empty uploads took 172 MiB and about 125 ms to decode (three runs, at a load of 140 on 32 cores). That ran
+on the task that drives the whole node, and a validator may send 32 such messages a second. The length is now checked first.
+The cost was measured, but the flood was not run against a cluster.
+
+Test: `node/src/gossip/leaders.rs`.
+
+### 7. `snapshot diff` could not show a disagreement
+
+Peers keep a state for two blocks and the node's own result was never stored, so the list held every later change.
+Replaying the later blocks in the command was the other option. Its memory grows with the operator's delay, and it cannot
+see a fault that does not repeat. So the node compares its result with its peers' as it halts, and keeps the list.
+
+Test: `node/tests/node/followers.rs`, `a_node_that_disagrees_records_only_the_keys_that_differ_at_that_height`.
+
+## Not fixed
+
+These come from reading. None has a test.
+
+| Weakness | Bound or cure |
+|---|---|
+| The only holder of the latest offer can serve its chunks slowly | It must be ahead of every honest peer when asked |
+| One member's large transactions delay others at the same node | By the pool's 84 MiB for one member, about 12 blocks with four validators |
+| Slow anonymous senders can fill the API's 32 MiB for large governance bodies, and keep an upload out | Approvals are small and pass. Keep one node's API private |
+| A link's inbox is shared by all peers, so one that outruns its reader crowds out the rest | A node's own messages go in when it leads. That is too rare with many validators |
+| A bug that makes state contradict itself counts as damage. If it strikes every validator, all wait for each other | Nothing is dropped. Delete `halted.json` after installing the fix |
+| Damage found while opening is recorded at height 0, so any quorum's answer lets the node drop its data | Data that does not open is lost only if more than f others are behind too |
+| One bad record in old history makes a node fetch its whole state again | Time only |
+| `verify` from a genesis folder passes on whichever chain the node names | The report says so. Give `--chain-id` |
+
+## Examined and found sound
+
+| Question | Why it holds |
+|---|---|
+| Can an id run twice? | The window of receipts covers every unexpired id, is checked against the headers, and is required at each open and sync |
+| Can the status `expired` be false? | The pool changes under one lock with the state, and a jump forgets what it did not see |
+| Does a result depend on batches, threads or a restart? | Prefetching charges nothing, a call left out refunds its charges, and the one hash-order loop is sorted |
+| Does an outcome depend on the cursor? | The cursor changes only weight, and so only which block takes a transaction |
+| Do the counters close through parking and repair? | Each old item leaves `remaining` or `parked` once, on access or by the sweep |
+| Can other code run? | An upload must match the authorized hash, which is checked again before compiling |
+| Can one operator block a motion? | Its open motions and pooled messages have limits of their own |
+| Do stamps, heights, pace reports or chunk ids panic a node? | They are saturated, bounded by the node's own height, or refused when decoded |
+| Does a crash leave a node stuck? | History is written before state, and a marker covers each install |
+| Can locks deadlock? | Every path that was read takes them in the order of `Shared`'s fields |
+| Does `verify` work from an archive? | Yes, after the migration has been pruned (`offline/src/verify/tests.rs`), and in one run over HTTP against a real archive follower |
