@@ -134,14 +134,17 @@ impl Host {
     }
 
     /// Starts `work` on a thread that may block. It runs to its end even if the future is dropped.
-    /// In a simulation it takes no time.
+    /// In a simulation it runs in one instant, within the machine's work time.
     pub fn blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> BoxFuture<'static, T> {
-        let simulated = self.context().is_some_and(Context::is_simulated);
+        let boot = self.context().and_then(Context::boot).cloned();
         let task = self.spawn("blocking", async move {
-            if simulated { Some(work()) } else { joined(tokio::task::spawn_blocking(work).await) }
+            match boot {
+                Some(boot) => Some(boot.work(work).await),
+                None => joined(tokio::task::spawn_blocking(work).await),
+            }
         });
         Box::pin(async move {
             match task.await.flatten() {

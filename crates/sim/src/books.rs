@@ -1,7 +1,7 @@
 //! Marrow's rules a second time, with no runtime, layout or migration.
 
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 use stepwise_types::{Outcome, PublicKey};
 
 /// The holds that one question asks for. So few never reach the page's limit on memos.
@@ -35,7 +35,7 @@ pub struct Account {
     pub owner: PublicKey,
     pub balance: u64,
     /// The amount and memo of each hold.
-    pub holds: BTreeMap<u64, (u64, String)>,
+    pub holds: BTreeMap<u64, (u64, Arc<str>)>,
 }
 
 impl Call {
@@ -76,7 +76,7 @@ impl Account {
 
     pub fn hold_row(&self, id: &str, hold: u64) -> Option<Value> {
         let (amount, memo) = self.holds.get(&hold)?;
-        Some(json!({"account": id, "hold": hold.to_string(), "amount": amount.to_string(), "memo": memo}))
+        Some(json!({"account": id, "hold": hold.to_string(), "amount": amount.to_string(), "memo": **memo}))
     }
 
     fn page(&self, id: &str, after: u64) -> Value {
@@ -123,7 +123,7 @@ impl Books {
             Call::PlaceHold { account, hold, amount, memo } => {
                 let account = self.owned(account, signer).filter(|found| !found.holds.contains_key(hold))?;
                 account.balance = account.balance.checked_sub(*amount)?;
-                account.holds.insert(*hold, (*amount, memo.clone()));
+                account.holds.insert(*hold, (*amount, memo.as_str().into()));
             }
             Call::ReleaseHold { account, hold } => {
                 let account = self.owned(account, signer)?;

@@ -129,11 +129,18 @@ impl World {
     /// Asks a question, and says whether there was a final answer.
     pub async fn read(&self, site: usize, question: Question) -> bool {
         let (Some(least), text) = (self.least(site), question.text()) else { return false };
-        let read = async move |node: Node| (node.query(text).await, *node.heights().borrow());
+        let read = async move |node: Node| {
+            let before = *node.heights().borrow();
+            (node.query(text).await, before..=*node.heights().borrow())
+        };
         let (height, said) = match self.request(site, read).await {
             Some((Ok((height, answer)), _)) => (height, Said::Read(question, Ok(answer))),
-            Some((Err(Unanswered::Rejected(reason)), height)) => (height, Said::Read(question, Err(reason))),
-            Some((Err(Unanswered::Parked(_)), height)) => (height, Said::Parked(question)),
+            Some((Err(Unanswered::Rejected(reason)), heights)) => {
+                (*heights.end(), Said::Read(question, Err(reason)))
+            }
+            Some((Err(Unanswered::Parked(_)), heights)) => {
+                (*heights.end(), Said::Parked(question, *heights.start()))
+            }
             Some((Err(Unanswered::Unavailable(_)), _)) | None => return false,
         };
         let is_final = matches!(said, Said::Read(..));

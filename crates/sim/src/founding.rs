@@ -77,7 +77,7 @@ fn draw_accounts(scenario: &Scenario, members: &[SecretKey], random: &mut ChaCha
         let hold = |hold| {
             let is_marked = (index, hold) == (GIANT, MARKED_HOLD);
             let amount = if is_marked { MARK } else { random.random_range(0..500) };
-            (hold, (amount, "m".repeat(random.random_range(0..scenario.longest_memo))))
+            (hold, (amount, "m".repeat(random.random_range(0..scenario.longest_memo)).into()))
         };
         let holds = (0..count).map(hold).collect();
         let balance = if index == MARKED { MARK } else { random.random_range(0..3000) };

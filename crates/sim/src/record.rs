@@ -80,8 +80,9 @@ pub struct Answer {
 pub enum Said {
     /// The result of a read, or why it was rejected for good.
     Read(Question, Result<String, String>),
-    /// A read needs an item that waits for a repair.
-    Parked(Question),
+    /// A read needs an item that waits for a repair. A refusal names no height, so this is the one
+    /// at which it was asked.
+    Parked(Question, Height),
     /// What became of a transaction.
     Status(Hash, TransactionStatus),
     /// A transaction was refused for good.

@@ -34,6 +34,8 @@ pub struct Scenario {
     pub(crate) params: Params,
     pub(crate) retention: Retention,
     pub(crate) longest_delay: Duration,
+    /// The longest that a blocking call takes on a machine that is not overloaded.
+    pub(crate) work_time: Duration,
     pub(crate) accounts: usize,
     pub(crate) giant_holds: u64,
     pub(crate) longest_memo: usize,
@@ -73,6 +75,7 @@ impl Scenario {
             },
             retention: if random.random_ratio(2, 3) { short_history } else { Retention::default() },
             longest_delay: Duration::from_millis(pick(random, &[2, 20, 120])),
+            work_time: Duration::from_millis(pick(random, &[0, 2, 30])),
             accounts: random.random_range(20..80),
             giant_holds: random.random_range(150..300),
             longest_memo,

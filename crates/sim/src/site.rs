@@ -80,6 +80,7 @@ pub struct Site {
 
 impl Site {
     pub fn new(world: &World, number: usize, machine: Machine) -> Self {
+        machine.set_work_time(world.scenario.work_time);
         let character = world.scenario.cast[number];
         let validator = match character {
             Character::Twin => world.scenario.playing(&[Character::Liar])[0],

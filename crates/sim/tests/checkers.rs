@@ -88,7 +88,7 @@ fn a_wrong_read_outcome_or_refusal() {
     catches("answers", |record| answer(record, is_balance).height = u64::MAX);
     catches("answers", |record| {
         let question = stepwise_sim::Question::Account { account: "a1".to_owned() };
-        answer(record, is_balance).said = Said::Parked(question);
+        answer(record, is_balance).said = Said::Parked(question, 0);
     });
     catches("answers", |record| {
         let outcome = &mut busy_block(record).receipts[0].outcome;

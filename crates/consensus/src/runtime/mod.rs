@@ -103,10 +103,6 @@ impl Context {
         }
     }
 
-    pub fn is_simulated(&self) -> bool {
-        self.boot().is_some()
-    }
-
     pub fn wall_clock(&self) -> SystemTime {
         match &self.backend {
             Backend::Real(_) => SystemTime::now(),

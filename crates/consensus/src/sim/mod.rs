@@ -94,6 +94,7 @@ struct Hardware {
     clock_offset_ms: AtomicI64,
     power: watch::Sender<Power>,
     may_panic: AtomicBool,
+    work_time: Mutex<Duration>,
     /// While it is paused, the tasks that are ready to run.
     held: Mutex<Option<Vec<Waker>>>,
 }
@@ -193,6 +194,7 @@ impl Machine {
             clock_offset_ms: AtomicI64::new(0),
             power: watch::Sender::new(Power::Off),
             may_panic: AtomicBool::new(false),
+            work_time: Mutex::default(),
             held: Mutex::default(),
         }))
     }
@@ -229,6 +231,11 @@ impl Machine {
         let _ = self.0.power.subscribe().wait_for(|power| *power == Power::Off).await;
         // Aborted tasks are dropped, and release what they hold, when they are next scheduled.
         self.0.world.context.sleep(4 * CYCLE).await;
+    }
+
+    /// Makes each blocking call take up to this long, so that calls overtake each other.
+    pub fn set_work_time(&self, longest: Duration) {
+        *self.0.work_time.lock() = longest;
     }
 
     /// Stops its tasks from running, as SIGSTOP would, or lets them go on. Its clocks keep running.
@@ -313,6 +320,20 @@ impl Boot {
 
     pub fn observe(&self, vote: SignedVote) {
         self.hardware.world.votes.lock().insert(vote);
+    }
+
+    /// Runs a blocking call, between two random waits.
+    pub async fn work<T>(&self, work: impl FnOnce() -> T) -> T {
+        let wait = async || {
+            let (world, longest) = (&self.hardware.world, *self.hardware.work_time.lock());
+            if !longest.is_zero() {
+                world.context.sleep(world.net.draw(Duration::ZERO..=longest / 2)).await;
+            }
+        };
+        wait().await;
+        let output = work();
+        wait().await;
+        output
     }
 
     /// Runs one of this machine's tasks.

@@ -65,6 +65,10 @@ impl Net {
             listeners: Mutex::default(),
         }
     }
+
+    pub fn draw(&self, range: RangeInclusive<Duration>) -> Duration {
+        self.random.lock().random_range(range)
+    }
 }
 
 pub fn bind(clock: &deterministic::Context, boot: &Arc<Boot>, address: SocketAddr) -> Listener {
@@ -123,7 +127,7 @@ impl Listener {
 impl Sink {
     /// A closed connection shows on the reading side.
     pub fn send(&mut self, data: IoBuf) {
-        let delay = self.net.random.lock().random_range(self.net.delay.lock().clone());
+        let delay = self.net.draw(self.net.delay.lock().clone());
         let _ = self.outgoing.send((self.clock.current() + delay, data));
     }
 }

@@ -9,35 +9,34 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 pub fn check(record: &Record) -> Result<()> {
-    let mut answers: Vec<&Answer> = record.answers.iter().collect();
-    answers.sort_by_key(|answer| answer.height);
-    let (mut books, mut answers) = (record.books.clone(), answers.into_iter().peekable());
-    for height in 0..=record.chain.len() {
-        for entry in &record.chain[height.saturating_sub(1)..height] {
-            for (transaction, receipt) in entry.block.body.transactions.iter().zip(&entry.receipts) {
-                let call = record.calls.get(&receipt.id).context("a transaction ran that no client sent")?;
-                let is_right = books.confirms(&transaction.signer, call, &receipt.outcome);
-                ensure!(is_right, "in block {height}, {call:?} ended as {:?}", receipt.outcome);
-            }
+    let mut by_height = vec![record.books.clone()];
+    for (height, entry) in (1..).zip(&record.chain) {
+        let mut books = by_height[height - 1].clone();
+        for (transaction, receipt) in entry.block.body.transactions.iter().zip(&entry.receipts) {
+            let call = record.calls.get(&receipt.id).context("a transaction ran that no client sent")?;
+            let is_right = books.confirms(&transaction.signer, call, &receipt.outcome);
+            ensure!(is_right, "in block {height}, {call:?} ended as {:?}", receipt.outcome);
         }
-        while let Some(answer) = answers.next_if(|answer| answer.height == height as u64) {
-            check_answer(record, &books, answer)?;
-        }
+        by_height.push(books);
     }
-    let unfinalized = answers.next();
-    ensure!(unfinalized.is_none(), "an answer is of a height that is not final: {unfinalized:?}");
-    Ok(())
+    record.answers.iter().try_for_each(|answer| {
+        let books = by_height.get(..=answer.height as usize);
+        check_answer(record, books.with_context(|| format!("its height is not final: {answer:?}"))?, answer)
+    })
 }
 
-fn check_answer(record: &Record, books: &Books, answer: &Answer) -> Result<()> {
+/// `books` has every height up to the answer's.
+fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()> {
     match &answer.said {
         Said::Read(question, result) => {
             let given = result.as_ref().ok().and_then(|text| serde_json::from_str::<Value>(text).ok());
-            let right = books.answer(question);
+            let right = books[answer.height as usize].answer(question);
             ensure!(given.as_ref() == Some(&right), "the books say {right}, against {answer:?}");
         }
-        Said::Parked(question) => {
-            let may_refuse = record.scenario.faulty_runtime.is_some() && touches_mark(books, question);
+        Said::Parked(question, asked_at) => {
+            let is_marked = |books| touches_mark(books, question);
+            let may_refuse = record.scenario.faulty_runtime.is_some()
+                && books.iter().skip(*asked_at as usize).any(is_marked);
             ensure!(may_refuse, "a read was refused without cause: {answer:?}");
         }
         Said::Status(..) | Said::Rejected(..) => {}

@@ -15,6 +15,7 @@ pub enum Effect {
     /// Nothing passes from the first to the second.
     Cut(usize, usize),
     Paused(usize),
+    Overloaded(usize),
     Skewed(usize),
     Slow(usize),
     Congested,
@@ -82,6 +83,7 @@ impl Cluster {
         match effect {
             Effect::Off(_) | Effect::Twin | Effect::Cut(..) | Effect::Doomed(_) => {}
             Effect::Paused(site) => self.sites[site].machine.set_paused(false),
+            Effect::Overloaded(site) => self.sites[site].machine.set_work_time(self.world.scenario.work_time),
             Effect::Skewed(site) => self.sites[site].machine.set_clock_offset_ms(0),
             Effect::Slow(site) => self.world.slowness.lock()[site] = Duration::ZERO,
             Effect::Congested => {

@@ -12,6 +12,7 @@ pub enum Fault {
     Kill,
     Pause,
     Outage,
+    Overload,
     PowerCut,
     Blackout,
     TornCommit,
@@ -32,7 +33,8 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
+        Self::Overload,
         Self::Pause,
         Self::Outage,
         Self::Kill,
@@ -58,6 +60,7 @@ impl Fault {
     fn name(self) -> &'static str {
         match self {
             Self::Kill => "kills",
+            Self::Overload => "overloads",
             Self::Pause => "paused processes",
             Self::Outage => "outages",
             Self::PowerCut => "power cuts",
@@ -138,6 +141,10 @@ impl Cluster {
                 self.impose(NOW..time, Effect::Paused(site));
             }
             Fault::Outage => self.switch_off(site, time + OUTAGE_BLOCKS * world.block_time()).await,
+            Fault::Overload => {
+                self.sites[site].machine.set_work_time(world.block_time());
+                self.impose(NOW..2 * time, Effect::Overloaded(site));
+            }
             Fault::PowerCut => self.switch_off(site, time).await,
             Fault::Blackout => {
                 for site in 0..self.sites.len() {
