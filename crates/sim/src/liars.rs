@@ -5,7 +5,10 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use std::sync::Arc;
 use stepwise_chain::Response;
-use stepwise_consensus::{Ancestors, App, Links, sim::rewrite_sent};
+use stepwise_consensus::{
+    Ancestors, App, Links, Network,
+    sim::{rewrite_sent, roll_call},
+};
 use stepwise_node::pace::{Capacity, MAX_STEPS};
 use stepwise_types::{Block, Hash, Height, Seal, encode};
 
@@ -75,14 +78,33 @@ fn forge(world: &World, mut block: Block) -> Block {
     block
 }
 
-/// Falsifies what a node says about its pace, and what it serves to peers that catch up.
-pub fn corrupt(world: &Arc<World>, links: &mut Links) {
+/// Falsifies what a node says beside its votes and proposals.
+pub fn corrupt(world: &Arc<World>, network: &mut Network, links: &mut Links) {
+    for link in [&mut links.transactions, &mut links.governance, roll_call(network)] {
+        let world = world.clone();
+        rewrite_sent(link, move |message| garble(&world, message));
+    }
     let (for_pace, for_sync) = (world.clone(), world.clone());
     rewrite_sent(&mut links.pace, move |message| false_report(&for_pace, &message));
     rewrite_sent(&mut links.sync, move |message| match borsh::from_slice::<(u8, u64, Vec<u8>)>(&message) {
         Ok((ANSWER, number, answer)) => encode(&(ANSWER, number, false_answer(&for_sync, answer))).into(),
-        _ => message,
+        _ => garble(&for_sync, message),
     });
+}
+
+/// Now and then flips a bit or saturates a number, most often near the start, where the fields are.
+fn garble(world: &World, message: Bytes) -> Bytes {
+    if !world.one_in(3) {
+        return message;
+    }
+    world.count("garbled messages");
+    let mut bytes = Vec::from(message);
+    let index = world.below(bytes.len().min(world.pick(&[16, 48, usize::MAX])));
+    match world.one_in(2) {
+        true => bytes[index] ^= 1,
+        false => bytes[index..].iter_mut().take(8).for_each(|byte| *byte = u8::MAX),
+    }
+    bytes.into()
 }
 
 fn false_report(world: &World, report: &[u8]) -> Bytes {

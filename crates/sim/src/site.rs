@@ -160,7 +160,7 @@ impl Site {
         let (mut network, mut links) = started.await.expect("the keys and addresses are sound");
         let (world, site, lies) = (world.clone(), self.number, self.character == Character::Liar);
         if lies {
-            liars::corrupt(&world, &mut links);
+            liars::corrupt(&world, &mut network, &mut links);
         }
         wrap_app(&mut network, move |node| {
             let node = Arc::new(Watched { world: world.clone(), site, node });

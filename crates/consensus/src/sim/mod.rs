@@ -21,7 +21,7 @@ mod wrap;
 pub use disk::DiskImage;
 pub use votes::{Choice, SignedVote};
 pub(crate) use wrap::{Rewrite, Wrap};
-pub use wrap::{rewrite_sent, wrap_app};
+pub use wrap::{rewrite_sent, roll_call, wrap_app};
 
 use crate::{Host, runtime::Context};
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};

@@ -15,6 +15,11 @@ pub fn wrap_app(
     network.wrap = Some(Box::new(wrap));
 }
 
+/// The link on which a validator that has just started asks its peers what they know.
+pub fn roll_call(network: &mut Network) -> &mut Link {
+    &mut network.roll_call
+}
+
 /// Passes every message that `link` sends through `rewrite`.
 pub fn rewrite_sent(link: &mut Link, rewrite: impl Fn(Bytes) -> Bytes + Send + Sync + 'static) {
     link.rewrite = Some(Arc::new(rewrite));

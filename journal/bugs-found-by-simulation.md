@@ -1,0 +1,67 @@
+# Bugs found by simulation
+
+[The simulation](../docs/simulation.md) runs whole clusters from a seed. A seed replays only on its own commit, so each
+bug also has a test that sets it up on purpose.
+
+## Found
+
+| Seed | Symptom | Cause | Fix and test |
+|---|---|---|---|
+| 38, 519, 889 and 890 of the first 1,000, at b7c2595 | The chain stops for good. A validator that has no state waits for an offer one block above the tip | It restarted a few blocks behind. While it asked peers for them, consensus delivered them. The peers' answer, "pruned", came later, and it gave up a current state to sync a newer one. The chain needed its vote to make one | It gives up its state only if it still lacks that block, checked under the commit's lock. `node/tests/node/races.rs` |
+| 12, before b7c2595 | One seed gave two different runs | tokio's `watch` wakes its receivers in an order drawn from an unseeded generator, and the scheduler's choices follow from that order | The simulator collects the wakes that a task causes, and passes them on in a fixed order. `consensus/src/sim/wake.rs` |
+
+Seed 38 was traced. The other three ended with the same symptom.
+
+## A stall that is outside the promise
+
+Seed 544 at b7c2595 stalled for good. One of four validators had a failing disk at its first start, so the chain began
+without it. A liar then had an invalid block notarized, and went on to the next view alone. Giving up that view took all
+three honest validators, and the late one may not sign in a view from before its record began.
+
+A validator that has never voted cannot be told from one whose disk was emptied, which
+[counts as one of the f](coming-back.md#liveness). With the liar that makes f + 1. So the demand for progress was wrong
+here, and liars now forge blocks only once every validator has voted. For operators it means that a new chain tolerates
+f faults only from then on.
+
+## Planted bugs
+
+Each was put into the product's own code, and run on seeds 0 to 19. The patch is in
+[experiments/planted-bugs](../experiments/planted-bugs). `crates/sim/tests/checkers.rs` guards the checkers from then on,
+by changing one thing in a true record.
+
+| Name | Bug | Seeds that failed | Caught by |
+|---|---|---|---|
+| `repeat` | The ids of one transaction in 16 are forgotten | 20 | `once` |
+| `any-proposal` | Validators vote for invalid blocks | 11 | `roots`, `halts`, `progress` |
+| `forget-votes` | A restarted validator has a new journal, and signs at once | 3 | `votes` |
+| `no-fsync` | History is not synced | 16 | `halts`, and `progress` in 6 |
+| `any-chunk` | A chunk's hash is not checked | 2 | `halts` |
+| `late-code` | The new code starts at H+1 | 20 | `code` |
+| `wrong-height` | A read names the height before its own | 20 | `answers`, and `catching up` in 19 |
+| `early-answer` | A node answers before it has caught up | 14 | `catching up` |
+| `early-vote` | A validator signs before it has caught up | 8 | `catching up` |
+| `never-stale` | A node that is cut off goes on answering | 1 | `catching up` |
+| `uncounted` | A deleted old item is not counted | 19 | `counters` |
+| `over-ceiling` | The sweep takes one item too many | 14 | `counters` |
+| `sweep-differs` | The sweep changes a byte of a few items | 9 | `offline`, `answers` |
+| `never-resume` | A restarted validator never helps a stalled chain | 18 | `progress` |
+
+The weak spots are `never-stale`, `any-chunk` and `forget-votes`. The ten seeds that CI runs could miss such a bug.
+
+## Choices
+
+| Choice | Other option | Why |
+|---|---|---|
+| Liars wrap a real node | Flags in the node, or a second program | Flags would ship. A second program must speak the whole protocol before its lies are heard |
+| Books of its own, about 150 lines | The judge in `crates/devnet` | That one has to cope with accounts that it cannot follow. Here every row is known, so every answer is checked |
+| A random subset of fault kinds in each run | All kinds in every run | Not measured. With fewer kinds, one is likelier to strike twice in a row |
+| One cache of compiled modules | One for each process | A module takes about 0.3 s to compile, and a whole seed about 3 s |
+
+## Wrong guesses
+
+- Consensus's own test that a seed replays had passed, so replay seemed settled. With real nodes, four of six seeds
+  gave two different logs.
+- The first fix for that kept its wakes in a thread-local. rayon can start one seed's run inside another's task, and the
+  inner run then lost its timers.
+- The first 200 seeds all passed. The stall above took about 250 seeds each time.
+- A planted bug that skipped the comparison of roots was meant for `roots`. An assertion in the node caught it first.
