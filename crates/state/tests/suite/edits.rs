@@ -206,3 +206,25 @@ fn input_past_the_limits_is_refused() {
     assert!(matches!(new_store().1.commit(&largest, b""), Err(Fault::Misuse(_))));
     store.commit(&largest, b"").unwrap();
 }
+
+#[test]
+fn a_branch_can_gather_pages_that_only_different_commits_can_read() {
+    let (_, store) = new_store();
+    let group = |first: u8, from: u8, value: Option<Vec<u8>>| -> Vec<_> {
+        (from..12).map(|second| (vec![first, second], value.clone())).collect()
+    };
+    // Each item is a page and each group a branch record. Later commits do not append to a build's files.
+    let mut builder = store.builder();
+    (0..12).for_each(|second| builder.push(Range::Headers, &[1, second], &[7; 1000]).unwrap());
+    let built = builder.finish().unwrap();
+    store.commit(&built, b"").unwrap();
+    let both = built.apply(Range::Headers, group(2, 0, Some(vec![7; 1000]))).unwrap();
+    let fork = both.apply(Range::Headers, group(4, 11, Some(vec![7; 1000]))).unwrap();
+    store.commit(&both, b"").unwrap();
+
+    let merged = fork.apply(Range::Headers, [group(1, 4, None), group(2, 4, None)].concat()).unwrap();
+    let values: Vec<_> = merged.items(Range::Headers, &[]).map(|item| item.unwrap().1).collect();
+    assert_eq!(values, vec![vec![7; 1000]; 9]);
+    store.commit(&merged, b"").unwrap();
+    store.audit().unwrap();
+}
