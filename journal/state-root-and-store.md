@@ -100,7 +100,7 @@ extra writes.
 - **The cost of a block.** Counting hashes and reads predicted about half the measured time. Hashing is 12% of
   the profile. The rest is flat, and appears to be mostly cache misses on small records.
 - **One reference count for all links.** Every decoded child cloned the same `Arc`, so threads fought over one
-  cache line. Each branch that is read now gets a handle of its own.
+  cache line. Each large branch that is read now gets a handle of its own.
 - **Planning a commit on one thread.** It took 20 to 240 ms a block. It now lists subtrees in parallel, and the
   files are still the same for any number of threads.
 - **That a 15% threshold means 15% waste.** A segment is freed only after the cleaner's whole round, so the waste
