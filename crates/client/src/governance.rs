@@ -68,6 +68,8 @@ pub fn draft(chain: &Governance, action: Action, blocks: u64) -> Motion {
 
 /// Drafts a motion, approves it with every key, and waits until it is decided and carried out.
 pub async fn decide(nodes: &Nodes, action: Action, keys: &[SecretKey]) -> Result<Decision, Failure> {
+    // A node that has not seen the last decision would give a sequence number that is taken.
+    nodes.survey().await;
     let chain = nodes.retry(|client| async move { nodes.governance(&client).await }).await?;
     let motion = draft(&chain, action, PROMPT_BLOCKS);
     let approvals: Vec<_> = keys.iter().map(|key| motion.approve(key)).collect();

@@ -20,6 +20,9 @@ const REST: Duration = Duration::from_millis(500);
 /// How long one node may hold a request before we look at the others again.
 const POLL: Duration = Duration::from_secs(10);
 
+/// How long a survey waits for a silent node.
+const SURVEY: Duration = Duration::from_secs(1);
+
 /// Several nodes of one chain, and a deadline for everything that is asked of them.
 #[derive(Clone, Debug)]
 pub struct Nodes {
@@ -103,6 +106,13 @@ impl Nodes {
             return Err(not_yet(format!("it is at {}, not {seen}", chain.height)));
         }
         Ok(chain)
+    }
+
+    /// Asks every node for governance, so that later steps pass over those that are behind.
+    pub(crate) async fn survey(&self) {
+        let views = self.clients.iter().map(|client| self.governance(client));
+        // The nodes that have answered by then have left their heights.
+        let _ = timeout_at(Instant::now() + SURVEY, futures::future::join_all(views)).await;
     }
 
     /// Returns once a node has finalized `height`.

@@ -9,6 +9,7 @@ use stepwise_client::{Client, Error, Nodes, governance};
 use stepwise_types::{
     Hash, Nonce, Outcome, SecretKey, Transaction,
     api::{Cause, Fate, Problem, TransactionStatus},
+    governance::Action,
 };
 use tokio::net::TcpListener;
 
@@ -115,17 +116,19 @@ async fn a_refusal_is_final_if_no_node_can_have_taken_the_transaction() {
     assert!(result.unwrap_err().is(Cause::BadCall));
 }
 
+/// Governance at a height, with nothing open.
+fn at(height: u64) -> Reply {
+    let migration = serde_json::json!({"phase": "none", "total": 0, "swept": 0, "on_access": 0, "deleted": 0, "parked": 0, "remaining": 0});
+    let chain = serde_json::json!({
+        "chain_id": Hash::default(), "height": height, "code_hash": Hash::default(), "layout": 1,
+        "block_weight": 1, "notice_blocks": 5, "sequence": 0, "operators": [], "threshold": 3,
+        "motions": [], "migration": migration, "decisions": [],
+    });
+    (200, chain.to_string())
+}
+
 #[tokio::test]
 async fn a_governance_step_passes_over_a_node_that_is_behind_the_last_step() {
-    let at = |height: u64| {
-        let migration = serde_json::json!({"phase": "none", "total": 0, "swept": 0, "on_access": 0, "deleted": 0, "parked": 0, "remaining": 0});
-        let chain = serde_json::json!({
-            "chain_id": Hash::default(), "height": height, "code_hash": Hash::default(), "layout": 1,
-            "block_weight": 1, "notice_blocks": 5, "sequence": 0, "operators": [], "threshold": 3,
-            "motions": [], "migration": migration, "decisions": [],
-        });
-        (200, chain.to_string())
-    };
     let (client, asked) = node(vec![at(20), at(17), at(20)]).await;
     let nodes = Nodes::new(vec![client], PATIENCE).unwrap();
     for expected in [1, 3] {
@@ -135,4 +138,14 @@ async fn a_governance_step_passes_over_a_node_that_is_behind_the_last_step() {
             ("no upgrade is pending".to_owned(), expected)
         );
     }
+}
+
+#[tokio::test]
+async fn a_motion_is_drafted_from_the_node_that_is_furthest() {
+    let (behind, asked) = node(vec![at(17)]).await;
+    let (ahead, _) = node(vec![at(20), refusal(Cause::Malformed)]).await;
+    let nodes = Nodes::new(vec![behind, ahead], PATIENCE).unwrap();
+    let failure = governance::decide(&nodes, Action::Pause, &[]).await.unwrap_err();
+    assert!(failure.to_string().contains("scripted"), "{failure}");
+    assert_eq!(asked.lock().unwrap().len(), 2);
 }
