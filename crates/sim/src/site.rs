@@ -216,7 +216,11 @@ impl Site {
         self.has_voted |= health.voting;
         if let Some(header) = health.header.as_ref().filter(|header| header.height > self.height) {
             let history = node.history().ok()?;
-            if history.first().is_none() {
+            // This process did not run the block, and a download keeps no seal but the last.
+            let is_downloaded = node.work(header.height).is_none()
+                && header.height > 1
+                && matches!(history.seal(header.height - 1), Ok(None));
+            if is_downloaded {
                 world.count("state syncs");
             }
             if let Ok(Some(_)) = history.seal(header.height) {
