@@ -21,6 +21,9 @@ use crate::{
 /// The most that a worker takes at once, unless one page is larger.
 const PART_BYTES: u64 = 32 << 10;
 
+/// Where items are heavy, parts shrink until each thread gets about this many.
+const PARTS_PER_THREAD: u64 = 16;
+
 /// Decides what becomes of each item. Each worker thread has its own.
 pub trait Rewriter {
     /// What is reported about a flagged item.
@@ -105,6 +108,10 @@ struct Ahead<N> {
     walk: Walk,
     /// The limit less the finished parts. It is never below what is really left for the next one.
     left: Limit,
+    /// What a part should weigh.
+    part_weight: u64,
+    /// The size that would have given the last part that weight. The first parts are single pages.
+    part_bytes: u64,
     /// Each subtree that was taken, and its result if it got through without failing.
     parts: Vec<(Link, Option<Part<N>>)>,
 }
@@ -130,8 +137,14 @@ impl Tree {
         let start = || {
             worker().map(|rewriter| Worker { trie, from, rewriter, batch: Batch::default(), out: Vec::new() })
         };
-        let ahead = Mutex::new(Ahead { walk: self.walk(range, from), left: limit, parts: Vec::new() });
-        let threads = (self.totals(range).bytes / PART_BYTES).min(rayon::current_num_threads() as u64);
+        let threads = (self.totals(range).bytes / PART_BYTES).clamp(1, rayon::current_num_threads() as u64);
+        let ahead = Mutex::new(Ahead {
+            walk: self.walk(range, from),
+            left: limit,
+            part_weight: limit.weight / threads / PARTS_PER_THREAD,
+            part_bytes: 0,
+            parts: Vec::new(),
+        });
         if threads > 1 {
             (0..threads as usize)
                 .into_par_iter()
@@ -190,7 +203,8 @@ fn run_ahead<'a, R: Rewriter>(
     let mut worker = start()?;
     let mut shared = ahead.lock();
     while !shared.left.is_spent()
-        && let Ok(Some(link)) = shared.walk.next_subtree(PART_BYTES)
+        && let part_bytes = shared.part_bytes
+        && let Ok(Some(link)) = shared.walk.next_subtree(part_bytes)
     {
         let (index, left) = (shared.parts.len(), shared.left);
         shared.parts.push((link.clone(), None));
@@ -201,6 +215,10 @@ fn run_ahead<'a, R: Rewriter>(
             Some(part) => shared.left.after(part.weight, part.visited),
             None => Limit { weight: 0, items: 0 },
         };
+        if let Some(part) = &part {
+            let scaled = link.summary.totals.bytes.saturating_mul(shared.part_weight) / part.weight.max(1);
+            shared.part_bytes = scaled.min(PART_BYTES);
+        }
         shared.parts[index].1 = part;
     }
     Ok(())
