@@ -46,9 +46,9 @@ impl Cluster<'_> {
         // The other nodes commit a block just after the first has shown it, so many faults come at once.
         let share = random.random_range(-0.9f64..0.9).max(0.0);
         if aim != Aim::LastStep {
-            let seen = self.scene.tips.borrow().clone();
-            let wait = self.block_time.mul_f64(share).saturating_sub(seen.seen.elapsed());
-            let _ = timeout(wait, self.reach(|tip| tip.height > seen.header.height)).await;
+            // The next block cannot be final until a whole block time after the tip's stamp.
+            let age = Duration::from_millis(now_ms().saturating_sub(self.tip().time_ms));
+            sleep(self.block_time.mul_f64(share).saturating_sub(age)).await;
         }
         self.inject(kind, &victims, random)?;
         let landed = Landed::new(kind, aim, victims.clone(), self.tip().height, inside_giant);

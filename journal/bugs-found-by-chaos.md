@@ -1,0 +1,58 @@
+# Bugs found by faults on real processes
+
+No run has shown a wrong answer, a second root or a reverted block. The bugs were in time and in admission, which the
+simulation models least: it has no CPU time, and its clients do not time out and resend.
+
+## In the node
+
+| Seen | Cause | Fix | Test |
+|---|---|---|---|
+| After `kill-all` at H, block H took 400 to 500 ms more than its work | At a start, a node compiled the code in force and the converters, but not the authorized code. The background trial began only once it had caught up, and lost the race with H | `State::compile_ahead`, before the node joins | `a_node_that_starts_just_before_the_enactment_leaves_no_compiling_to_that_block` |
+| Four nodes restarted with clocks 30 s behind finalized nothing for 30 s, and went stale | A node bounds its clock by the last finalized stamp, but set that bound only when it committed a block. After a restart of all, nobody could. An hour behind would have been an hour's outage | The bound starts from the stored block | `the_cluster_comes_back_with_its_clocks_an_hour_behind` |
+| 237,681 of 1.9 million transactions were accepted and expired. The run ended in empty blocks while 80,000 waited | See below | `Queue::front` | `a_resend_that_runs_through_another_node_does_not_put_the_backlog_to_rest` |
+| On 2 cores, the block after a `kill-all` took 577 ms of 333 | The leader sized a backlog's block before it had measured anything | The first block after a start is small | `the_backlog_after_a_restart_waits_until_one_block_has_been_timed` |
+
+### Accepted, and then expired
+
+The run had 6 s blocks and 3,000 transfers a second, on a machine that other work had slowed to about half of that. So
+the backlog from the first stalls never cleared. The pool should have refused what it could not run in time.
+
+A node cannot see why a block left a transaction out. It reasoned that leaders keep its order, so whatever arrived before
+the newest one that ran must have been set aside. Such a transaction rests for up to 8 blocks, and no longer counts as
+backlog. But a client that times out sends the same bytes to a second node. There they are new, and they run early through
+the first. One such resend marked that node's whole backlog, which switched off admission control when it mattered most.
+
+| Option | Why not |
+|---|---|
+| Infer nothing from a busy block | A block that a deadline cut short does not look busy. And one heavy call would keep a busy node congested until it led |
+| Infer only while items are parked | The same heavy call |
+| Have blocks name what they set aside | A change of format, and a leader's word that nobody can check |
+| **Count one that ran only if no more were left out before it than ran** | Chosen. A stray resend is outnumbered |
+
+While items are parked the old rule stands, since any number of calls may wait on them. So overload, resends and a parked
+item together can still expire accepted transactions. The cause was read from the code and the empty blocks, and is
+reproduced in the test. That build also lacked the refusal of late retries, so the count is not this bug's alone.
+
+Two overloaded runs after the fix still lost 32,370 and 7,938. We traced the second: every one was accepted within 20 s
+of a `kill-all`, died with its pool, and was refused on each resend. None expired in a pool. The judge counts them as
+lost, and we left it that strict. A pool on disk would save them, at the price of a synced write before each 202.
+
+## In the checks
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A node that served from a restored disk at once broke no first promise | The load's watcher waits a second for its block, and the node caught up inside that second | `chaos` asks a returning node every 25 ms, and compares with what it had shown |
+| A node paused in block 41 was blamed for 4.9 s on block 40 | Another node had shown block 40 while this one was still committing it | An absence starts at the latest final block |
+| Faults aimed at H landed one block late | Their random delay ran from when the tip was seen, and a late block is followed by an early one | It runs from the stamp |
+
+## Landing every fault before the finish
+
+A recovery takes from 1 to 160 s, so no fixed ceiling suits both a fast and a busy machine. Pausing the sweep would have
+had faults hit a migration that was not moving. Braking during a fault needs a quorum just when there may be none. So the
+operators set the pace before each fault, to the distance to the next target over 30 blocks and 40 s.
+
+## Left as it is
+
+- A leader whose clock is ahead loses every turn. At 1 s blocks, one of four 30 s ahead halved the chain's speed.
+- A bit flipped in each consensus file kept a node out for 25 to 50 s, while it restarted and then dropped its votes.
+- The consensus library flushes the whole filesystem at a start. On a shared disk, that can slow the others' commits.
