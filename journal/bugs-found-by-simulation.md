@@ -20,8 +20,10 @@ three honest validators, and the late one may not sign in a view from before its
 
 A validator that has never voted cannot be told from one whose disk was emptied, which
 [counts as one of the f](coming-back.md#liveness). With the liar that makes f + 1. So the demand for progress was wrong
-here, and liars now forge blocks only once every validator has voted. For operators it means that a new chain tolerates
-f faults only from then on.
+here. Such a stall is now excused and counted, and every other checker still applies. For operators it means that a new
+chain is sure to outlast f faults only once every validator has voted.
+
+The first answer was to forge no block until then. That also stopped testing safety in a chain's first views.
 
 ## Planted bugs
 

@@ -3,7 +3,7 @@
 use crate::{faults::Effects, scenario::Character, site::Site, world::World};
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     time::Duration,
 };
 use stepwise_consensus::sim::Sim;
@@ -76,8 +76,6 @@ impl Cluster {
                 _ => {}
             }
         }
-        let is_founded = self.sites[..world.scenario.validators].iter().all(|site| site.has_voted);
-        world.is_founded.store(is_founded, Ordering::Relaxed);
         self.watch_votes();
         self.outdate();
     }

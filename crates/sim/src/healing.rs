@@ -5,17 +5,22 @@ use crate::{
     cluster::{Cluster, TICK},
     founding::{GIANT, account_id},
     scenario::Character,
+    site::Site,
     world::World,
 };
 use futures::{FutureExt, future::join_all};
-use std::{pin::pin, time::Duration};
+use std::{collections::BTreeSet, pin::pin, time::Duration};
 use stepwise_node::TransactionStatus;
+use stepwise_types::quorum;
 
 /// The time for each demand. A halted node pauses for up to a minute, and a migration may remain.
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// The blocks within which a transaction that was sent once must run.
 const PROBE_BLOCKS: u64 = 40;
+
+/// Anybody may give up the views before this one, with a vote record or without.
+const FIRST_VIEW: u64 = 3;
 
 /// Heals the cluster. The error says what it then failed to do.
 pub async fn recover(
@@ -47,6 +52,23 @@ pub async fn recover(
 }
 
 impl Cluster {
+    /// Whether the chain stands still after it began without some validators, which have not been able
+    /// to vote since, and which with the liars that forged a block make more than f.
+    pub fn is_past_bound(&self) -> bool {
+        let (validators, votes) = (&self.sites[..self.world.scenario.validators], self.sim.votes());
+        let voters: BTreeSet<_> =
+            votes.iter().filter(|vote| vote.view >= FIRST_VIEW).map(|vote| vote.signer).collect();
+        let has_forged = self.world.record.lock().counts.contains_key("forged blocks");
+        let is_faulty = |site: &&Site| {
+            has_forged && site.character == Character::Liar
+                || site.identity().is_some_and(|identity| !voters.contains(&identity))
+        };
+        let mut idle = self.health.iter().flatten().filter_map(|health| health.since_last_block);
+        voters.len() >= quorum(validators.len())
+            && validators.iter().filter(is_faulty).count() > (validators.len() - 1) / 3
+            && idle.all(|idle| idle > PATIENCE / 2)
+    }
+
     /// Keeps the cluster running until `goal` is reached.
     async fn demand<T>(&mut self, what: &str, goal: impl Future<Output = T>) -> Result<T, String> {
         let (end, mut goal) = (self.world.now() + PATIENCE, pin!(goal));

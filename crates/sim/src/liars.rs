@@ -40,9 +40,6 @@ impl App for Forger {
 }
 
 fn forge(world: &World, mut block: Block) -> Block {
-    if !world.is_founded() {
-        return block;
-    }
     let Block { header, body } = &mut block;
     let earlier =
         world.record.lock().chain.iter().rev().find_map(|it| it.block.body.transactions.first().cloned());
@@ -74,6 +71,7 @@ fn forge(world: &World, mut block: Block) -> Block {
         _ => return block,
     };
     world.count(lie);
+    world.count("forged blocks");
     header.body_hash = body.hash();
     block
 }

@@ -41,6 +41,8 @@ pub struct Record {
     pub excused: Vec<PublicKey>,
     /// What the healed cluster failed to do in time.
     pub stall: Option<String>,
+    /// Whether the chain stands still with more than f validators lying or without a vote record.
+    pub is_past_bound: bool,
     /// The time from healing to the next finalized block.
     pub resumed_after: Duration,
     /// The faults, lies and events.
@@ -119,6 +121,7 @@ impl Record {
             double_votes: Vec::new(),
             excused: Vec::new(),
             stall: None,
+            is_past_bound: false,
             resumed_after: Duration::ZERO,
             counts: Counts::new(),
             fingerprint: String::new(),

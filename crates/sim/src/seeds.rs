@@ -53,10 +53,12 @@ async fn play(sim: Sim, seed: u64) -> Record {
     let stall = healing::recover(&mut cluster, operators, settled).await.err();
 
     let mut record = world.record.lock().clone();
+    record.is_past_bound = stall.is_some() && cluster.is_past_bound();
     (record.stall, record.double_votes, record.fingerprint) = (stall, sim.double_votes(), sim.fingerprint());
     let transactions = record.chain.iter().map(|block| block.receipts.len()).sum();
     let totals = [
         ("blocks", record.chain.len()),
+        ("stalls excused as past f", usize::from(record.is_past_bound)),
         ("transactions", transactions),
         ("double votes", record.double_votes.len()),
     ];

@@ -4,10 +4,7 @@ use crate::{Final, Record, Scenario, founding::Founding};
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use std::{
-    sync::atomic::{AtomicBool, Ordering},
-    time::Duration,
-};
+use std::time::Duration;
 use stepwise_consensus::Host;
 use stepwise_engine::{State, item::Item};
 use stepwise_node::Node;
@@ -33,9 +30,6 @@ pub struct World {
     pub processes: Mutex<Vec<Option<Process>>>,
     /// How long each machine sits on a block that it has built or executed.
     pub slowness: Mutex<Vec<Duration>>,
-    /// Whether every validator has voted. Until it has, a validator has no vote record, and so is one
-    /// of the f itself. No other may join it by forging a block or losing a disk.
-    pub is_founded: AtomicBool,
     pub record: Mutex<Record>,
     random: Mutex<ChaCha8Rng>,
     began: Duration,
@@ -48,7 +42,6 @@ impl World {
             processes: Mutex::new(vec![None; scenario.cast.len()]),
             slowness: Mutex::new(vec![Duration::ZERO; scenario.cast.len()]),
             record: Mutex::new(Record::new(scenario.clone(), founding.state.clone(), founding.books.clone())),
-            is_founded: AtomicBool::new(false),
             random: Mutex::new(random),
             began: host.elapsed(),
             host,
@@ -64,10 +57,6 @@ impl World {
 
     pub fn block_time(&self) -> Duration {
         self.scenario.params.block_time()
-    }
-
-    pub fn is_founded(&self) -> bool {
-        self.is_founded.load(Ordering::Relaxed)
     }
 
     pub fn latest(&self) -> State {

@@ -4,5 +4,5 @@ use crate::Record;
 use anyhow::{Result, anyhow};
 
 pub fn check(record: &Record) -> Result<()> {
-    record.stall.as_ref().map_or(Ok(()), |stall| Err(anyhow!("{stall}")))
+    record.stall.as_ref().filter(|_| !record.is_past_bound).map_or(Ok(()), |stall| Err(anyhow!("{stall}")))
 }

@@ -107,9 +107,11 @@ impl Cluster {
     /// Injects one of the scenario's faults, on `target` or on any machine, and says whether any could be.
     pub(super) async fn strike(&mut self, target: Option<usize>, backups: &[Vec<Backup>]) -> bool {
         let world = self.world.clone();
+        // Until it has voted, a validator has no vote record, and so is one of the f itself.
+        let is_founded = self.sites[..world.scenario.validators].iter().all(|site| site.has_voted);
         let victims = |fault: Fault| {
             let mut sites = world.scenario.playing(fault.victims());
-            let is_allowed = world.is_founded() || fault.victims().contains(&Character::Steady);
+            let is_allowed = is_founded || fault.victims().contains(&Character::Steady);
             sites.retain(|&site| is_allowed && target.is_none_or(|target| target == site));
             sites
         };
