@@ -75,6 +75,9 @@ The sweep gets what the rest leaves, so a small error in the rest is a large one
 The disk figure lacked the 15% of dead pages that a running store tolerates, and consensus's folder, which we measured at 12 to 35 MB
 for blocks of 1.5 MB. Both are now added. The benchmark also no longer counts history from before H, which no rehearsal can know.
 
+After these changes, standard data was rehearsed at 42 s and ran in 54 s, and slow gas at 150 s and 169 s. Disk was within 6% in both.
+No block overran with slow gas or with a validator half as fast, where 18 and 20 had.
+
 We did not multiply the times by a fitted constant. It would be right for one machine and one kind of client.
 
 ## What remains
