@@ -27,7 +27,8 @@ The first answer was to forge no block until then. That also stopped testing saf
 
 ## Planted bugs
 
-Each was put into the product's own code, and run on seeds 0 to 19. The patch is in
+Each was put into the product's own code, and run on seeds 0 to 19 while the simulation was still growing, so the
+counts will differ today. The patch is in
 [experiments/planted-bugs](../experiments/planted-bugs). `crates/sim/tests/checkers.rs` guards the checkers from then on,
 by changing one thing in a true record.
 
