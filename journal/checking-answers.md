@@ -76,6 +76,19 @@ block. A client that waits on a slower node sees a little more.
 - **The first run found a stall in the node.** One validator of a new network refused clients for exactly 60 s: a request sent before
   its peer had connected waited out a timeout meant for large answers.
 
+## The first demo runs
+
+These runs had 4 validators, on a 32-core machine that was busy with other work, so their times are upper bounds. In each,
+the roots agreed, the offline root matched, and no answer was wrong or lost. The engine and the store have changed since;
+[performance.md](../docs/performance.md) has the current figures.
+
+| Run | Load average | Migration | Longest block | Over budget | Finality p99 before, during | Refused writes |
+|---|---|---|---|---|---|---|
+| `taskset -c 0,1 stepwise demo` (2m 31s in all) | 17 to 47 | 37 blocks | 501 ms | 0 | 3.5 s, 3.4 s | 0 |
+| 1 million imported accounts, `--genesis --keys` | 17 to 47 | 6 blocks | 1,477 ms | 0 | 7.0 s, 7.2 s | 0 |
+| `--accounts 1000000` | 31 to 53 | 17 blocks | 1,910 ms | 0 | 7.3 s, 7.7 s | 0 |
+| `--accounts 1000000`, machine overloaded | about 90 | 32 blocks | 3,113 ms | 7 | 8.3 s, 41 s | 27% |
+
 ## Planted bugs
 
 `crates/devnet/src/judge/tests.rs` alters an honest record, and demands that the matching check fails and no other.

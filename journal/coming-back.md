@@ -110,7 +110,7 @@ voted yet, and the chain stopped for good. Now a validator is ready only if its 
 
 ## Attacks
 
-`tests/network/coming_back.rs` has the scenarios. `random_faults.rs` mixes crashes, power losses, cuts, slow machines,
+`crates/consensus/tests/network/coming_back.rs` has the scenarios. `random_faults.rs` mixes crashes, power losses, cuts, slow machines,
 and one node's old and empty disks, on 4, 5 and 7 validators. Every run fails on a fork, a double vote or a lasting
 stall. 2,000 seeds of the random faults passed.
 No test has a peer that forges or withholds answers; only unit tests cover the thresholds.

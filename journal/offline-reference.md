@@ -77,6 +77,9 @@ also admits transactions and answers reads, which the rehearsal does not. And a 
 reports, each built on that peer's recent worst case, while the rehearsal has only its own. [upgrade-day.md](upgrade-day.md)
 repeats the comparison on idle machines, and has what we changed.
 
+Before those changes, `rehearse --threads 8` on 20 million `standin` accounts took 135 s, 794 s of processor time and 1,295 MiB,
+in one run at a load of 60 to 140. It needed 17 blocks, the worst of 1,838 ms, and its disk use rose from 2.86 GB to 3.89 GB.
+
 ## Generating and importing
 
 The builder wants keys in order, and keys are hashes. Import sorts runs of 256 MiB and merges them. Generation

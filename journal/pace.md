@@ -51,6 +51,20 @@ The falling peak lands on the target. The median would sweep half as much again,
 - **One slow block cut the next blocks' transactions.** The limit followed a moving mean, so a stalled disk produced blocks of
   10,000 transfers while 20,000 waited, and then 429s. It now follows the median of five. The sweep's reserve still follows the peak.
 
+## On an overloaded machine
+
+These runs predate the later changes to the pace, the engine and the store. One run each of `stepwise demo` or `devnet`,
+with four validators, 6 s blocks and the load generator on one AMD EPYC virtual machine.
+**Other work kept its 32 cores at a load of 30 to 150**, so these are not the speeds of a quiet machine.
+
+| Cores for all | Accounts | Transfers a second | Result |
+|---|---|---|---|
+| 8 | 5 million | 300 | 10 million items in 12 blocks; slowest block 1,448 ms |
+| 2 | 1 million | 1,000 | 2 million items in 27 blocks; slowest block 1,698 ms |
+| 8 | 2 million | 3,000 | 4 million items in 29 blocks; 3 heights over budget, slowest 3,478 ms |
+| 8, and 2 | 1 million, and 300,000 | 3,000 | At a load near 150: many blocks over budget, and blocks of half the offered traffic or less |
+| 8 | 1 million | 3,000 | A node killed for 60 s caught up at 4.5 times the chain's speed. Restarted at once at height 33, it was ready in 0.9 s |
+
 ## What remains
 
 [upgrade-day.md](upgrade-day.md) has the later changes to the floor, the bound on slow reports and the margin, and runs on idle machines.

@@ -73,7 +73,7 @@ Test: `node/tests/node/followers.rs`, `a_node_that_disagrees_records_only_the_ke
 
 ## Not fixed
 
-These come from reading. None has a test.
+These come from reading. None has a test. The docs state each where an operator would meet it.
 
 | Weakness | Bound or cure |
 |---|---|
