@@ -6,6 +6,7 @@ use std::{
     panic,
     path::Path,
     process::{self, Command},
+    sync::Once,
     thread,
     time::{Duration, Instant},
 };
@@ -27,15 +28,25 @@ const MAX_PAUSE: Duration = Duration::from_secs(60);
 /// panic there starts the node again.
 pub fn on_panic(home: &Home) {
     let (report, disk, started) = (panic::take_hook(), OsDisk::new(home.consensus_dir()), Instant::now());
+    let halted = Once::new();
     panic::set_hook(Box::new(move |panic| {
-        report(panic);
         let file = panic.location().map_or("", |location| location.file());
         if file.contains("commonware-") || file.contains("crates/consensus/") {
             let is_full = disk.free_bytes().is_ok_and(|free| free < MIN_FREE_BYTES);
+            let cause = panic.payload_as_str().unwrap_or("no reason given");
+            if is_full {
+                // Several tasks may meet the full disk, and a backtrace would add nothing.
+                halted.call_once(|| tracing::error!("halted: its disk is full ({cause})"));
+            } else {
+                halted.call_once(|| tracing::error!("halted: consensus failed ({cause})"));
+                report(panic);
+            }
             let earlier = if started.elapsed() < HEALTHY_RUN { panics() } else { 0 };
             let in_a_row = if is_full { 0 } else { earlier.saturating_add(1) };
             thread::sleep(PAUSE.saturating_mul(in_a_row.max(1)).min(MAX_PAUSE));
             tracing::error!(error = %now(in_a_row), "could not start again");
+        } else {
+            report(panic);
         }
         process::abort();
     }));
