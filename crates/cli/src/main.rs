@@ -4,6 +4,7 @@ mod allocator;
 mod client;
 mod devnet;
 mod node;
+mod node_urls;
 mod offline;
 mod output;
 mod snapshot;

@@ -1,7 +1,8 @@
 //! The options that say which nodes to ask, and for how long.
 
+use crate::node_urls::NodeUrls;
 use std::time::Duration;
-use stepwise_client::{Client, Error, Nodes};
+use stepwise_client::{Error, Nodes};
 
 /// Short enough that a read moves on from a frozen node well within its patience.
 const READ_ATTEMPT: Duration = Duration::from_secs(5);
@@ -10,15 +11,8 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Connection {
-    /// A node's URL. Name several to fail over
-    #[arg(
-        long = "node",
-        value_name = "URL",
-        env = "STEPWISE_NODE",
-        value_delimiter = ',',
-        default_value = "http://127.0.0.1:7700"
-    )]
-    pub clients: Vec<Client>,
+    #[command(flatten)]
+    nodes: NodeUrls,
     /// How long to keep trying [default: 15s for a read, 2m to wait for a block]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     timeout: Option<Duration>,
@@ -26,12 +20,12 @@ pub struct Connection {
 
 impl Connection {
     pub fn for_reading(&self) -> Result<Nodes, Error> {
-        let clients = self.clients.iter().map(|client| client.clone().with_timeout(READ_ATTEMPT));
+        let clients = self.nodes.clients.iter().map(|client| client.clone().with_timeout(READ_ATTEMPT));
         Nodes::new(clients.collect(), self.timeout.unwrap_or(READ_PATIENCE))
     }
 
     pub fn for_writing(&self) -> Result<Nodes, Error> {
-        Nodes::new(self.clients.clone(), self.timeout.unwrap_or(WRITE_PATIENCE))
+        Nodes::new(self.nodes.clients.clone(), self.timeout.unwrap_or(WRITE_PATIENCE))
     }
 }
 

@@ -1,6 +1,7 @@
 //! `snapshot diff`.
 
-use super::remote::{Nodes, persevere, read_genesis, served_genesis};
+use super::remote::{persevere, read_genesis, served_genesis};
+use crate::node_urls::NodeUrls;
 use crate::output::{Exit, Output};
 use serde::Serialize;
 use std::{fmt, path::PathBuf};
@@ -18,7 +19,7 @@ pub struct Diff {
     #[arg(long, visible_alias = "snapshot", value_name = "DIR")]
     home: PathBuf,
     #[command(flatten)]
-    nodes: Nodes,
+    nodes: NodeUrls,
     /// The most keys to list
     #[arg(long, value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
@@ -66,7 +67,7 @@ impl Diff {
         let genesis = read_genesis(&self.home.join("genesis.json"))?;
         // A genesis folder that no network has adopted can be compared with any chain.
         let chain_id = (!genesis.validators.is_empty()).then(|| genesis.chain_id());
-        let sources = self.nodes.sources()?;
+        let sources = self.nodes.sources();
         let peers = Peers::new(Host::current(), &served_genesis(&sources, chain_id).await?, sources)?;
         let attempt = async || peers.differences(&tree, header.height, self.limit as usize).await;
         Ok(Report::of(header.height, persevere(attempt).await?))

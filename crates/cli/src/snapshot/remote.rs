@@ -1,4 +1,4 @@
-//! The nodes that a command asks, and what it trusts instead of them.
+//! Asking nodes, and what a command trusts instead of them.
 
 use anyhow::{Context, bail};
 use serde::Serialize;
@@ -9,30 +9,10 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Error, Source, fetch_genesis};
-use stepwise_client::Client;
 use stepwise_types::{Genesis, Hash};
 
 /// How often a download is tried. Each attempt goes on from the one before.
 const ATTEMPTS: u32 = 10;
-
-#[derive(clap::Args)]
-pub struct Nodes {
-    /// A node's API. Give several to download from all of them at once
-    #[arg(
-        long = "node",
-        value_name = "URL",
-        env = "STEPWISE_NODE",
-        value_delimiter = ',',
-        default_value = "http://127.0.0.1:7700"
-    )]
-    urls: Vec<String>,
-}
-
-impl Nodes {
-    pub fn sources(&self) -> anyhow::Result<Vec<Arc<dyn Source>>> {
-        self.urls.iter().map(|url| Ok(Arc::new(Client::new(url)?) as Arc<dyn Source>)).collect()
-    }
-}
 
 /// Says which chain is meant, so that no node need be trusted.
 #[derive(clap::Args)]

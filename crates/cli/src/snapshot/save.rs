@@ -2,9 +2,10 @@
 
 use super::{
     Meter,
-    remote::{Anchor, Nodes, Trusted, persevere},
+    remote::{Anchor, Trusted, persevere},
     status::Summary,
 };
+use crate::node_urls::NodeUrls;
 use crate::output::Output;
 use serde::Serialize;
 use std::path::PathBuf;
@@ -16,7 +17,7 @@ use tokio::runtime::Runtime;
 #[derive(clap::Args)]
 pub struct Save {
     #[command(flatten)]
-    nodes: Nodes,
+    nodes: NodeUrls,
     /// The folder to write. If a save into it was interrupted, this one goes on from there
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -38,7 +39,7 @@ impl Save {
     }
 
     async fn download(self) -> anyhow::Result<Saved> {
-        let sources = self.nodes.sources()?;
+        let sources = self.nodes.sources();
         let (genesis, trusted) = self.anchor.genesis(&sources).await?;
         let peers = Peers::new(Host::current(), &genesis, sources)?;
         let meter = Meter::new("downloading", 0);
