@@ -61,8 +61,13 @@ pub struct Body {
 impl Body {
     /// Covers every byte of the body, signatures included.
     pub fn hash(&self) -> Hash {
-        Hash::of_parts(&[b"stepwise-body-v1", &encode(self)])
+        encoded_body_hash(&encode(self))
     }
+}
+
+/// [`Body::hash`] of an encoded body, so that a peer's bytes can be checked before they are decoded.
+pub fn encoded_body_hash(bytes: &[u8]) -> Hash {
+    Hash::of_parts(&[b"stepwise-body-v1", bytes])
 }
 
 /// A header and its body.
@@ -96,7 +101,12 @@ pub struct Receipt {
 
 /// Covers a block's receipts, in order.
 pub fn receipts_hash(receipts: &[Receipt]) -> Hash {
-    Hash::of_parts(&[b"stepwise-receipts-v1", &encode(&receipts)])
+    encoded_receipts_hash(&encode(&receipts))
+}
+
+/// [`receipts_hash`] of encoded receipts.
+pub fn encoded_receipts_hash(bytes: &[u8]) -> Hash {
+    Hash::of_parts(&[b"stepwise-receipts-v1", bytes])
 }
 
 /// Proof that two-thirds of the validators finalized a header. The consensus crate makes and checks

@@ -13,7 +13,10 @@ pub mod limits;
 mod progress;
 mod transaction;
 
-pub use block::{Block, Body, Header, Outcome, Receipt, Seal, receipts_hash, state_root};
+pub use block::{
+    Block, Body, Header, Outcome, Receipt, Seal, encoded_body_hash, encoded_receipts_hash, receipts_hash,
+    state_root,
+};
 pub use bytes::{Hash, HexError, Nonce, PublicKey, Signature};
 pub use genesis::{Genesis, GenesisError, Params, Validator};
 pub use keys::SecretKey;

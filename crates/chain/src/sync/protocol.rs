@@ -4,7 +4,7 @@ use crate::{Error, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::{Chunk, ChunkId, Roots};
 use stepwise_types::{
-    Genesis, Hash, Header, Height, Seal,
+    Genesis, Header, Height, Seal, encoded_body_hash, encoded_receipts_hash,
     limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_TRANSACTIONS_BYTES},
 };
 
@@ -55,8 +55,8 @@ impl Part {
     /// Whether `bytes` encode this part of the block that `header` names.
     pub(super) fn belongs_to(self, header: &Header, bytes: &[u8]) -> bool {
         match self {
-            Self::Body => Hash::of_parts(&[b"stepwise-body-v1", bytes]) == header.body_hash,
-            Self::Receipts => Hash::of_parts(&[b"stepwise-receipts-v1", bytes]) == header.receipts_hash,
+            Self::Body => encoded_body_hash(bytes) == header.body_hash,
+            Self::Receipts => encoded_receipts_hash(bytes) == header.receipts_hash,
         }
     }
 }
