@@ -1,0 +1,132 @@
+//! Answers about transactions, queries and blocks.
+
+use super::{Problem, Work};
+use crate::{Hash, Header, Height, Outcome, Progress};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+/// The node has taken a transaction or a governance message. That is no promise that it will run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Accepted {
+    /// Its id.
+    pub id: Hash,
+}
+
+/// The answer for one element of an array of transactions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum Submitted {
+    /// It was taken.
+    Accepted(Accepted),
+    /// It was not.
+    Refused(Problem),
+}
+
+/// What has become of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fate {
+    /// The node holds it, and it has not run.
+    Pending,
+    /// It ran in a finalized block and took effect.
+    Succeeded,
+    /// It ran in a finalized block and changed nothing.
+    Failed,
+    /// It has not run and never will.
+    Expired,
+    /// The node has no record of it. It may have run long ago, or wait on another node.
+    Unknown,
+}
+
+impl Fate {
+    /// Whether it can no longer change.
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Pending | Self::Unknown)
+    }
+}
+
+/// The answer of `GET /v1/transactions/ID`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TransactionStatus {
+    /// The transaction.
+    pub id: Hash,
+    /// What has become of it.
+    pub status: Fate,
+    /// The block that ran it.
+    pub height: Option<Height>,
+    /// Why it failed.
+    pub error: Option<String>,
+}
+
+impl TransactionStatus {
+    /// The status of a transaction that ran at `height`.
+    pub fn ran(id: Hash, height: Height, outcome: Outcome) -> Self {
+        let (status, error) = match outcome {
+            Outcome::Succeeded => (Fate::Succeeded, None),
+            Outcome::Failed(error) => (Fate::Failed, Some(error)),
+        };
+        Self { id, status, height: Some(height), error }
+    }
+
+    /// The status of a transaction that no known block has run.
+    pub fn not_run(id: Hash, status: Fate) -> Self {
+        Self { id, status, height: None, error: None }
+    }
+}
+
+/// The answer of `POST /v1/query`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Answer {
+    /// The finalized block whose state was read.
+    pub height: Height,
+    /// The runtime's answer, which is null if the item is absent.
+    #[schema(value_type = Value)]
+    pub result: Box<RawValue>,
+}
+
+impl PartialEq for Answer {
+    fn eq(&self, other: &Self) -> bool {
+        self.height == other.height && self.result.get() == other.result.get()
+    }
+}
+
+/// The answer of `GET /v1/blocks/HEIGHT`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BlockSummary {
+    /// The header's fields.
+    #[serde(flatten)]
+    pub header: Header,
+    /// The header's hash.
+    pub hash: Hash,
+    /// The root of all state after the block.
+    pub state_root: Hash,
+    /// The transactions that it ran.
+    pub transactions: usize,
+    /// Those that failed.
+    pub failed: usize,
+    /// What this node spent on it. Null if it has not run the block since it started.
+    pub work: Option<Work>,
+}
+
+/// One of the latest blocks, as `GET /v1/blocks` lists them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RecentBlock {
+    /// The block.
+    pub height: Height,
+    /// Its stamp, in Unix milliseconds.
+    pub time_ms: u64,
+    /// The migration's counters after it.
+    pub migration: Progress,
+    /// What this node spent on it. Null if it has not run the block since it started.
+    pub work: Option<Work>,
+}
+
+/// The answer of `GET /v1/blocks/HEIGHT/results`. Conversions never appear in it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockResults {
+    /// The block.
+    pub height: Height,
+    /// Its transactions, in the order in which they ran.
+    pub results: Vec<TransactionStatus>,
+}

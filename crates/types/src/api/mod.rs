@@ -1,0 +1,43 @@
+//! The JSON bodies and limits of the HTTP API, shared by the server and its clients.
+//!
+//! Answers may gain fields, so readers ignore those they do not know.
+
+mod ledger;
+mod problem;
+mod status;
+mod upgrade;
+
+pub use ledger::*;
+pub use problem::*;
+pub use status::*;
+pub use upgrade::*;
+
+use crate::{Hash, Nonce, PublicKey, Signature};
+use utoipa::{
+    PartialSchema, ToSchema,
+    openapi::{ObjectBuilder, RefOr, Schema, Type},
+};
+
+/// The most transactions in one request.
+pub const MAX_BATCH: usize = 10_000;
+
+/// The largest body of a request that carries transactions or a governance message.
+pub const MAX_BODY_BYTES: usize = 8 << 20;
+
+/// The longest that a node holds a request open for `?wait=`. A larger value is cut to this.
+pub const MAX_WAIT_SECONDS: u64 = 60;
+
+macro_rules! hex_schemas {
+    ($($name:ident),*) => {$(
+        impl PartialSchema for $name {
+            fn schema() -> RefOr<Schema> {
+                let pattern = format!("^[0-9a-fA-F]{{{}}}$", 2 * size_of::<Self>());
+                ObjectBuilder::new().schema_type(Type::String).pattern(Some(pattern)).into()
+            }
+        }
+
+        impl ToSchema for $name {}
+    )*};
+}
+
+hex_schemas!(Hash, PublicKey, Signature, Nonce);

@@ -1,0 +1,101 @@
+//! Refusals.
+
+use super::NodeStatus;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use utoipa::ToSchema;
+
+macro_rules! causes {
+    ($($variant:ident, $name:literal, $status:literal, $title:literal;)*) => {
+        /// Every reason for which a node refuses a request.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Cause {
+            $(#[doc = $title] $variant,)*
+        }
+
+        impl Cause {
+            /// All of them.
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            /// Its stable `type`, its HTTP status and its title.
+            pub fn describe(self) -> (&'static str, u16, &'static str) {
+                match self {
+                    $(Self::$variant => (concat!("urn:stepwise:", $name), $status, $title),)*
+                }
+            }
+        }
+    };
+}
+
+causes! {
+    Malformed, "malformed", 400, "The request is malformed";
+    BadSignature, "bad-signature", 400, "The signature does not hold";
+    BadCall, "bad-call", 400, "The runtime refuses the call";
+    BadQuery, "bad-query", 400, "The runtime refuses the query";
+    BadMessage, "bad-message", 400, "The governance message is invalid";
+    Expired, "expired", 400, "The expiry height has passed";
+    ExpiryTooFar, "expiry-too-far", 400, "The expiry height is too far ahead";
+    NotMember, "not-member", 403, "The signer is not a member";
+    NotFound, "not-found", 404, "There is nothing at this address";
+    WrongMethod, "wrong-method", 405, "The route does not take this method";
+    SlowRequest, "slow-request", 408, "The request's body came too slowly";
+    Superseded, "superseded", 409, "The chain has moved past this governance message";
+    Pruned, "pruned", 410, "This node does not hold the block";
+    TooLarge, "too-large", 413, "The request is past a size limit";
+    PoolFull, "pool-full", 429, "The pool is full";
+    Busy, "busy", 429, "The node has too many requests of this kind";
+    NotYet, "not-yet", 503, "The node has not reached the height that this needs";
+    Parked, "parked", 503, "The item waits for a repair of its conversion";
+    Syncing, "syncing", 503, "The node is catching up";
+    Stale, "stale", 503, "The node has not seen a recent block";
+    Halted, "halted", 503, "The node has stopped for safety";
+}
+
+/// An error, as RFC 9457 describes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// Names the cause. Clients branch on this, never on the text.
+    #[serde(rename = "type")]
+    pub kind: String,
+    /// The cause in words.
+    pub title: String,
+    /// The HTTP status.
+    pub status: u16,
+    /// What was wrong with this request.
+    pub detail: String,
+    /// Seconds to wait before trying again. Present exactly when the refusal is retryable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after: Option<u64>,
+    /// The node's own condition, when `/v1/status` is refused because of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub node: Option<Box<NodeStatus>>,
+}
+
+impl Problem {
+    /// A problem with this cause. A long detail is cut, since it may quote the request.
+    pub fn new(cause: Cause, detail: impl fmt::Display) -> Self {
+        let (kind, status, title) = cause.describe();
+        let mut detail = detail.to_string();
+        detail.truncate(detail.floor_char_boundary(500));
+        let retry_after = matches!(status, 429 | 503).then_some(1);
+        Self { kind: kind.to_owned(), title: title.to_owned(), status, detail, retry_after, node: None }
+    }
+
+    /// Whether it has this cause.
+    pub fn is(&self, cause: Cause) -> bool {
+        self.kind == cause.describe().0
+    }
+
+    /// Whether the same request may work later, or on another node.
+    pub fn is_retryable(&self) -> bool {
+        self.retry_after.is_some()
+    }
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.title, self.detail)
+    }
+}
+
+impl std::error::Error for Problem {}

@@ -1,0 +1,125 @@
+//! Answers about the chain's head and the node itself.
+
+use super::PendingUpgrade;
+use crate::{Hash, Height, Layout, Progress, PublicKey, governance::Ceiling};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The answer of `GET /v1/status`. Only a node that is up to date gives it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The id that signatures cover.
+    pub chain_id: Hash,
+    /// The latest finalized block.
+    pub height: Height,
+    /// Its stamp, in Unix milliseconds.
+    pub time_ms: u64,
+    /// The root of all state.
+    pub state_root: Hash,
+    /// The root of the accounts.
+    pub ledger_root: Hash,
+    /// The runtime that ran the block.
+    pub code_hash: Hash,
+    /// The layout that the runtime stores.
+    pub layout: Layout,
+    /// The least time between two blocks.
+    pub block_time_ms: u64,
+    /// The wall time that a validator may spend on one block.
+    pub budget_ms: u64,
+    /// What this node spent on the latest block.
+    pub work: Option<Work>,
+    /// The latest migration.
+    pub migration: Migration,
+    /// The authorized upgrade that is not enacted yet.
+    pub upgrade: Option<PendingUpgrade>,
+    /// This node.
+    pub node: NodeStatus,
+}
+
+/// The progress of the latest migration.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Migration {
+    /// The phase and the counters.
+    #[serde(flatten)]
+    pub progress: Progress,
+    /// The block that opened it.
+    pub enactment_height: Option<Height>,
+    /// The first block after which no old item was stored.
+    pub finish_height: Option<Height>,
+    /// Where the sweep goes on, while it has items to reach.
+    pub cursor: Option<String>,
+    /// The most that a block may sweep, while the migration is open.
+    pub ceiling: Option<Ceiling>,
+    /// Why the sweep is paused.
+    pub paused_because: Option<String>,
+    /// The pace of the last few blocks, while the sweep runs.
+    pub items_per_block: Option<u64>,
+    /// A projection from that pace. Null if the sweep is not advancing.
+    pub seconds_left: Option<u64>,
+}
+
+/// Whether a node answers clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Condition {
+    /// It is up to date.
+    Serving,
+    /// It is catching up.
+    Syncing,
+    /// It has not seen a recent block.
+    Stale,
+    /// It has stopped for safety, and needs an operator.
+    Halted,
+}
+
+/// The answer of `GET /v1/node`, which a node gives in every condition. It holds no ledger state.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    /// The program's version.
+    pub version: String,
+    /// Whether it answers clients.
+    pub condition: Condition,
+    /// Why it does not.
+    pub reason: Option<String>,
+    /// A validator's identity. Null for a follower.
+    pub identity: Option<PublicKey>,
+    /// Whether it signs votes now.
+    pub voting: bool,
+    /// The last block on its disk, which may be old.
+    pub applied_height: Height,
+    /// The finalized blocks that it has heard of and not applied.
+    pub lag_blocks: u64,
+    /// The time since it last applied a block.
+    pub since_last_block_ms: Option<u64>,
+    /// The blocks that took it longer than the budget since it started, apart from catching up.
+    pub over_budget_blocks: u64,
+    /// The peers that it hears from.
+    pub peers: usize,
+    /// The transactions in its pool.
+    pub pool_transactions: usize,
+    /// The most memory that the process has held, where the system tells.
+    pub peak_rss_bytes: Option<u64>,
+    /// The size of its state and history.
+    pub disk_bytes: u64,
+    /// The room left on its disk.
+    pub free_bytes: u64,
+}
+
+/// The wall time that one node spent on one block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Work {
+    /// Converting items.
+    pub sweep_ms: f64,
+    /// Checking signatures.
+    pub signatures_ms: f64,
+    /// Running transactions and computing roots.
+    pub execution_ms: f64,
+    /// Making the block durable.
+    pub commit_ms: f64,
+    /// Everything that counts against the budget.
+    pub total_ms: f64,
+    /// The node proposed the block.
+    pub led: bool,
+    /// The node ran the block while it was behind.
+    pub catching_up: bool,
+}

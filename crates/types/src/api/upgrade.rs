@@ -1,0 +1,155 @@
+//! Answers about governance, upgrades and parked items.
+
+use super::Migration;
+use crate::{
+    Hash, Height, Layout, PublicKey,
+    governance::{Decision, Motion, Upgrade},
+};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use utoipa::ToSchema;
+
+/// The answer of `GET /v1/upgrade`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Governance {
+    /// The chain.
+    pub chain_id: Hash,
+    /// The finalized block whose state this is.
+    pub height: Height,
+    /// The runtime in force.
+    pub code_hash: Hash,
+    /// The layout that it stores.
+    pub layout: Layout,
+    /// The limit on a block's weight.
+    pub block_weight: u64,
+    /// The least number of blocks from a decision to its upgrade. It is shorter while a migration is open.
+    pub notice_blocks: u64,
+    /// The sequence number that the next motion must carry.
+    pub sequence: u64,
+    /// The keys that govern.
+    pub operators: Vec<PublicKey>,
+    /// The approvals that decide a motion.
+    pub threshold: usize,
+    /// Motions with some approvals, but too few.
+    pub motions: Vec<OpenMotion>,
+    /// The authorized upgrade that is not enacted yet.
+    pub pending: Option<PendingUpgrade>,
+    /// What became of the last authorization that is no longer pending.
+    pub ended: Option<EndedUpgrade>,
+    /// The latest migration.
+    pub migration: Migration,
+    /// The latest decisions, newest first. `GET /v1/decisions/SEQUENCE` has them all.
+    pub decisions: Vec<Decision>,
+}
+
+/// A motion that waits for more approvals.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OpenMotion {
+    /// What its approvals sign.
+    pub hash: Hash,
+    /// The motion.
+    pub motion: Motion,
+    /// Who has approved it.
+    pub approved_by: Vec<PublicKey>,
+}
+
+/// How far an authorized upgrade has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stage {
+    /// It waits for its code.
+    Authorized,
+    /// It waits for a quorum of validators to report ready.
+    CodeStored,
+    /// A quorum is ready. It can still be cancelled.
+    Ready,
+    /// It will be enacted at its height.
+    LockedIn,
+}
+
+/// An authorized upgrade that is not enacted yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PendingUpgrade {
+    /// The sequence number of the motion that authorized it.
+    pub sequence: u64,
+    /// What the operators approved.
+    pub terms: Upgrade,
+    /// How far it has come.
+    pub stage: Stage,
+    /// The block at which it is locked in, or lapses.
+    pub lock_height: Height,
+    /// The validators that are ready.
+    pub ready: usize,
+    /// The validators that must be.
+    pub needed: usize,
+    /// Every validator's report.
+    pub validators: Vec<ValidatorReadiness>,
+}
+
+/// How an authorization ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Ending {
+    /// The code took over.
+    Enacted,
+    /// The operators withdrew it.
+    Cancelled,
+    /// Its deadline passed, and the old code went on.
+    Lapsed,
+}
+
+/// An authorization that is no longer pending.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EndedUpgrade {
+    /// How it ended.
+    pub ending: Ending,
+    /// The block in which it did.
+    pub height: Height,
+    /// Why it lapsed.
+    pub reason: Option<String>,
+    /// How it stood then.
+    pub upgrade: PendingUpgrade,
+}
+
+impl fmt::Display for EndedUpgrade {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verb = match self.ending {
+            Ending::Enacted => "was enacted",
+            Ending::Cancelled => "was cancelled",
+            Ending::Lapsed => "lapsed",
+        };
+        write!(f, "the upgrade to {} {verb} at height {}", self.upgrade.terms.code_hash, self.height)?;
+        self.reason.iter().try_for_each(|reason| write!(f, ": {reason}"))
+    }
+}
+
+/// What one validator has said about the pending upgrade.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ValidatorReadiness {
+    /// The validator.
+    pub identity: PublicKey,
+    /// Whether it has reported ready.
+    pub ready: bool,
+    /// Why it is not ready. Null if it is, or if it has not reported.
+    pub obstacle: Option<String>,
+}
+
+/// The answer of `GET /v1/parked`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ParkedItems {
+    /// The finalized block whose state this is.
+    pub height: Height,
+    /// The items whose conversion failed.
+    pub items: Vec<ParkedItem>,
+}
+
+/// An item that stays intact in the old layout until a repair converts it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ParkedItem {
+    /// The account's id.
+    pub account: String,
+    /// The entry's sub-key in hex, or null for the account's header.
+    pub entry: Option<String>,
+    /// Why its conversion failed.
+    pub reason: String,
+}
