@@ -1,6 +1,6 @@
 //! Prepares for an authorized upgrade, and tells the chain whether this validator is ready.
 
-use crate::{MIN_FREE_BYTES, Node, pool::aside};
+use crate::{MIN_FREE_BYTES, Node};
 use std::convert::Infallible;
 use stepwise_engine::{Pending, State};
 use stepwise_state::Range;
@@ -23,8 +23,8 @@ impl Node {
             };
             if tried.as_ref().is_none_or(|(sequence, _)| *sequence != pending.sequence) {
                 let state = state.clone();
-                let trial =
-                    self.blocking(move |node| aside(|| state.trial()).map_err(|fault| node.fault(fault)));
+                let trial = self
+                    .blocking(move |node| in_background(|| state.trial()).map_err(|fault| node.fault(fault)));
                 let Ok(obstacle) = trial.await else { continue };
                 tracing::info!(code = %pending.upgrade.code_hash, ?obstacle, "tried the authorized code");
                 tried = Some((pending.sequence, obstacle));
@@ -47,4 +47,17 @@ impl Node {
         (self.free_bytes() < needed)
             .then(|| format!("its disk has less than the {} MiB free that it needs", needed >> 20))
     }
+}
+
+/// Runs `work` on a thread that gives way to blocks. Compiling takes a large part of a short budget.
+fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(|| {
+            // On Linux this lowers one thread. If it is refused, the work only competes as an equal.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(5);
+            work()
+        });
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
 }

@@ -57,7 +57,7 @@ impl Door {
 
 /// Runs parallel work on a second set of threads. On the first it would queue behind a sweep step, or
 /// be run from inside one.
-pub fn aside<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+fn aside<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     static THREADS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
         let builder = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
         builder.thread_name(|index| format!("aside-{index}")).build().expect("threads can be started")

@@ -7,7 +7,7 @@ mod outcomes;
 mod queue;
 mod shares;
 
-pub use door::{Door, aside};
+pub use door::Door;
 pub use forwarded::Forwarded;
 pub use messages::{MESSAGE_BATCH, Messages};
 pub use outcomes::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes};
