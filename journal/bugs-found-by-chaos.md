@@ -43,6 +43,7 @@ lost, and we left it that strict. A pool on disk would save them, at the price o
 |---|---|---|
 | A node that served from a restored disk at once broke no first promise | The load's watcher waits a second for its block, and the node caught up inside that second | `chaos` asks a returning node every 25 ms, and compares with what it had shown |
 | A node paused in block 41 was blamed for 4.9 s on block 40 | Another node had shown block 40 while this one was still committing it | An absence starts at the latest final block |
+| After `kill-all`, a first block that was slow on every node would have passed | Every node counted as away, so the excuse covered a bug like the first above | A block is excused on at most f nodes |
 | Faults aimed at H landed one block late | Their random delay ran from when the tip was seen, and a late block is followed by an early one | It runs from the stamp |
 
 ## Landing every fault before the finish

@@ -27,7 +27,7 @@ pub struct Report {
     pub budget_ms: u64,
     /// Blocks on which some node passed the budget.
     pub over_budget_blocks: u64,
-    /// Those of them on which every such node was stopped or behind through an injected fault.
+    /// Those of them on which at most f nodes were slow, each stopped or behind through an injected fault.
     pub over_budget_explained: u64,
     /// From a transaction's scheduled send until a node showed its block as final.
     pub finality_ms: Finality,

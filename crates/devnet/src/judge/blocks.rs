@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use stepwise_types::{
     Header, Height, Phase, Progress,
     governance::{Action, Decision, Upgrade},
+    quorum,
 };
 
 /// What the nodes showed, by height.
@@ -167,7 +168,8 @@ impl Blocks {
         last_word == Some(true)
     }
 
-    /// Every block over the budget is counted. It fails the run unless each slow node was away.
+    /// Every block over the budget is counted. It fails the run unless each slow node was away, and
+    /// a quorum could do without them.
     fn check_budget(&self, height: Height, work_ms: &[Option<f64>], report: &mut Report) {
         let is_away = |node| self.away.iter().any(|(away, blocks)| *away == node && blocks.contains(&height));
         let timed = work_ms.iter().enumerate().filter_map(|(node, ms)| Some((node, (*ms)?)));
@@ -176,7 +178,9 @@ impl Blocks {
         }
         let slow: Vec<_> = timed.filter(|(_, ms)| *ms > report.budget_ms as f64).collect();
         report.over_budget_blocks += u64::from(!slow.is_empty());
-        match slow.iter().filter(|(node, _)| !is_away(*node)).max_by(|a, b| a.1.total_cmp(&b.1)) {
+        let are_few = slow.len() <= (work_ms.len().saturating_sub(quorum(work_ms.len()))).max(1);
+        match slow.iter().filter(|(node, _)| !(are_few && is_away(*node))).max_by(|a, b| a.1.total_cmp(&b.1))
+        {
             Some((node, ms)) => {
                 report.fail(Check::Budget, format!("node {node} spent {ms:.0} ms on block {height}"))
             }

@@ -381,6 +381,25 @@ fn a_slow_block_or_a_wrong_answer_breaks_the_fourth_promise() {
 }
 
 #[test]
+fn no_fault_explains_a_block_that_is_slow_on_every_node() {
+    let report = judge(
+        |run| run.extra.extend((0..4).map(|node| Event::Away { node, first: 2, last: 3 })),
+        |events| {
+            for event in events {
+                if let Event::Block {
+                    height: 3, answer: Answer::Given(Shown::Final { work_ms, .. }), ..
+                } = event
+                {
+                    *work_ms = Some(5000.0);
+                }
+            }
+        },
+    );
+    assert_eq!((report.over_budget_blocks, report.over_budget_explained), (1, 0));
+    caught(report, Check::Budget, "spent 5000 ms on block 3");
+}
+
+#[test]
 fn a_fault_explains_a_slow_block_only_on_its_own_node_and_in_its_own_blocks() {
     let slow_while_away = |node, first, last| {
         judge(
