@@ -24,4 +24,5 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [upgrade-day.md](upgrade-day.md) | Staging an upgrade on real processes, with timed scenarios |
 | [bugs-found-by-simulation.md](bugs-found-by-simulation.md) | Simulating whole clusters from a seed |
 | [bugs-found-by-chaos.md](bugs-found-by-chaos.md) | Injecting faults into real processes |
+| [wide-area-faults.md](wide-area-faults.md) | Injecting faults on separate machines in four regions |
 | [review-findings.md](review-findings.md) | A model's reading of code that it had not written |
