@@ -16,6 +16,7 @@ mod life;
 mod node;
 pub mod pace;
 mod pool;
+mod priority;
 mod readiness;
 
 pub use condition::Failure;
@@ -23,3 +24,4 @@ pub use gossip::Upstream;
 pub use health::{Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work};
 pub use life::{MIN_FREE_BYTES, Role, Validator, WipeVotes, recorded_differences};
 pub use node::{Node, Storage};
+pub use priority::give_way_to_blocks;

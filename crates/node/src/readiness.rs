@@ -1,6 +1,6 @@
 //! Prepares for an authorized upgrade, and tells the chain whether this validator is ready.
 
-use crate::{MIN_FREE_BYTES, Node};
+use crate::{MIN_FREE_BYTES, Node, priority::in_background};
 use std::convert::Infallible;
 use stepwise_engine::{Pending, State};
 use stepwise_state::Range;
@@ -47,17 +47,4 @@ impl Node {
         (self.free_bytes() < needed)
             .then(|| format!("its disk has less than the {} MiB free that it needs", needed >> 20))
     }
-}
-
-/// Runs `work` on a thread that gives way to blocks. Compiling takes a large part of a short budget.
-fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    std::thread::scope(|scope| {
-        let thread = scope.spawn(|| {
-            // On Linux this lowers one thread. If it is refused, the work only competes as an equal.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::process::nice(5);
-            work()
-        });
-        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    })
 }

@@ -6,6 +6,7 @@ use anyhow::Context;
 use serde_json::json;
 use std::{
     io::{self, IsTerminal},
+    mem::ManuallyDrop,
     path::Path,
     process,
     sync::Arc,
@@ -13,9 +14,10 @@ use std::{
 };
 use stepwise_client::Client;
 use stepwise_consensus::{Host, HostConfig, Network};
-use stepwise_node::{Node, Role, Upstream, Validator, home::Home};
+use stepwise_node::{Node, Role, Upstream, Validator, give_way_to_blocks, home::Home};
 use tokio::{
     net::TcpListener,
+    runtime,
     signal::unix::{SignalKind, signal},
     sync::oneshot,
 };
@@ -39,14 +41,26 @@ pub fn run(dir: &Path, stop_with_stdin: bool, output: Output) -> anyhow::Result<
     restart::on_panic(&home);
 
     let threads = rayon::current_num_threads().min(ASYNC_THREADS);
+    // Clients have threads of their own, so that a flood of requests delays no block or vote.
+    let api_threads = runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name("api")
+        .on_thread_start(give_way_to_blocks)
+        .enable_all()
+        .build()?;
+    // Dropping it would wait for requests under way, and the process is about to end anyway.
+    let api_threads = ManuallyDrop::new(api_threads);
     Host::run(HostConfig { directory: home.consensus_dir(), threads }, async |host| {
         let node = Node::new(host.clone(), home.genesis().clone(), home.identity(), home.storage()?);
         let api = home.config().api;
-        let listener = TcpListener::bind(api).await.with_context(|| format!("cannot listen on {api}"))?;
+        let listener = api_threads
+            .spawn(TcpListener::bind(api))
+            .await?
+            .with_context(|| format!("cannot listen on {api}"))?;
         let stopped = stop_requested(stop_with_stdin)?;
         let role = role(&host, &home).await?;
         tracing::info!(%api, chain = %node.chain_id(), "started");
-        let server = tokio::spawn(stepwise_server::serve(node.clone(), listener));
+        let server = api_threads.spawn(stepwise_server::serve(node.clone(), listener));
         let runner = tokio::spawn({
             let node = node.clone();
             async move { node.run(role).await }
