@@ -3,7 +3,8 @@
 use crate::{
     Answer, Books, Question, Record, Said,
     books::PAGE,
-    founding::{GIANT, MARKED, MARKED_HOLD, account_id},
+    founding::{GIANT, MARKED_HOLD, account_id},
+    modules::MARK,
 };
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
@@ -56,5 +57,7 @@ fn touches_mark(books: &Books, question: &Question) -> bool {
             holds.range(after + 1..).take(PAGE + 1).any(|(&hold, _)| hold == MARKED_HOLD)
         }
     };
-    *account == account_id(MARKED) || *account == account_id(GIANT) && names_marked_hold
+    // Releasing the marked hold into an empty balance marks the giant's header too.
+    let has_marked_header = books.0.get(account).is_some_and(|account| account.balance == MARK);
+    has_marked_header || *account == account_id(GIANT) && names_marked_hold
 }
