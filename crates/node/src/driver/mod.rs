@@ -117,7 +117,13 @@ impl Node {
                 .await;
             match found {
                 Some((0, state)) => return Some(state),
-                Some((index, _)) => drop(self.execute(missing[index - 1].clone()).await.ok()?),
+                Some((index, _)) => match self.execute(missing[index - 1].clone()).await {
+                    Ok(_) => {}
+                    // A commit has dropped the state that was found. Giving up would leave the view
+                    // without this node's verdict for ever.
+                    Err(NoResult::Unknown) if !self.is_halted() => {}
+                    Err(_) => return None,
+                },
                 None if missing.last().is_some_and(|oldest| Some(oldest.header.height) <= committed) => {
                     return None;
                 }
