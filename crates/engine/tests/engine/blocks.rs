@@ -62,7 +62,7 @@ fn an_id_runs_once_within_a_block_across_blocks_and_after_a_restart() {
     chain.restart();
     assert!(refusal(&chain, &holding(&chain, vec![transaction.clone()])).contains("run already"));
     chain.block(0, &[]);
-    assert!(refusal(&chain, &holding(&chain, vec![transaction])).contains("expired"));
+    assert!(refusal(&chain, &holding(&chain, vec![transaction])).contains("past its expiry"));
     assert_eq!(chain.balance("a1"), 1007);
 }
 
