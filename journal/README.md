@@ -21,6 +21,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 
 | File | Findings of |
 |---|---|
+| [first-version.md](first-version.md) | Timing the first version, which later ones are measured against |
 | [upgrade-day.md](upgrade-day.md) | Staging an upgrade on real processes, with timed scenarios |
 | [bugs-found-by-simulation.md](bugs-found-by-simulation.md) | Simulating whole clusters from a seed |
 | [bugs-found-by-chaos.md](bugs-found-by-chaos.md) | Injecting faults into real processes |

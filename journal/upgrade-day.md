@@ -83,8 +83,8 @@ We did not multiply the times by a fitted constant. It would be right for one ma
 ## What remains
 
 - A follower's execution took two to three times the leader's when clients were busy on the same core. Running blocks on threads of
-  higher priority than the API's should cure that, and would make rehearsals closer. We have not built it: part of a block runs on
-  the shared blocking pool.
+  higher priority than the API's should cure that, and would make rehearsals closer. [first-version.md](first-version.md) has
+  what that gained once it was built.
 - A rehearsal serves no clients, and has no slower peer. It errs on the short side, and most where traffic takes much of the budget.
 - A conversion that scrambles an owner passes the holdings check, and a repair never sees an item that converted. Only the rehearsal
   catches it.
