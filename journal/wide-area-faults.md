@@ -54,3 +54,27 @@ Finality returned 6.1 s after the power did, and 3.6 s after the split healed. T
 - No machine was free to replace one, and the script went on regardless: it deleted a running validator's home. That node
   halted, started again, fetched the state and voted 29 s later, with no wrong answer. The planned fault was then done by
   killing a node and emptying its disk.
+
+## The second run
+
+56 validators at commit `81a1a49`, with the same faults for the same times. The docs page has its figures. Each fault now began
+only once the last one's backlog had cleared, and the region's refused writes fell from 761,503 to 28,291.
+
+| From the first run | In the second |
+|---|---|
+| The full disk's log | Fixed: one `halted: its disk is full` line, and no backtrace |
+| `"voting": true` while stale | The same |
+| One block 4.8 s late | Not seen. The longest delay with 18 dead was 1.7 s. The order of turns differs, so this is no sign of a fix |
+| The pause failed `load` | Not seen: no node was frozen inside a block, by chance |
+| The slow backlog | Worse |
+
+### The slow restart
+
+After the power loss, blocks 42 to 49 carried 1,391, 6,104, 6,221, 6,215, 7,630, 20,734, 23,727 and 23,386 transactions. Pools
+were full, and the median node spent 318 to 400 ms of its 2,000 on blocks 43 to 46. So the backlog grew for half a minute after
+finality had returned, and cleared at block 60.
+
+Block 42 was small and ran on cold caches: about 130 µs a transaction, against 12 µs before. The pace's estimate fills all five
+of its slots with its first sample, and caps a block by the second highest. That sample therefore rules until four more have
+come, which matches blocks 43 to 46. In the first run, the first block after the restart happened to hold 19,500
+transactions, so the cold start was spread thinner. This cause comes from reading the code: no change was tried in these runs.
