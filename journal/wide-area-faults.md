@@ -78,3 +78,9 @@ Block 42 was small and ran on cold caches: about 130 µs a transaction, against 
 of its slots with its first sample, and caps a block by the second highest. That sample therefore rules until four more have
 come, which matches blocks 43 to 46. In the first run, the first block after the restart happened to hold 19,500
 transactions, so the cold start was spread thinner. This cause comes from reading the code: no change was tried in these runs.
+
+## The third run
+
+A short one at commit `94e7bdf`, with f killed and a power loss. It showed the slow restart again: blocks of 2, 8, 7, 8, 9, 14,
+13, 17, 19 and 21 thousand transactions. The climb went on well after the fourth block, so the first sample is only part of the
+cause. Caches that warm slowly, and the limit on growth over recent blocks, may be the rest.
