@@ -12,7 +12,7 @@ bug should also have a test that sets it up on purpose.
 | 15457 and 19239 of 12,000, at 730903c and 81a1a49 | The chain stops for good, with one validator a view behind | It was running a proposal's ancestors when a commit dropped the state that it had found. It took that for "no result", and never gave a verdict | It looks again. `sim/tests/quick.rs` replays both seeds, which a later change may move off the race |
 
 Seed 12269 failed too, but the checker was wrong. Traffic had released the marked hold into an empty balance before H, so the
-giant's own header was rightly parked. The checker now goes by the balance, and no longer by one account's name.
+giant's own header was rightly parked. The checker now goes by the balance at H-1, and no longer by one account's name.
 
 Seed 38 was traced. The other three ended with the same symptom.
 

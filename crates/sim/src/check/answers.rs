@@ -35,7 +35,9 @@ fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()>
             ensure!(given.as_ref() == Some(&right), "the books say {right}, against {answer:?}");
         }
         Said::Parked(question, asked_at) => {
-            let is_marked = |books| touches_mark(books, question);
+            let enactment = record.chain.iter().position(|entry| entry.block.header.migration.total > 0);
+            let before = enactment.and_then(|blocks_before| books.get(blocks_before));
+            let is_marked = |books| before.is_some_and(|before| touches_mark(before, books, question));
             let may_refuse = record.scenario.faulty_runtime.is_some()
                 && books.iter().skip(*asked_at as usize).any(is_marked);
             ensure!(may_refuse, "a read was refused without cause: {answer:?}");
@@ -45,7 +47,8 @@ fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()>
     Ok(())
 }
 
-fn touches_mark(books: &Books, question: &Question) -> bool {
+/// `before` has the books at H-1.
+fn touches_mark(before: &Books, books: &Books, question: &Question) -> bool {
     let (Question::Account { account } | Question::Hold { account, .. } | Question::Holds { account, .. }) =
         question;
     let names_marked_hold = match *question {
@@ -58,6 +61,7 @@ fn touches_mark(books: &Books, question: &Question) -> bool {
         }
     };
     // Releasing the marked hold into an empty balance marks the giant's header too.
-    let has_marked_header = books.0.get(account).is_some_and(|account| account.balance == MARK);
+    let is_marked = |books: &Books| books.0.get(account).is_some_and(|account| account.balance == MARK);
+    let has_marked_header = is_marked(before) && is_marked(books);
     has_marked_header || *account == account_id(GIANT) && names_marked_hold
 }
