@@ -18,13 +18,21 @@ const PARALLEL_CHANGES: usize = 128;
 impl Tree {
     /// A fork with `changes` made. Their keys must be sorted and distinct.
     pub fn apply(&self, range: Range, changes: Vec<Change>) -> Result<Self> {
+        self.apply_by(Trie::hot(range), changes)
+    }
+
+    /// The same as [`Self::apply`], for items that no block is likely to touch soon.
+    pub fn apply_bulk(&self, range: Range, changes: Vec<Change>) -> Result<Self> {
+        self.apply_by(Trie::cold(range), changes)
+    }
+
+    fn apply_by(&self, trie: Trie, changes: Vec<Change>) -> Result<Self> {
         let mut previous: &[u8] = &[];
         for (key, value) in &changes {
             check_item(previous, key, value.as_deref().unwrap_or_default())?;
             previous = key;
         }
-        let trie = Trie::hot(range);
-        let mut pieces = Vec::new();
+        let (range, mut pieces) = (trie.range, Vec::new());
         trie.edit(self.top(range).as_slice(), &changes, &mut Batch::default(), &mut pieces)?;
         Ok(self.with_top(range, trie.join(&pieces)?))
     }

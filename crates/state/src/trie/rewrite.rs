@@ -52,6 +52,8 @@ pub enum Verdict<N> {
     Replace,
     /// It stays as it is, and is reported.
     Flag(N),
+    /// Its value becomes what was written to `out`, and it is reported.
+    ReplaceAndFlag(N),
 }
 
 /// An item is visited if the weight and the count of those visited before it are both below these.
@@ -267,15 +269,14 @@ impl<R: Rewriter> Worker<'_, R> {
                 let (weight, verdict) = self.rewriter.item(key, value, &mut self.out)?;
                 part.weight = part.weight.saturating_add(weight);
                 part.visited += 1;
-                match verdict {
-                    Verdict::Keep => {}
-                    Verdict::Flag(note) => part.flagged.push((key.to_vec(), note)),
-                    Verdict::Replace => {
-                        check_item(&[], key, &self.out)?;
-                        part.replaced += 1;
-                        part.bytes += (key.len() + self.out.len()) as u64;
-                        value = &self.out;
-                    }
+                if let Verdict::Replace | Verdict::ReplaceAndFlag(_) = verdict {
+                    check_item(&[], key, &self.out)?;
+                    part.replaced += 1;
+                    part.bytes += (key.len() + self.out.len()) as u64;
+                    value = &self.out;
+                }
+                if let Verdict::Flag(note) | Verdict::ReplaceAndFlag(note) = verdict {
+                    part.flagged.push((key.to_vec(), note));
                 }
             }
             self.batch.push(key, value);

@@ -2,7 +2,7 @@
 
 use super::{Trie, link::Link};
 use crate::{
-    Result,
+    MAX_KEY_BYTES, Range, Result, Tree,
     format::{Prefix, page::Batch},
 };
 
@@ -12,6 +12,17 @@ pub struct Graft {
     pub prefix: Prefix,
     /// The new items, all of them under the prefix.
     pub subtree: Option<Link>,
+}
+
+impl Tree {
+    /// A fork without the items whose keys start with `prefix`. It reads only the path to them.
+    pub fn without(&self, range: Range, prefix: &[u8]) -> Result<Self> {
+        if prefix.len() > MAX_KEY_BYTES {
+            return Ok(self.clone());
+        }
+        let graft = Graft { prefix: Prefix::of_bytes(prefix), subtree: None };
+        Ok(self.with_top(range, Trie::cold(range).splice(self.top(range).as_slice(), &[graft])?))
+    }
 }
 
 impl Trie {

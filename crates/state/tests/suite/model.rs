@@ -82,7 +82,14 @@ impl Version {
                 None => items[range as usize].remove(&key),
             };
         }
-        Self { tree: self.tree.apply(range, changes).unwrap(), items }
+        let apply = if changes.len().is_multiple_of(3) { Tree::apply_bulk } else { Tree::apply };
+        Self { tree: apply(&self.tree, range, changes).unwrap(), items }
+    }
+
+    pub fn without(&self, range: Range, prefix: &[u8]) -> Self {
+        let mut items = self.items.clone();
+        items[range as usize].retain(|key, _| !key.starts_with(prefix));
+        Self { tree: self.tree.without(range, prefix).unwrap(), items }
     }
 
     /// Inserts, replaces and deletes. Now and then nearly everything goes, so that pages merge.
@@ -115,13 +122,12 @@ impl Version {
             let mut out = Vec::new();
             let (cost, verdict) = { resize }.item(key, value, &mut out).unwrap();
             (weight, visited) = (weight + cost, visited + 1);
-            match verdict {
-                Verdict::Keep => {}
-                Verdict::Replace => {
-                    (replaced, bytes) = (replaced + 1, bytes + (key.len() + out.len()) as u64);
-                    *value = out;
-                }
-                Verdict::Flag(note) => flagged.push((key.clone(), note)),
+            if let Verdict::Replace | Verdict::ReplaceAndFlag(_) = verdict {
+                (replaced, bytes) = (replaced + 1, bytes + (key.len() + out.len()) as u64);
+                *value = out;
+            }
+            if let Verdict::Flag(note) | Verdict::ReplaceAndFlag(note) = verdict {
+                flagged.push((key.clone(), note));
             }
         }
         assert_eq!((result.weight, result.visited, result.replaced), (weight, visited, replaced));
@@ -132,7 +138,7 @@ impl Version {
     /// One random edit of any kind.
     pub fn step(&self, random: &mut Random, inserts: usize) -> Self {
         let range = Range::ALL[random.random_range(0..5) % 3];
-        match random.random_range(0..5) {
+        match random.random_range(0..6) {
             0 => {
                 let from = if random.random() { key(random) } else { Vec::new() };
                 let limit =
@@ -140,6 +146,10 @@ impl Version {
                 self.rewrite(range, &from, limit, Resize { percent: random.random_range(0..200) })
             }
             1 => self.tidy(),
+            2 => {
+                let key = key(random);
+                self.without(range, &key[..random.random_range(1..=key.len())])
+            }
             _ => self.churn(random, range, inserts),
         }
     }
@@ -189,9 +199,9 @@ impl Rewriter for Resize {
         let verdict = match (key.len() + value.len()) % 11 {
             0 => Verdict::Keep,
             1 => Verdict::Flag(value.len()),
-            _ => {
+            kind => {
                 out.extend(value.iter().rev().cycle().take(value.len() * self.percent / 100));
-                Verdict::Replace
+                if kind == 2 { Verdict::ReplaceAndFlag(out.len()) } else { Verdict::Replace }
             }
         };
         Ok((value.len() as u64 % 50, verdict))
