@@ -1,0 +1,78 @@
+//! Data that a release stored must open, whole, in every later version.
+//!
+//! `0.1.0.tar.xz` holds a devnet that was killed in mid-migration, its genesis folder, a snapshot with the
+//! rows that it exported, the last status that it gave and the record of its load. Never make it again.
+
+#[allow(dead_code, reason = "shared with the devnet tests")]
+#[path = "../devnet/harness.rs"]
+mod harness;
+
+use harness::{Network, count, run, start};
+use serde_json::Value;
+use std::{collections::BTreeSet, fs, net::TcpListener, path::Path, process::Command, time::Duration};
+use stepwise_types::Phase;
+
+fn unpack(dir: &Path) {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released/0.1.0.tar.xz");
+    assert!(Command::new("tar").arg("xf").arg(archive).current_dir(dir).status().unwrap().success());
+}
+
+/// The devnet's old ports may be taken.
+fn move_to_free_ports(dir: &Path) {
+    let mut files = vec![dir.join("net/devnet.json")];
+    files.extend((0..4).map(|node| dir.join(format!("net/node{node}/config.toml"))));
+    let mut texts: Vec<String> = files.iter().map(|file| fs::read_to_string(file).unwrap()).collect();
+    let old: BTreeSet<String> = texts.concat().split("127.0.0.1:").skip(1).map(|it| it[..5].into()).collect();
+    let mut free = (7000..10_000).filter(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    for port in old {
+        let new = format!("127.0.0.1:{}", free.next().unwrap());
+        texts.iter_mut().for_each(|text| *text = text.replace(&format!("127.0.0.1:{port}"), &new));
+    }
+    files.iter().zip(texts).for_each(|(file, text)| fs::write(file, text).unwrap());
+}
+
+#[test]
+fn a_network_that_was_killed_in_mid_migration_goes_on_to_the_offline_root() {
+    let network = Network::with_genesis(|dir| {
+        unpack(dir);
+        move_to_free_ports(dir);
+    });
+    let last: Value = serde_json::from_slice(&fs::read(network.path().join("status.json")).unwrap()).unwrap();
+    assert_eq!(last["migration"]["phase"], "migrating");
+    for node in 0..4 {
+        network.status_when(node, "its old height", |status| status.height >= count(&last["height"]));
+        let block = network.ask(node, async |it| it.block(count(&last["height"]), Duration::ZERO).await);
+        assert_eq!(block.unwrap().state_root.to_string(), last["state_root"]);
+    }
+    let load = network.load();
+    network.run("devnet pace --dir net");
+    network.status_when(0, "the finish", |status| status.migration.progress.phase == Phase::Finished);
+    load.finish();
+    let audit = network.run(&format!(
+        "verify --snapshot genesis --node {} --chain-id {}",
+        network.api(0),
+        last["chain_id"].as_str().unwrap()
+    ));
+    assert_eq!(audit["offline_root_matches"], true);
+    for node in 0..4 {
+        let log = fs::read_to_string(network.path().join(format!("net/node{node}/node.log"))).unwrap();
+        assert!(!log.contains("halted"), "node {node} could not use its own data:\n{log}");
+    }
+}
+
+#[test]
+fn a_snapshot_exports_the_same_rows_and_a_record_is_still_judged() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    unpack(dir);
+    run(dir, "snapshot status snapshot");
+    let export = Command::new(env!("CARGO_BIN_EXE_stepwise"))
+        .args(["export", "--snapshot", "snapshot"])
+        .current_dir(dir)
+        .output()
+        .unwrap();
+    let rows =
+        |text: &[u8]| -> BTreeSet<String> { str::from_utf8(text).unwrap().lines().map(Into::into).collect() };
+    assert_eq!(rows(&export.stdout), rows(&fs::read(dir.join("rows.jsonl")).unwrap()));
+    assert!(count(&start(dir, "load --judge record.jsonl").wait().sound_report()["writes"]["final"]) > 100);
+}
