@@ -1,0 +1,104 @@
+"""Runs the built program, and a devnet that goes away with its test."""
+
+import json
+import os
+import random
+import socket
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+PROGRAM = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "release/stepwise"
+RUNTIMES = ROOT / "runtimes/dist"
+
+# Only ends a test that hangs. No test depends on how long anything takes.
+HANG_SECONDS = 300
+
+
+def attempt(*arguments, **options):
+    """Runs `stepwise`, and gives the ended process."""
+    command = [PROGRAM, *map(str, arguments)]
+    return subprocess.run(
+        command, capture_output=True, text=True, timeout=HANG_SECONDS, check=False, **options
+    )
+
+
+def stepwise(*arguments, **options):
+    """Runs a command that must succeed, and gives its JSON."""
+    ended = attempt("--json", *arguments, **options)
+    assert ended.returncode == 0, f"stepwise {arguments}\n{ended.stderr}"
+    return json.loads(ended.stdout)
+
+
+def eventually(what, look):
+    """Gives the first true result of `look`."""
+    deadline = time.monotonic() + HANG_SECONDS
+    while not (found := look()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.1)
+    return found
+
+
+def fetch(url):
+    """Gives the body of a successful GET, and otherwise None."""
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with direct.open(url, timeout=30) as answer:
+            return answer.read().decode()
+    except OSError:
+        return None
+
+
+def free_ports(count):
+    """Gives loopback ports below those of devnets and of outgoing connections."""
+    ports = []
+    for port in random.sample(range(2000, 10_000), 8000):
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        ports.append(port)
+        if len(ports) == count:
+            return ports
+    raise AssertionError("too few ports are free")
+
+
+class Devnet:
+    """A network in `folder/net`, founded on `folder/genesis`. Commands run in `folder`."""
+
+    def __init__(self, folder, accounts=2000, block_time="300ms"):
+        self.folder = folder
+        self.run(
+            "genesis", "generate", "--profile=standin", f"--accounts={accounts}", "--seed=7", "--out=genesis"
+        )
+        manifest = self.run("devnet", "up", "--dir=net", "--genesis=genesis", f"--block-time={block_time}")
+        self.apis = [node["api"] for node in manifest["nodes"]]
+        self.homes = [Path(node["home"]) for node in manifest["nodes"]]
+        self.pids = [node["pid"] for node in manifest["nodes"]]
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.run("devnet", "down", "--dir=net")
+
+    def run(self, *arguments):
+        """Runs a command that must succeed. It asks node 0 unless told otherwise."""
+        node = {"STEPWISE_NODE": self.apis[0]} if hasattr(self, "apis") else {}
+        return stepwise(*arguments, cwd=self.folder, env=os.environ | node)
+
+    def status_when(self, what, wanted, node=0):
+        """Waits until a node serves a status that is `wanted`."""
+
+        def look():
+            status = json.loads(fetch(f"{self.apis[node]}/v1/status") or "null")
+            return status and wanted(status) and status
+
+        return eventually(what, look)
+
+    def await_phase(self, phase):
+        return self.status_when(phase, lambda status: status["migration"]["phase"] == phase)
