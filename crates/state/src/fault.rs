@@ -17,6 +17,9 @@ pub enum Fault {
     /// The caller broke a stated rule. Nothing was changed.
     #[error("{0}")]
     Misuse(String),
+    /// The tree comes from a proof, which does not show what was read.
+    #[error("the proof does not show all that was read")]
+    Unproven,
     /// An earlier write failed, so what is on disk is unknown until the store is opened again.
     #[error("the state store takes no more writes after an earlier failure: {0}")]
     Retired(Box<Fault>),

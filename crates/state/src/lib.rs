@@ -36,7 +36,7 @@ pub use bytes::Bytes;
 pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk};
 pub use fault::{Fault, Result};
 pub use format::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root};
-pub use proof::{FalseProof, Proof};
+pub use proof::Proof;
 pub use store::{Store, space::TOLERATED_PERCENT};
 pub use sync::{Chunk, ChunkId, ImportError, Importer, MAX_CHUNK_BYTES};
 pub use tree::Tree;

@@ -142,7 +142,7 @@ impl Store {
                 branch.put(buffer, hash);
                 is_hot.then(|| buffer[start..].into())
             }
-            Node::Stored(_) => unreachable!("only one commit runs at a time"),
+            Node::Stored(_) | Node::Exhibit(_) => unreachable!("only one commit runs at a time"),
         };
         if let Some((record, location)) = record.zip(slot.planned.get()) {
             self.shared.cache.insert(*location, record);
@@ -153,7 +153,7 @@ impl Store {
 /// Adds a node and those under it to `out` if they are still in memory, children first.
 fn list_unwritten(range: Range, slot: &Arc<Slot>, depth: usize, out: &mut Unwritten) {
     let (size, is_page) = match &*slot.node() {
-        Node::Stored(_) => return,
+        Node::Stored(_) | Node::Exhibit(_) => return,
         Node::Page(page) => (page.len(), true),
         Node::Branch(_, branch) if depth < PARALLEL_DEPTH => {
             let lists = Vec::from_iter(branch.slots()).into_par_iter().map(|child| {

@@ -9,6 +9,7 @@ use super::branch::Branch;
 use crate::{
     Result,
     format::Summary,
+    proof::Exhibits,
     store::{
         files::Files,
         record::{Location, Record},
@@ -66,6 +67,8 @@ pub enum Node {
     Branch(Hash, Branch),
     /// Either kind, on disk.
     Stored(Stored),
+    /// Either kind, in a tree that makes or checks a proof.
+    Exhibit(Arc<Exhibits>),
 }
 
 /// A record, and the files that hold it and everything below it.
@@ -138,11 +141,15 @@ impl Link {
         read: impl Fn(&Stored) -> Result<T>,
         unwritten: impl Fn(&Node) -> Option<&T>,
     ) -> Result<T> {
+        let content = |node: &Node| unwritten(node).expect("a subtree's size decides its kind").clone();
         let stored = match &self.place {
             Place::Stored(stored) => return read(stored),
             Place::Shared(slot) => match &*slot.node() {
                 Node::Stored(stored) => stored.clone(),
-                node => return Ok(unwritten(node).expect("a subtree's size decides its kind").clone()),
+                Node::Exhibit(exhibits) => {
+                    return exhibits.node(&self.summary.hash).map(|node| content(&node));
+                }
+                node => return Ok(content(node)),
             },
         };
         read(&stored)
@@ -165,7 +172,7 @@ impl Slot {
     pub fn location(&self) -> Option<Location> {
         match &*self.node() {
             Node::Stored(stored) => Some(stored.location),
-            Node::Page(_) | Node::Branch(..) => None,
+            Node::Page(_) | Node::Branch(..) | Node::Exhibit(_) => None,
         }
     }
 

@@ -148,8 +148,9 @@ fn the_deepest_possible_trie_works() {
     let version = Version::empty(&store)
         .apply(Range::Headers, keys.into_iter().map(|key| (key, Some(vec![0; 2000]))).collect());
     store.commit(&version.tree, b"").unwrap();
-    let proof = version.tree.prove(Range::Headers, &[0; 128]).unwrap();
-    assert!(proof.verify(&version.tree.root(Range::Headers), &[0; 128]).unwrap().is_some());
+    let read = |tree: stepwise_state::Tree| tree.get(Range::Headers, &[0; 128]).unwrap();
+    let (_, proof) = version.tree.prove(read).unwrap();
+    assert!(read(proof.open(version.tree.roots()).unwrap()).is_some());
     version.churn(&mut random(0), Range::Headers, 100).check();
 }
 

@@ -66,10 +66,14 @@ fn roots_chunks_and_proofs_are_pinned() {
 
     let ids = Importer::new(store.empty(), tree.roots()).wanted(3);
     let chunks: Vec<_> = ids.iter().map(|id| tree.chunk(id).unwrap()).collect();
-    let proof = tree.prove(Range::Headers, &Hash::of(&[0; 4]).0).unwrap();
+    let (_, proof) = tree.prove(|view| view.get(Range::Headers, &Hash::of(&[0; 4]).0)).unwrap();
     assert_eq!(
-        Hash::of(&encode(&(ids, chunks, proof))).to_string(),
-        "be2383a3b5d8b35503c54cf18299dcb74da28b0622a93db370c6a3928c43303a"
+        Hash::of(&encode(&(ids, chunks))).to_string(),
+        "dc5e30f463aa46884f1f17d7fb6fac0abdbd7ae2b2d2752c543627e1a777a317"
+    );
+    assert_eq!(
+        Hash::of(&encode(&proof)).to_string(),
+        "4a8deb9a1e534e659c966cc080980ac804f0a796a651a397afcb04fea69d4bf7"
     );
 }
 

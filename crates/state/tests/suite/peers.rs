@@ -140,21 +140,27 @@ proptest! {
         let (_, store) = new_store();
         let version = Version::filled(&store, random, (1 << scale) - 1);
         store.commit(&version.tree, b"").unwrap();
-        let (items, root) = (&version.items[0], version.tree.root(Range::Headers));
-        let truth = |key: &[u8]| items.get(key).map(Vec::as_slice);
+        let (items, roots) = (&version.items[0], version.tree.roots());
+        // A value, the item after it, and the size of a span.
+        let read = |tree: &Tree, key: &[u8]| -> stepwise_state::Result<_> {
+            let next = tree.items(Range::Headers, key).next().transpose()?;
+            Ok((tree.get(Range::Headers, key)?, next, tree.totals_under(Range::Headers, &key[..1])?))
+        };
+        let truth = |key: &[u8]| read(&version.tree, key).unwrap();
         let mut keys: Vec<_> = items.keys().step_by(items.len() / 20 + 1).cloned().collect();
         keys.extend((0..20).map(|_| key(random)));
-        let other_root = version.apply(Range::Headers, vec![(vec![3], Some(vec![3]))]).tree.root(Range::Headers);
+        let other_roots = version.apply(Range::Headers, vec![(vec![3], Some(vec![3]))]).tree.roots();
         for key in &keys {
-            let proof = version.tree.prove(Range::Headers, key).unwrap();
-            assert_eq!(proof.verify(&root, key), Ok(truth(key)));
-            assert!(proof.verify(&other_root, key).is_err());
+            let (found, proof) = version.tree.prove(|view| read(&view, key).unwrap()).unwrap();
+            let shown = proof.clone().open(roots).unwrap();
+            assert_eq!((found, read(&shown, key).unwrap()), (truth(key), truth(key)));
+            assert!(proof.clone().open(other_roots).is_err());
             for other in &keys {
-                assert!(proof.verify(&root, other).ok().is_none_or(|value| value == truth(other)));
+                assert!(read(&shown, other).ok().is_none_or(|found| found == truth(other)));
             }
             for _ in 0..10 {
                 if let Ok(lie) = borsh::from_slice::<Proof>(&damage(random, encode(&proof))) {
-                    assert!(lie == proof || lie.verify(&root, key).is_err());
+                    assert!(lie == proof || lie.open(roots).and_then(|tree| read(&tree, key)).is_err());
                 }
             }
         }
