@@ -34,7 +34,7 @@ pub struct Instance {
     /// Taken only when the instance is dropped.
     machine: Option<Machine>,
     /// The start of the next input, kept to save an allocation.
-    head: Vec<u8>,
+    pub(crate) head: Vec<u8>,
 }
 
 impl Instance {
@@ -137,7 +137,7 @@ impl Instance {
     }
 
     #[inline]
-    fn call_pure<T>(
+    pub(crate) fn call_pure<T>(
         &mut self,
         entry: EntryPoint,
         tail: &[u8],

@@ -7,6 +7,7 @@
 //! A call needs [`limits::NATIVE_STACK_BYTES`] of free stack on its thread.
 
 mod check;
+mod fold;
 pub mod gas;
 mod holdings;
 mod host;
@@ -19,6 +20,7 @@ mod outcome;
 mod runtime;
 
 pub use check::{Manifest, Refusal, check};
+pub use fold::NewEntries;
 pub use holdings::{Holding, decode_holdings};
 pub use instance::{Imported, Instance, Signer};
 pub use ledger::{Abort, Ledger, Place, Writes};

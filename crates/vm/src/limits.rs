@@ -1,6 +1,6 @@
 //! Bounds on a module and on one call. All but the native stack are protocol.
 
-pub use stepwise_abi::{MAX_BODY_BYTES, MAX_KEY_BYTES};
+pub use stepwise_abi::{MAX_BODY_BYTES, MAX_FOLD_ENTRIES, MAX_KEY_BYTES};
 
 const _: () = assert!(stepwise_abi::MAX_ACCOUNT_BYTES == stepwise_types::limits::MAX_ACCOUNT_ID_BYTES);
 

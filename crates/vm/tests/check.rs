@@ -27,8 +27,13 @@ fn edited(from: &str, to: &str) -> Vec<u8> {
 
 #[test]
 fn the_manifest_is_read() {
-    let expected =
-        Manifest { name: "test".into(), layout: 2, converts_from: Some(1), audits_previous: false };
+    let expected = Manifest {
+        name: "test".into(),
+        layout: 2,
+        converts_from: Some(1),
+        audits_previous: false,
+        folds: false,
+    };
     assert_eq!(check(&declaring("")), Ok(expected));
 }
 

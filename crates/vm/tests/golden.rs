@@ -71,8 +71,13 @@ fn the_depth_of_recursion_is_pinned() {
 
 #[test]
 fn the_encodings_are_pinned() {
-    let manifest =
-        stepwise_abi::Manifest { name: "ab", layout: 0x102, converts_from: Some(3), audits_previous: true };
+    let manifest = stepwise_abi::Manifest {
+        name: "ab",
+        layout: 0x102,
+        converts_from: Some(3),
+        audits_previous: true,
+        folds: false,
+    };
     assert_eq!(manifest.encode(), [b"\x01\x03\x02\x01\x03\0ab".as_slice(), &[0; 30]].concat()[..]);
 
     // These modules give back their input: one as its output, and one as a header.

@@ -7,9 +7,11 @@
 
 extern crate alloc;
 
+mod fold;
 mod manifest;
 mod wire;
 
+pub use fold::{Folded, MAX_FOLD_ENTRIES, NewEntry};
 pub use manifest::Manifest;
 pub use wire::{Holding, Imported, Item, Place, Reply, Signer, read_optional, read_short};
 pub use wire::{write_optional, write_short};

@@ -4,6 +4,7 @@ use crate::{MAX_NAME_BYTES, VERSION};
 
 const CONVERTS: u8 = 1;
 const AUDITS_PREVIOUS: u8 = 2;
+const FOLDS: u8 = 4;
 const NAME_OFFSET: usize = 6;
 
 /// The content of a module's manifest section.
@@ -13,10 +14,12 @@ pub struct Manifest<'a> {
     pub name: &'a str,
     /// The layout that the module reads and writes.
     pub layout: u16,
-    /// The layout that its `convert` reads.
+    /// The layout that its conversion reads.
     pub converts_from: Option<u16>,
     /// Whether its `holdings` also reads that older layout.
     pub audits_previous: bool,
+    /// Whether it converts whole accounts, by a fold, and not single items.
+    pub folds: bool,
 }
 
 impl<'a> Manifest<'a> {
@@ -30,7 +33,9 @@ impl<'a> Manifest<'a> {
             Some(layout) => (CONVERTS, layout.to_le_bytes()),
             None => (0, [0; 2]),
         };
-        let flags = converts | if self.audits_previous { AUDITS_PREVIOUS } else { 0 };
+        let flags = converts
+            | if self.audits_previous { AUDITS_PREVIOUS } else { 0 }
+            | if self.folds { FOLDS } else { 0 };
         let layout = self.layout.to_le_bytes();
         let mut bytes = [0; Manifest::BYTES];
         let (fields, name) = bytes.split_at_mut(NAME_OFFSET);
@@ -48,6 +53,7 @@ impl<'a> Manifest<'a> {
             layout: u16::from_le_bytes([fields[2], fields[3]]),
             converts_from: (fields[1] & CONVERTS != 0).then(|| u16::from_le_bytes([fields[4], fields[5]])),
             audits_previous: fields[1] & AUDITS_PREVIOUS != 0,
+            folds: fields[1] & FOLDS != 0,
         };
         (manifest.encode() == bytes).then_some(manifest)
     }

@@ -11,6 +11,8 @@ use core::fmt::{self, Write};
 use core::mem::ManuallyDrop;
 use stepwise_abi::{self as abi, Item, Manifest, Place, Reply};
 
+pub use crate::fold::guest::*;
+
 mod host {
     #[link(wasm_import_module = "stepwise")]
     unsafe extern "C" {
@@ -44,13 +46,11 @@ mod host {
 pub type ManifestBytes = [u8; Manifest::BYTES];
 
 pub const fn manifest<R: Runtime>() -> ManifestBytes {
-    Manifest { name: R::NAME, layout: R::Layout::VERSION, converts_from: None, audits_previous: false }
-        .encode()
+    item_manifest::<R>(None, false)
 }
 
 pub const fn upgrade_manifest<U: Upgrade>() -> ManifestBytes {
-    let (converts_from, audits_previous) = (Some(U::Previous::VERSION), U::AUDITS_PREVIOUS);
-    Manifest { name: U::NAME, layout: U::Layout::VERSION, converts_from, audits_previous }.encode()
+    item_manifest::<U>(Some(U::Previous::VERSION), U::AUDITS_PREVIOUS)
 }
 
 /// Runs an entry point and gives the packed reply.
@@ -114,7 +114,7 @@ pub fn upgrade_holdings<U: Upgrade>(mut input: &[u8]) -> Result<Vec<u8>> {
     }
 }
 
-const MALFORMED: &str = "the host's input is malformed";
+pub(crate) const MALFORMED: &str = "the host's input is malformed";
 
 fn text(bytes: &[u8]) -> Result<&str> {
     Ok(str::from_utf8(bytes).map_err(|_| MALFORMED)?)
@@ -255,4 +255,9 @@ unsafe impl GlobalAlloc for Heap {
             moved
         }
     }
+}
+
+const fn item_manifest<R: Runtime>(converts_from: Option<u16>, audits_previous: bool) -> ManifestBytes {
+    Manifest { name: R::NAME, layout: R::Layout::VERSION, converts_from, audits_previous, folds: false }
+        .encode()
 }

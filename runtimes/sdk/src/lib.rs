@@ -1,8 +1,8 @@
 //! Write a Stepwise runtime in plain Rust.
 //!
 //! Describe the stored records with a [`Layout`] and the rules with a [`Runtime`]. If the layout is
-//! new, add an [`Upgrade`]. [`export_runtime!`] turns them into a module, and `testing` runs them
-//! natively. `docs/runtime.md` has an example.
+//! new, add an [`Upgrade`] or a [`Fold`]. [`export_runtime!`] turns them into a module, and `testing`
+//! runs them natively. `docs/authoring.md` is the guide.
 
 #![cfg_attr(target_arch = "wasm32", no_std)]
 
@@ -10,6 +10,7 @@ extern crate alloc;
 
 mod dispatch;
 mod error;
+mod fold;
 #[doc(hidden)]
 #[cfg(target_arch = "wasm32")]
 pub mod guest;
@@ -20,6 +21,7 @@ pub mod testing;
 mod values;
 
 pub use error::{Error, Result, require};
+pub use fold::{Entries, Fold};
 pub use ledger::Ledger;
 pub use values::{Integer, PublicKey, Text};
 
@@ -169,8 +171,8 @@ impl Places {
     }
 }
 
-/// Makes the crate a module: `export_runtime!(Rules)`, or `export_runtime!(Rules, converts)` if
-/// `Rules` is also an [`Upgrade`]. It does nothing in a native build.
+/// Makes the crate a module: `export_runtime!(Rules)`, with `converts` after `Rules` if that is also an
+/// [`Upgrade`], or `folds` if it is a [`Fold`]. It does nothing in a native build.
 #[macro_export]
 macro_rules! export_runtime {
     ($runtime:ty) => {
@@ -179,14 +181,17 @@ macro_rules! export_runtime {
     ($runtime:ty, converts) => {
         $crate::export_runtime!(@ $runtime, upgrade_manifest, upgrade_holdings, convert);
     };
-    (@ $runtime:ty, $manifest:ident, $holdings:ident $(, $convert:ident)?) => {
+    ($runtime:ty, folds) => {
+        $crate::export_runtime!(@ $runtime, fold_manifest, fold_holdings, fold_begin, fold_step, fold_finish);
+    };
+    (@ $runtime:ty, $manifest:ident, $holdings:ident $(, $convert:ident)*) => {
         #[cfg(target_arch = "wasm32")]
         const _: () = {
             #[used]
             #[unsafe(link_section = "stepwise")]
             static MANIFEST: $crate::guest::ManifestBytes = $crate::guest::$manifest::<$runtime>();
             $crate::export_runtime!(@entries $runtime: prepare = prepare, execute = execute, query = query,
-                import = import, export = export, holdings = $holdings $(, convert = $convert)?);
+                import = import, export = export, holdings = $holdings $(, $convert = $convert)*);
         };
     };
     (@entries $runtime:ty: $($name:ident = $function:ident),*) => {$(

@@ -1,7 +1,7 @@
 //! Runs a runtime natively, on a ledger in memory. It has no gas, and a panic is a panic.
 
 use crate::ledger::Storage;
-use crate::{Layout, Result, Runtime, Signer, Upgrade, dispatch, require};
+use crate::{Fold, Layout, Result, Runtime, Signer, Upgrade, dispatch, fold, require};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Bound;
@@ -62,12 +62,29 @@ impl<R: Runtime> TestLedger<R> {
         let mut upgraded = TestLedger::default();
         for (account, item, old) in self.stored() {
             let new = dispatch::convert::<U>(item, old)?;
-            if totals::<R::Layout>(item, old)? != totals::<U::Layout>(item, &new)? {
-                return Err(format!("the conversion changes holdings in account {account:?}").into());
-            }
+            compare::<R::Layout, U::Layout>(account, &[(item, old)], &[(item, &new)])?;
             upgraded.items.put(Place { account, entry: item.entry }, Some(&new));
         }
         Ok(upgraded)
+    }
+
+    /// A copy of the ledger after the migration to `F`. It fails where a chain would park an account.
+    pub fn fold<F: Fold<Previous = R::Layout>>(&self) -> Result<TestLedger<F>> {
+        let mut folded = TestLedger::default();
+        for items in self.stored().collect::<Vec<_>>().chunk_by(|one, other| one.0 == other.0) {
+            let account = items[0].0;
+            let old: Vec<_> = items.iter().map(|&(_, item, body)| (item, body)).collect();
+            let alone = TestLedger::<F> { items: fold_account::<F>(account, &old)?, runtime: PhantomData };
+            let new: Vec<_> = alone.stored().map(|(_, item, body)| (item, body)).collect();
+            compare::<R::Layout, F::Layout>(account, &old, &new)?;
+            folded.items.0.extend(alone.items.0);
+        }
+        Ok(folded)
+    }
+
+    /// A copy of the ledger after a change of logic only.
+    pub fn switch<N: Runtime<Layout = R::Layout>>(&self) -> TestLedger<N> {
+        TestLedger { items: self.items.clone(), runtime: PhantomData }
     }
 
     fn stored(&self) -> impl Iterator<Item = (&str, Item<'_>, &[u8])> {
@@ -79,14 +96,51 @@ impl<R: Runtime> TestLedger<R> {
     }
 }
 
-/// An item's holdings by asset and bucket.
-fn totals<L: Layout>(item: Item, body: &[u8]) -> Result<BTreeMap<[Vec<u8>; 2], u128>> {
-    let output = dispatch::holdings::<L>(item, body)?;
+/// Folds a header and its entries.
+fn fold_account<F: Fold>(account: &str, old: &[(Item, &[u8])]) -> Result<Items> {
+    let mut items = Items::default();
+    let mut keep = |output: Vec<u8>| -> Result<Vec<u8>> {
+        let abi::Folded { mut entries, state } = abi::Folded::read(&output)?;
+        while let Some(abi::NewEntry { key, body }) = abi::NewEntry::read(&mut entries) {
+            if items.0.insert((account.to_owned(), key.to_vec()), body.to_vec()).is_some() {
+                return Err(format!("two new entries of account {account:?} have the sub-key {key:?}").into());
+            }
+        }
+        Ok(state.to_vec())
+    };
+    let mut accumulator = keep(fold::begin::<F>(old[0].0.settings, old[0].1)?)?;
+    for (item, body) in &old[1..] {
+        accumulator = keep(fold::step::<F>(&accumulator, item.entry.unwrap_or_default(), body)?)?;
+    }
+    let header = keep(fold::finish::<F>(&accumulator)?)?;
+    items.put(Place { account, entry: None }, Some(&header));
+    Ok(items)
+}
+
+/// Fails unless the new items hold what the old ones did.
+fn compare<Old: Layout, New: Layout>(
+    account: &str,
+    old: &[(Item, &[u8])],
+    new: &[(Item, &[u8])],
+) -> Result<()> {
+    let (before, after) = (totals::<Old>(old)?, totals::<New>(new)?);
+    if before == after {
+        return Ok(());
+    }
+    Err(format!("the conversion changes holdings in account {account:?}, from {before:?} to {after:?}")
+        .into())
+}
+
+/// The holdings of some items, by asset and bucket.
+fn totals<L: Layout>(items: &[(Item, &[u8])]) -> Result<BTreeMap<String, u128>> {
+    let outputs = items.iter().map(|&(item, body)| dispatch::holdings::<L>(item, body));
+    let output = outputs.collect::<Result<Vec<_>>>()?.concat();
     let mut rest = output.as_slice();
     let mut totals = BTreeMap::new();
     while !rest.is_empty() {
         let holding = abi::Holding::read(&mut rest).ok_or("an asset or a bucket has an invalid name")?;
-        *totals.entry([holding.asset.to_vec(), holding.bucket.to_vec()]).or_default() += holding.amount;
+        let name = [holding.asset, holding.bucket].map(String::from_utf8_lossy).join(" ");
+        *totals.entry(name).or_default() += holding.amount;
     }
     Ok(totals)
 }

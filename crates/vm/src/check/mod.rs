@@ -36,6 +36,8 @@ pub struct Manifest {
     pub converts_from: Option<Layout>,
     /// Whether it also gives the holdings of that older layout, as a repair may.
     pub audits_previous: bool,
+    /// Whether it converts whole accounts, by a fold, and not single items.
+    pub folds: bool,
 }
 
 /// Why a module cannot be a runtime. Whether it is refused is protocol. The text is not: it can
@@ -203,8 +205,9 @@ impl<'a> Outline<'a> {
                 continue;
             };
             let fits = export.kind == ExternalKind::Func && *self.type_of(export.index) == expected;
-            require(fits, &format!("`{}` must have the type {expected}", export.name))?;
-            self.entry_points[entry as usize] = Some(export.index);
+            // A module that does not fold may use the fold's names for anything.
+            require(fits || entry.is_fold(), &format!("`{}` must have the type {expected}", export.name))?;
+            self.entry_points[entry as usize] = fits.then_some(export.index);
         }
         Ok(())
     }
@@ -248,7 +251,7 @@ impl<'a> Outline<'a> {
                 abi::MANIFEST_SECTION
             ));
         };
-        let Some(abi::Manifest { name, layout, converts_from, audits_previous }) =
+        let Some(abi::Manifest { name, layout, converts_from, audits_previous, folds }) =
             abi::Manifest::decode(section)
         else {
             return refuse(&format!("the manifest is malformed, or not for ABI version {}", abi::VERSION));
@@ -261,16 +264,20 @@ impl<'a> Outline<'a> {
             converts_from.is_some() || !audits_previous,
             "a module that converts nothing has no previous layout to audit",
         )?;
+        require(converts_from.is_some() || !folds, "a module that folds must name the layout that it reads")?;
         require(
             self.memory_pages >= MIN_MEMORY_PAGES,
             &format!("the module needs a memory of at least {MIN_MEMORY_PAGES} pages"),
         )?;
         for entry in EntryPoint::ALL {
-            let optional = entry == EntryPoint::Convert && converts_from.is_none();
+            let optional = match entry {
+                EntryPoint::Convert => converts_from.is_none() || folds,
+                _ => entry.is_fold() && !folds,
+            };
             let present = self.entry_points[entry as usize].is_some();
             require(present || optional, &format!("the module does not export `{}`", entry.name()))?;
         }
-        Ok(Manifest { name: name.to_owned(), layout, converts_from, audits_previous })
+        Ok(Manifest { name: name.to_owned(), layout, converts_from, audits_previous, folds })
     }
 }
 

@@ -26,10 +26,13 @@ pub(crate) enum EntryPoint {
     Holdings,
     Import,
     Export,
+    FoldBegin,
+    FoldStep,
+    FoldFinish,
 }
 
 impl EntryPoint {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 10] = [
         Self::Prepare,
         Self::Execute,
         Self::Query,
@@ -37,6 +40,9 @@ impl EntryPoint {
         Self::Holdings,
         Self::Import,
         Self::Export,
+        Self::FoldBegin,
+        Self::FoldStep,
+        Self::FoldFinish,
     ];
 
     pub fn name(self) -> &'static str {
@@ -48,7 +54,14 @@ impl EntryPoint {
             Self::Holdings => "holdings",
             Self::Import => "import",
             Self::Export => "export",
+            Self::FoldBegin => "fold_begin",
+            Self::FoldStep => "fold_step",
+            Self::FoldFinish => "fold_finish",
         }
+    }
+
+    pub fn is_fold(self) -> bool {
+        matches!(self, Self::FoldBegin | Self::FoldStep | Self::FoldFinish)
     }
 
     pub fn gas_limit(self) -> u64 {
@@ -56,7 +69,7 @@ impl EntryPoint {
             Self::Prepare => gas::PREPARE_LIMIT,
             Self::Execute => gas::EXECUTE_LIMIT,
             Self::Query => gas::QUERY_LIMIT,
-            Self::Convert => gas::CONVERT_LIMIT,
+            Self::Convert | Self::FoldBegin | Self::FoldStep | Self::FoldFinish => gas::CONVERT_LIMIT,
             Self::Holdings => gas::HOLDINGS_LIMIT,
             Self::Import | Self::Export => gas::ROW_LIMIT,
         }

@@ -46,8 +46,13 @@ fn trace(machine: &mut Machine, input: &[u8]) -> Trace {
 fn random_module(seed: u64) -> (Vec<u8>, impl Iterator<Item = Vec<u8>>) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut code = wat::parse_str(impure::module(&mut random)).unwrap();
-    let manifest =
-        stepwise_abi::Manifest { name: "impure", layout: 1, converts_from: None, audits_previous: false };
+    let manifest = stepwise_abi::Manifest {
+        name: "impure",
+        layout: 1,
+        converts_from: None,
+        audits_previous: false,
+        folds: false,
+    };
     CustomSection { name: stepwise_abi::MANIFEST_SECTION.into(), data: manifest.encode()[..].into() }
         .append_to(&mut code);
     (code, (0..40).map(move |_| (0..random.random_range(8..90)).map(|_| random.random()).collect()))

@@ -8,8 +8,13 @@ use std::ops::Bound;
 use stepwise_vm::{Abort, Failure, Instance, Ledger, Metered, Place, Runtime, Signer, Writes};
 use wasm_encoder::{CustomSection, Section};
 
-pub const MANIFEST: stepwise_abi::Manifest =
-    stepwise_abi::Manifest { name: "test", layout: 2, converts_from: Some(1), audits_previous: false };
+pub const MANIFEST: stepwise_abi::Manifest = stepwise_abi::Manifest {
+    name: "test",
+    layout: 2,
+    converts_from: Some(1),
+    audits_previous: false,
+    folds: false,
+};
 
 pub const IMPORTS: &str = r#"
     (import "stepwise" "get" (func $get (param i32 i32 i32 i32 i32) (result i32)))
