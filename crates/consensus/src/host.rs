@@ -7,7 +7,10 @@ use rand::Rng;
 use std::{
     path::PathBuf,
     pin::Pin,
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     task::{self, Poll},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -20,6 +23,15 @@ pub struct HostConfig {
     pub directory: PathBuf,
     /// The threads that run async tasks, which include erasure coding and checking votes.
     pub threads: usize,
+}
+
+/// What the connections to other validators have carried, without TCP's own bytes.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    /// Bytes sent.
+    pub sent_bytes: AtomicU64,
+    /// Bytes received.
+    pub received_bytes: AtomicU64,
 }
 
 /// Clock, timers, tasks and randomness: real ones, or those of one simulated machine.
@@ -76,6 +88,11 @@ impl Host {
             Kind::Node(context) => Some(context),
             Kind::Tool(_) => None,
         }
+    }
+
+    /// The traffic since the start. A tool has none.
+    pub fn traffic(&self) -> Option<&Traffic> {
+        self.context().map(Context::traffic)
     }
 
     /// The wall clock. It may be wrong, and may jump.

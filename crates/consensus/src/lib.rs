@@ -24,7 +24,7 @@ mod voter;
 pub use app::{Ancestors, App};
 pub use comeback::discard_blocks;
 pub use committee::Committee;
-pub use host::{Host, HostConfig, Task};
+pub use host::{Host, HostConfig, Task, Traffic};
 pub use keys::Keys;
 pub use link::{Link, Links};
 pub use network::Network;

@@ -25,3 +25,4 @@ pub use health::{Halt, Health, Refused, TransactionStatus, Unanswered, Unavailab
 pub use life::{MIN_FREE_BYTES, Role, Validator, WipeVotes, recorded_differences};
 pub use node::{Node, Storage};
 pub use priority::give_way_to_blocks;
+pub use stepwise_consensus::Traffic;

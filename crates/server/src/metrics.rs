@@ -12,7 +12,9 @@ use prometheus_client::{
     },
     registry::Registry,
 };
-use stepwise_node::Work;
+use rustix::time::{ClockId, clock_gettime};
+use std::sync::atomic::{AtomicU64, Ordering};
+use stepwise_node::{Traffic, Work};
 use stepwise_types::{
     Phase,
     api::{Condition, NodeStatus, Status},
@@ -54,7 +56,7 @@ impl Metrics {
     }
 
     /// The page to serve. `status` is absent while the node refuses clients.
-    pub fn encode(&self, node: &NodeStatus, status: Option<&Status>) -> String {
+    pub fn encode(&self, node: &NodeStatus, status: Option<&Status>, traffic: Option<&Traffic>) -> String {
         let mut registry = Registry::with_prefix("stepwise");
         registry.register("http_requests", "Requests answered", self.answers.clone());
         registry.register(
@@ -63,6 +65,7 @@ impl Metrics {
             self.block_work.clone(),
         );
         register_node(&mut registry, node);
+        register_usage(&mut registry, traffic);
         if let Some(status) = status {
             register_chain(&mut registry, status);
             register_migration(&mut registry, status);
@@ -93,6 +96,17 @@ fn register_node(registry: &mut Registry, node: &NodeStatus) {
         ("disk_free_bytes", "The room left on its disk", count(node.free_bytes)),
     ];
     register_gauges(registry, &gauges);
+}
+
+fn register_usage(registry: &mut Registry, traffic: Option<&Traffic>) {
+    let used = clock_gettime(ClockId::ProcessCPUTime);
+    let used = ConstCounter::new(used.tv_sec as f64 + used.tv_nsec as f64 / 1e9);
+    registry.register("cpu_seconds", "Processor time of all its threads", used);
+    if let Some(Traffic { sent_bytes, received_bytes }) = traffic {
+        let count = |bytes: &AtomicU64| ConstCounter::new(bytes.load(Ordering::Relaxed));
+        registry.register("peer_sent_bytes", "Sent to other validators", count(sent_bytes));
+        registry.register("peer_received_bytes", "Received from other validators", count(received_bytes));
+    }
 }
 
 fn register_chain(registry: &mut Registry, status: &Status) {

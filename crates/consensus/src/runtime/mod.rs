@@ -6,7 +6,7 @@
 mod socket;
 mod storage;
 
-use crate::{sim, timing::ViewClock};
+use crate::{Traffic, sim, timing::ViewClock};
 use commonware_runtime::{
     Clock, Error, Handle, Metrics, Name, Spawner, Supervisor, deterministic,
     signal::Signal,
@@ -41,6 +41,7 @@ struct Settings {
     view_clock: Option<Arc<ViewClock>>,
     in_voter: bool,
     stopping: Arc<AtomicBool>,
+    traffic: Arc<Traffic>,
 }
 
 /// Evaluates an expression on either backend's context.
@@ -75,6 +76,7 @@ impl Context {
             view_clock: None,
             in_voter: false,
             stopping: Arc::default(),
+            traffic: Arc::default(),
         };
         Self { backend, settings }
     }
@@ -94,6 +96,10 @@ impl Context {
     /// Set before the host ends its tasks, which it does in no particular order.
     pub fn stopping(&self) -> &Arc<AtomicBool> {
         &self.settings.stopping
+    }
+
+    pub fn traffic(&self) -> &Traffic {
+        &self.settings.traffic
     }
 
     pub fn boot(&self) -> Option<&Arc<sim::Boot>> {

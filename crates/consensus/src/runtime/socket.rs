@@ -10,7 +10,7 @@ use commonware_runtime::{
 };
 use std::{
     net::{IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
 };
 
 const PIECE_BYTES: usize = 256 << 10;
@@ -105,6 +105,7 @@ impl runtime::Sink for Sink {
         let mut data = data.into();
         while !data.is_empty() {
             let piece = data.split_to(data.len().min(PIECE_BYTES));
+            self.1.traffic().sent_bytes.fetch_add(piece.len() as u64, Ordering::Relaxed);
             match &mut self.0 {
                 Either::Real(sink) => unless_silent(&self.1, sink.send(piece)).await?,
                 Either::Simulated(sink) => sink.send(piece.coalesce()),
@@ -123,6 +124,7 @@ impl runtime::Stream for Stream {
                 Either::Real(stream) => unless_silent(&self.1, stream.recv(wanted)).await?.coalesce(),
                 Either::Simulated(stream) => unless_silent(&self.1, stream.recv(wanted)).await?,
             });
+            self.1.traffic().received_bytes.fetch_add(wanted as u64, Ordering::Relaxed);
         }
         Ok(data)
     }

@@ -8,6 +8,7 @@ pub use exchange::Exchange;
 pub use relay::{Upstream, Vouching};
 
 use crate::{Node, driver::Head};
+use stepwise_consensus::Traffic;
 use stepwise_types::{Height, Transaction};
 
 /// One batch of forwarded transactions is closed at this size, or this count.
@@ -22,6 +23,11 @@ struct Sent {
 }
 
 impl Node {
+    /// What the connections to other validators have carried.
+    pub fn traffic(&self) -> Option<&Traffic> {
+        self.host.traffic()
+    }
+
     /// The next batch of clients' transactions that `head` has not run, each with the height since
     /// which it waits, and the number after them.
     fn outgoing(&self, head: &Head, from: u64) -> (Vec<(Height, Transaction)>, u64) {

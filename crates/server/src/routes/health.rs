@@ -77,7 +77,7 @@ pub async fn ready(State(app): Shared) -> Result<&'static str, Refusal> {
     responses((status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text")))]
 pub async fn metrics(State(app): Shared) -> impl IntoResponse {
     let status = app.node.serving().ok().map(|state| views::status(&app, &state));
-    let page = app.metrics.encode(&views::node(app.node.health()), status.as_ref());
+    let page = app.metrics.encode(&views::node(app.node.health()), status.as_ref(), app.node.traffic());
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
 }
 
