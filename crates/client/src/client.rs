@@ -1,6 +1,6 @@
 //! One attempt at one node.
 
-use crate::Error;
+use crate::{Error, Verifier};
 use bytes::Bytes;
 use reqwest::{RequestBuilder, Response, Url, header, redirect};
 use serde::{Serialize, de::DeserializeOwned};
@@ -8,8 +8,8 @@ use std::{net::IpAddr, str::FromStr, sync::Arc, time::Duration};
 use stepwise_types::{
     Genesis, Hash, Height, Transaction,
     api::{
-        Accepted, Answer, BlockResults, BlockSummary, Cause, Governance, MAX_WAIT_SECONDS, NodeStatus,
-        ParkedItems, Problem, Status, Submitted, TransactionStatus,
+        Accepted, Answer, BlockResults, BlockSummary, Cause, Cursor, FeedPage, Governance, MAX_WAIT_SECONDS,
+        NodeStatus, ParkedItems, Problem, ProvenAnswer, Status, Submitted, TransactionStatus,
     },
     governance::{Decision, Message},
 };
@@ -131,6 +131,28 @@ impl Client {
         Ok(answer)
     }
 
+    /// The same with a proof, which `verifier` has checked. It blocks while a module compiles.
+    pub async fn proof(
+        &self,
+        request: &str,
+        min_height: Height,
+        verifier: &Verifier,
+    ) -> Result<ProvenAnswer, Error> {
+        let path = format!("/v1/proof?min_height={min_height}");
+        let proven: ProvenAnswer = self.json(self.post_text(&path, request.to_owned())).await?;
+        let lie = |reason: String| Error::FalseProof { url: self.url.to_string(), reason };
+        if proven.height < min_height || proven.query != request.trim_ascii() {
+            return Err(lie("it is of another query, or of an earlier block".to_owned()));
+        }
+        verifier.check(&proven).map_err(|error| lie(error.0))?;
+        Ok(proven)
+    }
+
+    /// Up to `limit` finalized calls. The node waits up to `wait` for the block at `from`.
+    pub async fn feed(&self, from: Cursor, limit: usize, wait: Duration) -> Result<FeedPage, Error> {
+        self.json(self.wait(&format!("/v1/feed?from={from}&limit={limit}"), wait)).await
+    }
+
     /// A finalized block. The node waits up to `wait` for it, then refuses with [`Cause::NotYet`].
     pub async fn block(&self, height: Height, wait: Duration) -> Result<BlockSummary, Error> {
         self.json(self.wait(&format!("/v1/blocks/{height}"), wait)).await
@@ -168,7 +190,9 @@ impl Client {
 
     fn wait(&self, path: &str, wait: Duration) -> RequestBuilder {
         let wait = wait.min(Duration::from_secs(MAX_WAIT_SECONDS));
-        self.get(&format!("{path}?wait={}", wait.as_secs_f64())).timeout(self.timeout.saturating_add(wait))
+        let separator = if path.contains('?') { '&' } else { '?' };
+        self.get(&format!("{path}{separator}wait={}", wait.as_secs_f64()))
+            .timeout(self.timeout.saturating_add(wait))
     }
 
     fn post(&self, path: &str, body: &impl Serialize) -> RequestBuilder {

@@ -25,6 +25,14 @@ pub enum Error {
         /// What is wrong with the answer.
         reason: String,
     },
+    /// The node's proof does not hold. Another node may be honest.
+    #[error("{url} gave a false proof: {reason}")]
+    FalseProof {
+        /// The node.
+        url: String,
+        /// What the check found.
+        reason: String,
+    },
     /// The address cannot be used.
     #[error("{0}")]
     Address(String),
@@ -36,8 +44,13 @@ impl Error {
         match self {
             Self::Refused(problem) => problem.is_retryable(),
             Self::Unreachable { .. } => true,
-            Self::Unexpected { .. } | Self::Address(_) => false,
+            Self::Unexpected { .. } | Self::FalseProof { .. } | Self::Address(_) => false,
         }
+    }
+
+    /// Whether this node will never do better, though another may.
+    pub fn rules_out_node(&self) -> bool {
+        matches!(self, Self::FalseProof { .. }) || self.is(Cause::Pruned)
     }
 
     /// How long the node asked to be left alone.

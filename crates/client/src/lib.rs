@@ -8,8 +8,10 @@ mod error;
 pub mod governance;
 pub mod keys;
 mod nodes;
+mod proof;
 mod source;
 
 pub use client::Client;
 pub use error::Error;
 pub use nodes::Nodes;
+pub use proof::{FalseProof, Verifier};

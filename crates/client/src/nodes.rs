@@ -74,7 +74,7 @@ impl Nodes {
         loop {
             let client = &self.clients[index];
             let error = match timeout_at(self.deadline, attempt(client.clone())).await {
-                Ok(Err(error)) if error.is_retryable() => error,
+                Ok(Err(error)) if error.is_retryable() || error.rules_out_node() => error,
                 Ok(result) => {
                     self.preferred.store(index, Ordering::Relaxed);
                     return result;
@@ -86,7 +86,9 @@ impl Nodes {
                 }
             };
             let now = Instant::now();
-            free_at[index] = now.checked_add(error.retry_after().unwrap_or(REST)).unwrap_or(self.deadline);
+            let rest =
+                if error.rules_out_node() { Duration::MAX } else { error.retry_after().unwrap_or(REST) };
+            free_at[index] = now.checked_add(rest).unwrap_or(self.deadline);
             index =
                 (1..=count).map(|step| (index + step) % count).min_by_key(|&next| free_at[next]).unwrap_or(0);
             if free_at[index].max(now) >= self.deadline {

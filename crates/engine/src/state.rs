@@ -111,6 +111,19 @@ impl State {
         })
     }
 
+    /// A state that only answers queries, and so reads neither members nor receipts.
+    pub(crate) fn for_queries(
+        runtimes: Runtimes,
+        tree: Tree,
+        header: Header,
+        genesis: Arc<Genesis>,
+        chain_id: Hash,
+    ) -> Result<Self, Fault> {
+        let (system, header) = (Arc::new(records::system(&tree)?), Arc::new(header));
+        let (members, recent) = Default::default();
+        Ok(Self { runtimes, chain_id, genesis, tree, header, system, members, recent })
+    }
+
     pub(crate) fn child(
         &self,
         tree: Tree,

@@ -12,7 +12,7 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(120);
 #[derive(clap::Args)]
 pub struct Connection {
     #[command(flatten)]
-    nodes: NodeUrls,
+    pub nodes: NodeUrls,
     /// How long to keep trying [default: 15s for a read, 2m to wait for a block]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     timeout: Option<Duration>,

@@ -3,6 +3,7 @@
 mod connection;
 mod keys;
 mod motion;
+mod proof;
 mod read;
 mod text;
 mod transaction;
@@ -25,6 +26,11 @@ pub enum Command {
     Tx(transaction::Command),
     /// Read finalized state
     Query(read::Query),
+    /// Read finalized state with a proof, trusting no node
+    #[command(subcommand)]
+    Proof(proof::Command),
+    /// Print finalized calls and their outcomes, in order
+    Feed(read::Feed),
     /// Show the chain, its migration and one node's condition
     Status(read::Status),
     /// Propose, approve, watch and brake upgrades
@@ -39,6 +45,8 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
             Command::Keys(command) => keys::run(command, output),
             Command::Tx(command) => transaction::run(command, output).await,
             Command::Query(query) => query.run(output).await,
+            Command::Proof(command) => proof::run(command, output).await,
+            Command::Feed(feed) => feed.run(output).await,
             Command::Status(status) => status.run(output).await,
             Command::Upgrade(command) => upgrade::run(command, output).await,
         }
@@ -58,6 +66,7 @@ fn with_exit_code(error: anyhow::Error, output: Output) -> anyhow::Error {
         let _ = output.print(problem, "");
     }
     match request {
+        Error::FalseProof { .. } => Exit::CheckFailed(message).into(),
         _ if request.is(Cause::Halted) => Exit::Halted(message).into(),
         _ if request.is_retryable() => Exit::Retryable(message).into(),
         _ => anyhow::Error::msg(message),

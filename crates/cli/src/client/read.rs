@@ -1,8 +1,9 @@
-//! `query` and `status`.
+//! `query`, `feed` and `status`.
 
 use super::{connection::Connection, text};
 use crate::output::Output;
-use stepwise_types::Height;
+use std::time::Duration;
+use stepwise_types::{Height, api::Cursor};
 
 #[derive(clap::Args)]
 pub struct Query {
@@ -21,6 +22,34 @@ impl Query {
         let nodes = self.connection.for_reading()?;
         let answer = nodes.retry(|client| async move { client.query(request, min_height).await }).await?;
         output.print(&answer, format!("at height {}: {}", answer.height, text::plain(answer.result.get())))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Feed {
+    /// The first block's height, or the `next` of the page before
+    #[arg(long, value_name = "CURSOR")]
+    from: Cursor,
+    /// The most calls to print, up to 10,000
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    limit: usize,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Feed {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let (from, limit) = (self.from, self.limit);
+        let nodes = self.connection.for_reading()?;
+        let page =
+            nodes.retry(|client| async move { client.feed(from, limit, Duration::ZERO).await }).await?;
+        let lines = page.calls.iter().map(|it| {
+            let outcome =
+                it.error.as_ref().map_or("succeeded".to_owned(), |error| format!("failed: {error}"));
+            text::plain(&format!("{}.{} {} {} {outcome}", it.height, it.index, it.id, it.call)) + "\n"
+        });
+        let end = format!("next: --from {} (the latest block is {})", page.next, page.height);
+        output.print(&page, lines.chain([end]).collect::<String>())
     }
 }
 

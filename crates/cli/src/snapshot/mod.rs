@@ -1,7 +1,7 @@
 //! Commands that copy and compare finalized state.
 
 mod diff;
-mod remote;
+pub mod remote;
 mod restore;
 mod save;
 mod status;

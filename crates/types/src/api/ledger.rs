@@ -1,7 +1,7 @@
 //! Answers about transactions, queries and blocks.
 
 use super::{Problem, Work};
-use crate::{Hash, Header, Height, Outcome, Progress};
+use crate::{Hash, Header, Height, Outcome, Progress, Seal};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
@@ -89,6 +89,27 @@ impl PartialEq for Answer {
     fn eq(&self, other: &Self) -> bool {
         self.height == other.height && self.result.get() == other.result.get()
     }
+}
+
+/// The answer of `POST /v1/proof`. Nothing in it need be taken on trust.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ProvenAnswer {
+    /// The finalized block whose state was read.
+    pub height: Height,
+    /// The runtime's answer, which is null if the item is absent.
+    #[schema(value_type = Value)]
+    pub result: Box<RawValue>,
+    /// The query's JSON text.
+    pub query: String,
+    /// The block's header, which commits to the state.
+    pub header: Header,
+    /// The validators' certificate that the header is final.
+    #[schema(value_type = String)]
+    pub seal: Seal,
+    /// All that the query read, the code included, with its Merkle paths.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub proof: Vec<u8>,
 }
 
 /// The answer of `GET /v1/blocks/HEIGHT`.

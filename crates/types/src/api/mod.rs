@@ -2,11 +2,13 @@
 //!
 //! Answers may gain fields, so readers ignore those they do not know.
 
+mod feed;
 mod ledger;
 mod problem;
 mod status;
 mod upgrade;
 
+pub use feed::*;
 pub use ledger::*;
 pub use problem::*;
 pub use status::*;

@@ -1,0 +1,137 @@
+//! `proof`: reads that trust no node.
+
+use super::{connection::Connection, read_json, text, write_json};
+use crate::{
+    output::{Exit, Output},
+    snapshot::remote::{read_genesis, served_genesis},
+};
+use serde_json::value::RawValue;
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use stepwise_client::{Client, Verifier};
+use stepwise_types::{
+    Genesis, Hash, Height,
+    api::{Cause, Problem, ProvenAnswer},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Read finalized state, and check the answer against the validators' keys
+    Get(Get),
+    /// Check a saved proof. With --genesis it needs no node
+    Check {
+        /// What `proof get --out` or POST /v1/proof gave
+        file: PathBuf,
+        #[command(flatten)]
+        trust: Trust,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Get {
+    /// The query as JSON, such as '{"account": {"account": "DE02"}}'
+    request: String,
+    /// Read at this height or later, such as that of your last write
+    #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
+    min_height: Height,
+    /// Refuse a block that is older than this by your clock, since an old answer has a true proof too
+    /// [default: 2m or 10 block times, whichever is longer]
+    #[arg(long, value_name = "DURATION", value_parser = super::connection::duration)]
+    max_age: Option<Duration>,
+    /// Save the proof in a new file
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    trust: Trust,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Trust {
+    /// The chain's genesis.json, from a source that you trust
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// The chain's id, from a source that you trust. It is the hash of the genesis document
+    #[arg(long, value_name = "HEX")]
+    chain_id: Option<Hash>,
+}
+
+impl Trust {
+    async fn genesis(&self, connection: &Connection) -> anyhow::Result<Genesis> {
+        match &self.genesis {
+            Some(path) => read_genesis(path),
+            None => served_genesis(&connection.nodes.sources(), self.chain_id).await,
+        }
+    }
+}
+
+pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
+    let (proven, chain_id) = match command {
+        Command::Get(get) => get.run().await?,
+        Command::Check { file, trust, connection } => {
+            let (proven, genesis) = (read_json(&file, "a proof")?, trust.genesis(&connection).await?);
+            let chain_id = genesis.chain_id();
+            Verifier::new(genesis)?.check(&proven).map_err(|lie| Exit::CheckFailed(text::plain(&lie.0)))?;
+            (proven, chain_id)
+        }
+    };
+    let ProvenAnswer { height, result, query, header, .. } = &proven;
+    let rows = [
+        text::row("query", query),
+        text::row("result", result),
+        text::row("block", format_args!("{height}, stamped {} s ago", age(&proven).as_secs())),
+        text::row("state root", header.state_root()),
+        text::row("verified", format_args!("against the validators of chain {chain_id}")),
+    ];
+    let (height, time_ms, state_root) = (*height, header.time_ms, header.state_root());
+    let verified = Verified { verified: true, chain_id, height, time_ms, state_root, query, result };
+    output.print(&verified, rows.join("\n"))
+}
+
+#[derive(serde::Serialize)]
+struct Verified<'a> {
+    verified: bool,
+    chain_id: Hash,
+    height: Height,
+    time_ms: u64,
+    state_root: Hash,
+    query: &'a str,
+    result: &'a RawValue,
+}
+
+impl Get {
+    async fn run(&self) -> anyhow::Result<(ProvenAnswer, Hash)> {
+        let genesis = self.trust.genesis(&self.connection).await?;
+        let usual_age = Duration::from_secs(120).max(genesis.params.block_time().saturating_mul(10));
+        let (chain_id, max_age) = (genesis.chain_id(), self.max_age.unwrap_or(usual_age));
+        let verifier = &Verifier::new(genesis)?;
+        let attempt = |client: Client| async move {
+            let proven =
+                client.proof(&self.request, self.min_height, verifier).await.inspect_err(|error| {
+                    if error.rules_out_node() {
+                        eprintln!("warning: {}", text::plain(&error.to_string()));
+                    }
+                })?;
+            let age = age(&proven);
+            if age > max_age {
+                let detail = format!("its block is {} s old by this clock; see --max-age", age.as_secs());
+                return Err(Problem::new(Cause::Stale, detail).into());
+            }
+            Ok(proven)
+        };
+        let proven = self.connection.for_reading()?.retry(attempt).await?;
+        self.out.iter().try_for_each(|path| write_json(path, &proven))?;
+        Ok((proven, chain_id))
+    }
+}
+
+fn age(proven: &ProvenAnswer) -> Duration {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    now.saturating_sub(Duration::from_millis(proven.header.time_ms))
+}

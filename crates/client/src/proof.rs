@@ -1,0 +1,64 @@
+//! Checking a proven read against the genesis keys, trusting no node.
+
+use std::sync::Arc;
+use stepwise_consensus::Committee;
+use stepwise_engine::{Runtimes, check_query};
+use stepwise_types::{Genesis, api::ProvenAnswer};
+
+/// Why a proven read must not be believed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct FalseProof(pub String);
+
+/// Checks the proofs of one chain. It keeps the modules that it has compiled.
+pub struct Verifier {
+    genesis: Arc<Genesis>,
+    committee: Committee,
+    runtimes: Runtimes,
+}
+
+impl Verifier {
+    /// Trusts `genesis`, and nothing else.
+    pub fn new(genesis: Genesis) -> Result<Self, stepwise_consensus::Error> {
+        Ok(Self {
+            committee: Committee::new(&genesis)?,
+            genesis: genesis.into(),
+            runtimes: Runtimes::default(),
+        })
+    }
+
+    /// Succeeds only if `result` is the answer to `query` at the finalized block `height`. The caller
+    /// must still see that this is the query that it asked, and that the block is recent enough.
+    pub fn check(&self, proven: &ProvenAnswer) -> Result<(), FalseProof> {
+        let ProvenAnswer { height, result, query, header, seal, proof } = proven;
+        if *height != header.height || !self.committee.verify(header, seal) {
+            let chain_id = self.genesis.chain_id();
+            return Err(FalseProof(format!("the validators of {chain_id} did not seal this block {height}")));
+        }
+        let answer = check_query(&self.runtimes, &self.genesis, header, query, proof).map_err(FalseProof)?;
+        // Compared as text, since parsers differ on large numbers and repeated fields.
+        if without_spacing(&answer).ne(without_spacing(result.get())) {
+            return Err(FalseProof(format!("the proof shows another result: {answer}")));
+        }
+        Ok(())
+    }
+}
+
+/// The bytes of valid JSON text, without what a pretty-printer adds.
+fn without_spacing(json: &str) -> impl Iterator<Item = u8> {
+    let (mut in_string, mut is_escaped) = (false, false);
+    json.bytes().filter(move |&byte| {
+        in_string ^= byte == b'"' && !is_escaped;
+        is_escaped = byte == b'\\' && !is_escaped;
+        in_string || !byte.is_ascii_whitespace()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn spacing_counts_only_inside_strings() {
+        let text = super::without_spacing("{ \"a \\\" b\\\\\" :\n [1, \" \"] }").collect();
+        assert_eq!(String::from_utf8(text).unwrap(), r#"{"a \" b\\":[1," "]}"#);
+    }
+}

@@ -1,0 +1,91 @@
+//! The feed of finalized calls.
+
+use super::Fate;
+use crate::{Hash, Height, Nonce, PublicKey};
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+use utoipa::ToSchema;
+
+/// The most calls in one page of the feed.
+pub const MAX_FEED_CALLS: usize = 10_000;
+
+/// A place in the feed, written `HEIGHT.INDEX` or `HEIGHT`. It means the same on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Cursor {
+    /// The block.
+    pub height: Height,
+    /// How many of its calls come before.
+    pub index: usize,
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.height, self.index)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (height, index) = text.split_once('.').unwrap_or((text, "0"));
+        match (height.parse(), index.parse()) {
+            (Ok(height), Ok(index)) => Ok(Self { height, index }),
+            _ => Err("expected a height, or the `next` of a page"),
+        }
+    }
+}
+
+impl TryFrom<String> for Cursor {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Cursor> for String {
+    fn from(cursor: Cursor) -> Self {
+        cursor.to_string()
+    }
+}
+
+/// A call that a finalized block ran.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FinalCall {
+    /// The block.
+    pub height: Height,
+    /// Its position among the block's calls, from 0.
+    pub index: usize,
+    /// The block's stamp, in Unix milliseconds.
+    pub time_ms: u64,
+    /// The transaction's id, or the hash of the operators' motion.
+    pub id: Hash,
+    /// The member that signed. Null for a call by the operators.
+    pub signer: Option<PublicKey>,
+    /// The transaction's nonce. Null for a call by the operators.
+    pub nonce: Option<Nonce>,
+    /// The last height at which it could have run.
+    pub expires: Height,
+    /// The JSON text, exactly as it was signed.
+    pub call: String,
+    /// `succeeded` or `failed`.
+    pub status: Fate,
+    /// Why it failed.
+    pub error: Option<String>,
+}
+
+/// The answer of `GET /v1/feed`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FeedPage {
+    /// Every call from `from` up to `next`, in the order in which they ran. Conversions are not calls.
+    pub calls: Vec<FinalCall>,
+    /// The `from` of the next page.
+    #[schema(value_type = String)]
+    pub next: Cursor,
+    /// The last block all of whose calls come before `next`.
+    pub complete_height: Height,
+    /// The node's latest block.
+    pub height: Height,
+}
