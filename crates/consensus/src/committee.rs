@@ -28,7 +28,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 use std::sync::Arc;
-use stepwise_types::{Genesis, Hash, Header, Params, PublicKey, Seal, Validator};
+use stepwise_types::{Genesis, Hash, Header, Params, PublicKey, Seal, Validator, faults, quorum};
 
 /// The first byte of a seal. The library's finalization certificate follows.
 const SEAL_VERSION: u8 = 1;
@@ -106,17 +106,21 @@ impl Committee {
 
     /// Who proposes in `view`.
     pub fn leader(&self, view: u64) -> PublicKey {
-        self.members()[(view % self.members().len() as u64) as usize]
+        self.members()[self.leader_index(view)]
+    }
+
+    pub(crate) fn leader_index(&self, view: u64) -> usize {
+        (view % self.members().len() as u64) as usize
     }
 
     /// How many validators may fail or lie.
     pub fn faults(&self) -> usize {
-        (self.members().len() - 1) / 3
+        faults(self.members().len())
     }
 
     /// How many votes make a certificate.
     pub fn quorum(&self) -> usize {
-        self.members().len() - self.faults()
+        quorum(self.members().len())
     }
 
     /// Whether a quorum of this chain finalized `header`.

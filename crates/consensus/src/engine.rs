@@ -8,8 +8,10 @@ use crate::{
     envelope::{
         Certificate, Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Peer, Variant, Vote,
     },
-    link::{Inbox, Sender},
+    inbox::Inbox,
+    link::Sender,
     network::{Channels, watch_over},
+    relay::Relay,
     runtime::Context,
     scheme::Scheme,
     sim::{Choice, SignedVote},
@@ -272,9 +274,12 @@ impl Parts {
         };
         let engine =
             simplex::Engine::new(context.child("engine").with_view_clock(shared.pacer.clock.clone()), config);
-        let votes = (Outlet { inner: votes.0, shared: shared.clone(), votes: true }, votes.1);
-        let certificates = (Outlet { inner: certificates.0, shared, votes: false }, certificates.1);
-        let _ = engine.start(votes, certificates, repair).await;
+        let votes = (Outlet { inner: votes.0, shared: shared.clone() }, votes.1);
+        let relay = Relay::new(certificates.0, shared.clone());
+        let mut engine = engine.start(votes, (relay.clone(), relay), repair);
+        while shared.host.timeout(timeouts.grace / 4, &mut engine).await.is_none() {
+            shared.end_if_leaderless();
+        }
     }
 }
 
@@ -290,13 +295,29 @@ impl Observer {
         if self.shared.pacer.enter(view, after_block) {
             self.shared.changed.notify_one();
             self.app.entered(view);
-            self.end_if_hopeless();
+            self.shared.end_if_hopeless();
+            self.shared.end_if_leaderless();
         }
+    }
+}
+
+impl Shared {
+    /// How many more validators are connected than a quorum needs.
+    fn spare(&self) -> Option<usize> {
+        (self.roll_call.connected.lock().len() + 1).checked_sub(self.committee.quorum())
     }
 
     fn end_if_hopeless(&self) {
-        let present = self.shared.roll_call.connected.lock().len() + 1;
-        self.shared.pacer.end_if_hopeless(present.saturating_sub(self.shared.committee.quorum()));
+        self.pacer.end_if_hopeless(self.spare().unwrap_or(0));
+    }
+
+    /// Without a quorum, the fault is more likely ours than the leader's.
+    fn end_if_leaderless(&self) {
+        let (view, _) = self.pacer.view();
+        if self.spare().is_some() && self.gate.is_open(view) {
+            let is_connected = self.roll_call.is_connected(&self.committee.leader(view));
+            self.pacer.end_if_leaderless(view, self.committee.leader_index(view), is_connected);
+        }
     }
 }
 
@@ -306,11 +327,15 @@ impl Reporter for Observer {
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         let (view, witness, pacer) = (activity.view().get(), &self.shared.witness, &self.shared.pacer);
         match activity {
-            Activity::Notarize(vote) => witness.lock().saw(Vote::Notarize(vote)),
+            Activity::Notarize(vote) => {
+                pacer.heard(view, vote.signer().into());
+                witness.lock().saw(Vote::Notarize(vote));
+            }
             Activity::Finalize(vote) => witness.lock().saw(Vote::Finalize(vote)),
             Activity::Nullify(vote) => {
+                pacer.heard(view, vote.signer().into());
                 pacer.gave_up(view, vote.signer().into());
-                self.end_if_hopeless();
+                self.shared.end_if_hopeless();
             }
             Activity::Notarization(certificate) => {
                 witness.lock().certified(Certificate::Notarization(certificate));
@@ -332,15 +357,11 @@ impl Reporter for Observer {
     }
 }
 
-/// The way out for votes or certificates.
-///
-/// Peers skip a silent leader at once, and a relayed certificate counts as a sign of life. So a
-/// validator relays none while it abstains. In a simulation, votes are noted as they leave.
+/// The way out for votes. In a simulation, they are noted as they leave.
 #[derive(Clone)]
 struct Outlet<S> {
     inner: S,
     shared: Arc<Shared>,
-    votes: bool,
 }
 
 impl LimitedSender for Outlet<Sender> {
@@ -348,9 +369,7 @@ impl LimitedSender for Outlet<Sender> {
     type Checked<'a> = Outlet<Option<<Sender as LimitedSender>::Checked<'a>>>;
 
     fn check(&mut self, recipients: Recipients<Peer>) -> Result<Self::Checked<'_>, SystemTime> {
-        let muted = !self.votes && self.shared.gate.is_silent(self.shared.pacer.view().0);
-        let inner = if muted { None } else { self.inner.check(recipients).ok() };
-        Ok(Outlet { inner, shared: self.shared.clone(), votes: self.votes })
+        Ok(Outlet { inner: self.inner.check(recipients).ok(), shared: self.shared.clone() })
     }
 }
 
@@ -363,9 +382,7 @@ impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         let message = message.into();
-        if self.votes
-            && let Some(boot) = self.shared.host.context().and_then(Context::boot)
-        {
+        if let Some(boot) = self.shared.host.context().and_then(Context::boot) {
             let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
             let choice = match &vote {
                 Vote::Notarize(vote) => Choice::Notarize(Hash::of(&vote.proposal.encode())),

@@ -53,6 +53,15 @@ pub fn digest(origin_hash: &Digest, header: &Header) -> Digest {
     Digest(Hash::of_parts(&[b"stepwise-envelope-v1", &origin_hash.0, &header.hash().0]).0)
 }
 
+/// Numbers the three kinds of certificate.
+pub fn kind(certificate: &Certificate) -> usize {
+    match certificate {
+        Certificate::Notarization(_) => 0,
+        Certificate::Nullification(_) => 1,
+        Certificate::Finalization(_) => 2,
+    }
+}
+
 /// A commitment to `header` with no shards behind it.
 pub fn bare_commitment(header: &Header) -> Commitment {
     let zero = Digest([0; 32]);

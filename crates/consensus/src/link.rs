@@ -1,16 +1,14 @@
 //! Channels between validators. Delivery is best effort, and every queue is bounded in bytes.
 
-use crate::{Committee, committee::to_public, envelope::Peer, runtime::Context};
+use crate::{Committee, committee::to_public, envelope::Peer, inbox::Inbox, runtime::Context};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
-use commonware_p2p::{
-    CheckedSender, LimitedSender, Message, Receiver, Recipients, Sender as _, authenticated::lookup,
-};
+use commonware_p2p::{CheckedSender, LimitedSender, Recipients, Sender as _, authenticated::lookup};
 use commonware_runtime::{IoBuf, IoBufs};
 use parking_lot::Mutex;
-use std::{convert::Infallible, num::NonZeroUsize, sync::Arc, time::SystemTime};
+use std::{sync::Arc, time::SystemTime};
 use stepwise_types::PublicKey;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The node's channels. Each has its own quota and queue, so a flood on one leaves the others open.
 pub struct Links {
@@ -62,6 +60,11 @@ impl Link {
         (to_public(&peer), message.into())
     }
 
+    /// The next message, if one is waiting.
+    pub fn try_recv(&self) -> Option<(PublicKey, Bytes)> {
+        self.inbox.try_pop().map(|(peer, message)| (to_public(&peer), message.into()))
+    }
+
     /// The size limit of a message.
     pub fn max_bytes(&self) -> usize {
         self.inbox.max_message_bytes
@@ -70,6 +73,11 @@ impl Link {
     /// The validators that were connected a moment ago, sorted.
     pub fn peers(&self) -> Vec<PublicKey> {
         self.connected.lock().clone()
+    }
+
+    /// Whether `peer` was connected a moment ago.
+    pub fn is_connected(&self, peer: &PublicKey) -> bool {
+        self.connected.lock().binary_search(peer).is_ok()
     }
 }
 
@@ -138,58 +146,5 @@ impl CheckedSender for Checked<'_> {
             return Unreliable::Rejected;
         };
         self.wire.send(Bytes::from_owner(Waiting { message: message.coalesce(), _room }), priority)
-    }
-}
-
-type Queued = (Message<Peer>, OwnedSemaphorePermit);
-
-/// A channel's received messages. The library bounds only their count, and lets every channel
-/// carry a whole block, so one unread channel could hold gigabytes.
-#[derive(Clone, Debug)]
-pub(crate) struct Inbox {
-    sender: mpsc::Sender<Queued>,
-    receiver: Arc<tokio::sync::Mutex<mpsc::Receiver<Queued>>>,
-    free_bytes: Arc<Semaphore>,
-    max_message_bytes: usize,
-}
-
-impl Inbox {
-    pub fn new(max_message_bytes: usize, max_bytes: usize, max_messages: usize) -> Self {
-        let (sender, receiver) = mpsc::channel(max_messages);
-        let receiver = Arc::new(tokio::sync::Mutex::new(receiver));
-        Self { sender, receiver, free_bytes: Arc::new(Semaphore::new(max_bytes)), max_message_bytes }
-    }
-
-    /// Queues a message, or drops it if it is too large or there is no room.
-    pub fn push(&self, peer: Peer, message: IoBuf) {
-        if message.len() <= self.max_message_bytes
-            && let Ok(room) = self.free_bytes.clone().try_acquire_many_owned(message.len() as u32)
-        {
-            let _ = self.sender.try_send(((peer, message), room));
-        }
-    }
-
-    async fn pop(&self) -> Message<Peer> {
-        self.receiver.lock().await.recv().await.expect("the inbox holds a sender").0
-    }
-
-    /// Moves messages here as they arrive, until the network stops.
-    pub async fn fill(self, mut source: lookup::Receiver<Peer>) {
-        while let Ok((peer, message)) = source.recv().await {
-            self.push(peer, message);
-        }
-    }
-}
-
-impl Receiver for Inbox {
-    type Error = Infallible;
-    type PublicKey = Peer;
-
-    async fn recv(&mut self) -> Result<Message<Peer>, Infallible> {
-        Ok(self.pop().await)
-    }
-
-    fn capacity(&self) -> NonZeroUsize {
-        NonZeroUsize::new(self.sender.max_capacity()).expect("a channel has room")
     }
 }

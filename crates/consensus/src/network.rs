@@ -4,7 +4,8 @@ use crate::{
     Committee, Error, Host, Keys, Link, Links,
     committee::to_public,
     envelope::{Peer, Variant},
-    link::{Inbox, Sender},
+    inbox::Inbox,
+    link::Sender,
     runtime::Context,
     scheme::Scheme,
     timing::Timeouts,
@@ -150,7 +151,7 @@ impl Builder {
         let quota = Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst));
         let (sender, receiver) = self.network.register(number, quota);
         let sender = Sender::new(sender, self.committee.clone(), (2 * max_message_bytes).max(8 << 20));
-        let max_messages = 2 * validators * burst as usize;
+        let max_messages = NZUsize!(2 * validators * burst as usize);
         let inbox = Inbox::new(max_message_bytes, (8 * max_message_bytes).max(32 << 20), max_messages);
         let filler = inbox.clone();
         self.context.child("inbox").spawn(|_| filler.fill(receiver));

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 /// Views may time out this often in a row before deadlines grow. Dead leaders do that too.
 const FREE_FAILURES: u32 = 2;
 
-/// How many hopeless views are ended early between two final blocks, so that a chain that cannot
+/// How many hopeless or leaderless views are ended early between two final blocks, so that a chain that cannot
 /// finalize does not race through views.
 const EARLY_ENDS: u32 = 8;
 
@@ -151,6 +151,10 @@ struct Pace {
     early_ends: u32,
     /// Who has given up the current view or the next.
     given_up: BTreeMap<u64, BTreeSet<usize>>,
+    /// The highest view about which each validator has sent something.
+    heard: BTreeMap<usize, u64>,
+    /// When the leader must have shown that it has got this far.
+    show_by: Duration,
 }
 
 impl Pacer {
@@ -189,7 +193,35 @@ impl Pacer {
     pub fn end_if_hopeless(&self, spare: usize) {
         let mut pace = self.pace.lock();
         let hopeless = pace.given_up.get(&pace.view).is_some_and(|lost| lost.len() > spare);
-        if hopeless && pace.decided < pace.view && pace.early_ends < EARLY_ENDS {
+        if hopeless {
+            self.end_early(&mut pace);
+        }
+    }
+
+    pub fn heard(&self, view: u64, validator: usize) {
+        let mut pace = self.pace.lock();
+        let highest = pace.heard.entry(validator).or_default();
+        *highest = view.max(*highest);
+    }
+
+    /// Ends `view` if its leader has not proposed, and is disconnected or has said nothing about the view
+    /// before. A live one has at least passed on that view's certificate.
+    pub fn end_if_leaderless(&self, view: u64, leader: usize, is_connected: bool) {
+        let mut pace = self.pace.lock();
+        let heard = pace.heard.get(&leader).copied().unwrap_or(0);
+        let is_silent = heard < view.saturating_sub(1) && self.clock.host.elapsed() >= pace.show_by;
+        let is_absent = leader != self.index && heard < view && (!is_connected || is_silent);
+        if pace.view == view && is_absent && !self.have_given_up(&pace) {
+            self.end_early(&mut pace);
+        }
+    }
+
+    fn have_given_up(&self, pace: &Pace) -> bool {
+        pace.given_up.get(&pace.view).is_some_and(|lost| lost.contains(&self.index))
+    }
+
+    fn end_early(&self, pace: &mut Pace) {
+        if pace.decided < pace.view && pace.early_ends < EARLY_ENDS {
             pace.decided = pace.view;
             pace.early_ends += 1;
             self.expire();
@@ -219,7 +251,7 @@ impl Pacer {
             pace.slot = began + timeouts.block_time;
         }
         // A block that is executed too late still ends its view, but cannot become final in it.
-        let we_gave_up = pace.given_up.get(&pace.view).is_some_and(|lost| lost.contains(&self.index));
+        let we_gave_up = self.have_given_up(&pace);
         let was_skipped = now.saturating_sub(pace.entered) < timeouts.build + timeouts.grace;
         if (we_gave_up || !after_block) && !was_skipped {
             pace.failures = pace.failures.saturating_add(1);
@@ -228,6 +260,9 @@ impl Pacer {
         pace.given_up = pace.given_up.split_off(&view);
         let allowed = pace.slot.saturating_sub(now).max(timeouts.build);
         let patience = timeouts.leader() * pace.failures.saturating_sub(FREE_FAILURES);
+        // After a block the slot is far off, so a slow leader can be given longer for nothing.
+        let wait = if after_block { timeouts.grace.max(timeouts.build / 2) } else { timeouts.grace };
+        pace.show_by = now + wait + patience;
         self.clock.shift(timeouts.block_time.saturating_sub(allowed), patience);
         true
     }

@@ -5,7 +5,7 @@ use crate::{
     comeback::{self, Gate, Record, Witness},
     engine::{self, Anchor},
     envelope::{Certificate, Marshal},
-    link::Inbox,
+    inbox::Inbox,
     timing::{Pacer, Timeouts},
 };
 use commonware_codec::Encode;
@@ -63,7 +63,7 @@ pub(crate) struct Shared {
     pub pacer: Pacer,
     pub witness: Mutex<Witness>,
     pub roll_call: Link,
-    certificates: Inbox,
+    pub certificates: Inbox,
     /// The node is known to hold every block up to here.
     pub applied: watch::Sender<Height>,
     /// Whether a quorum has answered the roll call.
@@ -169,7 +169,7 @@ impl Voter {
             tip: answered.then(|| shared.witness.lock().height()),
             signing: shared.gate.is_open(view),
             dependable: shared.gate.is_open(view) || shared.covered.load(Ordering::SeqCst),
-            peers: shared.roll_call.peers().len(),
+            peers: shared.roll_call.connected.lock().len(),
         }
     }
 

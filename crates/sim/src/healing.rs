@@ -11,7 +11,7 @@ use crate::{
 use futures::{FutureExt, future::join_all};
 use std::{collections::BTreeSet, pin::pin, time::Duration};
 use stepwise_node::TransactionStatus;
-use stepwise_types::quorum;
+use stepwise_types::{faults, quorum};
 
 /// The time for each demand. A halted node pauses for up to a minute, and a migration may remain.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -65,7 +65,7 @@ impl Cluster {
         };
         let mut idle = self.health.iter().flatten().filter_map(|health| health.since_last_block);
         voters.len() >= quorum(validators.len())
-            && validators.iter().filter(is_faulty).count() > (validators.len() - 1) / 3
+            && validators.iter().filter(is_faulty).count() > faults(validators.len())
             && idle.all(|idle| idle > PATIENCE / 2)
     }
 

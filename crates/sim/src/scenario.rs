@@ -8,7 +8,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
 use stepwise_chain::Retention;
-use stepwise_types::{Params, governance::Ceiling};
+use stepwise_types::{Params, faults, governance::Ceiling};
 
 /// How far a machine can be relied on. At most f validators are other than steady.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,7 +107,7 @@ impl Scenario {
 
 fn draw_cast(random: &mut ChaCha8Rng, validators: usize) -> Vec<Character> {
     let mut cast = vec![Character::Steady; validators];
-    for part in &mut cast[..(validators - 1) / 3] {
+    for part in &mut cast[..faults(validators)] {
         *part = pick(random, &[Character::Frail, Character::Liar]);
     }
     cast.extend(cast.contains(&Character::Liar).then_some(Character::Twin));

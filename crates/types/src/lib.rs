@@ -38,3 +38,8 @@ pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
 pub const fn quorum(count: usize) -> usize {
     count * 2 / 3 + 1
 }
+
+/// How many of `count` validators may fail or lie: all that a quorum leaves out.
+pub const fn faults(count: usize) -> usize {
+    count.saturating_sub(quorum(count))
+}

@@ -32,6 +32,10 @@ pub struct Tip {
 impl Peers {
     /// Asks for the latest sealed block, until `enough` peers have answered or all have had their time.
     pub async fn tip(&self, enough: usize) -> Result<Tip> {
+        // Validators that wait for a quorum would otherwise all ask each other, again and again.
+        if self.reachable() < enough {
+            return Err(Error::Retry("too few peers are connected".into()));
+        }
         let mut answers = stream::iter(self.ranked(self.everyone()))
             .map(|peer| self.ask(peer, Request::Tip).map(move |answer| (peer, answer)))
             .buffer_unordered(TIP_PEERS.max(enough.saturating_mul(2)))

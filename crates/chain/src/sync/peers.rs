@@ -8,8 +8,11 @@ use std::{sync::Arc, time::Duration};
 use stepwise_consensus::{Committee, Host};
 use stepwise_types::{Genesis, Header, Height, Seal};
 
-/// The most peers that work on one question at a time.
+/// The most peers that are asked one question because the others are slow.
 const HEDGED_PEERS: usize = 4;
+
+/// The peers that are asked at once for each that has said that it lacks the answer.
+const WIDENING: usize = 2;
 
 /// The most peers that are asked for a block that enough others have pruned, in case one is an archive.
 const ARCHIVE_SEARCH_PEERS: usize = 16;
@@ -18,6 +21,11 @@ const ARCHIVE_SEARCH_PEERS: usize = 16;
 pub trait Source: Send + Sync {
     /// Sends a request and waits for its answer. The caller may drop the future at any time.
     fn ask(&self, request: Request) -> BoxFuture<'_, std::result::Result<Response, SourceError>>;
+
+    /// Whether a request could reach the peer now, as far as is known without sending one.
+    fn is_reachable(&self) -> bool {
+        true
+    }
 
     /// What to call the peer in messages.
     fn name(&self) -> String;
@@ -104,19 +112,29 @@ impl Peers {
     /// Trusts `genesis`, and none of `sources`.
     pub fn new(host: Host, genesis: &Genesis, sources: Vec<Arc<dyn Source>>) -> Result<Self> {
         let committee = Committee::new(genesis).map_err(|error| Error::Refused(error.to_string()))?;
+        Ok(Self::with_committee(host, genesis, committee, sources))
+    }
+
+    /// Like [`Peers::new`], for a caller that has checked the validators' keys already.
+    pub fn with_committee(
+        host: Host,
+        genesis: &Genesis,
+        committee: Committee,
+        sources: Vec<Arc<dyn Source>>,
+    ) -> Self {
         let standing = Standing {
             strikes: vec![0; sources.len()],
             timing: Timing::default(),
             first_lie: None,
             turn: usize::from(u16::from_le_bytes(host.random())),
         };
-        Ok(Self(Arc::new(Shared {
+        Self(Arc::new(Shared {
             host,
             genesis: genesis.clone(),
             committee,
             sources,
             standing: standing.into(),
-        })))
+        }))
     }
 
     /// The first answer that failed its check, and who gave it. It tells a false peer from a silent one.
@@ -130,6 +148,10 @@ impl Peers {
 
     pub(super) fn everyone(&self) -> Vec<Peer> {
         (0..self.0.sources.len()).collect()
+    }
+
+    pub(super) fn reachable(&self) -> usize {
+        self.0.sources.iter().filter(|source| source.is_reachable()).count()
     }
 
     /// How many peers must agree before a claim that has no proof is acted on: more than a third.
@@ -221,7 +243,8 @@ impl Peers {
     }
 
     /// Tries peers until one attempt succeeds. Gives nothing if enough of them say that they have not
-    /// got that far. A slow peer keeps its chance, while the next one is asked as well.
+    /// got that far. A slow peer keeps its chance, while the next one is asked as well. The more
+    /// of them lack the answer, the more are asked at once: it may take hundreds to be sure.
     pub(super) async fn first_answer<'a, T: Send + 'a>(
         &'a self,
         among: Vec<Peer>,
@@ -231,10 +254,12 @@ impl Peers {
         let mut running = FuturesUnordered::new();
         let mut asked = Vec::new();
         let (mut behind, mut pruned, mut reason) = (0, Vec::new(), String::from("there is no peer to ask"));
-        while behind < self.witnesses() && pruned.len() < self.witnesses().max(ARCHIVE_SEARCH_PEERS) {
-            if running.len() < HEDGED_PEERS
-                && let Some(peer) = waiting.next()
-            {
+        let searched = self.witnesses().max(ARCHIVE_SEARCH_PEERS);
+        while behind < self.witnesses() && pruned.len() < searched {
+            let needed = (self.witnesses() - behind).min(searched - pruned.len());
+            let width = (WIDENING * (behind + pruned.len())).min(needed + needed / 2);
+            let hedge = usize::from(running.len() < HEDGED_PEERS);
+            for peer in waiting.by_ref().take(width.saturating_sub(running.len()).max(hedge)) {
                 running.push(attempt(peer).map(move |result| (peer, result)));
                 asked.push((peer, self.0.host.elapsed()));
             }

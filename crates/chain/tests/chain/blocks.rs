@@ -185,3 +185,24 @@ fn an_endless_block_is_cut_off() {
         assert!(flooder.first_lie().unwrap().contains("more than a block can hold"));
     });
 }
+
+#[test]
+fn a_thousand_peers_say_that_nothing_follows_in_a_few_round_trips() {
+    let data = Machine::at(10).open().unwrap();
+    simulate(0, async |host| {
+        let asked = Arc::new(AtomicU64::new(0));
+        let counting = |asked: Arc<AtomicU64>| {
+            peer(host, &data, move |_, response| {
+                asked.fetch_add(1, Relaxed);
+                Some(response)
+            })
+        };
+        let (many, start) = (peers(host, (0..999).map(|_| counting(asked.clone()))), host.elapsed());
+        assert_eq!(many.headers(CHAIN.header(10)).await, Ok(Vec::new()));
+        // The clock is simulated, and a round trip takes 10 ms.
+        assert!(host.elapsed() - start < Duration::from_millis(100), "{:?}", host.elapsed() - start);
+        assert!((334..500).contains(&asked.swap(0, Relaxed)));
+        assert_eq!(many.headers(CHAIN.header(9)).await.unwrap().len(), 1);
+        assert_eq!(asked.load(Relaxed), 1);
+    });
+}

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
-use stepwise_types::Hash;
+use stepwise_types::{Hash, faults, quorum};
 
 /// An earlier run can have voted at most this many views above a quorum's highest certificate.
 ///
@@ -88,12 +88,8 @@ impl Rules {
         }
     }
 
-    fn faults(&self) -> usize {
-        (self.validators - 1) / 3
-    }
-
     fn quorum(&self) -> usize {
-        self.validators - self.faults()
+        quorum(self.validators)
     }
 
     /// What the disk must say before the next permit is used.
@@ -175,7 +171,8 @@ impl Rules {
     /// Among f + 1 peers one is honest. Our own wait serves when they do not say so.
     fn is_stalled(&self, situation: &Situation) -> bool {
         let is_stuck = |reply: &&Reply| reply.stuck_at.is_some_and(|at| situation.now <= at + FRESH);
-        self.replies.values().filter(is_stuck).count() > self.faults() || situation.idle >= self.patience
+        self.replies.values().filter(is_stuck).count() > faults(self.validators)
+            || situation.idle >= self.patience
     }
 
     /// Giving up a view conflicts only with a vote to finalize it, which needs a notarization. So a

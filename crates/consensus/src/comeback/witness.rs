@@ -1,7 +1,7 @@
 //! What a validator has seen, kept to answer those that come back.
 
 use super::rules::Ballot;
-use crate::envelope::{Certificate, Commitment, Vote};
+use crate::envelope::{Certificate, Commitment, Vote, kind};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::Encode;
 use commonware_consensus::{
@@ -35,14 +35,6 @@ pub struct Witness {
     votes: Vec<[Option<Box<Vote>>; 2]>,
     tip: Option<(Header, Seal)>,
     height: Height,
-}
-
-fn kind(certificate: &Certificate) -> usize {
-    match certificate {
-        Certificate::Notarization(_) => 0,
-        Certificate::Nullification(_) => 1,
-        Certificate::Finalization(_) => 2,
-    }
 }
 
 fn ballot(proposal: &Proposal<Commitment>, finalize: bool) -> Ballot {

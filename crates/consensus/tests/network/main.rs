@@ -2,6 +2,7 @@
 
 mod cluster;
 mod coming_back;
+mod crowd;
 mod formats;
 mod links;
 mod random_faults;

@@ -112,7 +112,7 @@ impl<'a> Cluster<'a> {
 
     /// How many validators may fail.
     pub fn tolerated(&self) -> usize {
-        (self.clients.len() - 1) / 3
+        stepwise_types::faults(self.clients.len())
     }
 
     /// The latest block that any node has shown.

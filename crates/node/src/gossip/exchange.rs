@@ -99,7 +99,7 @@ impl Source for Peer {
         async move {
             let Exchange { link, next_number, asked } = &*self.exchange;
             // The link would drop the request silently, and the caller would wait out its timeout.
-            if link.peers().binary_search(&self.identity).is_err() {
+            if !self.is_reachable() {
                 return Err(SourceError("it is not connected".to_owned()));
             }
             let number = next_number.fetch_add(1, Ordering::Relaxed);
@@ -116,6 +116,10 @@ impl Source for Peer {
             Response::decode(&bytes).map_err(|error| SourceError(error.to_string()))
         }
         .boxed()
+    }
+
+    fn is_reachable(&self) -> bool {
+        self.exchange.link.is_connected(&self.identity)
     }
 
     fn name(&self) -> String {
