@@ -77,17 +77,20 @@ impl Node {
                         self.prepare_upgrades(None),
                     )
                 };
-                together!(self.live(sources, work, || ()), self.keep_door())
+                let peers = Peers::new(self.host.clone(), &self.genesis, sources);
+                together!(self.live(peers, work, || ()), self.keep_door())
             }
             Role::Validator(validator) => {
                 let exchange = Exchange::new(validator.links.sync.clone(), self.host.random());
-                let others =
-                    self.genesis.validators.iter().filter(|other| Some(other.identity) != self.identity);
-                let sources = others.map(|other| exchange.source(other.identity)).collect();
+                let committee = validator.network.committee().clone();
+                // Neighbours in the genesis document often share a site, and would fail together.
+                let others = committee.members().iter().filter(|other| Some(**other) != self.identity);
+                let sources = others.map(|other| exchange.source(*other)).collect();
+                let peers = Peers::with_committee(self.host.clone(), &self.genesis, committee, sources);
                 let voter = OnceLock::new();
                 let work = |data, peers| self.validate(*validator, data, peers, &voter);
                 let stop = || voter.get().into_iter().for_each(Voter::stop);
-                together!(self.live(sources, work, stop), self.keep_door(), exchange.serve(self))
+                together!(self.live(Ok(peers), work, stop), self.keep_door(), exchange.serve(self))
             }
         }
     }
@@ -95,7 +98,7 @@ impl Node {
     /// Opens the data and does `work` until a halt. Then it calls `stop`, and waits.
     async fn live<Work: Future<Output = Result<Infallible>>>(
         &self,
-        sources: Vec<Arc<dyn Source>>,
+        peers: Result<Peers>,
         work: impl FnOnce(Data, Peers) -> Work,
         stop: impl FnOnce(),
     ) -> Halt {
@@ -107,7 +110,6 @@ impl Node {
             }
             return pending().await;
         }
-        let peers = Peers::new(self.host.clone(), &self.genesis, sources);
         let run = async {
             let peers = peers.clone()?;
             if let Some(Halt::Fault { height, damaged: true, .. }) = earlier {
