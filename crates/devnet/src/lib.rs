@@ -4,8 +4,10 @@
 
 pub mod chaos;
 pub mod demo;
+pub mod digest;
 pub mod judge;
 pub mod load;
+mod merge;
 pub mod network;
 mod operators;
 pub mod record;

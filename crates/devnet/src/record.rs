@@ -84,6 +84,9 @@ pub struct Start {
     pub height: Height,
     /// The account with the most holds, whose latency is also reported alone.
     pub giant: Option<String>,
+    /// When the run began, from 1970 by its machine's clock. Merging needs it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub began: Option<Micros>,
 }
 
 /// How one request ended.

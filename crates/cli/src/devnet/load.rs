@@ -47,14 +47,14 @@ pub struct Arguments {
     /// Write every request and answer here [default: load-TIME.jsonl, in --dir or the current folder]
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
-    /// Send nothing, and judge this earlier record
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["node", "dir", "script", "record"])]
-    judge: Option<PathBuf>,
+    /// Send nothing, and judge this earlier record, or those of several machines as one
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["node", "dir", "script", "record"])]
+    judge: Vec<PathBuf>,
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
-    if let Some(record) = &arguments.judge {
-        return print_report(&load::judge_record(record)?, output);
+    if !arguments.judge.is_empty() {
+        return print_report(&load::judge_records(&arguments.judge)?, output);
     }
     let job = job(arguments)?;
     let mut interruptions = Interruptions::listen()?;

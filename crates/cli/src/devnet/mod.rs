@@ -2,6 +2,7 @@
 
 mod chaos;
 mod demo;
+mod digest;
 mod load;
 mod network;
 
@@ -21,6 +22,8 @@ pub enum Command {
     Devnet(network::Command),
     /// Send signed traffic to running nodes, and check every answer
     Load(load::Arguments),
+    /// Print each node's roots and block times in one line, or compare such lines
+    Digest(digest::Arguments),
 }
 
 pub fn run(command: Command, output: Output) -> Result<()> {
@@ -30,6 +33,7 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             Command::Demo(arguments) => demo::run(arguments, output).await,
             Command::Chaos(arguments) => chaos::run(arguments, output).await,
             Command::Devnet(command) => network::run(command, output).await,
+            Command::Digest(arguments) => digest::run(arguments, output).await,
             Command::Load(arguments) => load::run(arguments, output).await,
         }
     });

@@ -1,5 +1,7 @@
 //! The commands that set up and run a node.
 
+mod deploy;
+mod founding;
 mod process;
 mod restart;
 mod setup;
@@ -13,6 +15,9 @@ use std::path::PathBuf;
 pub enum Command {
     /// Run a validator or a follower, or set one up
     Node(Node),
+    /// Run a network on many machines
+    #[command(subcommand)]
+    Deploy(deploy::Command),
 }
 
 #[derive(clap::Args)]
@@ -28,7 +33,11 @@ pub struct Node {
     setup: Option<setup::Command>,
 }
 
-pub fn run(Command::Node(node): Command, output: Output) -> anyhow::Result<()> {
+pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
+    let node = match command {
+        Command::Node(node) => node,
+        Command::Deploy(command) => return deploy::run(command, output),
+    };
     match node.setup {
         Some(command) => setup::run(command, output),
         None => process::run(&node.home.context("--home is required")?, node.stop_with_stdin, output),

@@ -1,19 +1,15 @@
 //! Writes and seeds homes for separate machines.
 
+use super::founding::Founding;
 use crate::output::Output;
-use anyhow::{Context, bail, ensure};
+use anyhow::ensure;
 use serde_json::json;
-use std::{
-    fs,
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{net::SocketAddr, path::PathBuf};
 use stepwise_chain::Snapshot;
 use stepwise_client::Client;
 use stepwise_engine::Runtimes;
-use stepwise_node::home::{self, Config, Home, Site};
-use stepwise_types::{Hash, Params, PublicKey};
+use stepwise_node::home::{Config, Home};
+use stepwise_types::Hash;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -34,30 +30,14 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Init {
-    /// The genesis folder with the first accounts
-    #[arg(long, value_name = "DIR")]
-    genesis: PathBuf,
-    /// The operators' public keys, one a line, as `keys new` writes them
-    #[arg(long, value_name = "FILE")]
-    operators: PathBuf,
     /// Where each validator's peers reach it
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT")]
     hosts: Vec<String>,
     /// The folder for the homes, which are named node0, node1 and so on
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// Where each node's HTTP API listens. A host's second node takes the next port, and so on
-    #[arg(long, default_value_t = Config::default().api, value_name = "IP:PORT")]
-    api: SocketAddr,
-    /// The least time between two blocks. The budget is a third of it
-    #[arg(long, default_value = "6s", value_parser = humantime::parse_duration)]
-    block_time: Duration,
-    /// The cores of the smallest validator, which set the limit on a block's weight
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=1024))]
-    cores: u64,
-    /// The least number of blocks from an upgrade's authorization to its enactment
-    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(5..))]
-    notice_blocks: u64,
+    #[command(flatten)]
+    founding: Founding,
 }
 
 #[derive(clap::Args)]
@@ -99,51 +79,9 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
     output.print(&json!({ "chain_id": chain_id, "nodes": nodes }), format_args!("chain {chain_id}{lines}"))
 }
 
-fn init(arguments: Init) -> anyhow::Result<Vec<Home>> {
-    let block_times = Duration::from_millis(100)..=Duration::from_secs(600);
-    ensure!(block_times.contains(&arguments.block_time), "the block time must be from 100ms to 10min");
-    let snapshot = Snapshot::open(&arguments.genesis, Runtimes::default())?;
-    ensure!(snapshot.state().height() == 0, "{} is not a genesis folder", arguments.genesis.display());
-    // A repair is urgent, so its notice is short.
-    let repair_notice_blocks = (arguments.notice_blocks / 2 + 1).min(20);
-    let params = Params {
-        notice_blocks: arguments.notice_blocks,
-        repair_notice_blocks,
-        lead_blocks: (repair_notice_blocks / 2).max(2),
-        ..Params::for_devnet(arguments.block_time, arguments.cores)
-    };
-    let (operators, sites) = (read_operators(&arguments.operators)?, sites(&arguments)?);
-    Ok(home::found(snapshot.genesis(), params, operators, &sites, &Config::default())?)
-}
-
-fn sites(arguments: &Init) -> anyhow::Result<Vec<Site>> {
-    let mut sites: Vec<Site> = Vec::new();
-    for (index, address) in arguments.hosts.iter().enumerate() {
-        let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-        let Some((host, port @ 1..)) = parts.filter(|(host, _)| !host.is_empty()) else {
-            bail!("{address:?} is not HOST:PORT");
-        };
-        ensure!(sites.iter().all(|site| site.address != *address), "{address} is listed twice");
-        let neighbours = sites.iter().filter(|site| site.address.starts_with(&format!("{host}:"))).count();
-        let api_port =
-            u16::try_from(usize::from(arguments.api.port()) + neighbours).context("--api is too high")?;
-        let listen = match address.parse::<SocketAddr>() {
-            Ok(literal) if literal.ip().is_loopback() => literal,
-            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
-            _ => (Ipv4Addr::UNSPECIFIED, port).into(),
-        };
-        let (home, api) = (arguments.out.join(format!("node{index}")), (arguments.api.ip(), api_port).into());
-        sites.push(Site { home, api, listen, address: address.clone() });
-    }
-    Ok(sites)
-}
-
-fn read_operators(path: &Path) -> anyhow::Result<Vec<PublicKey>> {
-    let text = fs::read_to_string(path).with_context(|| path.display().to_string())?;
-    let lines = text.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty());
-    lines
-        .map(|(line, number)| line.trim().parse().with_context(|| format!("{}:{number}", path.display())))
-        .collect()
+fn init(Init { hosts, out, founding }: Init) -> anyhow::Result<Vec<Home>> {
+    let sites = founding.sites(&hosts, |index, _| out.join(format!("node{index}")))?;
+    founding.found(&sites, &Config::default())
 }
 
 fn follow(arguments: Follow) -> anyhow::Result<Home> {

@@ -2,6 +2,7 @@
 
 mod chaos;
 mod demo;
+mod deploy;
 mod faults;
 mod harness;
 mod load;

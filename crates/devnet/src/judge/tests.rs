@@ -164,6 +164,7 @@ impl Run {
         let (params, nodes) = (PARAMS, vec!["one".into(), "two".into()]);
         (
             Start {
+                began: None,
                 format: FORMAT,
                 chain_id: CHAIN,
                 params,

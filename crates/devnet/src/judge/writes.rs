@@ -53,7 +53,7 @@ impl Writes {
     ) {
         let Transaction { signer, expires, ref call, .. } = *transaction;
         let id = transaction.id(chain_id);
-        self.by_id.entry(id).or_insert_with(|| {
+        let index = *self.by_id.entry(id).or_insert_with(|| {
             let op = Op::parse(call, names);
             self.all.push(Write {
                 id,
@@ -68,6 +68,8 @@ impl Writes {
             });
             self.all.len() - 1
         });
+        // In merged records, one machine's transaction is a stranger's to the others.
+        self.all[index].due = self.all[index].due.or(due);
     }
 
     fn find(&self, id: &Hash, report: &mut Report) -> Option<usize> {

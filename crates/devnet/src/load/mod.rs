@@ -18,7 +18,8 @@ pub use standard::Standard;
 use crate::{
     blocking,
     judge::Judge,
-    record::{self, Event, FORMAT, Recorder, Recording, Start},
+    merge,
+    record::{Event, FORMAT, Recorder, Recording, Start},
     report::{Check, Report},
 };
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -30,7 +31,7 @@ use std::{
     fs::File,
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 use stepwise_client::{Client, Nodes};
 use stepwise_engine::{QueryError, State};
@@ -121,6 +122,7 @@ impl Load {
             opening,
             height: first_height,
             giant: setup.giant,
+            began: Some(SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64 - session.now()),
         };
         session.recorder.add(Event::Start(Box::new(start)));
 
@@ -200,7 +202,7 @@ impl Load {
         drop(self);
         let mut report = blocking(move || {
             recording.close()?;
-            let mut judge = read_record(&record)?;
+            let mut judge = read_records(std::slice::from_ref(&record))?;
             add_openings(&mut judge, &opening, &record)?;
             Ok(judge.finish())
         })
@@ -246,13 +248,13 @@ impl Drop for Load {
     }
 }
 
-/// Judges the record of a run that has ended.
-pub fn judge_record(path: &Path) -> Result<Report> {
-    Ok(read_record(path)?.finish())
+/// Judges the records of runs on one chain that have ended, as if one client had made them all.
+pub fn judge_records(paths: &[PathBuf]) -> Result<Report> {
+    Ok(read_records(paths)?.finish())
 }
 
-fn read_record(path: &Path) -> Result<Judge> {
-    let (start, events) = record::read(path)?;
+fn read_records(paths: &[PathBuf]) -> Result<Judge> {
+    let (start, events) = merge::read(paths)?;
     let mut judge = Judge::new(start);
     for event in events {
         judge.observe(event?);

@@ -1,10 +1,12 @@
 //! A local network: one process for each validator, each with its own copy of the state.
 
 mod founding;
+mod machine;
 mod ports;
 mod processes;
 
 pub use founding::{DEFAULT_BLOCK_TIME, DEFAULT_VALIDATORS, Plan};
+pub use machine::Machine;
 pub use processes::{Lifetime, Processes};
 
 use anyhow::{Context, Result, ensure};

@@ -14,13 +14,13 @@ use std::{
 use stepwise_client::Client;
 use stepwise_node::home::running_pid;
 
-const POLL: Duration = Duration::from_millis(50);
+pub(super) const POLL: Duration = Duration::from_millis(50);
 
 /// How long a node may take to end after each signal.
 const STOP_PATIENCE: Duration = Duration::from_secs(15);
 
 /// How long nodes may take to be ready, besides a few blocks.
-const START_PATIENCE: Duration = Duration::from_secs(180);
+pub(super) const START_PATIENCE: Duration = Duration::from_secs(180);
 
 /// How long started nodes live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +36,34 @@ pub enum Lifetime {
 pub struct Processes(Vec<(usize, Child)>);
 
 impl Processes {
+    /// Runs `program node` for each of `nodes` that is not running.
+    pub(super) fn start(nodes: &mut [Validator], program: &Path, lifetime: Lifetime) -> Result<Self> {
+        let mut started = Self::default();
+        for (index, node) in nodes.iter_mut().enumerate() {
+            node.pid = running_pid(&node.home)?;
+            if node.pid.is_none() {
+                let child = node.spawn(program, lifetime)?;
+                node.pid = Some(child.id());
+                started.0.push((index, child));
+            }
+        }
+        Ok(started)
+    }
+
+    pub(super) fn check_alive(&mut self, nodes: &[Validator]) -> Result<()> {
+        for (index, child) in &mut self.0 {
+            if let Some(status) = child.try_wait()? {
+                bail!("node {index} ended ({status}). Its log ends:\n{}", nodes[*index].last_words());
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves the nodes running.
+    pub(super) fn release(&mut self) {
+        self.0.clear();
+    }
+
     /// Kills these nodes at once, and waits until they have ended.
     pub fn kill(&mut self, wanted: impl Fn(usize) -> bool) {
         drop(Self(self.0.extract_if(.., |(index, _)| wanted(*index)).collect()));
@@ -92,15 +120,7 @@ impl Validator {
 impl Devnet {
     /// Runs `program node` for each validator that is not running, and returns when all are ready.
     pub async fn start(&mut self, program: &Path, lifetime: Lifetime) -> Result<Processes> {
-        let mut started = Processes::default();
-        for (index, node) in self.nodes.iter_mut().enumerate() {
-            node.pid = running_pid(&node.home)?;
-            if node.pid.is_none() {
-                let child = node.spawn(program, lifetime)?;
-                node.pid = Some(child.id());
-                started.0.push((index, child));
-            }
-        }
+        let mut started = Processes::start(&mut self.nodes, program, lifetime)?;
         self.save()?;
         let deadline = Instant::now() + START_PATIENCE + self.params.block_time() * 5;
         for (index, client) in self.clients()?.iter().enumerate() {
@@ -116,7 +136,7 @@ impl Devnet {
             }
         }
         if lifetime == Lifetime::Detached {
-            started.0.clear();
+            started.release();
         }
         Ok(started)
     }
@@ -129,41 +149,41 @@ impl Devnet {
 
     /// Fails if one of the processes has ended.
     pub fn check_alive(&self, processes: &mut Processes) -> Result<()> {
-        for (index, child) in &mut processes.0 {
-            if let Some(status) = child.try_wait()? {
-                bail!("node {index} ended ({status}). Its log ends:\n{}", self.nodes[*index].last_words());
-            }
-        }
-        Ok(())
+        processes.check_alive(&self.nodes)
     }
 
-    /// The processes that hold the homes' locks, whoever started them. A stored pid is never trusted,
-    /// since the system may have given it to another program.
+    /// The processes of the running nodes.
     pub fn running(&self) -> Result<Vec<u32>> {
-        Ok(self
-            .nodes
-            .iter()
-            .filter_map(|node| running_pid(&node.home).transpose())
-            .collect::<Result<_, _>>()?)
+        running(&self.nodes)
     }
 
     /// Stops every running node, and says how many there were.
     pub fn stop(&self) -> Result<usize> {
-        let count = self.running()?.len();
-        // A paused process acts on a request to end only once it is woken.
-        for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
-            for pid in self.running()?.into_iter().filter_map(|pid| Pid::from_raw(pid.try_into().ok()?)) {
-                // It may have ended by itself. The lock tells.
-                signals.iter().for_each(|&signal| _ = kill_process(pid, signal));
-            }
-            let deadline = Instant::now() + STOP_PATIENCE;
-            while Instant::now() < deadline {
-                if self.running()?.is_empty() {
-                    return Ok(count);
-                }
-                thread::sleep(POLL);
-            }
-        }
-        bail!("cannot stop processes {:?}", self.running()?)
+        stop(&self.nodes)
     }
+}
+
+/// The processes that hold the homes' locks, whoever started them. A stored pid is never trusted,
+/// since the system may have given it to another program.
+fn running(nodes: &[Validator]) -> Result<Vec<u32>> {
+    Ok(nodes.iter().filter_map(|node| running_pid(&node.home).transpose()).collect::<Result<_, _>>()?)
+}
+
+pub(super) fn stop(nodes: &[Validator]) -> Result<usize> {
+    let count = running(nodes)?.len();
+    // A paused process acts on a request to end only once it is woken.
+    for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+        for pid in running(nodes)?.into_iter().filter_map(|pid| Pid::from_raw(pid.try_into().ok()?)) {
+            // It may have ended by itself. The lock tells.
+            signals.iter().for_each(|&signal| _ = kill_process(pid, signal));
+        }
+        let deadline = Instant::now() + STOP_PATIENCE;
+        while Instant::now() < deadline {
+            if running(nodes)?.is_empty() {
+                return Ok(count);
+            }
+            thread::sleep(POLL);
+        }
+    }
+    bail!("cannot stop processes {:?}", running(nodes)?)
 }

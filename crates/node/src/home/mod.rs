@@ -101,12 +101,21 @@ impl Home {
 
     /// Fills a home that has no state from a genesis folder, or from a snapshot of its own chain.
     pub fn seed(&self, snapshot: &Snapshot) -> Result<(), HomeError> {
-        let _lock = self.lock()?;
-        let Storage { disks, options, runtimes, .. } = self.storage()?;
-        let data = Data::open(disks, &self.genesis, runtimes, options).map_err(at(&self.dir))?;
+        let (_lock, data) = (self.lock()?, self.data()?);
         let seeded =
             if snapshot.state().height() == 0 { data.found(snapshot) } else { data.restore(snapshot, false) };
         seeded.map(drop).map_err(at(&self.dir))
+    }
+
+    /// Whether a stopped node has a state to start from.
+    pub fn has_state(&self) -> Result<bool, HomeError> {
+        let _lock = self.lock()?;
+        Ok(self.data()?.state().is_some())
+    }
+
+    fn data(&self) -> Result<Data, HomeError> {
+        let Storage { disks, options, runtimes, .. } = self.storage()?;
+        Data::open(disks, &self.genesis, runtimes, options).map_err(at(&self.dir))
     }
 
     /// Removes the record of a halt, so that the next start neither stays halted nor drops the state.

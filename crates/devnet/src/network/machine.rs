@@ -1,0 +1,105 @@
+//! One machine's share of a network that spans many: a folder of homes.
+
+use super::{
+    Lifetime, Processes, Validator,
+    processes::{self, POLL, START_PATIENCE},
+};
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use std::{
+    fs,
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+    time::Instant,
+};
+use stepwise_chain::Snapshot;
+use stepwise_client::Client;
+use stepwise_engine::Runtimes;
+use stepwise_node::home::{Home, running_pid};
+use stepwise_offline::Recipe;
+
+/// The validators whose homes are in one folder.
+pub struct Machine {
+    /// In the order of their names.
+    pub nodes: Vec<Validator>,
+    homes: Vec<Home>,
+    dir: PathBuf,
+}
+
+impl Machine {
+    /// Reads every home in `dir` whose name begins with `node`.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let dir = dir.canonicalize().with_context(|| format!("cannot open {}", dir.display()))?;
+        let mut paths = fs::read_dir(&dir)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        paths
+            .retain(|path| path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"node")));
+        paths.sort_by_key(|path| (path.as_os_str().len(), path.clone()));
+        ensure!(!paths.is_empty(), "{} holds no homes: `stepwise deploy init` writes them", dir.display());
+        let homes = paths.par_iter().map(|path| Home::open(path)).collect::<Result<Vec<_>, _>>()?;
+        let node = |home: &Home| {
+            let mut api = home.config().api;
+            if api.ip().is_unspecified() {
+                api.set_ip(Ipv4Addr::LOCALHOST.into());
+            }
+            Ok(Validator {
+                home: home.dir().into(),
+                api: format!("http://{api}"),
+                pid: running_pid(home.dir())?,
+            })
+        };
+        Ok(Self { nodes: homes.iter().map(node).collect::<Result<_>>()?, homes, dir })
+    }
+
+    /// Gives each stopped validator that has no state its own copy of a genesis folder's.
+    pub fn seed(&self, genesis: &Path) -> Result<()> {
+        let snapshot = Snapshot::open(genesis, Runtimes::default())?;
+        Ok(self.unseeded()?.par_iter().try_for_each(|home| home.seed(&snapshot))?)
+    }
+
+    /// The same from accounts that are generated here, and removed afterwards.
+    pub fn generate(&self, recipe: Recipe) -> Result<()> {
+        if self.unseeded()?.is_empty() {
+            return Ok(());
+        }
+        let scratch = tempfile::Builder::new().prefix("genesis-").tempdir_in(&self.dir)?;
+        stepwise_offline::generate(recipe, scratch.path())?;
+        self.seed(scratch.path())
+    }
+
+    fn unseeded(&self) -> Result<Vec<&Home>> {
+        let mut unseeded = Vec::new();
+        for (home, node) in self.homes.iter().zip(&self.nodes) {
+            if node.pid.is_none() && !home.has_state()? {
+                unseeded.push(home);
+            }
+        }
+        Ok(unseeded)
+    }
+
+    /// Starts the validators that are not running, and returns when each answers as itself. It does not
+    /// wait for them to be ready, which takes the other machines.
+    pub async fn start(&mut self, program: &Path) -> Result<()> {
+        let mut started = Processes::start(&mut self.nodes, program, Lifetime::Detached)?;
+        let deadline = Instant::now() + START_PATIENCE;
+        for (home, node) in self.homes.iter().zip(&self.nodes) {
+            let client = Client::new(&node.api)?;
+            while !client.node().await.is_ok_and(|status| status.identity == home.identity()) {
+                started.check_alive(&self.nodes)?;
+                ensure!(
+                    Instant::now() < deadline,
+                    "{} does not answer. See {}",
+                    node.api,
+                    node.log().display()
+                );
+                tokio::time::sleep(POLL).await;
+            }
+        }
+        started.release();
+        Ok(())
+    }
+
+    /// Stops every running validator, and says how many there were.
+    pub fn stop(&self) -> Result<usize> {
+        processes::stop(&self.nodes)
+    }
+}
