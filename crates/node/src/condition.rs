@@ -40,11 +40,18 @@ impl From<stepwise_chain::Error> for Failure {
     }
 }
 
-/// The stamp of the latest finalized block, and when this node saw it by its monotonic clock.
+/// A time in Unix milliseconds, and when this node saw it by its monotonic clock.
 #[derive(Clone, Copy)]
 pub struct Anchor {
     pub time_ms: u64,
     pub seen: Duration,
+}
+
+impl Anchor {
+    /// That time, plus what has passed since.
+    pub fn at(self, now: Duration) -> u64 {
+        self.time_ms.saturating_add(now.saturating_sub(self.seen).as_millis() as u64)
+    }
 }
 
 /// What decides whether a node serves, and what it reports.
@@ -52,9 +59,12 @@ pub struct Anchor {
 pub struct Condition {
     /// The latest durable state.
     pub state: Option<State>,
+    /// That state's stamp.
     pub anchor: Option<Anchor>,
     /// When the node caught up, unless it has fallen far behind since.
     pub caught_up: Option<Duration>,
+    /// Whether it has caught up at any time since it started.
+    has_caught_up: bool,
     pub halt: Option<Halt>,
     /// This node's own result of the finalized block that it could not reproduce.
     pub disputed: Option<State>,
@@ -87,6 +97,17 @@ impl Condition {
         }
         let state = self.caught_up.and(self.state.as_ref()).ok_or(Unavailable::Syncing)?;
         if self.is_stale(now, block_time) { Err(Unavailable::Stale) } else { Ok(state) }
+    }
+
+    pub fn catch_up(&mut self, now: Duration) {
+        (self.caught_up, self.has_caught_up) = (Some(now), true);
+    }
+
+    /// Whether its votes help to finalize blocks. A node that is cut off or has fallen behind still signs,
+    /// to no effect. One that signed before it first caught up would be at fault, and is not hidden.
+    pub fn is_voting(&self, now: Duration, block_time: Duration, quorum: usize) -> bool {
+        let is_level = self.serving(now, block_time).is_ok() && self.peers + 1 >= quorum;
+        self.voting && self.halt.is_none() && (is_level || !self.has_caught_up)
     }
 
     pub fn is_stale(&self, now: Duration, block_time: Duration) -> bool {
@@ -122,10 +143,13 @@ impl Node {
     /// The time in Unix milliseconds. A quorum waited for the latest finalized stamp, so the time is
     /// at least that plus what has passed since. A node whose clock is behind votes by this bound.
     pub(crate) fn time_ms(&self) -> u64 {
-        let wall = self.host.now_ms();
+        self.host.now_ms().max(self.earliest_time_ms())
+    }
+
+    /// What the time is at least, whatever the wall clock says.
+    pub(crate) fn earliest_time_ms(&self) -> u64 {
         let anchor = self.condition.lock().anchor;
-        let since = |seen| self.host.elapsed().saturating_sub(seen).as_millis() as u64;
-        wall.max(anchor.map_or(0, |anchor| anchor.time_ms.saturating_add(since(anchor.seen))))
+        anchor.map_or(0, |anchor| anchor.at(self.host.elapsed()))
     }
 
     /// The time left until a stamp.

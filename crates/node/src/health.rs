@@ -154,7 +154,7 @@ pub struct Health {
     pub network_height: Height,
     /// The time since it last applied a block.
     pub since_last_block: Option<Duration>,
-    /// Whether it signs votes.
+    /// Whether it signs votes, hears a quorum and keeps up.
     pub voting: bool,
     /// The consensus view.
     pub view: u64,

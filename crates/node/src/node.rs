@@ -16,7 +16,7 @@ use stepwise_chain::{Data, Disks, History, Options, Request, Response, Server};
 use stepwise_consensus::Host;
 use stepwise_engine::{QueryError, Runtimes, State};
 use stepwise_state::Disk;
-use stepwise_types::{Genesis, Hash, Height, PublicKey, Transaction, governance::Message};
+use stepwise_types::{Genesis, Hash, Height, PublicKey, Transaction, governance::Message, quorum};
 use tokio::sync::watch;
 
 /// Where a node keeps its data.
@@ -124,7 +124,7 @@ impl Node {
             header: condition.state.as_ref().map(|state| state.header().clone()),
             network_height: condition.network_height.max(condition.height()),
             since_last_block: condition.anchor.map(|anchor| now.saturating_sub(anchor.seen)),
-            voting: condition.voting && condition.halt.is_none(),
+            voting: condition.is_voting(now, self.block_time(), quorum(self.genesis.validators.len())),
             view: condition.view,
             peers: condition.peers,
             pool_transactions,

@@ -9,8 +9,8 @@ use stepwise_consensus::{
     Ancestors, App, Links, Network,
     sim::{rewrite_sent, roll_call},
 };
-use stepwise_node::pace::{Capacity, MAX_STEPS};
-use stepwise_types::{Block, Hash, Height, Seal, encode};
+use stepwise_node::pace::{Capacity, MAX_STEPS, Report};
+use stepwise_types::{Block, Hash, Seal, encode};
 
 /// How the node's sync link marks an answer.
 const ANSWER: u8 = 1;
@@ -106,10 +106,11 @@ fn garble(world: &World, message: Bytes) -> Bytes {
 }
 
 fn false_report(world: &World, report: &[u8]) -> Bytes {
-    let (height, _): (Height, Capacity) = borsh::from_slice(report).expect("the node sends reports here");
+    let Report { height, time_ms, .. } = borsh::from_slice(report).expect("the node sends reports here");
     let (room, steps) = world.pick(&[(0, 0), (0, MAX_STEPS), (u32::MAX, MAX_STEPS)]);
     world.count("false pace reports");
-    encode(&(height, Capacity { transactions: room, floor: room, beside_step: vec![room; steps] })).into()
+    let capacity = Capacity { transactions: room, floor: room, beside_step: vec![room; steps] };
+    encode(&Report { height, time_ms: world.pick(&[0, time_ms, u64::MAX]), capacity }).into()
 }
 
 /// What a liar sends in place of an encoded [`Response`]. Some truth keeps peers asking it.

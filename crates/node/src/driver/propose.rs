@@ -1,7 +1,7 @@
 //! Builds a leader's block, so that it is ready at the slot.
 
 use super::{Head, timed};
-use crate::{Node, Work, pace::Capacity};
+use crate::{Node, Work, condition::Anchor, pace::Report};
 use std::{collections::BTreeMap, time::Duration};
 use stepwise_engine::{Fault, State};
 use stepwise_types::{Block, Hash, Height, PublicKey, Transaction, limits::MAX_TRANSACTIONS_BYTES};
@@ -9,8 +9,11 @@ use stepwise_types::{Block, Hash, Height, PublicKey, Transaction, limits::MAX_TR
 /// A report counts for this many blocks after the one that it was made for.
 const REPORT_BLOCKS: Height = 2;
 
-/// Each peer's latest word on what it can take, with the height that it was for.
-pub type Reports = BTreeMap<PublicKey, (Height, Capacity)>;
+/// A leader's clock may be this far ahead of its peers', whose reports took time to come.
+const CLOCK_TOLERANCE_MS: u64 = 250;
+
+/// Each peer's latest report, and when it came.
+pub type Reports = BTreeMap<PublicKey, (Report, Duration)>;
 
 /// The transactions that a leader may propose, in order, each with the time that admitting it took.
 #[derive(Default)]
@@ -23,25 +26,46 @@ impl Node {
     /// Gives a block on an executed parent, no earlier than its stamp.
     pub(super) async fn lead(&self, parent: State) -> Option<Block> {
         let head = Head::new(parent);
-        let (hash, slot) = (head.hash, self.slot(&head));
+        let (hash, height, slot) = (head.hash, head.state.height() + 1, self.slot(&head));
         self.follow(head);
-        loop {
+        let early_ms = loop {
+            let early_ms = self.clock_early_ms(height);
             let waiting = self.pool.lock().queue.count() as u64;
             let building = self.pace.lock().building_time(waiting);
-            let left = self.until(slot).saturating_sub(building);
+            let left = self.until(slot.saturating_add(early_ms)).saturating_sub(building);
             self.host.sleep(left.min(self.tick())).await;
             if left <= self.tick() {
-                break;
+                break early_ms;
             }
-        }
-        let built = self.blocking(move |node| node.build(&hash, slot).map_err(|fault| node.fault(fault)));
+        };
+        let built =
+            self.blocking(move |node| node.build(&hash, slot, early_ms).map_err(|fault| node.fault(fault)));
         let (block, state) = built.await.ok()??;
-        self.reach(block.header.time_ms).await;
+        self.reach(block.header.time_ms.saturating_add(early_ms)).await;
         self.follow(Head::new(state));
         (!self.is_halted()).then_some(block)
     }
 
-    fn build(&self, parent: &Hash, slot: u64) -> Result<Option<(Block, State)>, Fault> {
+    /// How far this node's clock is ahead of most peers'. They would not vote for its stamp in time.
+    fn clock_early_ms(&self, height: Height) -> u64 {
+        let (own, now) = (self.time_ms(), self.host.elapsed());
+        let mut clocks =
+            self.reported(height, |report, seen| Anchor { time_ms: report.time_ms, seen }.at(now));
+        clocks.push(own);
+        // Among fewer, the middle one could be a liar's.
+        if clocks.len() <= 2 * self.faults() {
+            return 0;
+        }
+        clocks.sort_unstable();
+        let middle = clocks[clocks.len() / 2].saturating_add(CLOCK_TOLERANCE_MS);
+        own.saturating_sub(middle.max(self.earliest_time_ms()))
+    }
+
+    fn faults(&self) -> usize {
+        (self.genesis.validators.len() - 1) / 3
+    }
+
+    fn build(&self, parent: &Hash, slot: u64, early_ms: u64) -> Result<Option<(Block, State)>, Fault> {
         self.admit_forwarded();
         let mut forks = self.forks.lock();
         let Some(state) = forks.state(parent).cloned() else { return Ok(None) };
@@ -51,11 +75,11 @@ impl Node {
             ahead.step(&self.host)?;
         }
 
-        let faults = (self.genesis.validators.len() - 1) / 3;
+        let faults = self.faults();
         let Candidates { mut transactions, checking } = self.candidates(&state, faults);
         let checked = checking.iter().map(|(_, time)| *time).sum();
         let pace = self.pace.lock().leading(checked, transactions.len() as u64);
-        let peers = self.reported(state.height() + 1);
+        let peers = self.reported(state.height() + 1, |report, _| report.capacity.clone());
         let plan = pace.capacity(&ahead.steps).plan(&peers, faults, transactions.len() as u32, lag);
         transactions.truncate(plan.transactions as usize);
         let steps = plan.steps.min(ahead.draft.steps());
@@ -63,7 +87,8 @@ impl Node {
         let deadline =
             self.host.elapsed() + pace.deadline(&ahead.steps[..steps as usize], transactions.len() as u64);
         let in_time = || self.host.elapsed() < deadline;
-        let (time_ms, governance) = (slot.max(self.time_ms()), self.messages.lock().candidates());
+        let time_ms = slot.max(self.time_ms().saturating_sub(early_ms));
+        let governance = self.messages.lock().candidates();
         let (proposal, execution) =
             timed(&self.host, || ahead.draft.propose(steps, time_ms, governance, transactions, &in_time));
         let proposal = proposal?;
@@ -92,9 +117,10 @@ impl Node {
         candidates
     }
 
-    fn reported(&self, height: Height) -> Vec<Capacity> {
+    /// Reads each report that counts for a height, with the time at which it came.
+    fn reported<T>(&self, height: Height, read: impl Fn(&Report, Duration) -> T) -> Vec<T> {
         let reports = self.reports.lock();
-        let fresh = reports.values().filter(|(made_for, _)| made_for.abs_diff(height) <= REPORT_BLOCKS);
-        fresh.map(|(_, capacity)| capacity.clone()).collect()
+        let fresh = reports.values().filter(|(report, _)| report.height.abs_diff(height) <= REPORT_BLOCKS);
+        fresh.map(|(report, seen)| read(report, *seen)).collect()
     }
 }

@@ -4,7 +4,7 @@ use super::{BATCH_COUNT, Sent};
 use crate::{
     Node,
     driver::Head,
-    pace::{Capacity, MAX_STEPS},
+    pace::{Capacity, MAX_STEPS, Report},
     pool::MESSAGE_BATCH,
 };
 use borsh::BorshDeserialize;
@@ -68,19 +68,20 @@ impl Node {
     }
 
     pub(crate) fn report(&self, committee: &Committee, link: &Link, height: Height, capacity: &Capacity) {
+        let report = Report { height, time_ms: self.time_ms(), capacity: capacity.clone() };
         let view = self.condition.lock().view;
         for leader in (view..view + REPORT_LEADERS).map(|view| committee.leader(view)) {
             if Some(leader) != self.identity {
-                link.send(leader, encode(&(height, capacity)).into());
+                link.send(leader, encode(&report).into());
             }
         }
     }
 
     pub(crate) async fn receive_reports(&self, link: &Link) -> Infallible {
         loop {
-            let (peer, (height, capacity)) = receive::<(Height, Capacity)>(link).await;
-            if capacity.beside_step.len() <= MAX_STEPS {
-                self.reports.lock().insert(peer, (height, capacity));
+            let (peer, report) = receive::<Report>(link).await;
+            if report.capacity.beside_step.len() <= MAX_STEPS {
+                self.reports.lock().insert(peer, (report, self.host.elapsed()));
             }
         }
     }

@@ -217,7 +217,7 @@ impl Node {
                 self.fetch(data, peers).await?;
                 self.host.sleep(self.tick()).await;
             }
-            self.condition.lock().caught_up = Some(self.host.elapsed());
+            self.condition.lock().catch_up(self.host.elapsed());
             self.heights.send_modify(|_| ());
             tracing::info!(height = *self.heights.borrow(), "caught up");
 

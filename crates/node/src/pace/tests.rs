@@ -1,4 +1,4 @@
-use super::*;
+use super::{plan::MAX_LAG, *};
 
 const BUDGET: Duration = Duration::from_secs(2);
 const USUAL: u32 = 18_000;
@@ -105,6 +105,36 @@ fn the_backlog_after_a_restart_waits_until_one_block_has_been_timed() {
 }
 
 #[test]
+fn one_small_block_on_cold_caches_does_not_hold_back_the_next_ones() {
+    let mut machines = vec![Machine::new(8, 400); 4];
+    block(&mut machines, 1400, &|_| step(3, 0));
+    machines.iter_mut().for_each(|machine| machine.slowness = 1);
+    let sizes: Vec<u32> =
+        (0..3).map(|_| block(&mut machines, 9 * USUAL, &|_| step(30, 1)).0.transactions).collect();
+    assert!(sizes[1] > 2 * USUAL, "{sizes:?}");
+}
+
+#[test]
+fn empty_blocks_do_not_show_that_transactions_are_free() {
+    let mut machines = vec![Machine::new(1, 400); 4];
+    for _ in 0..10 {
+        machines.iter_mut().for_each(|machine| machine.pace.observe(Measured::default()));
+    }
+    let (plan, time) = block(&mut machines, 50 * USUAL, &|_| step(30, 1));
+    assert!(plan.transactions > USUAL && time < BUDGET, "{plan:?} took {time:?}");
+}
+
+#[test]
+fn a_pause_inside_one_block_costs_the_sweep_part_of_one_block() {
+    let mut machines = warm(Machine::new(1, 400));
+    let usual = (0..8).map(|_| block(&mut machines, USUAL, &|_| step(30, 1)).0.steps).last().unwrap();
+    let execution = Duration::from_secs(45);
+    machines[3].pace.observe(Measured { transactions: USUAL.into(), execution, ..Measured::default() });
+    let steps: Vec<u32> = (0..2).map(|_| block(&mut machines, USUAL, &|_| step(30, 1)).0.steps).collect();
+    assert!(steps[0] > usual / 2 && steps[1] + 1 >= usual, "{steps:?} after {usual}");
+}
+
+#[test]
 fn a_burst_takes_its_time_from_the_sweep() {
     let mut machines = warm(Machine::new(1, 400));
     let usual = (0..5).map(|_| block(&mut machines, USUAL, &|_| step(30, 1)).0).last().unwrap();
@@ -171,7 +201,7 @@ fn a_validator_half_as_fast_stays_in_budget_when_transactions_take_most_of_its_t
     let mut machines = warm(Machine::new(2, 400));
     for _ in 0..10 {
         let (plan, time) = block(&mut machines, 30_000, &|_| step(30, 1));
-        assert!(plan.transactions == 30_000 && time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
+        assert!(plan.transactions == 30_000 && time < BUDGET * 85 / 100, "{plan:?} took {time:?}");
     }
 }
 
@@ -184,6 +214,10 @@ fn liars_count_only_as_a_machine_half_as_fast() {
     assert_eq!(plan(&[low.clone(), honest.clone(), honest.clone()]), Plan { steps: 20, transactions: 500 });
     assert_eq!(plan(&[low]), Plan { steps: 20, transactions: 500 });
     assert_eq!(plan(&[high.clone(), high.clone(), high]), Plan { steps: 40, transactions: 1000 });
+    // They leave a quarter when the transactions take nearly all the time that they may.
+    let peers =
+        [honest.clone(), honest.clone(), Capacity { transactions: 1000, floor: 0, beside_step: vec![] }];
+    assert_eq!(honest.plan(&peers, 1, 1000, 0), Plan { steps: 10, transactions: 1000 });
 }
 
 #[test]

@@ -82,6 +82,10 @@ impl Node {
     }
 
     fn answer_batch(&self, mut batch: Vec<Submission>) {
+        // What is taken now waits for several blocks anyway, so it need not slow the one under way.
+        if self.pool.lock().queue.is_congested() {
+            drop(self.forks.lock());
+        }
         let counts: Vec<usize> = batch.iter().map(|submission| submission.transactions.len()).collect();
         let transactions =
             batch.iter_mut().flat_map(|submission| submission.transactions.drain(..)).collect();

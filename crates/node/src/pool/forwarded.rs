@@ -10,6 +10,9 @@ use stepwise_types::{Height, PublicKey, Transaction};
 const BATCH_COUNT: usize = 8192;
 const BATCH_BYTES: usize = 4 << 20;
 
+/// Up to this size, a batch waits while the node works on a block.
+const PATIENT_BYTES: usize = 32 << 20;
+
 /// Transactions that are not checked yet.
 #[derive(Default)]
 pub struct Forwarded {
@@ -39,7 +42,9 @@ impl Node {
             forwarded.bytes += transaction.encoded_size();
             forwarded.unchecked.push(((peer, since), transaction));
         }
-        if forwarded.unchecked.len() >= BATCH_COUNT || forwarded.bytes >= BATCH_BYTES {
+        let is_due = forwarded.unchecked.len() >= BATCH_COUNT || forwarded.bytes >= BATCH_BYTES;
+        // Peers turn to a leader just as it starts to run the block before its own.
+        if is_due && (!self.forks.is_locked() || forwarded.bytes >= PATIENT_BYTES) {
             drop(forwarded);
             self.admit_forwarded();
         }

@@ -92,12 +92,15 @@ fn a_node_that_is_cut_off_refuses_reads_and_its_transfers_arrive_later() {
         let machines: Vec<_> = cluster.sites.iter().map(|site| site.machine.clone()).collect();
         cluster.sim.partition(&machines[..3], &machines[3..]);
         cluster.pay(3).await;
-        cluster.traffic(20, OTHERS).await;
+        assert!(cluster.node(3).health().voting);
+        cluster.traffic(5, OTHERS).await;
+        assert!(cluster.node(3).serving().is_ok() && !cluster.node(3).health().voting);
+        cluster.traffic(15, OTHERS).await;
         assert_eq!(cluster.node(3).serving().err(), Some(Unavailable::Stale));
         assert_eq!(cluster.balance(3, "a1").await, None);
         let height = cluster.height(0);
         cluster.sim.heal();
-        cluster.until("served", || cluster.height(3).is_some()).await;
+        cluster.until("voted", || cluster.node(3).health().voting).await;
         assert!(cluster.height(3) >= height);
     });
 }
@@ -110,6 +113,20 @@ fn clocks_are_thirty_seconds_off() {
         cluster.traffic(8, ALL).await;
         let header = cluster.node(2).serving().unwrap().header().clone();
         assert!(header.time_ms <= cluster.host().now_ms());
+    });
+}
+
+#[test]
+fn a_leader_whose_clock_is_ahead_keeps_its_turn_and_the_slot() {
+    simulate(12, async |cluster| {
+        cluster.sites[0].machine.set_clock_offset_ms(30_000);
+        let first = cluster.height(1).unwrap() + 2;
+        cluster.reach(first + 9, ALL).await;
+        let history = cluster.node(1).history().unwrap();
+        let stamp = |height| history.header(height).unwrap().unwrap().time_ms;
+        assert!(stamp(first + 8) - stamp(first) < 8 * BLOCK_TIME.as_millis() as u64 + 500);
+        let led = (first..first + 8).filter(|&height| cluster.node(0).work(height).unwrap().led);
+        assert_eq!(led.count(), 2);
     });
 }
 

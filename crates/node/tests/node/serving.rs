@@ -1,6 +1,6 @@
 //! What clients see while nothing fails.
 
-use crate::cluster::{ACCOUNTS, BALANCE, BLOCK_TIME, Folders, simulate, transfer};
+use crate::cluster::{ACCOUNTS, BALANCE, BLOCK_TIME, Cluster, Folders, simulate, transfer};
 use stepwise_engine::{Ending, Rejection};
 use stepwise_node::{Refused, TransactionStatus};
 use stepwise_types::{Hash, Nonce, Phase, SecretKey, Transaction, encode, governance::Action};
@@ -194,21 +194,38 @@ fn a_validator_that_back_dates_a_flood_cannot_keep_others_out() {
     });
 }
 
+/// Has a new member send 37 MiB of the largest calls to every node.
+async fn flood_with_large_calls(cluster: &Cluster) -> SecretKey {
+    let flooder = SecretKey::from_seed([9; 32]);
+    cluster.decide(Action::AddMembers(vec![flooder.public()])).await;
+    cluster.pass(BLOCK_TIME).await;
+    let (chain_id, expires) = (cluster.genesis.chain_id(), cluster.height(0).unwrap() + 90);
+    let call = transfer("a2", "a3", 1).to_string() + &" ".repeat(127 << 10);
+    let sign = |nonce: u128| {
+        Transaction::sign(&chain_id, &flooder, expires, Nonce(nonce.to_be_bytes()), call.clone())
+    };
+    let flood = Vec::from_iter((0..300).map(sign));
+    for &index in ALL {
+        assert!(cluster.node(index).submit(flood.clone()).await.iter().all(Result::is_ok));
+    }
+    flooder
+}
+
+#[test]
+fn a_members_large_calls_hold_nobody_up() {
+    simulate(9, async |cluster| {
+        flood_with_large_calls(cluster).await;
+        for &index in ALL {
+            cluster.pay(index).await;
+        }
+        cluster.settle(ALL).await;
+    });
+}
+
 #[test]
 fn a_removed_members_backlog_holds_nobody_up() {
     simulate(8, async |cluster| {
-        let flooder = SecretKey::from_seed([9; 32]);
-        cluster.decide(Action::AddMembers(vec![flooder.public()])).await;
-        cluster.pass(BLOCK_TIME).await;
-        let (chain_id, expires) = (cluster.genesis.chain_id(), cluster.height(0).unwrap() + 90);
-        let call = transfer("a2", "a3", 1).to_string() + &" ".repeat(127 << 10);
-        let sign = |nonce: u128| {
-            Transaction::sign(&chain_id, &flooder, expires, Nonce(nonce.to_be_bytes()), call.clone())
-        };
-        let flood = Vec::from_iter((0..300).map(sign));
-        for &index in ALL {
-            assert!(cluster.node(index).submit(flood.clone()).await.iter().all(Result::is_ok));
-        }
+        let flooder = flood_with_large_calls(cluster).await;
         cluster.decide(Action::RemoveMembers(vec![flooder.public()])).await;
         cluster.pass(4 * BLOCK_TIME).await;
         for &index in ALL {

@@ -25,6 +25,11 @@ const CONTENDED_SHARE: usize = 16;
 /// The longest wait before a transaction that was set aside is offered again.
 const MAX_REST: Height = 8;
 
+/// What one member's transactions may have on offer at once, past the size of a common transaction each.
+/// Its other large ones wait, or they would use up the bytes that this node forwards and a block holds.
+const BULK_BYTES: usize = MAX_TRANSACTIONS_BYTES / 4;
+const COMMON_BYTES: usize = 384;
+
 /// A transaction that passed admission.
 pub struct Admitted {
     pub id: Hash,
@@ -60,6 +65,8 @@ pub struct Queue {
     local: Shares,
     /// Those of them that were passed over. They take room, but delay nobody.
     local_passed_over: usize,
+    /// Each member's bulk that is on offer, or has waited, since the last block.
+    bulk: BTreeMap<PublicKey, usize>,
     /// Peers' copies, by peer.
     forwarded: Shares,
     /// The transactions that fit in a block, once known.
@@ -82,6 +89,11 @@ impl Queue {
 
     pub fn bytes(&self) -> usize {
         self.local.bytes() + self.forwarded.bytes()
+    }
+
+    /// Whether blocks are busy, and this node's transactions have waited for several.
+    pub fn is_congested(&self) -> bool {
+        self.congested
     }
 
     /// Who signed the transactions that clients sent here.
@@ -120,8 +132,9 @@ impl Queue {
             None => self.local.take(admitted.transaction.signer, size),
         }
         self.numbers.insert(admitted.id, self.next_number);
-        self.entries
-            .insert(self.next_number, Entry { admitted, arrived: self.height, passed_over: 0, resumes: 0 });
+        let mut entry = Entry { admitted, arrived: self.height, passed_over: 0, resumes: 0 };
+        entry.ration(&mut self.bulk, self.height);
+        self.entries.insert(self.next_number, entry);
         self.next_number += 1;
         true
     }
@@ -161,6 +174,8 @@ impl Queue {
             }
         }
         let expired = self.advance(height, |_| false);
+        self.bulk.clear();
+        self.entries.values_mut().for_each(|entry| entry.ration(&mut self.bulk, height));
 
         let local = || self.entries.values().filter(|entry| entry.admitted.peer.is_none());
         let oldest = local().find(|entry| entry.passed_over == 0);
@@ -215,6 +230,20 @@ impl Queue {
 }
 
 impl Entry {
+    /// Makes a client's large transaction wait for the next block, if its member has enough on offer.
+    fn ration(&mut self, bulk: &mut BTreeMap<PublicKey, usize>, height: Height) {
+        let Admitted { transaction, peer, since, .. } = &mut self.admitted;
+        let bytes = transaction.encoded_size().saturating_sub(COMMON_BYTES);
+        if bytes == 0 || peer.is_some() || self.resumes > height {
+            return;
+        }
+        let offered = bulk.entry(transaction.signer).or_default();
+        *offered += bytes;
+        if *offered > BULK_BYTES {
+            (self.resumes, self.arrived, *since) = (height + 1, height + 1, height + 1);
+        }
+    }
+
     /// The first time costs no wait, since a lost message looks the same.
     fn pass_over(&mut self, height: Height) {
         let rest = (1 << self.passed_over.min(8)) - 1;

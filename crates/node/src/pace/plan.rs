@@ -1,0 +1,68 @@
+//! What a node says it can take, and the block that a leader makes of everyone's word.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_types::Height;
+
+/// With this many unfinalized ancestors, a block is left empty.
+pub(super) const MAX_LAG: u64 = 8;
+
+/// What a validator tells the coming leaders once it has swept ahead.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// The block that it is for.
+    pub height: Height,
+    /// The sender's clock, by which a leader can tell that its own is ahead.
+    pub time_ms: u64,
+    /// What the sender can take.
+    pub capacity: Capacity,
+}
+
+/// What a node can take in the next block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Capacity {
+    /// The most transactions that fit beside the floor.
+    pub transactions: u32,
+    /// The steps that it takes beside any number of transactions.
+    pub floor: u32,
+    /// For each step that it has run, the transactions that fit beside that step and those before it.
+    pub beside_step: Vec<u32>,
+}
+
+/// What a leader puts in its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// Sweep steps. The caller lowers it to what the migration has left.
+    pub steps: u32,
+    /// The most transactions.
+    pub transactions: u32,
+}
+
+impl Capacity {
+    /// The steps that fit beside this many transactions, and at least the floor.
+    pub fn steps(&self, transactions: u32) -> u32 {
+        self.floor.max(self.beside_step.iter().take_while(|&&room| room >= transactions).count() as u32)
+    }
+
+    /// Plans a block. `waiting` transactions go first, and the sweep takes what is left. `lag` counts
+    /// the unfinalized ancestors, and `faults` is how many validators may lie.
+    pub fn plan(&self, peers: &[Capacity], faults: usize, waiting: u32, lag: u64) -> Plan {
+        if lag >= MAX_LAG {
+            return Plan { steps: 0, transactions: 0 };
+        }
+        let ranked = |rank: usize, limit: &dyn Fn(&Capacity) -> u32| {
+            let mut limits: Vec<u32> = peers.iter().chain([self]).map(limit).collect();
+            *limits.select_nth_unstable(rank.min(peers.len())).1
+        };
+        // A slow validator and a liar look alike. So the lowest f reports count only down to what a
+        // machine half as fast as the next could take.
+        let most = |rank| ranked(rank, &|it| it.transactions);
+        let transactions = waiting.min(most(0).max(most(faults) / 2)).min(self.transactions);
+        // Its transactions take twice as long too, which may leave it no time. Liars still leave a quarter.
+        let beside = |rank, transactions| ranked(rank, &|it| it.steps(transactions));
+        let least =
+            (beside(faults, transactions.saturating_mul(2)) / 2).max(beside(faults, transactions) / 4);
+        let steps = beside(0, transactions).max(least).min(self.steps(transactions));
+        // One unfinalized ancestor is usual when blocks are short. Each further one halves the sweep.
+        Plan { steps: (steps >> lag.saturating_sub(1)).max(1), transactions }
+    }
+}
