@@ -80,7 +80,7 @@ impl<B: Book> PlaceHold<B> {
     /// Checks the amount and names what the call reads.
     pub fn prepare(&self, places: &mut Places) -> Result<()> {
         places.header(&self.account);
-        places.entry(&self.account, &self.hold.key());
+        B::prefetch_hold(&self.account, &self.hold.key(), &self.currency, places);
         prepare_money::<B>(self.currency, self.amount, places)
     }
 
@@ -89,11 +89,11 @@ impl<B: Book> PlaceHold<B> {
         let Self { account: id, hold, amount: Integer(amount), memo, currency } = self;
         let mut account = owned_account(ledger, &id, signer)?;
         B::check_currency(ledger, currency)?;
-        require(ledger.entry(&id, &hold.key())?.is_none(), "the hold id is in use")?;
+        require(B::find_hold(ledger, &id, &hold.key())?.is_none(), "the hold id is in use")?;
         let purse = B::purse(&account, currency).hold(amount)?;
         B::set_purse(&mut account, currency, purse)?;
-        ledger.set_header(&id, &account)?;
-        ledger.set_entry(&id, &hold.key(), &B::new_hold(currency, amount, memo.0))
+        B::store_counted(ledger, &id, &mut account, currency, 1)?;
+        B::store_hold(ledger, &id, &hold.key(), &B::new_hold(currency, amount, memo.0))
     }
 }
 
@@ -111,7 +111,7 @@ impl<B: Book> ReleaseHold<B> {
     /// Names what the call reads.
     pub fn prepare(&self, places: &mut Places) -> Result<()> {
         places.header(&self.account);
-        places.entry(&self.account, &self.hold.key());
+        B::prefetch_hold(&self.account, &self.hold.key(), &self.currency, places);
         Ok(())
     }
 
@@ -119,13 +119,14 @@ impl<B: Book> ReleaseHold<B> {
     pub fn execute(self, ledger: &mut Ledger<B>, signer: Signer) -> Result<()> {
         let (id, key) = (&self.account, self.hold.key());
         let mut account = owned_account(ledger, id, signer)?;
-        let (currency, amount, _) = B::read_hold(&ledger.entry(id, &key)?.ok_or("the hold does not exist")?);
+        let (currency, amount, _) =
+            B::read_hold(&B::find_hold(ledger, id, &key)?.ok_or("the hold does not exist")?);
         // A client that knows only the original currency must not free money that it cannot see.
         require(currency == self.currency, "the hold is in another currency, which the call must name")?;
         let purse = B::purse(&account, currency).release(amount);
         B::set_purse(&mut account, currency, purse)?;
-        ledger.set_header(id, &account)?;
-        ledger.remove_entry(id, &key)
+        B::store_counted(ledger, id, &mut account, currency, -1)?;
+        B::remove_hold(ledger, id, &key, currency)
     }
 }
 

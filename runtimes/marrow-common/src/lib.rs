@@ -7,6 +7,7 @@
 
 extern crate alloc;
 
+pub mod batch;
 pub mod calls;
 mod fields;
 mod purse;
@@ -16,6 +17,7 @@ pub mod rows;
 pub use fields::{AccountId, HoldId, Memo, check_cents};
 pub use purse::Purse;
 
+use alloc::vec::Vec;
 use serde::{Serialize, de::DeserializeOwned};
 use stepwise_sdk::{Layout, Ledger, Places, PublicKey, Result, Text};
 
@@ -59,4 +61,57 @@ pub trait Book: Layout + Sized {
 
     /// A hold as a row of an export or an answer.
     fn hold_row<'a>(account: &'a str, id: HoldId, hold: &'a Self::Entry) -> impl Serialize;
+
+    // The rest take a hold's id as its `HoldId::key`. By default that is also its sub-key.
+
+    /// Names what `find_hold` will probably read.
+    #[inline(always)]
+    fn prefetch_hold(account: &str, id: &[u8], _currency: &Self::Currency, places: &mut Places) {
+        places.entry(account, id);
+    }
+
+    /// The hold with this id, in any currency.
+    #[inline(always)]
+    fn find_hold(ledger: &Ledger<Self>, account: &str, id: &[u8]) -> Result<Option<Self::Entry>> {
+        ledger.entry(account, id)
+    }
+
+    /// The hold with the lowest id greater than `after`, which is empty at the start of a listing.
+    #[inline(always)]
+    fn next_hold(
+        ledger: &Ledger<Self>,
+        account: &str,
+        after: &[u8],
+    ) -> Result<Option<(Vec<u8>, Self::Entry)>> {
+        ledger.next_entry(account, after)
+    }
+
+    /// Writes a new hold.
+    #[inline(always)]
+    fn store_hold(ledger: &mut Ledger<Self>, account: &str, id: &[u8], hold: &Self::Entry) -> Result<()> {
+        ledger.set_entry(account, id, hold)
+    }
+
+    /// Deletes a hold.
+    #[inline(always)]
+    fn remove_hold(
+        ledger: &mut Ledger<Self>,
+        account: &str,
+        id: &[u8],
+        _currency: Self::Currency,
+    ) -> Result<()> {
+        ledger.remove_entry(account, id)
+    }
+
+    /// Writes the header of an account that has gained (1) or lost (-1) a hold in a currency.
+    #[inline(always)]
+    fn store_counted(
+        ledger: &mut Ledger<Self>,
+        account: &str,
+        header: &mut Self::Header,
+        _currency: Self::Currency,
+        _change: i64,
+    ) -> Result<()> {
+        ledger.set_header(account, header)
+    }
 }

@@ -34,7 +34,7 @@ pub struct HoldQuery {
 impl HoldQuery {
     /// The answer, as JSON.
     pub fn answer<B: Book>(self, ledger: &Ledger<B>) -> Result<String> {
-        let hold = ledger.entry(&self.account, &self.hold.key())?;
+        let hold = B::find_hold(ledger, &self.account, &self.hold.key())?;
         json::to_string(&hold.as_ref().map(|hold| B::hold_row(&self.account, self.hold, hold)))
     }
 }
@@ -65,9 +65,9 @@ impl HoldsQuery {
         let (mut holds, mut memo_bytes, mut after) = (Vec::new(), 0, self.after);
         let next = loop {
             let key = after.map(HoldId::key);
-            let Some((key, hold)) = ledger.next_entry(&self.account, key.as_slice().as_flattened())? else {
-                break None;
-            };
+            let key = key.as_slice().as_flattened();
+            // Reading one hold past the page tells whether there is a next one.
+            let Some((key, hold)) = B::next_hold(ledger, &self.account, key)? else { break None };
             if holds.len() as u128 == limit || memo_bytes >= PAGE_MEMO_BYTES {
                 break after;
             }

@@ -1,6 +1,5 @@
 //! Currencies: their codes, their settings, and the calls that add and issue them.
 
-use crate::LayoutV2;
 use alloc::string::String;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrow_common::{AccountId, Book};
@@ -83,7 +82,11 @@ pub(crate) struct CurrencyRow {
 }
 
 impl Currency {
-    pub(crate) fn read(ledger: &Ledger<LayoutV2>, code: Code) -> Result<Self> {
+    /// The setting of an added currency.
+    pub fn read<B: Book<Currency = Code, Setting = Currency>>(
+        ledger: &Ledger<B>,
+        code: Code,
+    ) -> Result<Self> {
         Ok(ledger.setting(code.as_bytes())?.ok_or("the currency does not exist")?)
     }
 
@@ -106,12 +109,18 @@ pub struct AddCurrency {
 }
 
 impl AddCurrency {
-    pub(crate) fn prepare(&self, places: &mut Places) -> Result<()> {
+    /// Checks what needs no state, and names what the call reads.
+    pub fn prepare(&self, places: &mut Places) -> Result<()> {
         places.setting(self.currency.as_bytes());
         require(self.decimals.0 <= MAX_DECIMALS, "a currency may have at most 18 decimals")
     }
 
-    pub(crate) fn execute(self, ledger: &mut Ledger<LayoutV2>, signer: Signer) -> Result<()> {
+    /// Runs the call.
+    pub fn execute<B: Book<Currency = Code, Setting = Currency>>(
+        self,
+        ledger: &mut Ledger<B>,
+        signer: Signer,
+    ) -> Result<()> {
         require(signer == Signer::Operators, "only the operators can add a currency")?;
         let key = self.currency.as_bytes();
         require(
@@ -134,21 +143,27 @@ pub struct Issue {
 }
 
 impl Issue {
-    pub(crate) fn prepare(&self, places: &mut Places) -> Result<()> {
+    /// Checks what needs no state, and names what the call reads.
+    pub fn prepare(&self, places: &mut Places) -> Result<()> {
         places.setting(self.currency.as_bytes());
         places.header(&self.to);
         require(self.currency != Code::ORIGINAL, "the original currency cannot be issued")
     }
 
-    pub(crate) fn execute(self, ledger: &mut Ledger<LayoutV2>, signer: Signer) -> Result<()> {
+    /// Runs the call.
+    pub fn execute<B: Book<Currency = Code, Setting = Currency>>(
+        self,
+        ledger: &mut Ledger<B>,
+        signer: Signer,
+    ) -> Result<()> {
         let Self { currency: code, to, amount: Integer(amount) } = self;
         let mut currency = Currency::read(ledger, code)?;
         require(signer == Signer::Member(currency.issuer), "the signer is not the currency's issuer")?;
         let mut receiver = ledger.header(&to)?.ok_or("the receiving account does not exist")?;
         currency.supply.0 =
             currency.supply.0.checked_add(amount).ok_or("a currency's supply may be at most 2^128-1")?;
-        let purse = LayoutV2::purse(&receiver, code).credit(amount);
-        LayoutV2::set_purse(&mut receiver, code, purse)?;
+        let purse = B::purse(&receiver, code).credit(amount);
+        B::set_purse(&mut receiver, code, purse)?;
         ledger.set_setting(code.as_bytes(), &currency)?;
         ledger.set_header(&to, &receiver)
     }
@@ -161,7 +176,8 @@ pub struct CurrencyQuery {
 }
 
 impl CurrencyQuery {
-    pub(crate) fn answer(self, ledger: &Ledger<LayoutV2>) -> Result<String> {
+    /// The answer, as JSON.
+    pub fn answer<B: Book<Currency = Code, Setting = Currency>>(self, ledger: &Ledger<B>) -> Result<String> {
         json::to_string(&match self.currency {
             currency @ Code::ORIGINAL => {
                 Some(CurrencyRow { currency, decimals: 2, issuer: None, supply: None })

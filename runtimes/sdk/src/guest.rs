@@ -114,12 +114,6 @@ pub fn upgrade_holdings<U: Upgrade>(mut input: &[u8]) -> Result<Vec<u8>> {
     }
 }
 
-pub(crate) const MALFORMED: &str = "the host's input is malformed";
-
-fn text(bytes: &[u8]) -> Result<&str> {
-    Ok(str::from_utf8(bytes).map_err(|_| MALFORMED)?)
-}
-
 struct Host;
 
 type Read = unsafe extern "C" fn(*const u8, usize, *const u8, usize, *mut u8) -> u32;
@@ -148,6 +142,12 @@ impl Storage for Host {
         let mut body = item.as_slice();
         let key = abi::read_short(&mut body)?;
         Some((key.to_vec(), body.to_vec()))
+    }
+
+    fn next_key(&self, account: &str, after: &[u8]) -> Option<Vec<u8>> {
+        let mut key = Vec::with_capacity(abi::MAX_KEY_BYTES); // First, so that the item is reclaimed.
+        key.extend_from_slice(abi::read_short(&mut read(host::next, account, after)?.as_slice())?);
+        Some(key)
     }
 
     fn put(&mut self, place: Place, body: Option<&[u8]>) {
@@ -255,6 +255,12 @@ unsafe impl GlobalAlloc for Heap {
             moved
         }
     }
+}
+
+pub(crate) const MALFORMED: &str = "the host's input is malformed";
+
+fn text(bytes: &[u8]) -> Result<&str> {
+    Ok(str::from_utf8(bytes).map_err(|_| MALFORMED)?)
 }
 
 const fn item_manifest<R: Runtime>(converts_from: Option<u16>, audits_previous: bool) -> ManifestBytes {

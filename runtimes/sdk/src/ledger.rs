@@ -10,6 +10,7 @@ use stepwise_abi::{Place, SETTINGS_ACCOUNT};
 pub(crate) trait Storage {
     fn get(&self, place: Place) -> Option<Vec<u8>>;
     fn next(&self, account: &str, after: &[u8]) -> Option<(Vec<u8>, Vec<u8>)>;
+    fn next_key(&self, account: &str, after: &[u8]) -> Option<Vec<u8>>;
     /// Writes a body, or deletes it.
     fn put(&mut self, place: Place, body: Option<&[u8]>);
 }
@@ -45,6 +46,11 @@ impl<'a, L: Layout> Ledger<'a, L> {
     /// The account's first entry whose sub-key is greater than `after`. An empty `after` starts a listing.
     pub fn next_entry(&self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, L::Entry)>> {
         self.storage.next(named(account)?, after).map(|(key, body)| Ok((key, decode(&body)?))).transpose()
+    }
+
+    /// The sub-key that [`Ledger::next_entry`] would give. It uses no heap for the entry.
+    pub fn next_key(&self, account: &str, after: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(self.storage.next_key(named(account)?, after))
     }
 
     /// Writes an entry of an existing account.

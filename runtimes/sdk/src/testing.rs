@@ -164,6 +164,10 @@ impl Storage for Items {
         (owner == account).then(|| (key.clone(), body.clone()))
     }
 
+    fn next_key(&self, account: &str, after: &[u8]) -> Option<Vec<u8>> {
+        self.next(account, after).map(|(key, _)| key)
+    }
+
     fn put(&mut self, place: Place, body: Option<&[u8]>) {
         let has_header = self.get(Place { entry: None, ..place }).is_some();
         assert!(place.entry.is_none() || has_header, "an entry needs its account's header");
