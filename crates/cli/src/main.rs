@@ -9,12 +9,17 @@ mod offline;
 mod output;
 mod snapshot;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use output::Output;
-use std::process::ExitCode;
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
+
+const EXIT_CODES: &str = "Exit codes: 0 done, 1 refused or failed, 2 bad usage, 3 a check did not hold, 4 try again, 5 the node has halted";
 
 #[derive(Parser)]
-#[command(version, about)]
+#[command(version, about, after_help = EXIT_CODES)]
 struct Cli {
     /// Print one JSON document on stdout
     #[arg(long, global = true)]
@@ -35,6 +40,11 @@ enum Command {
     Offline(offline::Command),
     #[command(flatten)]
     Snapshot(snapshot::Command),
+    /// Print a script that completes commands in a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
@@ -50,9 +60,17 @@ fn main() -> ExitCode {
         Command::Client(command) => client::run(command, output),
         Command::Offline(command) => offline::run(command, output),
         Command::Snapshot(command) => snapshot::run(command, output),
+        Command::Completions { shell } => print_completions(shell),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => output.fail(&error),
     }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    // The generator panics on a closed pipe, so it writes to memory.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "stepwise", &mut script);
+    Ok(io::stdout().write_all(&script)?)
 }

@@ -8,7 +8,7 @@ use axum::{
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::IpAddr, sync::Arc, time::Duration};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::Semaphore,
@@ -32,10 +32,13 @@ const WRITE_STALL: Duration = Duration::from_secs(15);
 /// A connection's buffers, and so the size of a request's line and headers.
 const BUFFER_BYTES: usize = 32 << 10;
 
-/// Marks a request that came when all ordinary connections were taken. Its connection serves that one
-/// request, and only if it is for governance or health.
+/// Where a request came from.
 #[derive(Clone, Copy)]
-pub struct Spare;
+pub struct Origin {
+    pub address: IpAddr,
+    /// All ordinary connections were taken. This one serves one request, and only for governance or health.
+    pub is_spare: bool,
+}
 
 /// How many ordinary connections to allow. Clients must never take the files that the store needs,
 /// so they get half of what the process may open.
@@ -54,8 +57,8 @@ pub async fn accept(listener: TcpListener, router: Router, limit: usize) {
     let (ordinary, spare) = (Arc::new(Semaphore::new(limit)), Arc::new(Semaphore::new(limit.div_ceil(16))));
     let mut tasks = JoinSet::new();
     loop {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
+        let (stream, address) = match listener.accept().await {
+            Ok((stream, peer)) => (stream, peer.ip()),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an API connection");
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -72,20 +75,18 @@ pub async fn accept(listener: TcpListener, router: Router, limit: usize) {
         };
         let router = router.clone();
         tasks.spawn(async move {
-            converse(stream, router, is_spare).await;
+            converse(stream, router, Origin { address, is_spare }).await;
             drop(permit);
         });
     }
 }
 
-async fn converse(stream: TcpStream, router: Router, is_spare: bool) {
+async fn converse(stream: TcpStream, router: Router, origin: Origin) {
     let _ = stream.set_nodelay(true);
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_STALL));
     let service = service_fn(|mut request: Request<Incoming>| {
-        if is_spare {
-            request.extensions_mut().insert(Spare);
-        }
+        request.extensions_mut().insert(origin);
         let response = router.clone().oneshot(request);
         async move {
             let mut response = response.await?;
@@ -99,8 +100,8 @@ async fn converse(stream: TcpStream, router: Router, is_spare: bool) {
     // An error here is the client's broken connection or broken HTTP, and ends only this connection.
     let _ = http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(if is_spare { SPARE_IDLE } else { IDLE })
-        .keep_alive(!is_spare)
+        .header_read_timeout(if origin.is_spare { SPARE_IDLE } else { IDLE })
+        .keep_alive(!origin.is_spare)
         .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(Box::pin(stream)), service)
         .await;

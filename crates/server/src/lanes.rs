@@ -1,19 +1,24 @@
 //! Bounds the requests and the memory of each kind of work. Past a bound, a request is refused at once.
 
-use crate::{connections::Spare, refusal::Refusal};
+use crate::{connections::Origin, rate::Rate, refusal::Refusal};
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
-    extract::{Request, State},
+    extract::{Extension, Request, State},
     middleware::Next,
     response::Response,
 };
 use bytes::Bytes;
 use futures::StreamExt;
-use std::{sync::Arc, time::Duration};
+use std::{
+    num::NonZeroU32,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use stepwise_types::api::{Cause, Problem};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::{sleep, timeout},
 };
 
 /// The time that a client has to send a body.
@@ -32,7 +37,7 @@ pub struct Limits {
     pub body_bytes: usize,
     /// All large bodies in memory, of requests and of answers.
     pub memory_bytes: usize,
-    /// Whether a spare connection may use the lane.
+    /// Whether a spare connection may use the lane, and a new body may push out one that is still arriving.
     pub reserved: bool,
 }
 
@@ -42,6 +47,9 @@ pub struct Lane {
     limits: Limits,
     requests: Arc<Semaphore>,
     memory: Arc<Semaphore>,
+    rate: Arc<Rate>,
+    /// Tells the large body that has been arriving the longest to give up its room.
+    crowded: Arc<Notify>,
 }
 
 /// A body, and the room that it takes for as long as it is held.
@@ -57,11 +65,20 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
 }
 
 /// The middleware: receives the body, then runs the handler if the lane has room.
-pub async fn admit(State(lane): State<Lane>, request: Request, next: Next) -> Result<Response, Refusal> {
+pub async fn admit(
+    State(lane): State<Lane>,
+    Extension(origin): Extension<Origin>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
     let (parts, body) = request.into_parts();
-    if parts.extensions.get::<Spare>().is_some() && !lane.limits.reserved {
+    if origin.is_spare && !lane.limits.reserved {
         discard(body.into_data_stream());
         return Err(busy("connections"));
+    }
+    if !lane.rate.allows(origin.address, Instant::now()) {
+        discard(body.into_data_stream());
+        return Err(busy("requests a second from this address"));
     }
     // The body comes first, so that a slow sender holds no place among the requests.
     let body = lane.receive(body).await?;
@@ -74,9 +91,10 @@ pub async fn admit(State(lane): State<Lane>, request: Request, next: Next) -> Re
 }
 
 impl Lane {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(limits: Limits, requests_per_second: NonZeroU32) -> Self {
         let (requests, memory) = (Semaphore::new(limits.requests), Semaphore::new(limits.memory_bytes));
-        Self { limits, requests: requests.into(), memory: memory.into() }
+        let rate = Rate::new(requests_per_second).into();
+        Self { limits, requests: requests.into(), memory: memory.into(), rate, crowded: Arc::default() }
     }
 
     async fn receive(&self, body: Body) -> Result<Bytes, Refusal> {
@@ -99,17 +117,39 @@ impl Lane {
             return Err(too_large().into());
         }
         let mut body = Charged { bytes: Vec::new(), _room: None };
-        while let Some(chunk) = chunks.next().await {
+        let mut pushed_out = pin!(self.crowded.notified());
+        loop {
+            let chunk = tokio::select! {
+                biased;
+                () = &mut pushed_out, if body._room.is_some() => return Err(busy("large bodies")),
+                chunk = chunks.next() => chunk,
+            };
+            let Some(chunk) = chunk else { return Ok(Bytes::from_owner(body)) };
             let chunk = chunk.map_err(|error| Problem::new(Cause::Malformed, error))?;
             let size = body.bytes.len() + chunk.len();
             if size > limit {
                 return Err(too_large().into());
             }
             body._room = None;
-            body._room = self.charge(size)?;
+            body._room = tokio::select! {
+                biased;
+                () = &mut pushed_out, if size > FREE_BYTES => return Err(busy("large bodies")),
+                room = self.make_room(size) => room?,
+            };
             body.bytes.extend_from_slice(&chunk);
         }
-        Ok(Bytes::from_owner(body))
+    }
+
+    /// In a reserved lane the oldest arriving bodies give way, in the end the caller's own. So stalled
+    /// senders cannot keep an upload out.
+    async fn make_room(&self, bytes: usize) -> Result<Option<OwnedSemaphorePermit>, Refusal> {
+        loop {
+            match self.charge(bytes) {
+                Err(_) if self.limits.reserved => self.crowded.notify_one(),
+                room => return room,
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
     }
 
     fn charge(&self, bytes: usize) -> Result<Option<OwnedSemaphorePermit>, Refusal> {
@@ -161,7 +201,7 @@ mod tests {
                 begin.send(()).await.unwrap();
                 std::future::pending::<()>().await
             };
-            let lane = |limits| from_fn_with_state(Lane::new(limits), admit);
+            let lane = |limits| from_fn_with_state(Lane::new(limits, NonZeroU32::MAX), admit);
             let echo = post(async |body: Bytes| body.len().to_string());
             let ordinary = Router::new().route("/hold", post(hold)).route("/echo", echo.clone());
             let reserved =
@@ -214,6 +254,23 @@ mod tests {
         let _held = server.hold(LARGE).await;
         assert_eq!(status(server.post("/echo", FREE_BYTES + 1).await).await, 429);
         assert_eq!(status(server.post("/echo", FREE_BYTES).await).await, 200);
+    }
+
+    #[tokio::test]
+    async fn a_stalled_sender_gives_way_to_an_upload() {
+        let lane = Lane::new(Limits { reserved: true, ..ORDINARY }, NonZeroU32::MAX);
+        let stall = |bytes| {
+            let start = futures::stream::iter([Ok::<_, std::io::Error>(vec![0; bytes])]);
+            Box::pin(lane.receive(Body::from_stream(start.chain(futures::stream::pending()))))
+        };
+        let (mut approval, mut older, mut newer) = (stall(9), stall(LARGE / 2), stall(LARGE / 2));
+        for sender in [&mut approval, &mut older, &mut newer] {
+            assert!(futures::poll!(sender).is_pending());
+        }
+        let (older, upload) = tokio::join!(older, lane.receive(vec![0; LARGE / 2].into()));
+        assert!(older.unwrap_err().0.is(Cause::Busy));
+        assert_eq!(upload.unwrap().len(), LARGE / 2);
+        assert!(futures::poll!(approval).is_pending() && futures::poll!(newer).is_pending());
     }
 
     #[tokio::test]

@@ -9,6 +9,7 @@ mod extract;
 mod lanes;
 mod metrics;
 mod openapi;
+mod rate;
 mod recent;
 mod refusal;
 mod routes;
@@ -18,7 +19,7 @@ mod views;
 use metrics::Metrics;
 use recent::Recent;
 use refusal::Refusal;
-use std::{io, sync::Arc};
+use std::{io, num::NonZeroU32, sync::Arc};
 use stepwise_node::Node;
 use stepwise_types::api::MAX_BATCH;
 use tokio::{
@@ -32,13 +33,13 @@ use turns::Turns;
 /// bytes is not enough.
 const ARRAY_ELEMENTS: usize = 10 * MAX_BATCH;
 
-/// Serves `node`'s API until the future is dropped.
-pub async fn serve(node: Node, listener: TcpListener) -> io::Result<()> {
+/// Serves `node`'s API until the future is dropped. One address may make `requests_per_second` of each kind.
+pub async fn serve(node: Node, listener: TcpListener, requests_per_second: NonZeroU32) -> io::Result<()> {
     connections::widen_backlog(&listener)?;
     let limit = connections::limit();
     let app = Arc::new(App {
         recent: Recent::default(),
-        metrics: Metrics::default(),
+        metrics: Metrics::new(node.genesis().validators.len()),
         // A query may wait for the disk, so more of them run than there are cores.
         queries: Turns::new(2 * std::thread::available_parallelism()?.get()),
         blocks: Turns::new(2),
@@ -48,7 +49,8 @@ pub async fn serve(node: Node, listener: TcpListener) -> io::Result<()> {
         array_elements: Semaphore::new(ARRAY_ELEMENTS),
         node,
     });
-    tokio::join!(recent::follow(&app), connections::accept(listener, routes::router(app.clone()), limit));
+    let router = routes::router(app.clone(), requests_per_second);
+    tokio::join!(recent::follow(&app), connections::accept(listener, router, limit));
     Ok(())
 }
 

@@ -18,6 +18,7 @@ use stepwise_node::{Traffic, Work};
 use stepwise_types::{
     Phase,
     api::{Condition, NodeStatus, Status},
+    quorum,
 };
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -33,18 +34,18 @@ struct Answer {
 pub struct Metrics {
     answers: Family<Answer, Counter>,
     block_work: Histogram,
+    validators: usize,
 }
 
-impl Default for Metrics {
-    fn default() -> Self {
+impl Metrics {
+    pub fn new(validators: usize) -> Self {
         Self {
+            validators,
             answers: Family::default(),
             block_work: Histogram::new(exponential_buckets(1.0 / 256.0, 2.0, 12)),
         }
     }
-}
 
-impl Metrics {
     pub fn count_answer(&self, route: String, code: u16) {
         self.answers.get_or_create(&Answer { route, code }).inc();
     }
@@ -64,6 +65,11 @@ impl Metrics {
             "Wall time per block, apart from catching up",
             self.block_work.clone(),
         );
+        let committee = [
+            ("validators", "The network's validators", Some(self.validators as f64)),
+            ("quorum_validators", "Validators that finalize a block", Some(quorum(self.validators) as f64)),
+        ];
+        register_gauges(&mut registry, &committee);
         register_node(&mut registry, node);
         register_usage(&mut registry, traffic);
         if let Some(status) = status {
@@ -85,6 +91,8 @@ fn register_node(registry: &mut Registry, node: &NodeStatus) {
     let gauges = [
         ("ready", "Whether the node answers clients", flag(node.condition == Condition::Serving)),
         ("halted", "Whether it has stopped for safety", flag(node.condition == Condition::Halted)),
+        ("stale", "Whether it has seen no block for too long", flag(node.condition == Condition::Stale)),
+        ("validator", "Whether it is a validator, not a follower", flag(node.identity.is_some())),
         ("voting", "Whether it signs votes", flag(node.voting)),
         ("finalized_height", "The last block on its disk", count(node.applied_height)),
         ("lag_blocks", "Finalized blocks that it has not applied", count(node.lag_blocks)),
@@ -118,10 +126,13 @@ fn register_chain(registry: &mut Registry, status: &Status) {
     registry.register("runtime", "The code in force", Info::new(labels));
     let ratio = status.work.map(|work| work.total_ms / status.budget_ms as f64);
     let upgrade = status.upgrade.as_ref();
+    let own =
+        upgrade.and_then(|it| it.validators.iter().find(|it| Some(it.identity) == status.node.identity));
     let gauges = [
         ("block_budget_seconds", "The wall time allowed for a block", Some(seconds(status.budget_ms))),
         ("block_budget_ratio", "The share of the budget that the last block took", ratio),
         ("upgrade_height", "The pending upgrade's first block", upgrade.map(|it| it.terms.height as f64)),
+        ("upgrade_ready", "Whether this validator is ready for it", own.map(|it| u8::from(it.ready).into())),
         ("upgrade_ready_validators", "Validators that are ready for it", upgrade.map(|it| it.ready as f64)),
         ("upgrade_needed_validators", "Validators that must be", upgrade.map(|it| it.needed as f64)),
         (

@@ -3,18 +3,22 @@
 use super::{restart, upstream::Http};
 use crate::output::Output;
 use anyhow::Context;
+use sd_notify::NotifyState;
 use serde_json::json;
 use std::{
     io::{self, IsTerminal},
     mem::ManuallyDrop,
-    path::Path,
     process,
     sync::Arc,
     thread,
+    time::Duration,
 };
 use stepwise_client::Client;
 use stepwise_consensus::{Host, HostConfig, Network};
-use stepwise_node::{Node, Role, Upstream, Validator, give_way_to_blocks, home::Home};
+use stepwise_node::{
+    Node, Role, Upstream, Validator, give_way_to_blocks,
+    home::{Config, Home},
+};
 use tokio::{
     net::TcpListener,
     runtime,
@@ -26,17 +30,10 @@ use tracing_subscriber::EnvFilter;
 /// The most threads for sockets, votes and erasure coding.
 const ASYNC_THREADS: usize = 8;
 
-pub fn run(dir: &Path, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
+pub fn run(dir: &std::path::Path, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
     let home = Home::open(dir)?;
     let _lock = home.lock()?;
-    let filter = EnvFilter::try_from_env("STEPWISE_LOG").unwrap_or_else(|_| "error,stepwise=info".into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        // A log on a full disk must not stop the node.
-        .log_internal_errors(false)
-        .init();
+    start_log(home.config());
     rayon::ThreadPoolBuilder::new().num_threads(home.config().threads).build_global()?;
     restart::on_panic(&home);
 
@@ -60,7 +57,9 @@ pub fn run(dir: &Path, stop_with_stdin: bool, output: Output) -> anyhow::Result<
         let stopped = stop_requested(stop_with_stdin)?;
         let role = role(&host, &home).await?;
         tracing::info!(%api, chain = %node.chain_id(), "started");
-        let server = api_threads.spawn(stepwise_server::serve(node.clone(), listener));
+        let rate = home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND);
+        let server = api_threads.spawn(stepwise_server::serve(node.clone(), listener, rate));
+        api_threads.spawn(tell_systemd(node.clone()));
         let runner = tokio::spawn({
             let node = node.clone();
             async move { node.run(role).await }
@@ -76,6 +75,32 @@ pub fn run(dir: &Path, stop_with_stdin: bool, output: Output) -> anyhow::Result<
         // Every answer and vote was durable before it left, so there is nothing to flush or wait for.
         process::exit(0)
     })
+}
+
+fn start_log(config: &Config) {
+    let filter = EnvFilter::try_from_env("STEPWISE_LOG").unwrap_or_else(|_| "error,stepwise=info".into());
+    // A log on a full disk must not stop the node.
+    let log =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
+    if config.log_json == Some(true) {
+        log.json().flatten_event(true).init();
+    } else {
+        log.with_ansi(io::stderr().is_terminal()).init();
+    }
+}
+
+/// The service counts as started once its API listens, since catching up may take hours. Its status
+/// line says whether it serves. Without systemd this sends nothing.
+async fn tell_systemd(node: Node) {
+    let mut told = String::new();
+    loop {
+        let status =
+            node.serving().map_or_else(|why| why.to_string().replace('\n', " "), |_| "serving".into());
+        if status != told && sd_notify::notify(&[NotifyState::Ready, NotifyState::Status(&status)]).is_ok() {
+            told = status;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 async fn role(host: &Host, home: &Home) -> anyhow::Result<Role> {

@@ -1,7 +1,7 @@
 //! A node's local settings. None of them can change a state root.
 
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{collections::BTreeMap, net::SocketAddr, num::NonZeroU32};
 use stepwise_chain::Retention;
 use stepwise_types::PublicKey;
 
@@ -21,8 +21,17 @@ pub struct Config {
     pub history_gib: u64,
     /// The threads that execute blocks. Zero means one for each core.
     pub threads: usize,
+    /// The requests of each kind that one address may make in a second, if not [`Config::REQUESTS_PER_SECOND`].
+    pub requests_per_second: Option<NonZeroU32>,
+    /// Whether the log is one JSON object a line. By default it is text.
+    pub log_json: Option<bool>,
     /// Each validator's `host:port`, by its identity.
     pub peers: BTreeMap<PublicKey, String>,
+}
+
+impl Config {
+    /// Twice the highest load that a node is built for, sent singly through one proxy.
+    pub const REQUESTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(30_000).expect("it is above zero");
 }
 
 impl Default for Config {
@@ -34,6 +43,8 @@ impl Default for Config {
             archive: false,
             history_gib: Retention::default().max_bytes >> 30,
             threads: 0,
+            requests_per_second: None,
+            log_json: None,
             peers: BTreeMap::new(),
         }
     }

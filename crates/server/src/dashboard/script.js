@@ -3,6 +3,7 @@
 const REFRESH_MS = 1000;
 const PACE_BLOCKS = 10;
 const SHOWN_PARKED = 50;
+const SHOWN_VALIDATORS = 100;
 const PARTS = ["sweep", "signatures", "execution", "commit"];
 const STAGES = { authorized: "Authorized", "code-stored": "Code stored", ready: "Ready", "locked-in": "Locked in", enacted: "Enacted" };
 
@@ -55,7 +56,7 @@ function size(bytes) {
 function diagnose(node, status, blocks) {
   if (!node) return ["away", "No answer", "This page cannot reach its node."];
   if (node.condition === "halted") return ["halted", "Halted", node.reason];
-  if (node.condition === "stale") return ["stuck", "Stale", "No recent block: the node is cut off, or the network has no quorum."];
+  if (node.condition === "stale") return ["stale", "Stale", "No recent block: the node is cut off, or the network has no quorum."];
   if (!status) return ["away", "Syncing", `It has block ${count(node.applied_height)} and knows of ${count(node.lag_blocks)} more.`];
 
   const { phase, parked, paused_because, ceiling, items_per_block } = status.migration;
@@ -132,8 +133,10 @@ function showChain(status) {
   facts("chain-facts", [
     ["Height", count(status.height)],
     ["State root", hash(status.state_root)],
+    ["Ledger root", hash(status.ledger_root)],
     ["Code", hash(status.code_hash)],
     ["Layout", status.layout],
+    ["Block time", `${count(status.block_time_ms)} ms, with a budget of ${count(status.budget_ms)} ms`],
     ["Chain id", hash(status.chain_id)],
   ]);
 }
@@ -148,25 +151,39 @@ function showNode(node) {
     ["Blocks over budget", `${count(node.over_budget_blocks)} since it started`],
     ["Pool", `${count(node.pool_transactions)} transactions`],
     ["Disk", `${size(node.disk_bytes)} used, ${size(node.free_bytes)} free`],
+    ["Peak memory", node.peak_rss_bytes && size(node.peak_rss_bytes)],
+    ["Version", node.version],
   ]);
 }
 
-function showUpgrade({ pending, ended, motions, threshold }) {
+function showUpgrade({ height, pending, ended, motions, threshold, decisions }, status) {
   const upgrade = pending ?? ended?.upgrade;
   const reached = Object.keys(STAGES).indexOf(!pending && ended?.ending === "enacted" ? "enacted" : upgrade?.stage);
   const stages = Object.values(STAGES).map((name, index) => element("li", index <= reached ? "reached" : "", name));
   fill("stages", upgrade ? stages : []);
+  const approvals = decisions.find(({ motion }) => motion.sequence === upgrade?.sequence)?.approvals;
+  const wait = pending && duration(((pending.terms.height - height) * status.block_time_ms) / 1000);
   facts("upgrade-facts", [
     ["Code", hash(upgrade?.terms.code_hash)],
-    ["Height", pending && `${count(pending.terms.height)}; locks in or lapses at ${count(pending.lock_height)}`],
+    ["Height", pending && `${count(pending.terms.height)}, in about ${wait}; locks in or lapses at ${count(pending.lock_height)}`],
+    ["Approved", approvals && `by ${approvals.length} operators in motion ${upgrade.sequence}; ${threshold} needed`],
     ["Outcome", !pending && ended ? `${ended.ending} at height ${count(ended.height)}${ended.reason ? `: ${ended.reason}` : ""}` : null],
     ["Ready", upgrade && `${upgrade.ready} of ${upgrade.validators.length} validators; ${upgrade.needed} needed`],
     ...motions.map((open) => ["Open motion", `${open.approved_by.length} of ${threshold} approvals for ${JSON.stringify(open.motion.action)}`]),
   ]);
-  fill("validators", (upgrade?.validators ?? []).map(({ identity, ready, obstacle }) => {
+  showValidators(upgrade?.validators ?? [], status.node.identity);
+}
+
+/** This node comes first, and then those that are not ready. */
+function showValidators(validators, own) {
+  const rank = ({ identity, ready, obstacle }) => (identity === own ? 0 : ready ? 3 : obstacle === null ? 2 : 1);
+  const shown = validators.toSorted((one, other) => rank(one) - rank(other)).slice(0, SHOWN_VALIDATORS);
+  const items = shown.map(({ identity, ready, obstacle }) => {
     const [look, words] = ready ? ["ready", "ready"] : obstacle === null ? ["", "no report"] : ["blocked", `not ready: ${obstacle}`];
-    return element("li", look, hash(identity.slice(0, 8)), " ", words);
-  }));
+    return element("li", look, hash(identity.slice(0, 8)), identity === own ? " (this node) " : " ", element("bdi", "", words));
+  });
+  const hidden = validators.length - shown.length;
+  fill("validators", hidden ? [...items, element("li", "", `and ${count(hidden)} more`)] : items);
 }
 
 function showParked(items, total) {
@@ -202,7 +219,7 @@ async function refresh() {
   section("work", status && blocks, () => showWork(blocks, status.budget_ms));
   section("chain", status, () => showChain(status));
   section("node", node, () => showNode(node));
-  section("upgrade", governance?.pending || governance?.ended || governance?.motions.length, () => showUpgrade(governance));
+  section("upgrade", status && (governance?.pending || governance?.ended || governance?.motions.length), () => showUpgrade(governance, status));
   section("parked", parked, () => showParked(parked.items, status.migration.parked));
 }
 

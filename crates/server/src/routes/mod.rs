@@ -20,7 +20,7 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
-use std::sync::Arc;
+use std::{num::NonZeroU32, sync::Arc};
 use stepwise_types::{
     api::{Cause, MAX_BODY_BYTES, Problem},
     limits::MAX_CALL_BYTES,
@@ -40,8 +40,8 @@ const COPYING: Limits = Limits { requests: 32, body_bytes: stepwise_chain::MAX_R
 const GOVERNING: Limits = Limits { requests: 256, memory_bytes: 32 << 20, reserved: true, ..SUBMITTING };
 const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
 
-pub fn router(app: Arc<App>) -> Router {
-    let (router, document) = routes().split_for_parts();
+pub fn router(app: Arc<App>, requests_per_second: NonZeroU32) -> Router {
+    let (router, document) = routes(requests_per_second).split_for_parts();
     let document = Bytes::from(openapi::finish(document));
     router
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
@@ -52,10 +52,11 @@ pub fn router(app: Arc<App>) -> Router {
         .with_state(app)
 }
 
-fn routes() -> Routes {
+fn routes(requests_per_second: NonZeroU32) -> Routes {
     let lane = |limits, routes: Vec<_>| {
         let routes = routes.into_iter().fold(Routes::new(), Routes::routes);
-        routes.route_layer(middleware::from_fn_with_state(Lane::new(limits), lanes::admit))
+        routes
+            .route_layer(middleware::from_fn_with_state(Lane::new(limits, requests_per_second), lanes::admit))
     };
     let following = vec![routes!(ledger::transaction), routes!(blocks::block), routes!(blocks::results)];
     let watching = vec![
