@@ -3,6 +3,7 @@
 use crate::{
     Fault,
     error::clipped,
+    fold::Obstacle,
     ledger::{Halted, Ledger, Stored, Written},
     weight,
 };
@@ -36,6 +37,8 @@ pub(crate) struct Prepared<'c> {
 pub(crate) enum Deferred {
     #[error("it needs an item of account {0:?} that waits for a repair")]
     Parked(String),
+    #[error("it needs account {0:?}, which is being converted")]
+    Converting(String),
     #[error("its weight of {0} does not fit")]
     TooHeavy(u64),
 }
@@ -70,7 +73,8 @@ impl<'a> Calls<'a> {
         let deferred = match self.try_run(signer, prepared) {
             Ok(Ok(outcome)) => return Ok(Ok(outcome)),
             Ok(Err(weight)) => Deferred::TooHeavy(weight),
-            Err(Halted::Parked(account)) => Deferred::Parked(account),
+            Err(Halted::Blocked(account, Obstacle::Parked)) => Deferred::Parked(account),
+            Err(Halted::Blocked(account, Obstacle::Converting)) => Deferred::Converting(account),
             Err(Halted::Fault(fault)) => return Err(fault),
         };
         self.ledger.discard();

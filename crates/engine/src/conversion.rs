@@ -4,7 +4,7 @@
 
 use crate::{Fault, error::clipped, item::Item, weight};
 use stepwise_types::Layout;
-use stepwise_vm::{Instance, Metered, Runtime};
+use stepwise_vm::{Instance, Manifest, Metered, NewEntries, Runtime};
 
 /// The modules that take items from one layout to the next.
 #[derive(Clone)]
@@ -35,6 +35,20 @@ impl Conversion {
         self.converters[0].manifest().layout
     }
 
+    /// Whether it converts whole accounts, and not single items.
+    pub fn folds(&self) -> bool {
+        self.converters[0].manifest().folds
+    }
+
+    /// Refuses a repair of the other kind: an account cannot be half converted for a fold.
+    pub fn takes_repair(&self, repair: &Manifest) -> Result<(), String> {
+        if repair.converts_from == Some(self.from()) && repair.folds != self.folds() {
+            let kind = if self.folds() { "whole accounts" } else { "single items" };
+            return Err(format!("the open migration converts {kind}, and so must its repair"));
+        }
+        Ok(())
+    }
+
     /// The instances that one thread needs.
     pub fn converter(&self) -> Result<Converter, Fault> {
         let attempts = self.converters.iter().enumerate().map(|(index, runtime)| {
@@ -49,6 +63,7 @@ impl Conversion {
             attempts: attempts.collect::<Result<_, Fault>>()?,
             before: Vec::new(),
             after: Vec::new(),
+            made: NewEntries::default(),
         })
     }
 }
@@ -56,15 +71,18 @@ impl Conversion {
 /// Runs a [`Conversion`] on one thread.
 pub struct Converter {
     from: Layout,
-    to: Layout,
+    pub(crate) to: Layout,
     old: Instance,
-    attempts: Vec<Attempt>,
-    before: Vec<u8>,
-    after: Vec<u8>,
+    pub(crate) attempts: Vec<Attempt>,
+    /// The holdings of the old item, and of what was made from it.
+    pub(crate) before: Vec<u8>,
+    pub(crate) after: Vec<u8>,
+    /// What the last call of a fold made.
+    pub(crate) made: NewEntries,
 }
 
-struct Attempt {
-    instance: Instance,
+pub(crate) struct Attempt {
+    pub instance: Instance,
     audits_previous: bool,
 }
 
@@ -80,10 +98,7 @@ pub struct Converted {
 impl Converter {
     /// Appends the item's new stored value to `out`, or leaves `out` as it was on a failure.
     pub fn convert(&mut self, item: &Item<'_>, out: &mut Vec<u8>) -> Result<Converted, Fault> {
-        if item.layout != self.from {
-            let reason = format!("an item has layout {}, not {} or {}", item.layout, self.from, self.to);
-            return Err(Fault::Inconsistent(reason));
-        }
+        self.check_layout(item)?;
         let start = out.len();
         let mut converted = Converted { weight: 0, failure: None };
         for index in 0..self.attempts.len() {
@@ -105,6 +120,23 @@ impl Converter {
         &self.after
     }
 
+    pub(crate) fn check_layout(&self, item: &Item<'_>) -> Result<(), Fault> {
+        if item.layout != self.from {
+            let reason = format!("an item has layout {}, not {} or {}", item.layout, self.from, self.to);
+            return Err(Fault::Inconsistent(reason));
+        }
+        Ok(())
+    }
+
+    /// Starts a comparison of holdings for converter number `index`, with those of an old item.
+    pub(crate) fn audit(&mut self, index: usize, item: &Item<'_>) -> Result<Metered<()>, Fault> {
+        self.before.clear();
+        self.after.clear();
+        let Attempt { instance, audits_previous } = &mut self.attempts[index];
+        let auditor = if *audits_previous { instance } else { &mut self.old };
+        Ok(auditor.holdings(self.from, item.entry, item.is_settings(), item.body, &mut self.before)?)
+    }
+
     fn attempt(
         &mut self,
         index: usize,
@@ -116,16 +148,11 @@ impl Converter {
             *gas += call.gas;
             call.result.err().map(|failure| clipped(format_args!("{stage}: {failure}")))
         };
-        let Attempt { instance, audits_previous } = &mut self.attempts[index];
-        let (entry, settings) = (item.entry, item.is_settings());
-        self.before.clear();
-        self.after.clear();
-
-        let auditor = if *audits_previous { &mut *instance } else { &mut self.old };
-        let call = auditor.holdings(self.from, entry, settings, item.body, &mut self.before)?;
-        if let Some(reason) = failure("old holdings", call) {
+        if let Some(reason) = failure("old holdings", self.audit(index, item)?) {
             return Ok(Some(reason));
         }
+        let (instance, entry, settings) =
+            (&mut self.attempts[index].instance, item.entry, item.is_settings());
         item.write_envelope(self.to, out);
         let body = out.len();
         if let Some(reason) = failure("convert", instance.convert(entry, settings, item.body, out)?) {

@@ -8,6 +8,7 @@ use crate::{
     sweep::{Stage, Sweep},
     weight,
 };
+use std::collections::BTreeSet;
 use stepwise_state::Range;
 use stepwise_types::{Block, Body, Hash, Receipt, Transaction, all_signed, governance::Message};
 use stepwise_vm::Runtime;
@@ -41,7 +42,8 @@ pub struct Proposal {
     pub block: Block,
     /// Its result.
     pub applied: Applied,
-    /// The candidates that need a parked item or are very heavy. They may run later.
+    /// The candidates that need an item that is parked or being converted, or are very heavy. They may
+    /// run later.
     pub set_aside: Vec<Hash>,
 }
 
@@ -79,6 +81,11 @@ impl Draft {
         self.last().bytes
     }
 
+    /// Whether a call or a query waits for the next step, which goes to a large account.
+    pub fn is_awaited(&self) -> bool {
+        self.last().is_awaited()
+    }
+
     /// Whether a block may have one more step than was computed.
     pub fn can_step(&self) -> bool {
         self.sweep().is_some_and(|sweep| sweep.can_step(self.last(), self.steps()))
@@ -106,12 +113,8 @@ impl Draft {
         let block_weight = self.last().system.block_weight;
         let steps = self.leaving_room(steps, candidates.len());
         let mut execution = self.execution(steps)?;
-        let (mut body, mut set_aside) = (Body::default(), Vec::new());
-        for message in governance {
-            if execution.message(&message)?.is_ok() {
-                body.governance.push(message);
-            }
-        }
+        let (mut body, mut set_aside, mut demands) = (Body::default(), Vec::new(), BTreeSet::new());
+        body.governance = execution.accepted(governance)?;
 
         // One very heavy call must not close the block to those behind it.
         let has_room = |fate: &Fate| match fate {
@@ -128,6 +131,10 @@ impl Draft {
             for (transaction, (id, fate)) in batch.into_iter().zip(fates) {
                 match fate {
                     Ok(()) => body.transactions.push(transaction),
+                    Err(LeftOut::Deferred(Deferred::Converting(account))) => {
+                        set_aside.push(id);
+                        demands.insert(account);
+                    }
                     Err(LeftOut::Deferred(_)) if has_room(&fate) => set_aside.push(id),
                     Err(_) => {}
                 }
@@ -136,6 +143,8 @@ impl Draft {
                 break;
             }
         }
+        // No call affects a demand, and no demand a call, so they may as well be added last.
+        body.governance.extend(execution.accepted(demands.into_iter().map(Message::Demand))?);
         let applied = execution.finish(steps, time_ms, &body)?;
         Ok(Proposal { block: Block { header: applied.state.header().clone(), body }, applied, set_aside })
     }

@@ -94,6 +94,9 @@ pub enum QueryError {
     /// It needs an item that waits for a repair. Retry later.
     #[error("an item of account {0:?} could not be converted, and waits for a repair")]
     Parked(String),
+    /// It needs a large account that is not converted yet. Retry soon, and pass on the demand.
+    #[error("account {0:?} is large, and takes a few blocks to convert")]
+    Converting(String),
     /// This node failed.
     #[error(transparent)]
     Fault(#[from] Fault),

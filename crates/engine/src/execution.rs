@@ -5,7 +5,8 @@ use crate::{
     Applied, Fault, MessageError, Rejection, State, System,
     calls::{BATCH, Calls, Deferred},
     governance::Governance,
-    ledger::Stored,
+    ledger::{Replaced, Stored},
+    migration::Count,
     records::{self, Changes},
     sweep::Stage,
 };
@@ -42,6 +43,7 @@ pub(crate) struct Execution<'a> {
     governance: Governance<'a>,
     system: System,
     changes: Changes,
+    stored: Stored<'a>,
     calls: Calls<'a>,
     sweep_weight: u64,
     messages: usize,
@@ -63,6 +65,7 @@ impl<'a> Execution<'a> {
             governance: parent.next_governance(),
             system: stage.system.clone(),
             changes: Changes::default(),
+            stored,
             calls: Calls::new(runtime, stored, stage.system.block_weight.saturating_sub(stage.weight))?,
             sweep_weight: stage.weight,
             messages: 0,
@@ -79,9 +82,10 @@ impl<'a> Execution<'a> {
         if self.messages == MAX_GOVERNANCE_MESSAGES || bytes > MAX_GOVERNANCE_BYTES {
             return Ok(Err(MessageError::Early("the block's share for governance is full".into())));
         }
-        if let Err(error) = self.governance.check(&self.system, message) {
-            return Ok(Err(error));
-        }
+        let checked = match self.governance.check(&self.system, &self.stored, message)? {
+            Ok(checked) => checked,
+            Err(error) => return Ok(Err(error)),
+        };
         let mut call_failure = None;
         if let Some(call) = self.governance.call(&self.system, message) {
             match self.calls.run_alone(Signer::Operators, call)? {
@@ -90,10 +94,21 @@ impl<'a> Execution<'a> {
                 Err(deferred) => return Ok(Err(MessageError::Early(deferred.to_string()))),
             }
         }
-        self.governance.apply(&mut self.system, &mut self.changes, message, call_failure);
+        self.governance.apply(&mut self.system, &mut self.changes, checked, call_failure);
         self.messages += 1;
         self.message_bytes = bytes;
         Ok(Ok(()))
+    }
+
+    /// Adds those messages that the block can hold, and gives them.
+    pub fn accepted(&mut self, messages: impl IntoIterator<Item = Message>) -> Result<Vec<Message>, Fault> {
+        let mut accepted = Vec::new();
+        for message in messages {
+            if self.message(&message)?.is_ok() {
+                accepted.push(message);
+            }
+        }
+        Ok(accepted)
     }
 
     /// Adds up to [`BATCH`] transactions whose signatures hold, and gives each one's id and fate. It
@@ -155,19 +170,14 @@ impl<'a> Execution<'a> {
         let written = written?;
 
         if let Some(migration) = system.open_migration_mut() {
-            let progress = &mut migration.progress;
-            for (key, is_deleted) in &written.old {
+            for Replaced { key, items, is_deleted } in &written.old {
                 // A repair can make a parked item usable before the sweep comes back to it.
-                let source = if progress.parked > 0 && records::is_parked(&written.tree, key)? {
+                let is_parked = migration.progress.parked > 0 && records::is_parked(&written.tree, key)?;
+                if is_parked {
                     changes.parked(key, None);
-                    &mut progress.parked
-                } else {
-                    &mut progress.remaining
-                };
-                *source = (source.checked_sub(1)).ok_or_else(|| {
-                    Fault::Inconsistent("more old items are stored than were counted".into())
-                })?;
-                *(if *is_deleted { &mut progress.deleted } else { &mut progress.on_access }) += 1;
+                }
+                let from = if is_parked { Count::Parked } else { Count::Remaining };
+                migration.count(*items, from, if *is_deleted { Count::Deleted } else { Count::OnAccess })?;
             }
             migration.settle(height);
         }

@@ -1,14 +1,15 @@
 //! What governance messages do. This is native code, so no runtime can close the path to its repair.
 
 use crate::{
-    Ending,
+    Conversion, Ending, Fault, Job, MAX_DEMANDED,
     MessageError::{self, Early, Invalid, Stale},
-    OpenMotion, Pause, Pending, System,
+    Migration, OpenMotion, Pause, Pending, System,
+    ledger::Stored,
     records::Changes,
 };
 use stepwise_types::{
     Genesis, Hash, Height, PublicKey,
-    governance::{Action, Ceiling, Decision, Message, Readiness, Upgrade},
+    governance::{Action, Approval, Ceiling, Decision, Message, Readiness, Upgrade},
     limits::{MAX_CODE_BYTES, MAX_ERROR_BYTES},
 };
 use stepwise_vm::Manifest;
@@ -21,16 +22,34 @@ pub(crate) struct Governance<'a> {
     pub height: Height,
 }
 
+/// A message that the block can hold.
+pub(crate) enum Checked<'m> {
+    Approval(&'m Approval),
+    Upload(&'m [u8], Manifest),
+    Readiness(&'m Readiness),
+    Demand(&'m str),
+}
+
 impl Governance<'_> {
-    /// Whether the block can hold `message`.
-    pub fn check(&self, system: &System, message: &Message) -> Result<(), MessageError> {
-        match message {
-            Message::Approval(approval) => {
-                system.ballots.check(approval, self.chain_id, &self.genesis.operators, self.height)
+    /// Whether the block can hold `message`, beside these accounts.
+    pub fn check<'m>(
+        &self,
+        system: &System,
+        stored: &Stored<'_>,
+        message: &'m Message,
+    ) -> Result<Result<Checked<'m>, MessageError>, Fault> {
+        Ok(match message {
+            Message::Approval(approval) => (system.ballots)
+                .check(approval, self.chain_id, &self.genesis.operators, self.height)
+                .map(|()| Checked::Approval(approval)),
+            Message::Upload(code) => check_upload(system, stored, code).map(|it| Checked::Upload(code, it)),
+            Message::Readiness(report) => {
+                self.check_readiness(system, report).map(|()| Checked::Readiness(report))
             }
-            Message::Upload(code) => self.check_upload(system, code),
-            Message::Readiness(report) => self.check_readiness(system, report),
-        }
+            Message::Demand(account) => {
+                check_demand(system, stored, account)?.map(|()| Checked::Demand(account))
+            }
+        })
     }
 
     /// The operators' call that `message` would pass. The caller runs it before [`Self::apply`].
@@ -40,16 +59,17 @@ impl Governance<'_> {
         system.ballots.would_decide(approval, self.genesis.operators.len()).then_some(call)
     }
 
-    /// Applies a checked message. `call_failure` says why its call failed, if it had one that did.
+    /// Applies a message. `call_failure` says why its call failed, if it had one that did.
     pub fn apply(
         &self,
         system: &mut System,
         changes: &mut Changes,
-        message: &Message,
+        message: Checked<'_>,
         call_failure: Option<String>,
     ) {
-        match (message, &mut system.pending) {
-            (Message::Approval(approval), _) => {
+        const PENDING: &str = "it was checked against the pending upgrade";
+        match message {
+            Checked::Approval(approval) => {
                 let passed = system.ballots.count(approval, self.genesis.operators.len());
                 if let Some(OpenMotion { motion, approvals }) = passed {
                     let refusal = self.carry_out(system, changes, &motion.action, motion.sequence).err();
@@ -57,34 +77,20 @@ impl Governance<'_> {
                     changes.decision(&Decision { motion, height: self.height, approvals, refusal });
                 }
             }
-            (Message::Upload(code), Some(pending)) => {
-                pending.code_stored = true;
-                pending.converts_from = stepwise_vm::check(code).expect("checked").converts_from;
+            Checked::Upload(code, manifest) => {
+                let pending = system.pending.as_mut().expect(PENDING);
+                (pending.code_stored, pending.converts_from) = (true, manifest.converts_from);
                 changes.code(code);
             }
-            (Message::Readiness(report), Some(pending)) => {
+            Checked::Readiness(report) => {
+                let pending = system.pending.as_mut().expect(PENDING);
                 pending.reports.insert(report.validator, report.obstacle.clone());
             }
-            (_, None) => unreachable!("uploads and reports are checked against the pending upgrade"),
+            Checked::Demand(account) => {
+                let migration = system.open_migration_mut().expect("it was checked against the migration");
+                migration.jobs.add(Job { account: account.to_owned(), is_demanded: true });
+            }
         }
-    }
-
-    fn check_upload(&self, system: &System, code: &[u8]) -> Result<(), MessageError> {
-        if code.len() > MAX_CODE_BYTES {
-            return Err(Invalid(format!("the module is larger than the limit of {MAX_CODE_BYTES} bytes")));
-        }
-        let Some(pending) = &system.pending else {
-            return Err(Invalid("no upgrade is authorized".into()));
-        };
-        let (hash, authorized) = (Hash::of(code), pending.upgrade.code_hash);
-        if hash != authorized {
-            return Err(Invalid(format!("the module's hash is {hash}, but {authorized} is authorized")));
-        }
-        if pending.code_stored {
-            return Err(Stale("the module is on chain already".into()));
-        }
-        let manifest = stepwise_vm::check(code).map_err(|refusal| Invalid(refusal.to_string()))?;
-        fits(system, &manifest, &pending.upgrade).map_err(Invalid)
     }
 
     fn check_readiness(&self, system: &System, report: &Readiness) -> Result<(), MessageError> {
@@ -186,8 +192,52 @@ impl Governance<'_> {
     }
 }
 
-/// Whether a module can follow the current one under these terms.
-pub(crate) fn fits(system: &System, manifest: &Manifest, upgrade: &Upgrade) -> Result<(), String> {
+fn check_upload(system: &System, stored: &Stored<'_>, code: &[u8]) -> Result<Manifest, MessageError> {
+    if code.len() > MAX_CODE_BYTES {
+        return Err(Invalid(format!("the module is larger than the limit of {MAX_CODE_BYTES} bytes")));
+    }
+    let Some(pending) = &system.pending else {
+        return Err(Invalid("no upgrade is authorized".into()));
+    };
+    let (hash, authorized) = (Hash::of(code), pending.upgrade.code_hash);
+    if hash != authorized {
+        return Err(Invalid(format!("the module's hash is {hash}, but {authorized} is authorized")));
+    }
+    if pending.code_stored {
+        return Err(Stale("the module is on chain already".into()));
+    }
+    let manifest = stepwise_vm::check(code).map_err(|refusal| Invalid(refusal.to_string()))?;
+    fits(system, stored.conversion, &manifest, &pending.upgrade).map_err(Invalid)?;
+    Ok(manifest)
+}
+
+/// Only an account that no call can use may get a job, so a demand never makes anybody wait.
+fn check_demand(
+    system: &System,
+    stored: &Stored<'_>,
+    account: &str,
+) -> Result<Result<(), MessageError>, Fault> {
+    let Some(Migration { jobs, .. }) = system.open_migration() else {
+        return Ok(Err(Stale("no migration is open".into())));
+    };
+    Ok(if jobs.is_demanded(account) {
+        Err(Stale("the account is in demand already".into()))
+    } else if jobs.demanded().len() == MAX_DEMANDED {
+        Err(Early(format!("{MAX_DEMANDED} accounts are in demand already")))
+    } else if !stored.needs_job(account)? {
+        Err(Stale("the account does not wait for its conversion".into()))
+    } else {
+        Ok(())
+    })
+}
+
+/// Whether a module can follow the current one under these terms. `open` is the conversion under way.
+pub(crate) fn fits(
+    system: &System,
+    open: Option<&Conversion>,
+    manifest: &Manifest,
+    upgrade: &Upgrade,
+) -> Result<(), String> {
     if manifest.layout != upgrade.layout {
         return Err(format!(
             "the module stores layout {}, but {} is authorized",
@@ -197,7 +247,7 @@ pub(crate) fn fits(system: &System, manifest: &Manifest, upgrade: &Upgrade) -> R
     if manifest.layout != system.layout && manifest.converts_from != Some(system.layout) {
         return Err(format!("the module does not convert from the current layout, {}", system.layout));
     }
-    Ok(())
+    open.filter(|_| system.open_migration().is_some()).map_or(Ok(()), |open| open.takes_repair(manifest))
 }
 
 /// A ceiling of zero would be a pause that does not show as one.

@@ -11,7 +11,7 @@ use crate::Fault;
 use stepwise_state::Range;
 use stepwise_types::{Hash, Layout};
 
-/// Which set of an account's entries is the live one.
+/// Which set of an account's entries is the live one. Each fold moves the account to the next.
 pub type Generation = u16;
 
 /// The id of the account that holds the runtime's settings.
@@ -91,6 +91,11 @@ impl<'a> Item<'a> {
         };
         read()
             .ok_or_else(|| Fault::Inconsistent(format!("no account id at {}", hex::encode(self.account_key))))
+    }
+
+    /// Of a header: the start of its entries' keys, this many generations on.
+    pub fn entry_prefix(&self, later: Generation) -> Result<Vec<u8>, Fault> {
+        Ok(entry_key(&Hash(*self.account_key), self.account()?.1.wrapping_add(later), &[]))
     }
 
     /// Whether it belongs to the runtime's settings.

@@ -5,6 +5,7 @@
 
 use crate::{
     Conversion, Converter, Fault,
+    fold::{Obstacle, Restructured},
     item::{self, ENTRY_PREFIX_BYTES, Generation, Item},
     weight,
 };
@@ -34,8 +35,8 @@ pub(crate) struct Stored<'a> {
 
 /// Why the ledger stopped a call.
 pub(crate) enum Halted {
-    /// The call needs an item of this account that cannot be converted.
-    Parked(String),
+    /// The call needs an old item of this account that cannot be converted now.
+    Blocked(String, Obstacle),
     Fault(Fault),
 }
 
@@ -57,7 +58,12 @@ struct Account {
     generation: Generation,
     header: usize,
     entries: HashMap<Vec<u8>, usize, RandomState>,
+    /// The entries that are not in the tree as they are here.
     written_entries: BTreeSet<Vec<u8>>,
+    /// If a fold has converted it in memory: the keys of its old entries.
+    old_keys: Option<Vec<Vec<u8>>>,
+    /// Why a fold has not converted it.
+    obstacle: Option<Obstacle>,
 }
 
 #[derive(Default)]
@@ -69,6 +75,8 @@ struct Slot {
     is_old: bool,
     /// Whether it is old and no conversion succeeds on it.
     is_parked: bool,
+    /// Of an old header in a fold, until its account is set up: what became of that account.
+    account: Option<Box<Result<Restructured, Obstacle>>>,
     load_weight: u64,
     is_charged: bool,
     is_written: bool,
@@ -77,8 +85,14 @@ struct Slot {
 /// A block's writes.
 pub(crate) struct Written {
     pub tree: Tree,
-    /// The keys of the old items that they replaced, each with whether it was deleted.
-    pub old: Vec<(Vec<u8>, bool)>,
+    pub old: Vec<Replaced>,
+}
+
+/// An old item that a write replaced. In a fold it is a header, and stands for its account.
+pub(crate) struct Replaced {
+    pub key: Vec<u8>,
+    pub items: u64,
+    pub is_deleted: bool,
 }
 
 impl Stored<'_> {
@@ -115,6 +129,15 @@ impl Stored<'_> {
             (none, Some(conversion)) => none.insert(conversion.converter()?),
             (_, None) => return Err(Fault::Inconsistent("an old item outside a migration".into())),
         };
+        if self.conversion.is_some_and(Conversion::folds) {
+            let (weight, account) = self.restructure(converter, &item)?;
+            let header = account.as_ref().ok().map(|account| Item::parse(range, key, &account.folded.header));
+            let body = header.transpose()?.map(|header| Bytes::copy_from_slice(header.body));
+            // No old entry is stored in the next generation, so none is ever loaded on its own.
+            let (generation, load_weight) = (generation.wrapping_add(1), load_weight + weight);
+            let account = Some(Box::new(account));
+            return Ok(Slot { body, generation, is_old: true, account, load_weight, ..Slot::default() });
+        }
         let mut new = Vec::new();
         let converted = converter.convert(&item, &mut new)?;
         let new = Bytes::from(new);
@@ -200,24 +223,35 @@ impl<'a> Ledger<'a> {
     pub fn finish(self) -> Result<Written, Fault> {
         let (layout, mut old) = (self.stored.layout, Vec::new());
         let (mut headers, mut entries) = (Vec::new(), Vec::new());
-        let mut change = |key: Vec<u8>, slot: &Slot, value: Option<Vec<u8>>| {
+        let mut change = |key: Vec<u8>, slot: &Slot, items: usize, value: Option<Vec<u8>>| {
             if slot.is_old {
-                old.push((key.clone(), value.is_none()));
+                old.push(Replaced { key: key.clone(), items: items as u64, is_deleted: value.is_none() });
             }
             (key, value)
         };
         // The order of this loop does not matter: the changes are sorted, and `old` is only counted.
         for (id, account) in &self.accounts {
             let slot = &self.slots[account.header];
-            if slot.is_written {
+            let is_written = |sub_key| self.slots[account.entries[sub_key]].is_written;
+            if !slot.is_written && !account.written_entries.iter().any(is_written) {
+                continue;
+            }
+            let old_keys = account.old_keys.as_deref().unwrap_or_default();
+            entries.extend(old_keys.iter().map(|key| (key.clone(), None)));
+            if slot.is_written || account.old_keys.is_some() {
                 let value =
                     slot.body.as_ref().map(|body| item::header_value(layout, account.generation, id, body));
-                headers.push(change(account.key.0.to_vec(), slot, value));
+                headers.push(change(account.key.0.to_vec(), slot, 1 + old_keys.len(), value));
             }
             for sub_key in &account.written_entries {
                 let slot = &self.slots[account.entries[sub_key]];
                 let value = slot.body.as_ref().map(|body| item::entry_value(layout, body));
-                entries.push(change(item::entry_key(&account.key, account.generation, sub_key), slot, value));
+                entries.push(change(
+                    item::entry_key(&account.key, account.generation, sub_key),
+                    slot,
+                    1,
+                    value,
+                ));
             }
         }
         headers.sort_unstable();
@@ -255,16 +289,34 @@ impl<'a> Ledger<'a> {
     fn load_headers<'p>(&mut self, ids: impl Iterator<Item = &'p str>) -> Result<(), Fault> {
         let missing = ids.filter(|id| !self.accounts.contains_key(*id));
         let (keys, ids) = in_key_order(missing.map(|id| (item::account_key(id).0, id)));
-        for ((key, id), slot) in keys.iter().zip(ids).zip(self.stored.load(Range::Headers, &keys)?) {
-            let account = Account {
+        for ((key, id), mut slot) in keys.iter().zip(ids).zip(self.stored.load(Range::Headers, &keys)?) {
+            let mut account = Account {
                 key: Hash(*key),
                 generation: slot.generation,
                 header: self.slots.len(),
                 ..Account::default()
             };
-            self.accounts.insert(id.to_owned(), account);
+            let restructured = slot.account.take();
             self.slots.push(slot);
+            match restructured.map(|boxed| *boxed) {
+                Some(Ok(restructured)) => self.take_entries(&mut account, restructured)?,
+                Some(Err(obstacle)) => account.obstacle = Some(obstacle),
+                None => {}
+            }
+            self.accounts.insert(id.to_owned(), account);
         }
+        Ok(())
+    }
+
+    fn take_entries(&mut self, account: &mut Account, restructured: Restructured) -> Result<(), Fault> {
+        for (key, value) in restructured.folded.entries {
+            let value = Bytes::from(value);
+            let body = Some(value.slice_ref(Item::parse(Range::Entries, &key, &value)?.body));
+            account.entries.insert(key[ENTRY_PREFIX_BYTES..].to_vec(), self.slots.len());
+            account.written_entries.insert(key[ENTRY_PREFIX_BYTES..].to_vec());
+            self.slots.push(Slot { body, ..Slot::default() });
+        }
+        account.old_keys = Some(restructured.old_keys);
         Ok(())
     }
 
@@ -288,11 +340,18 @@ impl<'a> Ledger<'a> {
 
     fn read(&self, index: usize, account: &str) -> Result<Option<Bytes>, Halted> {
         let slot = &self.slots[index];
-        if slot.is_parked { Err(Halted::Parked(account.to_owned())) } else { Ok(slot.body.clone()) }
+        let of_account = self.stored.conversion.and_then(|_| self.accounts[account].obstacle);
+        match of_account.or(slot.is_parked.then_some(Obstacle::Parked)) {
+            Some(obstacle) => Err(Halted::Blocked(account.to_owned(), obstacle)),
+            None => Ok(slot.body.clone()),
+        }
     }
 
     fn entry_after(&mut self, id: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Halted> {
         self.touch_header(id).map_err(Halted::Fault)?;
+        if let Some(obstacle) = self.accounts[id].obstacle {
+            return Err(Halted::Blocked(id.to_owned(), obstacle));
+        }
         let mut after = after.to_vec();
         // Each turn passes one entry that this block deleted.
         while let Some(sub_key) = self.sub_key_after(id, &after).map_err(Halted::Fault)? {

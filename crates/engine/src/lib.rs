@@ -7,6 +7,7 @@
 //! 2. The sweep converts stored items, for as many steps as the header states.
 //! 3. Governance messages take effect.
 //! 4. Transactions run. An item of the old layout is converted before their logic sees it.
+//!    A fold converts its whole account, or has the transaction wait if the account is large.
 //!
 //! The first two depend on the parent alone, so a [`Draft`] computes them ahead of the proposal.
 
@@ -16,6 +17,7 @@ mod conversion;
 mod draft;
 mod error;
 mod execution;
+mod fold;
 mod governance;
 pub mod item;
 mod ledger;
@@ -35,6 +37,7 @@ pub use ballots::{Ballots, OpenMotion};
 pub use conversion::{Conversion, Converted, Converter};
 pub use draft::{Applied, Draft, Proposal};
 pub use error::{ApplyError, Fault, MessageError, QueryError, Rejection};
+pub use fold::{Folded, Job, Jobs, MAX_DEMANDED, Unfolded};
 pub use migration::{Cursor, Migration, Parked, Pause};
 pub use proof::check_query;
 pub use replay::Replay;

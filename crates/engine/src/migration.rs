@@ -1,5 +1,6 @@
 //! A migration's replicated state: its cursor, counters and brakes.
 
+use crate::{Fault, Jobs};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::Range;
 use stepwise_types::{Hash, Height, Layout, Phase, Progress, governance::Ceiling};
@@ -29,6 +30,19 @@ pub struct Migration {
     pub retry: Option<Vec<u8>>,
     /// The counters.
     pub progress: Progress,
+    /// In a fold, the large accounts that are being converted. They have a record of their own.
+    #[borsh(skip)]
+    pub jobs: Jobs,
+}
+
+/// One of the counters that add up to the total.
+#[derive(Clone, Copy)]
+pub(crate) enum Count {
+    Remaining,
+    Parked,
+    Swept,
+    OnAccess,
+    Deleted,
 }
 
 /// Who stopped the sweep.
@@ -40,7 +54,8 @@ pub enum Pause {
     TooManyParked,
 }
 
-/// The first key that the sweep has not passed. It goes through all headers, then all entries.
+/// The first key that the sweep has not passed. It goes through all headers, then all entries. A fold
+/// takes each account's entries with its header.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Cursor {
     /// Among the headers.
@@ -72,7 +87,8 @@ impl Cursor {
     }
 }
 
-/// An item that stays in the old layout because no enacted conversion succeeds on it.
+/// An item that stays in the old layout because no enacted conversion succeeds on it. In a fold it is a
+/// whole account.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Parked {
     /// Its account's id.
@@ -87,6 +103,16 @@ impl Migration {
     /// Whether two layouts are stored.
     pub fn is_open(&self) -> bool {
         self.finished_at.is_none()
+    }
+
+    /// Moves items from one counter to another.
+    pub(crate) fn count(&mut self, items: u64, from: Count, to: Count) -> Result<(), Fault> {
+        let Progress { remaining, parked, swept, on_access, deleted, .. } = &mut self.progress;
+        let counters = [remaining, parked, swept, on_access, deleted];
+        *counters[from as usize] = (counters[from as usize].checked_sub(items))
+            .ok_or_else(|| Fault::Inconsistent("more old items are stored than were counted".into()))?;
+        *counters[to as usize] += items;
+        Ok(())
     }
 
     /// Brings the phase in line with the counters, after any change in block `height`.

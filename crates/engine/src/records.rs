@@ -1,6 +1,6 @@
 //! The keys of the system range, and typed access to them.
 
-use crate::{Fault, Parked, System};
+use crate::{Fault, Parked, System, fold::Bookmark};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
@@ -14,6 +14,8 @@ const CODE: &[u8] = b"code/";
 const MEMBER: &[u8] = b"member/";
 const DECISION: &[u8] = b"decision/";
 const PARKED: &[u8] = b"parked/";
+const JOBS: &[u8] = b"jobs-v1";
+const BOOKMARK: &[u8] = b"bookmark-v1/";
 
 /// The genesis document lists every first member, so it is stored in parts.
 const GENESIS_PART_BYTES: usize = 1 << 20;
@@ -31,6 +33,13 @@ impl Changes {
 
     pub fn system(&mut self, system: &System) {
         self.0.insert(SYSTEM.to_vec(), Some(encode(system)));
+        let jobs = system.open_migration().map(|migration| &migration.jobs);
+        self.0.insert(JOBS.to_vec(), jobs.filter(|jobs| !jobs.all().is_empty()).map(encode));
+    }
+
+    /// Keeps the progress of the job on the account with this key, or forgets it.
+    pub fn bookmark(&mut self, account_key: &[u8], bookmark: Option<&Bookmark>) {
+        self.0.insert([BOOKMARK, account_key].concat(), bookmark.map(encode));
     }
 
     pub fn genesis(&mut self, genesis: &Genesis) {
@@ -62,7 +71,16 @@ impl Changes {
 }
 
 pub(crate) fn system(tree: &Tree) -> Result<System, Fault> {
-    decode(&tree.get(Range::System, SYSTEM)?.ok_or_else(|| Fault::Inconsistent("no system record".into()))?)
+    let system = record(tree, SYSTEM)?;
+    let mut system: System = system.ok_or_else(|| Fault::Inconsistent("no system record".into()))?;
+    if let Some(migration) = system.open_migration_mut() {
+        migration.jobs = record(tree, JOBS)?.unwrap_or_default();
+    }
+    Ok(system)
+}
+
+pub(crate) fn bookmark(tree: &Tree, account_key: &[u8]) -> Result<Bookmark, Fault> {
+    Ok(record(tree, &[BOOKMARK, account_key].concat())?.unwrap_or_default())
 }
 
 pub(crate) fn genesis(tree: &Tree) -> Result<Genesis, Fault> {
@@ -79,8 +97,7 @@ pub(crate) fn members(tree: &Tree) -> Result<Arc<[PublicKey]>, Fault> {
 }
 
 pub(crate) fn decision(tree: &Tree, sequence: u64) -> Result<Option<Decision>, Fault> {
-    let record = tree.get(Range::System, &[DECISION, &sequence.to_be_bytes()].concat())?;
-    record.map(|bytes| decode(&bytes)).transpose()
+    record(tree, &[DECISION, &sequence.to_be_bytes()].concat())
 }
 
 pub(crate) fn is_parked(tree: &Tree, item_key: &[u8]) -> Result<bool, Fault> {
@@ -98,6 +115,10 @@ fn under(tree: &Tree, prefix: &[u8], from: &[u8]) -> impl Iterator<Item = Result
         Ok((key, value)) => Some(Ok((key.strip_prefix(prefix)?.to_vec(), value))),
         Err(fault) => Some(Err(fault.into())),
     })
+}
+
+fn record<T: BorshDeserialize>(tree: &Tree, key: &[u8]) -> Result<Option<T>, Fault> {
+    tree.get(Range::System, key)?.map(|bytes| decode(&bytes)).transpose()
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Fault> {

@@ -5,6 +5,7 @@ use crate::{
     System,
     calls::{for_each_call, halted},
     error::clipped,
+    fold::Obstacle,
     governance::Governance,
     ledger::{Halted, Ledger, Stored},
     recent::Recent,
@@ -271,8 +272,9 @@ impl State {
     }
 
     /// Whether the next block can hold this message.
-    pub fn check_message(&self, message: &Message) -> Result<(), MessageError> {
-        self.next_governance().check(&self.system, message)
+    pub fn check_message(&self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
+        let conversion = self.conversion()?;
+        Ok(self.next_governance().check(&self.system, &self.stored(conversion.as_ref()), message)?.map(drop))
     }
 
     /// Has the runtime answer a request, from the fully converted state.
@@ -283,16 +285,12 @@ impl State {
             )));
         }
         let conversion = self.conversion()?;
-        let mut ledger = Ledger::new(Stored {
-            tree: &self.tree,
-            layout: self.system.layout,
-            conversion: conversion.as_ref(),
-            step_weight: self.params().step_weight,
-        });
+        let mut ledger = Ledger::new(self.stored(conversion.as_ref()));
         let mut instance = self.runtime()?.instance().map_err(Fault::from)?;
         match instance.query(request, &mut ledger).map_err(|stop| halted(stop, &mut ledger)) {
             Ok(answer) => answer.result.map_err(|failure| QueryError::Rejected(clipped(failure))),
-            Err(Halted::Parked(account)) => Err(QueryError::Parked(account)),
+            Err(Halted::Blocked(account, Obstacle::Parked)) => Err(QueryError::Parked(account)),
+            Err(Halted::Blocked(account, Obstacle::Converting)) => Err(QueryError::Converting(account)),
             Err(Halted::Fault(fault)) => Err(fault.into()),
         }
     }
@@ -310,6 +308,15 @@ impl State {
             Err(Rejection::NotMember(transaction.signer))
         } else {
             Ok(())
+        }
+    }
+
+    fn stored<'a>(&'a self, conversion: Option<&'a Conversion>) -> Stored<'a> {
+        Stored {
+            tree: &self.tree,
+            layout: self.system.layout,
+            conversion,
+            step_weight: self.params().step_weight,
         }
     }
 

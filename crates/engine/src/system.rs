@@ -1,6 +1,6 @@
 //! The part of system state that every block reads, and the life of an upgrade in it.
 
-use crate::{Ballots, Cursor, Migration};
+use crate::{Ballots, Cursor, Jobs, Migration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use stepwise_types::{Genesis, Hash, Height, Layout, Progress, PublicKey, governance::Upgrade, quorum};
@@ -117,6 +117,7 @@ impl System {
                 cursor: Cursor::Headers(Vec::new()),
                 retry: None,
                 progress: Progress { total: items, remaining: items, ..Progress::default() },
+                jobs: Jobs::default(),
             });
         } else if let Some(migration) = self.open_migration_mut()
             && converts_from == Some(migration.from)

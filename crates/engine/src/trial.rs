@@ -1,8 +1,9 @@
 //! Trying code before it is enacted: a validator's sample, and a rehearsal's shortcut.
 
 use crate::{
-    Conversion, Fault, Pending, State,
+    Conversion, Fault, Parked, Pending, State, Unfolded,
     error::clipped,
+    fold::Accounts,
     governance::fits,
     item::Item,
     records::{self, Changes},
@@ -40,20 +41,23 @@ impl State {
     }
 
     fn sample(&self, conversion: &Conversion) -> Result<Option<String>, Fault> {
-        let (mut converter, mut out) = (conversion.converter()?, Vec::new());
+        let mut converter = conversion.converter()?;
+        let mut accounts = Accounts::new(&self.tree, self.params().step_weight);
+        let mut failure = |item: &Item<'_>| match (conversion.folds(), item.entry) {
+            (false, _) => Ok::<_, Fault>(converter.convert(item, &mut Vec::new())?.failure),
+            (true, Some(_)) => Ok(None),
+            (true, None) => match accounts.convert(&mut converter, item)?.result {
+                Err(Unfolded::Failed(reason)) => Ok(Some(reason)),
+                Ok(_) | Err(Unfolded::Large) => Ok(None),
+            },
+        };
         for range in [Range::Headers, Range::Entries] {
             for start in 0..=u8::MAX {
                 for stored in self.tree.items(range, &[start]).take(SAMPLE_RUN) {
                     let (key, value) = stored?;
-                    out.clear();
-                    if let Some(reason) =
-                        converter.convert(&Item::parse(range, &key, &value)?, &mut out)?.failure
-                    {
-                        let item = describe(&self.tree, range, &key, reason)?;
-                        return Ok(Some(clipped(format_args!(
-                            "{}, in account {:?}",
-                            item.reason, item.account
-                        ))));
+                    if let Some(reason) = failure(&Item::parse(range, &key, &value)?)? {
+                        let Parked { reason, account, .. } = describe(&self.tree, range, &key, reason)?;
+                        return Ok(Some(clipped(format_args!("{reason}, in account {account:?}"))));
                     }
                 }
             }
@@ -77,7 +81,8 @@ impl State {
         let (height, layout) = (self.height() + 1, manifest.layout);
         let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: true };
         let mut system = records::system(&self.tree)?;
-        if let Err(reason) = system.allows_layout(layout).and_then(|()| fits(&system, &manifest, &upgrade)) {
+        let fits = fits(&system, self.conversion()?.as_ref(), &manifest, &upgrade);
+        if let Err(reason) = system.allows_layout(layout).and(fits) {
             return Ok(Err(reason));
         }
         if let Some(migration) = system.open_migration_mut() {

@@ -30,6 +30,24 @@ pub const ITEM_BYTE: u64 = 1;
 /// A conversion that fails: the trap, and the record that lists the item.
 pub const FAILED_CONVERSION: u64 = 200_000;
 
+/// An entry that a fold makes: sorting it, and putting it in its page.
+pub const NEW_ENTRY: u64 = 300;
+
+/// A byte of holdings that a fold must add up, because old and new entries do not match one to one.
+pub const UNSETTLED_BYTE: u64 = 10;
+
+/// Reading and rewriting a page of entries, for a large account's new entries that land apart.
+pub const ENTRY_PAGE: u64 = 32_000;
+
+/// A turn of a large account's job: finding its place again, and its records.
+pub const TURN: u64 = 4_000;
+
+/// The most that an account weighs if a fold converts it at once. A lighter step lowers it.
+pub const SMALL_ACCOUNT: u64 = 4_000_000;
+
+/// What an entry counts towards [`SMALL_ACCOUNT`] before it is converted, besides twice its bytes.
+pub const TYPICAL_ENTRY: u64 = 1_000;
+
 /// A plain transfer between two cold accounts. A leader reserves this much for each candidate.
 pub const TYPICAL_TRANSACTION: u64 = 55_000;
 
@@ -40,6 +58,10 @@ pub fn sweep_share(block_weight: u64) -> u64 {
 
 pub(crate) fn of_gas(gas: u64) -> u64 {
     gas / GAS_PER_UNIT
+}
+
+pub(crate) fn of_scan(key: &[u8], value: &[u8]) -> u64 {
+    SCAN + of_bytes(key.len() + value.len())
 }
 
 pub(crate) fn of_bytes(length: usize) -> u64 {

@@ -87,6 +87,9 @@ pub enum Unanswered {
     /// It touches an item that waits for a repair. Retryable.
     #[error("{0}")]
     Parked(String),
+    /// It touches a large account that is being converted. Retryable.
+    #[error("{0}")]
+    Converting(String),
     /// Retryable.
     #[error(transparent)]
     Unavailable(#[from] Unavailable),

@@ -170,6 +170,11 @@ impl Node {
                 Ok(answer) => Ok((state.height(), answer)),
                 Err(QueryError::Rejected(reason)) => Err(Unanswered::Rejected(reason)),
                 Err(error @ QueryError::Parked(_)) => Err(Unanswered::Parked(error.to_string())),
+                Err(ref error @ QueryError::Converting(ref account)) => {
+                    // It is refused if the account is in demand already, or too many are.
+                    let _ = node.admit_message(&state, Message::Demand(account.clone()), true);
+                    Err(Unanswered::Converting(error.to_string()))
+                }
                 Err(QueryError::Fault(fault)) => Err(node.fault(fault).into()),
             }
         })

@@ -1,20 +1,23 @@
 //! Converts a whole ledger in one pass, and builds its trie from scratch.
 //!
-//! It shares [`Conversion`] with the live migration, and nothing else: no cursor, no weight limit and
-//! no update of an existing trie.
+//! It shares [`Conversion`] with the live migration, and nothing else: no cursor, no job, no weight limit
+//! and no update of an existing trie.
 
 use crate::{
     Error, Finding, Findings, Totals,
     meter::Meter,
-    reader::{Logic, Names},
-    scan::{LEDGER, Stored, ledger_items, scan},
+    reader::{self, Logic, Names},
+    scan::{LEDGER, Unit, items_in, ledger_items, scan, scan_units},
 };
 use serde::Serialize;
-use std::cmp::Reverse;
-use stepwise_engine::{Conversion, item::Item};
+use std::{cmp::Reverse, slice::from_ref};
+use stepwise_engine::{
+    Conversion,
+    item::{ENTRY_PREFIX_BYTES, Item},
+};
 use stepwise_state::{Range, RootBuilder, Store, Tree, ledger_root};
 use stepwise_types::Hash;
-use stepwise_vm::Runtime;
+use stepwise_vm::{Instance, Runtime};
 
 /// The heaviest items that a report names.
 const HEAVIEST: usize = 5;
@@ -26,7 +29,7 @@ pub struct Converted {
     pub items: u64,
     /// Those that it converted. The rest failed, or had the new layout already.
     pub converted: u64,
-    /// The items that no converter succeeds on. They count with their old holdings on both sides.
+    /// The items, or in a fold the accounts, that no converter succeeds on. They count with their old holdings on both sides.
     pub failing: Findings,
     /// The items whose conversion weighs most, heaviest first.
     pub heaviest: Vec<Heavy>,
@@ -65,71 +68,90 @@ impl Converted {
     }
 }
 
-/// Builds the converted accounts of `tree` in `store`. An item that fails is carried over as it is.
+/// Builds the converted accounts of `tree` in `store`. What fails is carried over as it is.
 pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Converted), Error> {
     let meter = Meter::new("converting", ledger_items(tree), "items");
     let (mut builder, mut report) = (store.builder(), Converted::default());
-    for range in LEDGER {
-        let work = |items| convert_batch(tree, range, logic, items);
-        scan(tree, range, work, |(items, batch)| {
-            items.iter().try_for_each(|(key, value)| builder.push(range, key, value))?;
-            meter.add(batch.items);
-            report.merge(batch);
-            Ok(())
-        })?;
-    }
+    let work = |units| convert_batch(tree, logic, units);
+    scan_units(tree, logic.folds(), work, |(units, batch): (Vec<Unit>, Converted)| {
+        for (range, (key, value)) in units.iter().flat_map(Unit::stored) {
+            builder.push(range, key, value)?;
+        }
+        meter.add(batch.items);
+        report.merge(batch);
+        Ok(())
+    })?;
     Ok((builder.finish()?, report))
 }
 
-fn convert_batch(
-    tree: &Tree,
-    range: Range,
-    logic: &Logic,
-    mut items: Vec<Stored>,
-) -> Result<(Vec<Stored>, Converted), Error> {
+fn convert_batch(tree: &Tree, logic: &Logic, mut units: Vec<Unit>) -> Result<(Vec<Unit>, Converted), Error> {
     let (mut names, mut report) = (Names::new(tree), Converted::default());
     let (layout, mut current) = (logic.current.manifest().layout, logic.current.instance()?);
     let instances = |(old, conversion): &(Runtime, Conversion)| {
         Ok::<_, Error>((old.instance()?, conversion.converter()?))
     };
     let mut migration = logic.migration.as_ref().map(instances).transpose()?;
-    let mut before = Vec::new();
-    for (key, value) in &mut items {
-        let item = Item::parse(range, key, value)?;
-        let old = migration.as_mut().filter(|_| item.layout != layout);
-        let (auditor, converter) =
-            old.map_or((&mut current, None), |(old, converter)| (old, Some(converter)));
-        // The old total comes from a call of its own, not from the conversion's check. If that call
-        // fails, so does the conversion, unless a repair audits the item instead.
-        before.clear();
-        auditor.holdings(item.layout, item.entry, item.is_settings(), item.body, &mut before)?;
-        report.items += 1;
-        let Some(converter) = converter else {
+    let (mut before, mut after) = (Vec::new(), Vec::new());
+    for unit in &mut units {
+        let (first, items) =
+            (Item::parse(unit.range, &unit.first.0, &unit.first.1)?, items_in(from_ref(unit)));
+        report.items += items;
+        let Some((old, converter)) = migration.as_mut().filter(|_| first.layout != layout) else {
+            holdings(&mut current, unit, &mut before)?;
             report.totals.add(&before, &before);
             continue;
         };
-        let mut out = Vec::with_capacity(value.len() + 64);
-        let stepwise_engine::Converted { weight, failure } = converter.convert(&item, &mut out)?;
+        holdings(old, unit, &mut before)?;
+        let (weight, result) = reader::convert(converter, unit)?;
         if report.heaviest.get(HEAVIEST - 1).is_none_or(|last| weight > last.weight) {
-            let (account, bytes) = (names.of(&item)?.to_owned(), value.len() as u64);
-            let heaviest = vec![Heavy { account, item: part(&item), bytes, weight }];
+            let bytes = unit.stored().map(|(_, (_, value))| value.len() as u64).sum();
+            let heaviest =
+                vec![Heavy { account: names.of(&first)?.to_owned(), item: part(unit), bytes, weight }];
             report.merge(Converted { heaviest, ..Converted::default() });
         }
-        if let Some(reason) = failure {
-            report.failing.push(Finding { account: names.of(&item)?.to_owned(), item: part(&item), reason });
-            report.totals.add(&before, &before);
-        } else {
-            report.converted += 1;
-            report.totals.add(&before, converter.holdings());
-            *value = out.into();
+        match result {
+            Err(reason) => {
+                report.failing.push(Finding {
+                    account: names.of(&first)?.to_owned(),
+                    item: part(unit),
+                    reason,
+                });
+                report.totals.add(&before, &before);
+            }
+            Ok(new) if new.entries.is_none() => {
+                report.converted += 1;
+                report.totals.add(&before, converter.holdings());
+                *unit = new;
+            }
+            Ok(new) => {
+                report.converted += items;
+                holdings(&mut current, &new, &mut after)?;
+                report.totals.add(&before, &after);
+                *unit = new;
+            }
         }
     }
-    Ok((items, report))
+    Ok((units, report))
 }
 
-/// Names an item within its account.
-fn part(item: &Item) -> String {
-    item.entry.map_or_else(|| "header".to_owned(), |key| format!("entry {}", hex::encode(key)))
+/// The totals come from calls of their own, not from the conversion's check. If such a call fails, so does
+/// the conversion, unless a repair audits the item instead.
+fn holdings(auditor: &mut Instance, unit: &Unit, out: &mut Vec<u8>) -> Result<(), Error> {
+    out.clear();
+    for item in unit.items() {
+        let item = item?;
+        auditor.holdings(item.layout, item.entry, item.is_settings(), item.body, out)?;
+    }
+    Ok(())
+}
+
+/// Names a unit within its account.
+fn part(unit: &Unit) -> String {
+    match (&unit.entries, unit.range) {
+        (Some(entries), _) => format!("header and {} entries", entries.len()),
+        (None, Range::Headers) => "header".to_owned(),
+        (None, _) => format!("entry {}", hex::encode(&unit.first.0[ENTRY_PREFIX_BYTES..])),
+    }
 }
 
 /// The ledger root of `tree`, recomputed from its items alone.

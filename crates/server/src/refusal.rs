@@ -65,6 +65,7 @@ impl From<Unanswered> for Refusal {
             Unanswered::Parked(reason) => {
                 Problem { retry_after: Some(5), ..Problem::new(Cause::Parked, reason) }
             }
+            Unanswered::Converting(reason) => Problem::new(Cause::Converting, reason),
             Unanswered::Unavailable(unavailable) => return unavailable.into(),
         })
     }

@@ -141,7 +141,7 @@ impl World {
             Some((Err(Unanswered::Parked(_)), heights)) => {
                 (*heights.end(), Said::Parked(question, *heights.start()))
             }
-            Some((Err(Unanswered::Unavailable(_)), _)) | None => return false,
+            Some((Err(Unanswered::Unavailable(_) | Unanswered::Converting(_)), _)) | None => return false,
         };
         let is_final = matches!(said, Said::Read(..));
         self.count(if is_final { "reads" } else { "reads of parked items" });

@@ -16,6 +16,9 @@ pub enum Message {
     Upload(#[serde(with = "hex")] Vec<u8>),
     /// A validator's word on whether it can run the authorized module.
     Readiness(Readiness),
+    /// The id of a large account that a call or a query waits for, which moves its conversion ahead of
+    /// the sweep. It needs no signature, since it changes only the order of work.
+    Demand(String),
 }
 
 impl Message {

@@ -266,7 +266,7 @@ fn read_records(paths: &[PathBuf]) -> Result<Judge> {
 fn add_openings(judge: &mut Judge, opening: &State, record: &Path) -> Result<()> {
     let look_up = |request: &String| match opening.query(request) {
         Ok(row) => Ok(Some(Event::Opening { request: request.clone(), row: serde_json::from_str(&row)? })),
-        Err(QueryError::Parked(_) | QueryError::Rejected(_)) => Ok(None),
+        Err(QueryError::Parked(_) | QueryError::Converting(_) | QueryError::Rejected(_)) => Ok(None),
         Err(QueryError::Fault(fault)) => Err(anyhow!(fault).context("cannot read the snapshot")),
     };
     let (recorder, recording) = Recorder::start(File::options().append(true).open(record)?);

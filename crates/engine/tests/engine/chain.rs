@@ -63,6 +63,14 @@ impl Chain {
         Self::with_params(accounts, Params { step_weight: 50_000, block_weight: 10_000_000, ..params })
     }
 
+    /// The same accounts after the whole migration to v2.
+    pub fn on_v2(accounts: &[Account]) -> Self {
+        let mut chain = Self::new(accounts);
+        chain.prepare("marrow-v2");
+        assert_eq!(chain.sweep(), Phase::Finished);
+        chain
+    }
+
     pub fn with_params(accounts: &[Account], params: Params) -> Self {
         let disk = MemDisk::new();
         let store = Store::create(Arc::new(disk.clone())).unwrap();
@@ -104,6 +112,7 @@ impl Chain {
         let applied = self.state.draft().unwrap().apply(&block).unwrap();
         let progress = block.header.migration;
         assert_eq!(progress.total, progress.done() + progress.parked + progress.remaining);
+        assert!(block.header.weight <= self.state.system().block_weight);
         self.store.commit(applied.state.tree(), &[]).unwrap();
         let before = std::mem::replace(&mut self.state, applied.state);
         let outcomes = applied.receipts.iter().map(|receipt| receipt.outcome.clone()).collect();
@@ -184,6 +193,16 @@ impl Chain {
         self.state.header().migration.phase
     }
 
+    /// The items that a scan finds in another layout than the current one.
+    pub fn old_items(&self) -> u64 {
+        let count = |range| {
+            let items = self.state.tree().items(range, &[]).map(Result::unwrap);
+            let layouts = items.map(|(key, value)| Item::parse(range, &key, &value).unwrap().layout);
+            layouts.filter(|layout| *layout != self.state.system().layout).count() as u64
+        };
+        count(Range::Headers) + count(Range::Entries)
+    }
+
     pub fn balance(&self, account: &str) -> u64 {
         let answer = self.state.query(&json!({"account": {"account": account}}).to_string()).unwrap();
         serde_json::from_str::<Value>(&answer).unwrap()["balance"].as_str().unwrap().parse().unwrap()
@@ -243,6 +262,18 @@ fn import(tree: Tree, accounts: &[Account]) -> Tree {
 fn convert_all(old: &Tree, conversion: &Conversion) -> Tree {
     let mut converter = conversion.converter().unwrap();
     let mut tree = Store::create(Arc::new(MemDisk::new())).unwrap().latest().0;
+    if conversion.folds() {
+        for (key, value) in old.items(Range::Headers, &[]).map(Result::unwrap) {
+            let entries = old.items(Range::Entries, &key).map(Result::unwrap);
+            let entries: Vec<_> = entries.take_while(|entry| entry.0.starts_with(&key)).collect();
+            let header = Item::parse(Range::Headers, &key, &value).unwrap();
+            let folded = converter.fold(&header, &entries, u64::MAX).unwrap().1.unwrap();
+            let entries = folded.entries.into_iter().map(|(key, value)| (key, Some(value))).collect();
+            tree = tree.apply(Range::Entries, entries).unwrap();
+            tree = tree.apply(Range::Headers, vec![(key, Some(folded.header))]).unwrap();
+        }
+        return tree;
+    }
     for range in [Range::Headers, Range::Entries] {
         let items = old.items(range, &[]).map(Result::unwrap).map(|(key, value)| {
             let mut new = Vec::new();

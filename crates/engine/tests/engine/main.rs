@@ -2,6 +2,7 @@
 
 mod blocks;
 mod chain;
+mod fold;
 mod migration;
 mod repair;
 mod upgrade;

@@ -39,7 +39,7 @@ fn code_with_one_byte_changed_never_runs() {
     let mut changed = code("marrow-v2");
     *changed.last_mut().unwrap() ^= 1;
     let upload = Message::Upload(changed);
-    assert!(matches!(chain.state.check_message(&upload), Err(MessageError::Invalid(_))));
+    assert!(matches!(chain.state.check_message(&upload).unwrap(), Err(MessageError::Invalid(_))));
 
     let mut block = chain.propose(0, Vec::new(), Vec::new()).block;
     block.body.governance.push(upload);

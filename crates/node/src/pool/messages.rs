@@ -1,7 +1,10 @@
 //! Governance messages that wait for a block. No flood of transactions takes their room.
 
 use crate::{Node, Refused};
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    mem::{Discriminant, discriminant},
+};
 use stepwise_engine::{MessageError, State};
 use stepwise_types::{Hash, PublicKey, governance::Message, limits::MAX_OPEN_APPROVALS};
 
@@ -46,7 +49,8 @@ impl Messages {
 
     /// Drops what is on chain or can no longer be.
     pub fn finalized(&mut self, state: &State) {
-        self.held.retain(|_, held| state.check_message(&held.message).is_ok());
+        // The peer or client sends a message again, and the next block or read meets any fault too.
+        self.held.retain(|_, held| matches!(state.check_message(&held.message), Ok(Ok(()))));
     }
 
     fn insert(&mut self, id: Hash, message: Message, is_local: bool) -> bool {
@@ -54,7 +58,7 @@ impl Messages {
             return true;
         }
         self.held.retain(|_, held| held.id != id);
-        if self.held.values().filter(|held| signer(&held.message) == signer(&message)).count() >= PER_SIGNER {
+        if self.held.values().filter(|held| share(&held.message) == share(&message)).count() >= PER_SIGNER {
             return false;
         }
         self.held.insert(self.next_number, Held { id, message, is_local });
@@ -63,12 +67,14 @@ impl Messages {
     }
 }
 
-fn signer(message: &Message) -> Option<PublicKey> {
-    match message {
+/// Whose room a message takes. Uploads have their own, and so have demands.
+fn share(message: &Message) -> (Discriminant<Message>, Option<PublicKey>) {
+    let signer = match message {
         Message::Approval(approval) => Some(approval.operator),
-        Message::Upload(_) => None,
         Message::Readiness(readiness) => Some(readiness.validator),
-    }
+        Message::Upload(_) | Message::Demand(_) => None,
+    };
+    (discriminant(message), signer)
 }
 
 impl Node {
@@ -79,7 +85,7 @@ impl Node {
         message: Message,
         is_local: bool,
     ) -> Result<Hash, Refused> {
-        state.check_message(&message).map_err(|error| match error {
+        state.check_message(&message).map_err(|fault| self.fault(fault))?.map_err(|error| match error {
             MessageError::Invalid(reason) => Refused::Rejected(reason),
             MessageError::Early(reason) => Refused::Early(reason),
             MessageError::Stale(reason) => Refused::Stale(reason),

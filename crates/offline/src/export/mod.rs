@@ -6,7 +6,7 @@ use crate::{
     Error,
     meter::Meter,
     reader::Logic,
-    scan::{LEDGER, Stored, ledger_items, scan},
+    scan::{Unit, items_in, ledger_items, scan_units},
 };
 use std::io::Write;
 use stepwise_engine::State;
@@ -25,7 +25,7 @@ pub enum Format {
 /// Writes every account and then every hold to `out`, and returns the number of rows.
 ///
 /// During a migration the rows are those of the fully converted state, wherever the cursor is. An item
-/// that cannot be converted has its old row.
+/// that cannot be converted has its old row. While a fold is open, each account's holds follow it.
 pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64, Error> {
     let (opening, separator, closing) = match format {
         Format::JsonLines => (String::new(), "", ""),
@@ -83,23 +83,17 @@ fn fold_rows<T: Default + Send>(
     state: &State,
     stage: &str,
     append: impl Fn(&mut T, &str) -> Result<(), Error> + Sync,
-    mut collect: impl FnMut(T) -> Result<(), Error>,
+    collect: impl FnMut(T) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let (tree, logic) = (state.tree(), Logic::of(state)?);
     let meter = Meter::new(stage, ledger_items(tree), "items");
-    for range in LEDGER {
-        let work = |items: Vec<Stored>| {
-            let (mut reader, mut batch) = (logic.reader(tree)?, T::default());
-            for (key, value) in &items {
-                let row = reader.row(range, key, value)?;
-                if !row.is_empty() {
-                    append(&mut batch, &row)?;
-                }
-            }
-            meter.add(items.len() as u64);
-            Ok(batch)
-        };
-        scan(tree, range, work, &mut collect)?;
-    }
-    Ok(())
+    let work = |units: Vec<Unit>| {
+        let (mut reader, mut batch) = (logic.reader(tree)?, T::default());
+        for unit in &units {
+            reader.open(unit)?.rows()?.iter().try_for_each(|row| append(&mut batch, row))?;
+        }
+        meter.add(items_in(&units));
+        Ok(batch)
+    };
+    scan_units(tree, logic.folds(), work, collect)
 }

@@ -6,8 +6,8 @@
 use crate::{
     Error, Finding, Findings,
     meter::Meter,
-    reader::Logic,
-    scan::{LEDGER, Stored, ledger_items, scan},
+    reader::{Logic, Opened},
+    scan::{Unit, items_in, ledger_items, scan_units},
 };
 use serde_json::{Map, Value};
 use std::collections::BTreeSet;
@@ -46,35 +46,30 @@ impl Comparison {
     fn every_item(&mut self, old: &State, new: &State) -> Result<(), Error> {
         let (tree, old_logic, new_logic) = (old.tree(), Logic::of(old)?, Logic::of(new)?);
         let meter = Meter::new("comparing answers", ledger_items(tree), "items");
-        for range in LEDGER {
-            let work = |items: Vec<Stored>| {
-                let (mut old_reader, mut new_reader) = (old_logic.reader(tree)?, new_logic.reader(tree)?);
-                let mut found = Self::default();
-                for (key, value) in &items {
-                    let (mut was, mut is) =
-                        (old_reader.open(range, key, value)?, new_reader.open(range, key, value)?);
-                    let Ok(address) = serde_json::from_str::<Address>(&was.row()?) else { continue };
+        let work = |units: Vec<Unit>| {
+            let (mut old_reader, mut new_reader) = (old_logic.reader(tree)?, new_logic.reader(tree)?);
+            let mut found = Self::default();
+            for unit in &units {
+                let (mut was, mut is) = (old_reader.open(unit)?, new_reader.open(unit)?);
+                for address in was.rows()?.iter().filter_map(|row| serde_json::from_str::<Address>(row).ok())
+                {
                     let request = address.request();
-                    // Before a repair, the code of the old layout speaks for a parked item.
-                    let was =
-                        was.answer(&request)?.map_or_else(|| answer(old, &request), |was| Ok(Some(was)))?;
-                    let is = match is.is_parked {
-                        true => None,
-                        false => {
-                            is.answer(&request)?.map_or_else(|| answer(new, &request), |is| Ok(Some(is)))?
-                        }
+                    let ask = |opened: &mut Opened, state| {
+                        opened.answer(&request)?.map_or_else(|| answer(state, &request), |it| Ok(Some(it)))
                     };
+                    // Before a repair, the code of the old layout speaks for a parked item.
+                    let was = ask(&mut was, old)?;
+                    let is = if is.is_parked { None } else { ask(&mut is, new)? };
                     found.judge(address, was, is, "");
                 }
-                meter.add(items.len() as u64);
-                Ok(found)
-            };
-            scan(tree, range, work, |found| {
-                self.merge(found);
-                Ok(())
-            })?;
-        }
-        Ok(())
+            }
+            meter.add(items_in(&units));
+            Ok(found)
+        };
+        scan_units(tree, new_logic.folds(), work, |found| {
+            self.merge(found);
+            Ok(())
+        })
     }
 
     /// Runs the same calls on forks of both states. Compares their outcomes, and then the accounts that
@@ -155,7 +150,7 @@ impl Address {
     }
 }
 
-/// An answer or a rejection, or nothing if the item is parked.
+/// An answer or a rejection, or nothing if the item is parked or its account is large and not converted.
 type Answer = Option<Result<String, String>>;
 
 /// A block of calls on a fork, with no sweep.
@@ -167,7 +162,7 @@ fn answer(state: &State, request: &str) -> Result<Answer, Error> {
     match state.query(request) {
         Ok(answer) => Ok(Some(Ok(answer))),
         Err(QueryError::Rejected(reason)) => Ok(Some(Err(reason))),
-        Err(QueryError::Parked(_)) => Ok(None),
+        Err(QueryError::Parked(_) | QueryError::Converting(_)) => Ok(None),
         Err(QueryError::Fault(fault)) => Err(fault.into()),
     }
 }

@@ -9,7 +9,10 @@ use crate::{
 };
 use serde::Deserialize;
 use std::collections::BTreeMap;
-use stepwise_engine::{State, item::account_key};
+use stepwise_engine::{
+    State,
+    item::{Item, account_key},
+};
 use stepwise_state::{Range, Tree};
 use stepwise_types::{Hash, PublicKey};
 
@@ -101,7 +104,9 @@ fn parse_account(row: &str) -> Option<Account> {
 
 /// Holds from all over the account, in an order that has nothing to do with a sweep's.
 fn some_holds(tree: &Tree, reader: &mut Reader, account: &str, rank: usize) -> Result<Vec<Hold>, Error> {
-    let prefix = account_key(account).0;
+    let key = account_key(account).0;
+    let header = tree.get(Range::Headers, &key)?.expect("the account was found in this tree");
+    let prefix = Item::parse(Range::Headers, &key, &header)?.entry_prefix(0)?;
     let mut chosen = BTreeMap::new();
     for item in tree.items(Range::Entries, &prefix) {
         let (key, value) = item?;

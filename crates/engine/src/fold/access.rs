@@ -1,0 +1,74 @@
+//! An old account that a call or a query meets while a fold is open.
+
+use super::{Accounts, Folded, Unfolded, Whole};
+use crate::{
+    Converter, Fault, State,
+    calls::for_each_call,
+    item::{Item, account_key},
+    ledger::Stored,
+    records, weight,
+};
+use stepwise_state::Range;
+
+/// A small account, converted in memory. A write to any part of it stores all of it.
+pub(crate) struct Restructured {
+    pub folded: Folded,
+    /// The keys of the entries that it replaces.
+    pub old_keys: Vec<Vec<u8>>,
+}
+
+/// Why an old item cannot be used yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Obstacle {
+    /// It waits for a repair.
+    Parked,
+    /// Its account is large, and waits for its job.
+    Converting,
+}
+
+impl Stored<'_> {
+    /// Converts the account of an old header, and gives the weight of that and of storing the result.
+    pub fn restructure(
+        &self,
+        converter: &mut Converter,
+        header: &Item<'_>,
+    ) -> Result<(u64, Result<Restructured, Obstacle>), Fault> {
+        let Whole { weight, old_keys, result } =
+            Accounts::new(self.tree, self.step_weight).convert(converter, header)?;
+        let page = if old_keys.is_empty() { weight::RANDOM_READ } else { weight::ENTRY_PAGE };
+        let result = match result {
+            Ok(folded) => Ok(Restructured { folded, old_keys }),
+            Err(Unfolded::Large) if !records::is_parked(self.tree, header.account_key)? => {
+                Err(Obstacle::Converting)
+            }
+            Err(_) => Err(Obstacle::Parked),
+        };
+        Ok(((weight + page).min(self.step_weight), result))
+    }
+
+    /// Whether this account is of no use until a job has converted it.
+    pub fn needs_job(&self, account: &str) -> Result<bool, Fault> {
+        let Some(conversion) = self.conversion.filter(|conversion| conversion.folds()) else {
+            return Ok(false);
+        };
+        let key = account_key(account).0;
+        let Some(value) = self.tree.get(Range::Headers, &key)? else { return Ok(false) };
+        let header = Item::parse(Range::Headers, &key, &value)?;
+        Ok(header.layout != self.layout
+            && self.restructure(&mut conversion.converter()?, &header)?.1.err() == Some(Obstacle::Converting))
+    }
+}
+
+impl State {
+    /// For each call, the account in demand that it says it will touch. A pool holds such a call back.
+    pub fn awaited_by(&self, calls: &[&str]) -> Result<Vec<Option<String>>, Fault> {
+        let jobs = self.system().open_migration().map(|migration| &migration.jobs);
+        let Some(jobs) = jobs.filter(|jobs| !jobs.demanded().is_empty()) else {
+            return Ok(vec![None; calls.len()]);
+        };
+        for_each_call(&self.runtime()?, calls, |instance, call| {
+            let places = instance.prepare(call)?.result.unwrap_or_default();
+            Ok(places.into_iter().map(|place| place.account).find(|account| jobs.is_demanded(account)))
+        })
+    }
+}

@@ -1,0 +1,257 @@
+//! Converts a whole account, and checks that it holds the same money afterwards.
+//!
+//! An old account never changes, and each call runs as on a fresh instance. So the result is the same
+//! whether the entries are folded at once or over many blocks.
+
+mod access;
+mod accounts;
+mod job;
+mod jobs;
+mod pass;
+
+pub(crate) use access::{Obstacle, Restructured};
+pub(crate) use accounts::{Accounts, Whole};
+pub(crate) use job::{Bookmark, End};
+pub use jobs::{Job, Jobs, MAX_DEMANDED};
+pub(crate) use pass::pass;
+
+use crate::{
+    Converter, Fault,
+    error::clipped,
+    item::{self, ENTRY_PREFIX_BYTES, Item},
+    weight,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use stepwise_state::Range;
+use stepwise_vm::{Holding, Metered, decode_holdings};
+
+/// The holdings that may differ between the old and the new entries before the fold ends.
+const MAX_UNSETTLED: usize = 1024;
+
+/// A key and its stored value.
+type Stored = (Vec<u8>, Bytes);
+
+/// One converter's way through one account.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Fold {
+    converter: u32,
+    accumulator: Vec<u8>,
+    /// The old holdings so far less the new, by asset and bucket, without zeros. Each is a count of
+    /// 2^128 and a rest, so that no account overflows it.
+    unsettled: BTreeMap<(String, String), (i64, u128)>,
+}
+
+/// What the calls of a fold have made, and what they weigh.
+struct Output {
+    /// The start of the new entries' keys.
+    prefix: Vec<u8>,
+    /// The keys and stored values of new entries.
+    entries: Vec<(Vec<u8>, Vec<u8>)>,
+    weight: u64,
+}
+
+/// Why one converter's fold ends early.
+enum Broken {
+    Failed(String),
+    Fault(Fault),
+}
+
+/// An account in the new layout.
+#[derive(Debug)]
+pub struct Folded {
+    /// The header's stored value.
+    pub header: Vec<u8>,
+    /// The entries' keys and stored values, in order.
+    pub entries: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+/// Why an account was not converted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Unfolded {
+    /// Every converter fails on it, the last for this reason.
+    Failed(String),
+    /// It is too heavy to convert at once.
+    Large,
+}
+
+impl Converter {
+    /// Converts an account at once, unless that weighs more than `limit`. Also gives the work done.
+    pub fn fold(
+        &mut self,
+        header: &Item<'_>,
+        entries: &[(Vec<u8>, Bytes)],
+        limit: u64,
+    ) -> Result<(u64, Result<Folded, Unfolded>), Fault> {
+        let (mut output, mut reason) = (Output::new(header)?, String::new());
+        for converter in 0..self.converters() {
+            match self.fold_with(converter, header, entries, limit, &mut output) {
+                Ok(folded) => return Ok((output.weight, folded.ok_or(Unfolded::Large))),
+                Err(Broken::Fault(fault)) => return Err(fault),
+                Err(Broken::Failed(failure)) => reason = failure,
+            }
+            output.fail();
+        }
+        Ok((output.weight, Err(Unfolded::Failed(reason))))
+    }
+
+    fn fold_with(
+        &mut self,
+        converter: u32,
+        header: &Item<'_>,
+        entries: &[Stored],
+        limit: u64,
+        output: &mut Output,
+    ) -> Result<Option<Folded>, Broken> {
+        let start = output.weight;
+        let mut fold = self.begin(converter, header, output)?;
+        for entry in entries {
+            if output.weight - start > limit {
+                return Ok(None);
+            }
+            self.step(&mut fold, entry, output)?;
+        }
+        let header = self.finish(fold, header, output)?;
+        output.entries.sort_unstable();
+        if let Some(pair) = output.entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            let key = hex::encode(&pair[0].0[ENTRY_PREFIX_BYTES..]);
+            return Err(Broken::Failed(clipped(format_args!("{SAME_KEY}, {key}"))));
+        }
+        Ok(Some(Folded { header, entries: std::mem::take(&mut output.entries) }))
+    }
+
+    fn converters(&self) -> u32 {
+        self.attempts.len() as u32
+    }
+
+    fn begin(&mut self, converter: u32, header: &Item<'_>, output: &mut Output) -> Result<Fold, Broken> {
+        self.check_layout(header)?;
+        let (instance, mut accumulator) = (&mut self.attempts[converter as usize].instance, Vec::new());
+        output.paid("begin", instance.fold_begin(header.is_settings(), header.body, &mut accumulator)?)?;
+        Ok(Fold { converter, accumulator, unsettled: BTreeMap::new() })
+    }
+
+    fn step(&mut self, fold: &mut Fold, (key, value): &Stored, output: &mut Output) -> Result<(), Broken> {
+        let entry = Item::parse(Range::Entries, key, value)?;
+        self.check_layout(&entry)?;
+        output.weight += weight::of_scan(key, value);
+        let instance = &mut self.attempts[fold.converter as usize].instance;
+        self.made.clear();
+        let call = instance.fold_step(
+            &mut fold.accumulator,
+            &key[ENTRY_PREFIX_BYTES..],
+            entry.body,
+            &mut self.made,
+        )?;
+        output.paid("step", call)?;
+        self.replace(fold, &entry, None, output)
+    }
+
+    /// Gives the new header's stored value.
+    fn finish(&mut self, mut fold: Fold, header: &Item<'_>, output: &mut Output) -> Result<Vec<u8>, Broken> {
+        let (instance, mut body) = (&mut self.attempts[fold.converter as usize].instance, Vec::new());
+        self.made.clear();
+        output.paid("finish", instance.fold_finish(&fold.accumulator, &mut body, &mut self.made)?)?;
+        self.replace(&mut fold, header, Some(&body), output)?;
+        if let Some((asset, bucket)) = fold.unsettled.keys().next() {
+            let reason = format_args!("the conversion changes the account's holdings of {asset} {bucket}");
+            return Err(Broken::Failed(clipped(reason)));
+        }
+        let (account, generation) = header.account()?;
+        output.weight += weight::of_bytes(body.len());
+        Ok(item::header_value(self.to, generation.wrapping_add(1), account, &body))
+    }
+
+    /// Takes what the last call made in place of `old`, and books the holdings of both.
+    fn replace(
+        &mut self,
+        fold: &mut Fold,
+        old: &Item<'_>,
+        header: Option<&[u8]>,
+        output: &mut Output,
+    ) -> Result<(), Broken> {
+        output.weight += weight::CONVERSION;
+        output.paid("old holdings", self.audit(fold.converter as usize, old)?)?;
+        let instance = &mut self.attempts[fold.converter as usize].instance;
+        let new_entries = self.made.iter().map(|(sub_key, body)| (Some(sub_key), body));
+        for (entry, body) in header.map(|body| (None, body)).into_iter().chain(new_entries) {
+            let call = instance.holdings(self.to, entry, old.is_settings(), body, &mut self.after)?;
+            output.paid("new holdings", call)?;
+        }
+        for (sub_key, body) in self.made.iter() {
+            let (key, value) = ([&output.prefix[..], sub_key].concat(), item::entry_value(self.to, body));
+            output.weight += weight::NEW_ENTRY + weight::of_bytes(key.len() + value.len());
+            output.entries.push((key, value));
+        }
+        if self.before != self.after {
+            output.weight += weight::UNSETTLED_BYTE * (self.before.len() + self.after.len()) as u64;
+            decode_holdings(&self.before).into_iter().for_each(|holding| fold.book(holding, true));
+            decode_holdings(&self.after).into_iter().for_each(|holding| fold.book(holding, false));
+        }
+        if fold.unsettled.len() > MAX_UNSETTLED {
+            let reason = format!("more than {MAX_UNSETTLED} holdings differ between old and new entries");
+            return Err(Broken::Failed(reason));
+        }
+        Ok(())
+    }
+}
+
+/// Why a fold fails whose outputs collide.
+const SAME_KEY: &str = "the conversion gives two entries the same key";
+
+impl Fold {
+    fn book(&mut self, holding: Holding, is_old: bool) {
+        let name = (holding.asset, holding.bucket);
+        let (high, low) = self.unsettled.remove(&name).unwrap_or_default();
+        let add = if is_old { u128::overflowing_add } else { u128::overflowing_sub };
+        let (low, carries) = add(low, holding.amount);
+        let high = if is_old { high + i64::from(carries) } else { high - i64::from(carries) };
+        if (high, low) != (0, 0) {
+            self.unsettled.insert(name, (high, low));
+        }
+    }
+}
+
+impl Output {
+    fn new(header: &Item<'_>) -> Result<Self, Fault> {
+        Ok(Self { prefix: header.entry_prefix(1)?, entries: Vec::new(), weight: 0 })
+    }
+
+    /// Forgets what a converter made before it failed.
+    fn fail(&mut self) {
+        self.entries.clear();
+        self.weight += weight::FAILED_CONVERSION;
+    }
+
+    fn paid(&mut self, stage: &str, call: Metered<()>) -> Result<(), Broken> {
+        self.weight += weight::of_gas(call.gas);
+        call.result.map_err(|failure| Broken::Failed(clipped(format_args!("{stage}: {failure}"))))
+    }
+}
+
+impl<F: Into<Fault>> From<F> for Broken {
+    fn from(fault: F) -> Self {
+        Self::Fault(fault.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sums_past_128_bits_settle_only_when_they_are_equal() {
+        let settles = |before: &[u128], after: &[u128]| {
+            let mut fold = Fold { converter: 0, accumulator: Vec::new(), unsettled: BTreeMap::new() };
+            let holding =
+                |amount: &u128| Holding { asset: "EUR".into(), bucket: "hold".into(), amount: *amount };
+            after.iter().for_each(|amount| fold.book(holding(amount), false));
+            before.iter().for_each(|amount| fold.book(holding(amount), true));
+            fold.unsettled.is_empty()
+        };
+        assert!(settles(&[u128::MAX, u128::MAX, 5], &[u128::MAX - 1, 6, u128::MAX]));
+        assert!(!settles(&[u128::MAX, 6], &[5]));
+        assert!(!settles(&[5], &[u128::MAX, 6]));
+    }
+}

@@ -1,0 +1,239 @@
+//! A large account converts over many blocks while only its own operations wait.
+
+use crate::chain::*;
+use serde_json::json;
+use stepwise_engine::{Job, MAX_DEMANDED, MessageError, Pause, QueryError};
+use stepwise_state::Range;
+use stepwise_types::{
+    Hash, Outcome, Phase,
+    governance::{Action, Ceiling, Message},
+    limits::MAX_PARKED,
+};
+
+/// The amount of the hold on which the faulty runtimes misbehave.
+const TRIGGER: u64 = 424_242;
+
+const FAULTY: [(&str, &str); 4] = [
+    ("faulty/marrow-v3-trap-one", "trapped"),
+    ("faulty/marrow-v3-lose-cent", "holdings"),
+    ("faulty/marrow-v3-same-key", "same key"),
+    ("faulty/marrow-v3-key-zero", "same key"),
+];
+
+const REPAIR: &str = "faulty/marrow-v3-repair";
+
+/// The chain at H-1.
+fn before(runtime: &str, accounts: &[Account]) -> Chain {
+    let mut chain = Chain::on_v2(accounts);
+    chain.prepare(runtime);
+    chain
+}
+
+fn demand(account: &str) -> Message {
+    Message::Demand(account.to_owned())
+}
+
+fn read(chain: &Chain, account: &str) -> Result<String, QueryError> {
+    chain.state.query(&json!({"account": {"account": account}}).to_string())
+}
+
+fn jobs(chain: &Chain) -> Vec<Job> {
+    chain.state.system().migration.as_ref().unwrap().jobs.all().to_vec()
+}
+
+fn stored(chain: &Chain, account: &str) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let key = Hash::of(account.as_bytes()).0;
+    let items = [Range::Headers, Range::Entries].map(|range| {
+        let items = chain.state.tree().items(range, &key).map(Result::unwrap);
+        items.take_while(|item| item.0.starts_with(&key)).map(|(key, value)| (key, value.to_vec()))
+    });
+    items.into_iter().flatten().collect()
+}
+
+fn finishes_as_offline(chain: &mut Chain) {
+    assert_eq!((chain.sweep(), chain.old_items()), (Phase::Finished, 0));
+    assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
+    let mut keys = chain.state.tree().items(Range::System, &[]).map(|record| record.unwrap().0);
+    assert!(!keys.any(|key| [&b"jobs"[..], b"bookmark", b"parked"].iter().any(|name| key.starts_with(name))));
+}
+
+#[test]
+fn a_payment_moves_a_large_account_ahead_of_the_cursor_and_runs_once_it_is_converted() {
+    let mut chain = before("marrow-v3", &accounts(2000, 1000));
+    let (waiting, served) = (chain.sign(&transfer("a1", "a0", 5)), chain.sign(&transfer("a1", "a2", 5)));
+    let proposal = chain.propose(0, Vec::new(), vec![waiting.clone(), served.clone()]);
+    assert_eq!((proposal.set_aside.len(), &proposal.block.body.transactions), (1, &vec![served]));
+    assert_eq!(proposal.block.body.governance, [demand("a0")]);
+    chain.finalize(proposal.block);
+
+    let mut blocks = 0;
+    while chain.finalize(chain.propose(3, Vec::new(), vec![waiting.clone()]).block).is_empty() {
+        assert!(matches!(read(&chain, "a0"), Err(QueryError::Converting(account)) if account == "a0"));
+        assert!(chain.state.draft().unwrap().is_awaited());
+        assert_eq!((chain.balance("a2"), chain.state.header().migration.swept), (1005, 0));
+        chain.restart();
+        blocks += 1;
+    }
+    assert!(blocks > 3);
+    assert_eq!((chain.balance("a0"), jobs(&chain)), (1005, vec![]));
+    assert!(chain.state.header().migration.on_access >= 1001 + 2);
+    finishes_as_offline(&mut chain);
+}
+
+#[test]
+fn a_block_that_uses_a_large_account_too_early_is_invalid() {
+    let mut chain = before("marrow-v3", &accounts(2, 1000));
+    chain.block(5, &[]);
+    for call in [transfer("a1", "a0", 5), release_hold("a0", 0), place_hold("a0", 5000, 1)] {
+        let mut block = chain.propose(0, Vec::new(), Vec::new()).block;
+        block.body.transactions.push(chain.sign(&call));
+        let error = chain.state.draft().unwrap().apply(&block).err().unwrap();
+        assert!(error.to_string().contains("being converted"), "{error}");
+    }
+    // The job has stored this hold already, and it must not show.
+    let hold = chain.state.query(&json!({"hold": {"account": "a0", "hold": "0"}}).to_string());
+    assert!(matches!(hold, Err(QueryError::Converting(_))));
+}
+
+#[test]
+fn only_a_large_old_account_can_be_demanded_and_only_so_many() {
+    let large = (0..=MAX_DEMANDED).map(|index| (format!("large{index}"), 1, vec![1; 60]));
+    let mut chain = before("marrow-v3", &[accounts(2, 3), large.collect()].concat());
+    let check = |chain: &Chain, account| chain.state.check_message(&demand(account)).unwrap();
+    assert!(check(&chain, "large0").is_err());
+    chain.block(0, &[]);
+    assert!(["a0", "nobody"].iter().all(|it| matches!(check(&chain, it), Err(MessageError::Stale(_)))));
+
+    let demands =
+        (0..=MAX_DEMANDED).flat_map(|index| [index; 2]).map(|index| demand(&format!("large{index}")));
+    assert_eq!(chain.govern(demands.collect()), MAX_DEMANDED);
+    assert!(matches!(check(&chain, "large64"), Err(MessageError::Early(_))));
+    finishes_as_offline(&mut chain);
+}
+
+#[test]
+fn accounts_in_demand_take_turns_before_the_one_that_the_cursor_found() {
+    let large = [("found", 3000), ("giant", 3000), ("medium", 100)];
+    let mut chain = before("marrow-v3", &large.map(|(id, holds)| (id.to_owned(), 1, vec![1; holds])));
+    chain.block(0, &[]);
+    chain.govern(vec![demand("giant"), demand("medium")]);
+    chain.block(12, &[]);
+    assert!(read(&chain, "medium").is_ok() && read(&chain, "giant").is_err());
+    while read(&chain, "giant").is_err() {
+        chain.block(10, &[]);
+    }
+    while jobs(&chain).is_empty() {
+        chain.block(1, &[]);
+    }
+    chain.block(2, &[]);
+    assert_eq!(jobs(&chain), [Job { account: "found".into(), is_demanded: false }]);
+    assert_eq!(chain.govern(vec![demand("found")]), 1);
+    finishes_as_offline(&mut chain);
+}
+
+#[test]
+fn the_brakes_hold_the_sweep_but_not_an_account_in_demand() {
+    let mut chain = before("marrow-v3", &accounts(1, 1000));
+    chain.decide(Action::Pace(Ceiling { steps: Some(4), items: Some(10) }));
+    let made = |chain: &Chain| chain.state.tree().totals(Range::Entries).items - 1000;
+    (0..2).for_each(|_| drop(chain.block(u32::MAX, &[])));
+    assert_eq!(made(&chain), 9 + 10);
+    chain.decide(Action::Pause);
+    chain.block(u32::MAX, &[]);
+    assert_eq!((made(&chain), chain.state.header().sweep_steps), (19, 0));
+
+    chain.govern(vec![demand("a0")]);
+    chain.block(u32::MAX, &[]);
+    assert!(made(&chain) > 50 && chain.state.header().sweep_steps == 4 && chain.phase() == Phase::Paused);
+    (0..20).for_each(|_| drop(chain.block(u32::MAX, &[])));
+    assert_eq!((chain.balance("a0"), chain.state.header().migration.swept), (1000, 0));
+    finishes_as_offline(&mut chain);
+}
+
+fn with_bad_accounts() -> Vec<Account> {
+    let bad = |id: &str, holds| (id.to_owned(), 1, [vec![5; holds], vec![TRIGGER, 5]].concat());
+    [accounts(100, 10), vec![bad("small", 2), bad("large", 1500)]].concat()
+}
+
+#[test]
+fn a_failing_account_is_parked_intact_and_a_repair_converts_it() {
+    for ((runtime, reason), is_demanded) in
+        FAULTY.into_iter().flat_map(|faulty| [(faulty, false), (faulty, true)])
+    {
+        let mut chain = before(runtime, &with_bad_accounts());
+        let intact = ["small", "large"].map(|account| stored(&chain, account));
+        let calls = [transfer("a1", "small", 5), transfer("a1", "large", 5)];
+        assert_eq!(chain.block(0, &calls[..1 + usize::from(is_demanded)]), []);
+        assert_eq!(chain.sweep(), Phase::NeedsRepair);
+        assert_eq!(["small", "large"].map(|account| stored(&chain, account)), intact);
+        assert_eq!([chain.state.header().migration.parked, chain.old_items()], [5 + 1503; 2]);
+        let parked: Vec<_> = chain.state.parked().map(Result::unwrap).collect();
+        assert!(parked.len() == 2 && parked.iter().all(|it| it.reason.contains(reason)), "{parked:?}");
+        assert!(["small", "large"].iter().all(|it| matches!(read(&chain, it), Err(QueryError::Parked(_)))));
+        assert_eq!((chain.block(1, &calls), chain.govern(vec![demand("large")])), (vec![], 0));
+
+        chain.prepare(REPAIR);
+        assert_eq!(chain.block(0, &calls), [Outcome::Succeeded]);
+        assert_eq!((chain.state.header().migration.parked, chain.state.parked().count()), (1503, 1));
+        finishes_as_offline(&mut chain);
+        assert_eq!((chain.balance("small"), chain.balance("large")), (6, 1));
+    }
+}
+
+#[test]
+fn a_repair_that_comes_during_a_job_gets_the_account_when_the_first_converter_fails() {
+    let mut chain = before(FAULTY[0].0, &with_bad_accounts());
+    chain.block(0, &[transfer("a1", "large", 5)]);
+    chain.block(5, &[]);
+    chain.prepare(REPAIR);
+    while read(&chain, "large").is_err() {
+        chain.block(5, &[]);
+        assert_eq!(chain.state.header().migration.parked, 0);
+    }
+    finishes_as_offline(&mut chain);
+}
+
+#[test]
+fn the_sweep_pauses_itself_by_parked_accounts_and_not_by_their_items() {
+    let mut chain =
+        before(FAULTY[0].0, &Vec::from_iter((0..1100).map(|it| (format!("a{it}"), 1, vec![TRIGGER]))));
+    assert_eq!(chain.sweep(), Phase::Paused);
+    let migration = chain.state.system().migration.clone().unwrap();
+    assert_eq!(
+        (migration.pause, migration.progress.parked),
+        (Some(Pause::TooManyParked), 2 * (MAX_PARKED + 1))
+    );
+    chain.prepare(REPAIR);
+    finishes_as_offline(&mut chain);
+}
+
+#[test]
+fn the_trial_names_an_account_that_does_not_fold() {
+    let trial = |runtime| {
+        let mut chain = Chain::on_v2(&with_bad_accounts());
+        chain.decide(Action::Upgrade(chain.terms(runtime)));
+        chain.govern(vec![Message::Upload(code(runtime))]);
+        chain.state.trial().unwrap()
+    };
+    assert!(trial(FAULTY[1].0).unwrap().contains("\"small\""));
+    assert_eq!(trial("marrow-v3"), None);
+}
+
+#[test]
+fn the_records_of_a_job_are_pinned() {
+    let mut chain = before("marrow-v3", &accounts(1, 100));
+    chain.decide(Action::Pace(Ceiling { steps: None, items: Some(34) }));
+    chain.block(u32::MAX, &[]);
+    chain.govern(vec![demand("a0")]);
+    let record = |key: &[u8]| hex::encode(chain.state.tree().get(Range::System, key).unwrap().unwrap());
+    assert_eq!(record(b"jobs-v1"), "0100000002000000613001");
+    let bookmark = [
+        "000000000100000000",
+        "3d00000001010000004d525700000000002100000000000000f403e80700000000",
+        "8a88e3dd7409f195fd52db2d3cba5d72ca6709bf1d94121bf3748801b40f6f5c",
+        "00000000",
+        "2a0000004e1195df020de59e0d65a33a4279f1183e7ae4e5d980e309f8b55adff2e61c3e00000000000000000021",
+        "2100000000000000",
+    ];
+    assert_eq!(record(&[b"bookmark-v1/", &Hash::of(b"a0").0[..]].concat()), bookmark.concat());
+}
