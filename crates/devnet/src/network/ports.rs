@@ -8,7 +8,7 @@ use std::{
 
 /// Below the ports that systems hand to outgoing connections, one of which could otherwise take a
 /// stopped node's place.
-const PORTS: Range<u16> = 10_000..32_000;
+const PORTS: Range<u16> = 10_000..16_384;
 
 /// A free TCP port. Until its node listens, a UDP socket of the same number tells other devnets that
 /// it is spoken for.
