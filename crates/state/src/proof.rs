@@ -88,7 +88,7 @@ impl Exhibits {
         for (top, root) in tops.iter_mut().zip(roots).filter(|(_, root)| *root != empty_root()) {
             *top = Some(self.link(self.show(&root)?.summary()));
         }
-        Ok(Tree { tops, cursor: Default::default(), origin: Arc::default() })
+        Ok(Tree { tops, cursors: Default::default(), origin: Arc::default() })
     }
 
     fn link(self: &Arc<Self>, summary: Summary) -> Link {
@@ -102,7 +102,7 @@ impl Exhibits {
             Shown::Branch(sides) => {
                 let mut branch = BranchWriter::new();
                 sides.into_iter().for_each(|side| branch.push(&self.link(side)));
-                Node::Branch(*hash, branch.finish())
+                Node::Branch(*hash, branch.finish(hash))
             }
         })
     }

@@ -192,7 +192,7 @@ impl Importer {
     fn graft(&mut self, id: &ChunkId, subtree: Option<Link>) -> Result<()> {
         let graft = Graft { prefix: id.prefix.clone(), subtree };
         let top = Trie::cold(id.range).splice(self.tree.top(id.range).as_slice(), &[graft])?;
-        self.tree = self.tree.with_top(id.range, top);
+        self.tree = self.tree.with_top(id.range, top)?;
         Ok(())
     }
 }

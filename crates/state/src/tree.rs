@@ -28,9 +28,10 @@ const CHECK_BYTES: u64 = 4 << 20;
 #[derive(Clone)]
 pub struct Tree {
     pub(crate) tops: [Option<Link>; 3],
-    pub(crate) cursor: Cursor,
+    /// Where each [`Round`](crate::trie::tidy::Round) of the cleaner goes on.
+    pub(crate) cursors: [Cursor; 2],
     /// What the store's latest commit asks of the cleaner. It also tells whose tree this is.
-    pub(crate) origin: Arc<RwLock<Cleaning>>,
+    pub(crate) origin: Arc<RwLock<[Cleaning; 2]>>,
 }
 
 impl Tree {
@@ -137,25 +138,23 @@ impl Tree {
 
     /// A fork with no items in `range`.
     pub fn cleared(&self, range: Range) -> Self {
-        self.with_top(range, None)
+        let mut fork = self.clone();
+        fork.tops[range as usize] = None;
+        fork
     }
 
     pub(crate) fn top(&self, range: Range) -> &Option<Link> {
         &self.tops[range as usize]
     }
 
-    pub(crate) fn with_top(&self, range: Range, top: Option<Link>) -> Self {
+    pub(crate) fn with_top(&self, range: Range, top: Option<Link>) -> Result<Self> {
         let mut fork = self.clone();
-        fork.tops[range as usize] = top.map(Link::into_root);
-        fork
+        fork.tops[range as usize] = top.map(Link::into_root).transpose()?;
+        Ok(fork)
     }
 
     pub(crate) fn walk(&self, range: Range, from: &[u8]) -> Walk {
         Walk::new(range, self.top(range).clone(), from)
-    }
-
-    pub(crate) fn cleaning(&self) -> Cleaning {
-        self.origin.read().clone()
     }
 }
 

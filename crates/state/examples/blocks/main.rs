@@ -2,15 +2,19 @@
 //!
 //! ```text
 //! cargo run --release -p stepwise-state --example blocks -- build FOLDER ACCOUNTS
-//! cargo run --release -p stepwise-state --example blocks -- run FOLDER BLOCKS SWEEP_ITEMS
+//! cargo run --release -p stepwise-state --example blocks -- run FOLDER BLOCKS SWEEP_ITEMS PAUSE_SECONDS
 //! ```
 //!
 //! `run` does BLOCKS blocks of traffic, then traffic and a sweep of SWEEP_ITEMS items a block until
 //! every item is rewritten, then BLOCKS more. It ends by checking the roots against a fresh build.
+//! A pause between blocks matters on virtual machines that take idle memory back after a few seconds.
 
 mod workload;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
@@ -29,8 +33,12 @@ fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["build", folder, accounts] => build(folder, accounts.parse()?),
-        ["run", folder, blocks, sweep_items] => run(folder, blocks.parse()?, sweep_items.parse()?),
-        _ => bail!("usage: blocks build FOLDER ACCOUNTS | blocks run FOLDER BLOCKS SWEEP_ITEMS"),
+        ["run", folder, blocks, sweep_items, pause] => {
+            run(folder, blocks.parse()?, sweep_items.parse()?, Duration::from_secs(pause.parse()?))
+        }
+        _ => {
+            bail!("usage: blocks build FOLDER ACCOUNTS | blocks run FOLDER BLOCKS SWEEP_ITEMS PAUSE_SECONDS")
+        }
     }
 }
 
@@ -49,14 +57,15 @@ fn build(folder: &str, accounts: u64) -> Result<()> {
     Ok(())
 }
 
-fn run(folder: &str, blocks: u64, sweep_items: u64) -> Result<()> {
+fn run(folder: &str, blocks: u64, sweep_items: u64, pause: Duration) -> Result<()> {
     ensure!(blocks > 0 && sweep_items >= 2 * STEPS, "too few blocks or items");
     let start = Instant::now();
     let store = Store::open(Arc::new(OsDisk::new(folder)))?;
     println!("opened in {:.1?}, {} threads", start.elapsed(), rayon::current_num_threads());
     let (tree, note) = store.latest();
     let height = u64::from_le_bytes(note[..].try_into()?);
-    let mut chain = Chain { store, tree, height, cursors: Vec::new(), step_items: sweep_items / STEPS };
+    let mut chain =
+        Chain { store, tree, height, cursors: Vec::new(), step_items: sweep_items / STEPS, pause };
 
     let end = chain.height + blocks;
     chain.phase("traffic", |chain| chain.height == end)?;
@@ -83,6 +92,7 @@ struct Chain {
     /// The ranges that the sweep has not finished, and where it goes on.
     cursors: Vec<(Range, Vec<u8>)>,
     step_items: u64,
+    pause: Duration,
 }
 
 impl Chain {
@@ -91,6 +101,7 @@ impl Chain {
         let (mut times, mut peak_bytes, mut ratios) = (Vec::new(), 0, Vec::new());
         while !is_over(self) {
             let (disk_before, written_before) = (self.store.disk_bytes(), counter("io", "wchar:"));
+            std::thread::sleep(self.pause);
             times.push(self.block()?);
             // The peak is just before a commit removes the segments that it has emptied.
             let disk = disk_before + counter("io", "wchar:") - written_before;

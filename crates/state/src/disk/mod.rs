@@ -78,4 +78,7 @@ pub trait DiskFile: Send + Sync {
 
     /// Makes the file's bytes and length durable.
     fn sync(&self) -> io::Result<()>;
+
+    /// A hint that the file will hardly be read again, so the memory that caches it can be reused.
+    fn uncache(&self) {}
 }

@@ -152,6 +152,11 @@ impl DiskFile for OsFile {
     fn sync(&self) -> io::Result<()> {
         self.file().sync_data()
     }
+
+    #[cfg(target_os = "linux")]
+    fn uncache(&self) {
+        let _ = rustix::fs::fadvise(self.file(), 0, None, rustix::fs::Advice::DontNeed);
+    }
 }
 
 impl Drop for OsFile {

@@ -15,8 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_types::Hash;
 
 use crate::{Fault, Result};
-pub use prefix::{Prefix, bit_at, first_difference};
-pub use summary::{Summary, halves};
+pub use prefix::{Prefix, bit_at, first_difference, shared_bytes};
+pub use summary::{Summary, halves, join_encoded};
 
 /// The longest key. The shortest is one byte.
 pub const MAX_KEY_BYTES: usize = 128;

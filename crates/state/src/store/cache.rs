@@ -1,79 +1,84 @@
 //! Checked records that payments have used lately.
+//!
+//! A block looks up some 100,000 records that are not in the processor's caches, so a look-up costs
+//! what it waits for memory. Here that is one wait: a record can be in one small set only, which
+//! holds its own lock.
 
-use std::{collections::HashMap, hash::BuildHasherDefault};
+use std::sync::OnceLock;
 
-use parking_lot::Mutex;
-use rustc_hash::FxHasher;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::record::{Location, Record};
 
-const CAPACITY_BYTES: usize = 128 << 20;
-const SHARDS: usize = 32;
-const GENERATION_BYTES: usize = CAPACITY_BYTES / SHARDS / 2;
-/// The map's slot and the allocator's header for one record.
-const OVERHEAD_BYTES: usize = 128;
+/// How many records a set holds.
+const WAYS: usize = 5;
 
-/// A byte-bounded cache. It allocates only as it fills.
+/// For each size of record: the longest, the number of sets, and the most bytes in a set.
+const CLASSES: [(u32, usize, usize); 2] = [(2 << 10, 32 << 10, 4 << 10), (24 << 10, 1 << 10, 48 << 10)];
+
+/// A cache of at most 176 MiB. It allocates only as it fills.
 #[derive(Default)]
 pub struct Cache {
-    shards: [Mutex<Shard>; SHARDS],
+    tables: [OnceLock<Box<[Set]>>; CLASSES.len()],
 }
 
-/// When the young generation is full it becomes the old one. What was not used meanwhile is dropped.
+/// Its records start with the one that was used last.
 #[derive(Default)]
-#[repr(align(64))]
-struct Shard {
-    /// Each record, and whether it is young.
-    records: HashMap<Location, (Record, bool), BuildHasherDefault<FxHasher>>,
-    young_bytes: usize,
-}
+#[repr(align(128))]
+struct Set(Mutex<Ways>);
+
+type Ways = [(u64, Option<Record>); WAYS];
 
 impl Cache {
     /// The record at `location`, if it is held.
     pub fn get(&self, location: Location) -> Option<Record> {
-        let mut shard = self.shard(location).lock();
-        let (record, is_young) = shard.records.get_mut(&location)?;
-        let record = record.clone();
-        if !std::mem::replace(is_young, true) {
-            shard.grow(location);
-        }
-        Some(record)
+        let (mut ways, _) = self.set(location)?;
+        let index = find(&ways, location)?;
+        ways[..=index].rotate_right(1);
+        let record = ways[0].1.as_ref()?;
+        // Waits for all its lines at once. Decoding would wait for each in turn.
+        std::hint::black_box(record.iter().step_by(64).take(32).fold(0, |sum, byte| sum ^ byte));
+        Some(record.clone())
     }
 
-    /// Holds a record, unless it would push out a large share of the others.
+    /// Holds a record in place of those of its set that were used longest ago, unless it is very long.
     pub fn insert(&self, location: Location, record: Record) {
-        if record.len() <= GENERATION_BYTES / 8 {
-            let mut shard = self.shard(location).lock();
-            if !matches!(shard.records.insert(location, (record, true)), Some((_, true))) {
-                shard.grow(location);
+        let Some((mut ways, mut room)) = self.set(location) else { return };
+        let index = find(&ways, location).unwrap_or(WAYS - 1);
+        ways[index] = (key(location), Some(record));
+        ways[..=index].rotate_right(1);
+        for (_, record) in ways.iter_mut() {
+            match room.checked_sub(record.as_ref().map_or(0, |record| record.len())) {
+                Some(left) => room = left,
+                None => (room, *record) = (0, None),
             }
         }
     }
 
     /// Drops a record that the latest commit no longer uses.
     pub fn remove(&self, location: Location) {
-        let mut shard = self.shard(location).lock();
-        if let Some((_, true)) = shard.records.remove(&location) {
-            shard.young_bytes -= held_bytes(location);
+        if let Some((mut ways, _)) = self.set(location)
+            && let Some(index) = find(&ways, location)
+        {
+            ways[index].1 = None;
+            ways[index..].rotate_left(1);
         }
     }
 
-    fn shard(&self, location: Location) -> &Mutex<Shard> {
-        &self.shards[(location.offset.wrapping_mul(0x9e37_79b9) >> 16) as usize % SHARDS]
+    /// The set for a record, and the most bytes that it may hold.
+    fn set(&self, location: Location) -> Option<(MutexGuard<'_, Ways>, usize)> {
+        let (table, &(_, sets, bytes)) =
+            self.tables.iter().zip(&CLASSES).find(|(_, (longest, ..))| location.size <= *longest)?;
+        let table = table.get_or_init(|| std::iter::repeat_with(Set::default).take(sets).collect());
+        let mixed = key(location).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
+        Some((table[mixed as usize & (sets - 1)].0.lock(), bytes))
     }
 }
 
-impl Shard {
-    /// Counts a record that has just become young.
-    fn grow(&mut self, location: Location) {
-        self.young_bytes += held_bytes(location);
-        if self.young_bytes > GENERATION_BYTES {
-            self.records.retain(|_, (_, is_young)| std::mem::take(is_young));
-            self.young_bytes = 0;
-        }
-    }
+fn key(location: Location) -> u64 {
+    u64::from(location.segment) << 32 | u64::from(location.offset)
 }
 
-fn held_bytes(location: Location) -> usize {
-    location.size as usize + OVERHEAD_BYTES
+fn find(ways: &Ways, location: Location) -> Option<usize> {
+    ways.iter().position(|(held, record)| *held == key(location) && record.is_some())
 }

@@ -12,7 +12,7 @@ use super::{
     Store,
     files::Files,
     manifest::Manifest,
-    record::Location,
+    record::{Location, tier},
     segment::{self, Segments, Stream},
     space::{Cleaning, Tally},
 };
@@ -21,7 +21,7 @@ use crate::{
     trie::{
         Trie,
         link::{Heat, Link, Node, Slot, Stored},
-        tidy::Mover,
+        tidy::{Mover, Round},
     },
 };
 
@@ -41,11 +41,15 @@ impl Store {
         let disk = &*self.shared.disk;
         let written = self.count_stored_records(segments, tree)?;
         let plan = self.place_new_records(segments, &written)?;
-        segments.write(&plan, |slot, buffer| self.encode(slot, buffer))?;
-
         let unused: Vec<_> = segments.all.extract_if(.., |_, segment| segment.usage.live == 0).collect();
         segments.heads.retain(|_, number| segments.all.contains_key(number));
+        // The new records then go to memory that was just in use. Some virtual machines take idle
+        // memory back, and writing to that costs ten times as much.
+        unused.iter().for_each(|(_, segment)| segment.file.uncache());
+        segments.write(&plan, |slot, buffer| self.encode(slot, buffer))?;
         segments.sync(disk)?;
+
+        let [page_cursor, branch_cursor] = tree.cursors.clone();
         let manifest = Manifest {
             tops: written
                 .tops
@@ -54,8 +58,15 @@ impl Store {
             segments: segments.all.iter().map(|(&number, segment)| (number, segment.usage)).collect(),
             heads: segments.heads.clone(),
             next_segment: self.next_segment(),
-            cursor: tree.cursor.clone(),
+            page_cursor,
             note: note.to_vec(),
+            branch_cursor,
+            branch_segments: segments
+                .all
+                .iter()
+                .filter(|(_, segment)| segment.has_only_branches)
+                .map(|(&number, _)| number)
+                .collect(),
         };
         manifest.save(disk)?;
 
@@ -76,7 +87,7 @@ impl Store {
         let mut written = tree.clone();
         let mut changes = self.tally(segments, &written)?;
         if changes.is_none() {
-            let mover = Mover::new(|number| !segments.all.contains_key(&number));
+            let mover = Mover::new(Round::Pages, |number| !segments.all.contains_key(&number));
             for (range, top) in Range::ALL.into_iter().zip(&mut written.tops) {
                 if let Some(top) = top
                     && let Some(moved) = mover.evacuate(Trie::cold(range), top)?
@@ -139,8 +150,8 @@ impl Store {
                 is_hot.then(|| page.clone())
             }
             Node::Branch(hash, branch) => {
-                branch.put(buffer, hash);
-                is_hot.then(|| buffer[start..].into())
+                let unchanged = branch.put(buffer, hash);
+                is_hot.then(|| unchanged.cloned().unwrap_or_else(|| buffer[start..].into()))
             }
             Node::Stored(_) | Node::Exhibit(_) => unreachable!("only one commit runs at a time"),
         };
@@ -152,9 +163,9 @@ impl Store {
 
 /// Adds a node and those under it to `out` if they are still in memory, children first.
 fn list_unwritten(range: Range, slot: &Arc<Slot>, depth: usize, out: &mut Unwritten) {
-    let (size, is_page) = match &*slot.node() {
+    let size = match &*slot.node() {
         Node::Stored(_) | Node::Exhibit(_) => return,
-        Node::Page(page) => (page.len(), true),
+        Node::Page(page) => page.len(),
         Node::Branch(_, branch) if depth < PARALLEL_DEPTH => {
             let lists = Vec::from_iter(branch.slots()).into_par_iter().map(|child| {
                 let mut list = Unwritten::new();
@@ -164,14 +175,14 @@ fn list_unwritten(range: Range, slot: &Arc<Slot>, depth: usize, out: &mut Unwrit
             for (stream, lists) in lists.collect::<Vec<_>>().into_iter().flatten() {
                 out.entry(stream).or_default().extend(lists);
             }
-            (branch.size(), false)
+            branch.size()
         }
         Node::Branch(_, branch) => {
             branch.slots().for_each(|child| list_unwritten(range, child, depth + 1, out));
-            (branch.size(), false)
+            branch.size()
         }
     };
-    let lists = out.entry(Stream::of(range, is_page, slot.heat)).or_default();
+    let lists = out.entry(Stream::of(range, tier(range, slot.totals), slot.heat)).or_default();
     match lists.last_mut() {
         Some(list) => list.push((size, slot.clone())),
         None => lists.push(vec![(size, slot.clone())]),
@@ -191,9 +202,9 @@ fn top_slot(top: &Link) -> &Arc<Slot> {
 fn settle(plan: Vec<(Location, Arc<Slot>)>, tree: &Tree, manifest: &Manifest, files: &Arc<Files>) {
     plan.into_par_iter().with_min_len(PARALLEL_NODES).for_each_init(
         || Arc::new(Files::clone(files)),
-        |files, (location, slot)| slot.settle(Stored { location, files: files.clone() }),
+        |files, (location, slot)| slot.settle(Stored::whole(location, files.clone())),
     );
     for (top, (_, location)) in tree.tops.iter().flatten().zip(manifest.tops.iter().flatten()) {
-        top_slot(top).settle(Stored { location: *location, files: files.clone() });
+        top_slot(top).settle(Stored::whole(*location, files.clone()));
     }
 }

@@ -1,11 +1,12 @@
 //! Reading records.
 
-use std::{io, sync::Arc};
+use std::{borrow::Cow, io, sync::Arc};
 
 use stepwise_types::Hash;
 
 use super::{
     cache::Cache,
+    patch,
     record::{self, Location, Record},
     segment::file_name,
 };
@@ -41,10 +42,11 @@ impl Files {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
-    /// A checked page. Bulk work would nearly always miss the cache, so it does not look there.
-    pub fn page(&self, location: Location, hash: &Hash, heat: Heat) -> Result<Record> {
+    /// The checked base of a page. Bulk work would nearly always miss the cache, so it does not look there.
+    pub fn base(&self, location: Location, patch: &[u8], hash: &Hash, heat: Heat) -> Result<Record> {
         let cached = (heat == Heat::Hot).then(|| self.0.cache.get(location)).flatten();
-        cached.map_or_else(|| self.load(location, heat, |bytes| check_page(location, hash, bytes)), Ok)
+        let check = |base: &[u8]| checked_page(location, patch, hash, base).map(drop);
+        cached.map_or_else(|| self.load(location, heat, check), Ok)
     }
 
     /// A checked branch record.
@@ -82,9 +84,21 @@ impl Files {
     }
 }
 
-/// Checks the bytes that were read from a page's location.
-pub fn check_page(location: Location, hash: &Hash, bytes: &[u8]) -> Result<()> {
-    matches(location, page::hash(bytes) == *hash)
+/// The page that `patch` makes of the bytes that were read from `location`, if they are intact.
+pub fn checked_page<'a>(
+    location: Location,
+    patch: &[u8],
+    hash: &Hash,
+    base: &'a [u8],
+) -> Result<Cow<'a, [u8]>> {
+    matches(location, patch::fits(patch, base))?;
+    let page = patched(location, patch, base)?;
+    matches(location, page::hash(&page) == *hash).map(|()| page)
+}
+
+/// The page that `patch` makes of a checked base.
+pub fn patched<'a>(location: Location, patch: &[u8], base: &'a [u8]) -> Result<Cow<'a, [u8]>> {
+    patch::apply(patch, base).ok_or_else(|| damaged(location, "does not fit its patch"))
 }
 
 fn matches(location: Location, is_intact: bool) -> Result<()> {

@@ -3,7 +3,10 @@
 //! It is replaced by a rename, after everything that it names is durable. So it is never torn, and
 //! a bad checksum always means damage.
 
-use std::{collections::BTreeMap, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_types::Hash;
@@ -17,7 +20,7 @@ use crate::{Disk, Fault, Result, format::Summary, trie::tidy::Cursor};
 /// The name of the file.
 pub const NAME: &str = "manifest";
 const MAGIC: &[u8] = b"stepwise-state";
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 
 /// One commit.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -30,10 +33,14 @@ pub struct Manifest {
     pub heads: BTreeMap<Stream, u32>,
     /// The lowest segment number that has never been used.
     pub next_segment: u32,
-    /// Where the cleaner goes on.
-    pub cursor: Cursor,
+    /// Where the cleaning of pages goes on.
+    pub page_cursor: Cursor,
     /// The caller's own bytes.
     pub note: Vec<u8>,
+    /// Where the cleaning of branches goes on. Format 1 ends before this.
+    pub branch_cursor: Cursor,
+    /// The segments that are known to hold no pages.
+    pub branch_segments: BTreeSet<u32>,
 }
 
 impl Manifest {
@@ -53,11 +60,16 @@ impl Manifest {
             .filter(|(body, checksum)| Hash::of(body).0 == **checksum)
             .and_then(|(body, _)| body.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or_else(|| damaged("does not match its checksum"))?;
+        let parse = |body: &[u8]| borsh::from_slice(body).map_err(|_| damaged("is malformed"));
         match u16::from_le_bytes(*version) {
-            VERSION => borsh::from_slice(body).map_err(|_| damaged("is malformed")),
+            // Its records are those of format 2 without any patches.
+            1 => {
+                parse(&[body, &stepwise_types::encode(&(Cursor::default(), BTreeSet::<u32>::new()))].concat())
+            }
+            VERSION => parse(body),
             other => {
                 let message =
-                    format!("the store has format {other}, and this program reads format {VERSION}");
+                    format!("the store has format {other}, and this program reads formats up to {VERSION}");
                 Err(io::Error::new(io::ErrorKind::Unsupported, message).into())
             }
         }

@@ -4,6 +4,7 @@ mod cache;
 mod commit;
 pub mod files;
 mod manifest;
+pub mod patch;
 pub mod record;
 pub mod segment;
 pub mod space;
@@ -118,7 +119,7 @@ impl Store {
         let files = segments.files(&cache);
         let tree = Tree {
             tops: stored_tops(manifest.tops.clone(), &files),
-            cursor: manifest.cursor.clone(),
+            cursors: [manifest.page_cursor.clone(), manifest.branch_cursor.clone()],
             origin: Arc::new(RwLock::new(Cleaning::after(&manifest))),
         };
         let read_only = || Fault::Misuse("the state store was opened read-only".into());
@@ -265,7 +266,8 @@ fn open_segments(disk: &dyn Disk, manifest: &Manifest, writable: bool) -> Result
         if file.size()? < usage.size.into() {
             return Err(Fault::Damaged(format!("{name} is cut short")));
         }
-        segments.all.insert(number, Segment { file, usage, synced: usage.size });
+        let has_only_branches = manifest.branch_segments.contains(&number);
+        segments.all.insert(number, Segment { file, usage, synced: usage.size, has_only_branches });
     }
     Ok(segments)
 }
@@ -273,6 +275,6 @@ fn open_segments(disk: &dyn Disk, manifest: &Manifest, writable: bool) -> Result
 fn stored_tops(tops: [Option<(Summary, Location)>; 3], files: &Arc<Files>) -> [Option<Link>; 3] {
     tops.map(|top| {
         let (summary, location) = top?;
-        Some(Link::shared(summary, Node::Stored(Stored { location, files: files.clone() }), Heat::Hot))
+        Some(Link::shared(summary, Node::Stored(Stored::whole(location, files.clone())), Heat::Hot))
     })
 }

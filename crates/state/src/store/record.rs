@@ -2,19 +2,27 @@
 //!
 //! A page's record is the page, and its hash checks it. A branch record stands for about four
 //! levels of the binary trie. It lists the summary and location of each subtree below those levels,
-//! and ends with a checksum, since no Merkle hash covers locations.
+//! and ends with a checksum, since no Merkle hash covers locations. If the top bit of a location is
+//! set, it is that of a page's base, and a [patch](super::patch) follows with its LEB128 length.
 
 use std::{ops::Range as Span, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 use stepwise_types::Hash;
 
 use crate::format::{
-    Prefix, Range, Summary, Totals, bit_at, first_difference,
+    Prefix, Range, Summary, Totals, bit_at, first_difference, join_encoded,
     varint::{self, take_array},
 };
 
 const LOCATION_BYTES: usize = 12;
+
+/// In the last byte of a location: a patch follows.
+const PATCHED: u8 = 0x80;
+
+/// Few branches have more children.
+pub const USUAL_CHILDREN: usize = 24;
 
 /// The length of the checksum that ends a branch record.
 pub const CHECKSUM_BYTES: usize = 4;
@@ -59,15 +67,17 @@ impl Location {
 
 /// One child in a branch record. Its fields are decoded only when they are asked for.
 pub struct Encoded<'a> {
-    /// Its summary and location.
+    /// Its summary, location and patch.
     pub bytes: &'a [u8],
-    /// Where those bytes end in the record.
+    /// Where its location ends in the record.
     pub end: usize,
+    /// Empty unless it is a patched page.
+    pub patch: &'a [u8],
     /// Its size.
     pub totals: Totals,
     lowest: &'a [u8],
     bits: u16,
-    hash: &'a [u8; 32],
+    summary: &'a [u8],
     location: &'a [u8; LOCATION_BYTES],
 }
 
@@ -89,7 +99,7 @@ impl Encoded<'_> {
         Summary {
             prefix: Prefix::from_fields(self.lowest, self.bits),
             totals: self.totals,
-            hash: Hash(*self.hash),
+            hash: Hash(*self.summary.last_chunk().expect("a summary ends with its hash")),
         }
     }
 
@@ -97,7 +107,7 @@ impl Encoded<'_> {
     #[inline]
     pub fn location(&self) -> Location {
         let field = |index: usize| u32::from_le_bytes(self.location.as_chunks().0[index]);
-        Location { segment: field(0), offset: field(1), size: field(2) }
+        Location { segment: field(0), offset: field(1), size: field(2) & !(u32::from(PATCHED) << 24) }
     }
 }
 
@@ -105,24 +115,33 @@ impl Encoded<'_> {
 pub fn branch(hash: &Hash, children: &[(Summary, Location)]) -> Vec<u8> {
     let mut record = Vec::with_capacity(USUAL_BYTES);
     for (summary, location) in children {
-        put_child(&mut record, summary, *location);
+        put_child(&mut record, summary, *location, &[]);
     }
     record.extend(checksum(hash, &record));
     record
 }
 
-/// Appends one child to a branch record.
+/// Appends one child to a branch record, and returns where its location ends.
 #[inline]
-pub fn put_child(out: &mut Vec<u8>, summary: &Summary, location: Location) {
+pub fn put_child(out: &mut Vec<u8>, summary: &Summary, location: Location, patch: &[u8]) -> usize {
     summary.put(out);
     out.extend_from_slice(location.encode().as_flattened());
+    let end = out.len();
+    if !patch.is_empty() {
+        out[end - 1] |= PATCHED;
+        varint::put(out, patch.len() as u64);
+        out.extend_from_slice(patch);
+    }
+    end
 }
 
 /// Sets the location of some children, each named by where it ends, and then the checksum.
 pub fn seal(record: &mut [u8], hash: &Hash, locations: impl Iterator<Item = (usize, Location)>) {
     let (body, sum) = record.split_at_mut(record.len() - CHECKSUM_BYTES);
     for (end, location) in locations {
+        let patched = body[end - 1] & PATCHED;
         body[end - LOCATION_BYTES..end].copy_from_slice(location.encode().as_flattened());
+        body[end - 1] |= patched;
     }
     sum.copy_from_slice(&checksum(hash, body));
 }
@@ -135,8 +154,13 @@ pub fn is_branch(record: &[u8], hash: &Hash) -> bool {
 /// The children in a checked branch record.
 #[inline]
 pub fn children(record: &[u8]) -> impl Iterator<Item = Encoded<'_>> {
-    let (body, mut end) = (&record[..record.len() - CHECKSUM_BYTES], 0);
-    std::iter::from_fn(move || child_at(body, end).inspect(|child| end = child.end))
+    children_in(&record[..record.len() - CHECKSUM_BYTES])
+}
+
+#[inline]
+fn children_in(body: &[u8]) -> impl Iterator<Item = Encoded<'_>> {
+    let mut start = 0;
+    std::iter::from_fn(move || child_at(body, start).inspect(|child| start += child.bytes.len()))
 }
 
 #[inline(always)]
@@ -145,10 +169,59 @@ fn child_at(body: &[u8], start: usize) -> Option<Encoded<'_>> {
     let [low, high, length] = take_array(&mut rest)?;
     let (lowest, bits) = (rest.split_off(..usize::from(length))?, u16::from_le_bytes([low, high]));
     let totals = Totals { items: varint::take(&mut rest)?, bytes: varint::take(&mut rest)? };
-    let (hash, rest) = rest.split_first_chunk()?;
-    let (location, rest) = rest.split_first_chunk()?;
+    let (location, mut rest) = rest.get(size_of::<Hash>()..)?.split_first_chunk::<LOCATION_BYTES>()?;
     let end = body.len() - rest.len();
-    Some(Encoded { bytes: &body[start..end], end, totals, lowest, bits, hash, location })
+    let is_patched = location[LOCATION_BYTES - 1] & PATCHED != 0;
+    let patch_bytes = if is_patched { varint::take(&mut rest)? as usize } else { 0 };
+    let patch = rest.split_off(..patch_bytes)?;
+    let (bytes, summary) = (&body[start..body.len() - rest.len()], &body[start..end - LOCATION_BYTES]);
+    Some(Encoded { bytes, end, patch, totals, lowest, bits, summary, location })
+}
+
+/// Hashes the levels above the children in `body`, a record without its checksum.
+/// Gives `None` unless they are
+/// all in one tier, with the children below it, as they must be in a record.
+pub fn summarize(range: Range, body: &[u8]) -> Option<Summary> {
+    let children: SmallVec<[_; USUAL_CHILDREN]> = children_in(body).collect();
+    let seams: SmallVec<[_; USUAL_CHILDREN]> =
+        children.windows(2).map(|pair| first_difference(pair[0].lowest, pair[1].lowest)).collect();
+    let totals = children.iter().fold(Totals::default(), |sum, child| sum + child.totals);
+    // The most that a branch of the tier below holds.
+    let floor = range.page_bytes() << (4 * tier(range, totals).checked_sub(1)?);
+    if children.iter().any(|child| child.totals.items > 1 && child.totals.bytes > floor) {
+        return None;
+    }
+    let mut levels = Levels { floor, stack: Vec::with_capacity(USUAL_BYTES), top: None };
+    levels.push(&children, &seams)?;
+    levels.top
+}
+
+struct Levels {
+    floor: u64,
+    /// The encoded summaries of the subtrees that wait for their siblings.
+    stack: Vec<u8>,
+    /// The last branch that was hashed.
+    top: Option<Summary>,
+}
+
+impl Levels {
+    /// Adds the summary of `children` to the stack. `seams` are the bits in which neighbours first differ.
+    fn push(&mut self, children: &[Encoded], seams: &[u16]) -> Option<Totals> {
+        let Some((split, &bits)) = seams.iter().enumerate().min_by_key(|(_, bits)| **bits) else {
+            self.stack.extend_from_slice(children[0].summary);
+            return Some(children[0].totals);
+        };
+        let start = self.stack.len();
+        self.stack.push(0);
+        let left = self.push(&children[..=split], &seams[..split])?;
+        let totals = left + self.push(&children[split + 1..], &seams[split + 1..])?;
+        let prefix = Prefix::new(children[0].lowest, bits);
+        let hash = join_encoded(&mut self.stack, start, &prefix, totals);
+        if start == 0 {
+            self.top = Some(Summary { prefix, totals, hash });
+        }
+        (totals.bytes > self.floor).then_some(totals)
+    }
 }
 
 fn checksum(hash: &Hash, body: &[u8]) -> [u8; CHECKSUM_BYTES] {

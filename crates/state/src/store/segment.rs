@@ -17,22 +17,28 @@ const PARALLEL_BYTES: u64 = 2 << 20;
 /// Records that tend to die at the same time. Each stream appends to segments of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Stream {
-    /// Branch records, which die whenever anything below them changes.
+    /// The lowest branch records, written in key order.
     Branches(Range),
     /// Pages that transactions wrote.
     HotPages(Range),
     /// Pages written in key order, which the next sweep frees file by file.
     ColdPages(Range),
+    /// The lowest branch records that transactions wrote.
+    HotBranches(Range),
+    /// The branch records above those, which die whenever anything below them changes.
+    UpperBranches(Range),
 }
 
 impl Stream {
-    /// The stream for a page, or for a branch. The small system range has just one.
-    pub fn of(range: Range, is_page: bool, heat: Heat) -> Self {
-        match heat {
+    /// The stream for a record of some [tier](super::record::tier). The small system range has just one.
+    pub fn of(range: Range, tier: u32, heat: Heat) -> Self {
+        match (tier, heat) {
             _ if range == Range::System => Self::HotPages(range),
-            _ if !is_page => Self::Branches(range),
-            Heat::Hot => Self::HotPages(range),
-            Heat::Cold => Self::ColdPages(range),
+            (0, Heat::Hot) => Self::HotPages(range),
+            (0, Heat::Cold) => Self::ColdPages(range),
+            (1, Heat::Hot) => Self::HotBranches(range),
+            (1, Heat::Cold) => Self::Branches(range),
+            _ => Self::UpperBranches(range),
         }
     }
 }
@@ -55,6 +61,8 @@ pub struct Segment {
     pub usage: Usage,
     /// How much of it is known to be durable.
     pub synced: u32,
+    /// Whether it is known to hold no pages.
+    pub has_only_branches: bool,
 }
 
 /// The segments of a store or of a build.
@@ -101,7 +109,9 @@ impl Segments {
         }
         let number = new_number();
         let file = disk.create(&file_name(number))?;
-        self.all.insert(number, Segment { file, usage: Usage { size: size as u32, live: 0 }, synced: 0 });
+        let has_only_branches = !matches!(stream, Stream::HotPages(_) | Stream::ColdPages(_));
+        let usage = Usage { size: size as u32, live: 0 };
+        self.all.insert(number, Segment { file, usage, synced: 0, has_only_branches });
         self.heads.insert(stream, number);
         Ok(Location { segment: number, offset: 0, size: size as u32 })
     }

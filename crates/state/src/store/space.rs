@@ -19,11 +19,15 @@ use crate::{
     trie::{
         branch::Branch,
         link::{Heat, Link},
+        tidy::Round,
     },
 };
 
 /// Dead bytes are left alone up to this percentage of the live ones.
 pub const TOLERATED_PERCENT: u64 = 15;
+
+/// The part of that for branch records. They die fast, so their files are cheap to empty.
+const BRANCH_PERCENT: u64 = 4;
 
 /// Subtrees in this tier and above are worth a thread each.
 const PARALLEL_TIER: u32 = 3;
@@ -31,7 +35,7 @@ const PARALLEL_TIER: u32 = 3;
 /// How a record counts in the old tree and in the new.
 const SIGNS: [i64; 2] = [-1, 1];
 
-/// What the cleaner should do.
+/// What one round of the cleaner should do.
 #[derive(Clone, Default)]
 pub struct Cleaning {
     /// The segments to empty, sorted.
@@ -41,24 +45,34 @@ pub struct Cleaning {
 }
 
 impl Cleaning {
+    /// The work of each round after a commit.
+    pub fn after(manifest: &Manifest) -> [Self; 2] {
+        Round::ALL.map(|round| Self::of(round, manifest))
+    }
+
     /// Picks the emptiest closed segments, until the dead bytes in the others are tolerable.
     ///
     /// The pace grows with the square of the excess. A large store is then walked seldom, and a
     /// backlog raises the pace until it is gone.
-    pub fn after(manifest: &Manifest) -> Self {
+    fn of(round: Round, manifest: &Manifest) -> Self {
+        let (tolerated_percent, pace) = match round {
+            Round::Pages => (TOLERATED_PERCENT - BRANCH_PERCENT, 4),
+            Round::Branches => (BRANCH_PERCENT, 128),
+        };
         let dead = |usage: &Usage| u64::from(usage.size - usage.live);
         let live: u64 = manifest.segments.values().map(|usage| u64::from(usage.live)).sum();
         let mut closed: Vec<_> = manifest
             .segments
             .iter()
             .filter(|(number, _)| !manifest.heads.values().any(|head| head == *number))
+            .filter(|(number, _)| manifest.branch_segments.contains(number) == (round == Round::Branches))
             .collect();
         closed.sort_by_key(|(_, usage)| (u64::from(usage.live) << 20) / u64::from(usage.size).max(1));
         let excess = closed
             .iter()
             .map(|(_, usage)| dead(usage))
             .sum::<u64>()
-            .saturating_sub(live * TOLERATED_PERCENT / 100);
+            .saturating_sub(live * tolerated_percent / 100);
 
         let (mut segments, mut freed) = (Vec::new(), 0);
         for (&number, usage) in closed {
@@ -70,7 +84,7 @@ impl Cleaning {
         }
         segments.sort_unstable();
         let excess_per_thousand = (excess * 1000).div_ceil(live.max(1)).min(1000);
-        Self { segments, share_per_million: (4 * excess_per_thousand.pow(2)).min(1_000_000) }
+        Self { segments, share_per_million: (pace * excess_per_thousand.pow(2)).min(1_000_000) }
     }
 }
 
@@ -104,7 +118,7 @@ impl<'a> Tally<'a> {
         loop {
             let widest = match (old.first(), new.first()) {
                 (None, None) => break,
-                (Some(a), Some(b)) if a.summary.hash == b.summary.hash && a.location() == b.location() => {
+                (Some(a), Some(b)) if a.location() == b.location() => {
                     (old, new) = (&old[1..], &new[1..]);
                     continue;
                 }
@@ -131,6 +145,12 @@ impl<'a> Tally<'a> {
     /// Counts the records that have the widest prefix here, and compares what is below them. A
     /// record's descendants all have narrower prefixes, so the other side cannot share these two.
     fn open(&self, range: Range, widest: &Prefix, mut sides: [&[Link]; 2]) -> Result<()> {
+        if let [[old], [new]] = sides
+            && new.is_only_patched(old.location())
+        {
+            self.count(old.location(), SIGNS[0]);
+            return Ok(());
+        }
         let mut branches = [None, None];
         for ((side, branch), sign) in sides.iter_mut().zip(&mut branches).zip(SIGNS) {
             if let [link] = *side
@@ -157,7 +177,7 @@ impl<'a> Tally<'a> {
         loop {
             let pair = match [old.as_mut().and_then(Iterator::next), new.as_mut().and_then(Iterator::next)] {
                 [None, None] => return others,
-                [Some(old), Some(new)] if old.is_same(&new) => continue,
+                [Some(old), Some(new)] if old.location() == new.location() => continue,
                 pair => pair,
             };
             for ((child, others), sign) in pair.into_iter().zip(&mut others).zip(SIGNS) {

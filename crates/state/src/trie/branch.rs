@@ -4,18 +4,21 @@
 //! Most children of a changed branch are on disk and unchanged, so a commit copies their bytes and
 //! looks only at the few others.
 
-use std::sync::Arc;
+use std::{borrow::Borrow, sync::Arc};
 
 use smallvec::SmallVec;
 use stepwise_types::Hash;
 
 use super::link::{Heat, Link, Node, Place, Slot, Stored};
-use crate::store::{
-    files::Files,
-    record::{self, Encoded, Location, Record},
+use crate::{
+    format::{Range, Summary},
+    store::{
+        files::Files,
+        record::{self, Encoded, Location, Record},
+    },
 };
 
-/// The children that are not simply where the record says, by where their encoding ends. Sorted.
+/// The children that are not simply where the record says, by where their location ends. Sorted.
 type Slots = SmallVec<[(usize, Arc<Slot>); 2]>;
 
 /// The children of one branch record.
@@ -25,6 +28,8 @@ pub struct Branch {
     /// The commit that holds the children without a slot.
     files: Option<Arc<Files>>,
     slots: Slots,
+    /// A record from which this one differs only in patches. Both have nothing but pages below them.
+    patches: Option<Location>,
 }
 
 /// One child of a [`Branch`]. It is much cheaper than a [`Link`], and can become one.
@@ -45,7 +50,7 @@ pub struct BranchWriter {
 impl Branch {
     /// A checked record that was read from `files`.
     pub fn stored(record: Record, files: Arc<Files>) -> Self {
-        Self { record, files: Some(files), slots: Slots::new() }
+        Self { record, files: Some(files), slots: Slots::new(), patches: None }
     }
 
     /// The children in key order.
@@ -62,19 +67,36 @@ impl Branch {
         self.slots.iter().map(|(_, slot)| slot)
     }
 
-    /// This branch with each child that `moved` gives a slot for in that slot, or `None` if there is
-    /// no such child. Its content must be the same.
-    pub fn with_moved<E>(
+    /// Whether it is known to use the same page records as the branch at `other`, and no others.
+    pub fn only_patches(&self, other: Option<Location>) -> bool {
+        self.patches.is_some() && self.patches == other
+    }
+
+    /// Says that this branch was made from the record of pages at `original`, each child from the one
+    /// in the same position.
+    pub fn made_from(self, original: Option<Location>) -> Self {
+        Self { patches: original.filter(|_| self.slots.is_empty()), ..self }
+    }
+
+    /// This branch's `children` with some replaced, which are given by ascending position. The others
+    /// are copied undecoded.
+    pub fn replacing<'a, 'b>(
         &self,
-        mut moved: impl FnMut(&Child) -> Result<Option<Arc<Slot>>, E>,
-    ) -> Result<Option<Self>, E> {
-        let (mut slots, mut is_changed) = (Slots::new(), false);
-        for child in self.children() {
-            let slot = moved(&child)?;
-            is_changed |= slot.is_some();
-            slots.extend(slot.or_else(|| child.slot.cloned()).map(|slot| (child.encoded.end, slot)));
+        children: impl IntoIterator<Item = impl Borrow<Child<'a>>>,
+        replaced: impl Iterator<Item = (usize, &'b Link)>,
+    ) -> BranchWriter {
+        let record = Vec::with_capacity(self.record.len() + record::USUAL_BYTES / 4);
+        let mut writer = BranchWriter { record, files: self.files.clone(), slots: Slots::new() };
+        let mut replaced = replaced.peekable();
+        for (position, child) in children.into_iter().enumerate() {
+            let child = child.borrow();
+            match replaced.next_if(|(index, _)| *index == position) {
+                Some((_, link)) => writer.push(link),
+                None if child.slot.is_some() => writer.push(&child.link()),
+                None => writer.record.extend_from_slice(child.encoded.bytes),
+            }
         }
-        Ok(is_changed.then(|| Self { record: self.record.clone(), files: self.files.clone(), slots }))
+        writer
     }
 
     /// The length of its record.
@@ -82,12 +104,16 @@ impl Branch {
         self.record.len()
     }
 
-    /// Appends its record, once every child has a place.
-    pub fn put(&self, out: &mut Vec<u8>, hash: &Hash) {
+    /// Appends its record, once every child has a place. Returns the record if it was complete before.
+    pub fn put(&self, out: &mut Vec<u8>, hash: &Hash) -> Option<&Record> {
         let start = out.len();
         out.extend_from_slice(&self.record);
+        if self.slots.is_empty() {
+            return Some(&self.record);
+        }
         let locations = self.slots.iter().map(|(end, slot)| (*end, slot.destination()));
         record::seal(&mut out[start..], hash, locations);
+        None
     }
 }
 
@@ -97,18 +123,14 @@ impl Child<'_> {
         self.slot.map_or_else(|| Some(self.encoded.location()), |slot| slot.location())
     }
 
-    /// Whether both are plainly the same record.
-    pub fn is_same(&self, other: &Child) -> bool {
-        self.slot.is_none() && other.slot.is_none() && self.encoded.bytes == other.encoded.bytes
-    }
-
     /// The subtree.
     #[inline]
     pub fn link(&self) -> Link {
         let place = match (self.slot, self.files) {
             (Some(slot), _) => Place::Shared(slot.clone()),
             (None, Some(files)) => {
-                Place::Stored(Stored { location: self.encoded.location(), files: files.clone() })
+                let patch = (!self.encoded.patch.is_empty()).then(|| self.encoded.patch.into());
+                Place::Stored(Stored { location: self.encoded.location(), patch, files: files.clone() })
             }
             (None, None) => unreachable!("a child without a slot is on disk"),
         };
@@ -125,21 +147,41 @@ impl BranchWriter {
     /// Adds the next child. One that was reached from another commit than the others gets a slot,
     /// which keeps its own files open.
     pub fn push(&mut self, child: &Link) {
-        let (location, slot) = match &child.place {
-            Place::Shared(slot) => (Location::default(), Some(slot.clone())),
-            Place::Stored(stored) => {
-                let files = self.files.get_or_insert_with(|| stored.files.clone());
-                let is_foreign = !files.is_same_commit(&stored.files);
-                (stored.location, is_foreign.then(|| Slot::new(Node::Stored(stored.clone()), Heat::Cold)))
+        let Self { record, files, slots } = self;
+        match &child.place {
+            Place::Shared(slot) => {
+                let node = slot.node();
+                let patch = if let Node::Stored(stored) = &*node { stored.patch() } else { &[] };
+                slots.push((
+                    record::put_child(record, &child.summary, Location::default(), patch),
+                    slot.clone(),
+                ));
             }
-        };
-        record::put_child(&mut self.record, &child.summary, location);
-        self.slots.extend(slot.map(|slot| (self.record.len(), slot)));
+            Place::Stored(stored) => {
+                let end = record::put_child(record, &child.summary, stored.location, stored.patch());
+                if !files.get_or_insert_with(|| stored.files.clone()).is_same_commit(&stored.files) {
+                    slots.push((
+                        end,
+                        Slot::new(Node::Stored(stored.clone()), child.summary.totals, Heat::Cold),
+                    ));
+                }
+            }
+        }
     }
 
-    /// The branch of the children so far.
-    pub fn finish(mut self) -> Branch {
+    /// The branch of the children so far, whose hash is known.
+    pub fn finish(mut self, hash: &Hash) -> Branch {
         self.record.extend([0; record::CHECKSUM_BYTES]);
-        Branch { record: self.record.into(), files: self.files, slots: self.slots }
+        if self.slots.is_empty() {
+            record::seal(&mut self.record, hash, std::iter::empty());
+        }
+        Branch { record: self.record.into(), files: self.files, slots: self.slots, patches: None }
+    }
+
+    /// The branch of the children so far, unless they do not belong in one record.
+    pub fn summarize(self, range: Range) -> Option<(Summary, Branch)> {
+        let summary = record::summarize(range, &self.record)?;
+        let branch = self.finish(&summary.hash);
+        Some((summary, branch))
     }
 }

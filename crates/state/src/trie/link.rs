@@ -1,6 +1,9 @@
 //! References to subtrees, in memory or on disk.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    borrow::Cow,
+    sync::{Arc, OnceLock},
+};
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use stepwise_types::Hash;
@@ -8,19 +11,16 @@ use stepwise_types::Hash;
 use super::branch::Branch;
 use crate::{
     Result,
-    format::Summary,
+    format::{Summary, Totals},
     proof::Exhibits,
     store::{
-        files::Files,
-        record::{Location, Record},
+        files::{Files, patched},
+        record::{Location, Record, USUAL_CHILDREN},
     },
 };
 
 /// A subtree of at most this size is not shared out among threads.
 const ONE_THREAD_BYTES: u64 = 16 << 10;
-
-/// Few branches have more children.
-const USUAL_CHILDREN: usize = 20;
 
 /// How soon a record is likely to be used and replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +54,8 @@ pub enum Place {
 pub struct Slot {
     /// Which segments it should be written to.
     pub heat: Heat,
+    /// The size of the subtree, which decides that too.
+    pub totals: Totals,
     /// Where the commit that is under way will put it.
     pub planned: OnceLock<Location>,
     node: RwLock<Node>,
@@ -76,23 +78,68 @@ pub enum Node {
 pub struct Stored {
     /// Where the record is.
     pub location: Location,
+    /// How a page differs from that record.
+    pub patch: Option<Record>,
     /// The commit that it was reached from. The children of each large branch get a copy of
     /// their own, so that threads do not fight over one reference count.
     pub files: Arc<Files>,
 }
 
+impl Stored {
+    /// A record that needs no patch.
+    pub fn whole(location: Location, files: Arc<Files>) -> Self {
+        Self { location, patch: None, files }
+    }
+
+    /// The patch, which is empty if there is none.
+    pub fn patch(&self) -> &[u8] {
+        self.patch.as_deref().unwrap_or_default()
+    }
+
+    /// The checked record of the page whose hash is `hash`.
+    pub fn base(&self, hash: &Hash, heat: Heat) -> Result<Record> {
+        self.files.base(self.location, self.patch(), hash, heat)
+    }
+
+    /// The page, given that record.
+    pub fn page<'a>(&self, base: &'a [u8]) -> Result<Cow<'a, [u8]>> {
+        patched(self.location, self.patch(), base)
+    }
+}
+
 impl Link {
     /// A link that a commit can redirect.
     pub fn shared(summary: Summary, node: Node, heat: Heat) -> Self {
-        Self { summary, place: Place::Shared(Slot::new(node, heat)) }
+        Self { place: Place::Shared(Slot::new(node, summary.totals, heat)), summary }
+    }
+
+    /// A link to a new branch.
+    pub fn of_branch(summary: Summary, branch: Branch, heat: Heat) -> Self {
+        let node = Node::Branch(summary.hash, branch);
+        Self::shared(summary, node, heat)
     }
 
     /// Makes this the top of a tree. Each commit points the top at its own files, so that a range
     /// which does not change keeps no removed file open.
-    pub fn into_root(self) -> Self {
-        match self.place {
-            Place::Stored(stored) => Self::shared(self.summary, Node::Stored(stored), Heat::Hot),
-            Place::Shared(_) => self,
+    ///
+    /// A top has no parent to hold a patch, so a patched page is written again.
+    pub fn into_root(self) -> Result<Self> {
+        let node = match self.stored() {
+            Some(Stored { patch: Some(_), .. }) => Node::Page(self.page(Heat::Hot)?),
+            Some(stored) if self.slot().is_none() => Node::Stored(stored),
+            _ => return Ok(self),
+        };
+        Ok(Self::shared(self.summary, node, Heat::Hot))
+    }
+
+    /// The node's record, if it has one.
+    pub fn stored(&self) -> Option<Stored> {
+        match &self.place {
+            Place::Stored(stored) => Some(stored.clone()),
+            Place::Shared(slot) => match &*slot.node() {
+                Node::Stored(stored) => Some(stored.clone()),
+                _ => None,
+            },
         }
     }
 
@@ -112,15 +159,25 @@ impl Link {
         }
     }
 
+    /// Whether it is an unwritten branch that uses the same records as the one at `other`.
+    pub fn is_only_patched(&self, other: Option<Location>) -> bool {
+        self.slot().is_some_and(
+            |slot| matches!(&*slot.node(), Node::Branch(_, branch) if branch.only_patches(other)),
+        )
+    }
+
     /// The bytes of a page.
     pub fn page(&self, heat: Heat) -> Result<Record> {
-        let read = |stored: &Stored| stored.files.page(stored.location, &self.summary.hash, heat);
+        let read = |stored: &Stored| {
+            let base = stored.base(&self.summary.hash, heat)?;
+            Ok(if stored.patch.is_some() { stored.page(&base)?.into() } else { base })
+        };
         self.open(read, |node| if let Node::Page(page) = node { Some(page) } else { None })
     }
 
     /// The branch at the top of a subtree that is no page.
     pub fn branch(&self, heat: Heat) -> Result<Branch> {
-        let read = |Stored { location, files }: &Stored| {
+        let read = |Stored { location, files, .. }: &Stored| {
             let record = files.branch(*location, &self.summary.hash, heat)?;
             let is_large = self.summary.totals.bytes > ONE_THREAD_BYTES;
             Ok(Branch::stored(record, if is_large { Arc::new(Files::clone(files)) } else { files.clone() }))
@@ -164,8 +221,8 @@ impl AsRef<Summary> for Link {
 
 impl Slot {
     /// A slot that no commit has planned for.
-    pub fn new(node: Node, heat: Heat) -> Arc<Self> {
-        Arc::new(Self { heat, planned: OnceLock::new(), node: RwLock::new(node) })
+    pub fn new(node: Node, totals: Totals, heat: Heat) -> Arc<Self> {
+        Arc::new(Self { heat, totals, planned: OnceLock::new(), node: RwLock::new(node) })
     }
 
     /// Where the node is on disk, if it has been committed.

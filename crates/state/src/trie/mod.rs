@@ -100,30 +100,24 @@ impl Trie {
             return Ok(self.page(&batch, 0..batch.len()));
         }
         let mut children = BranchWriter::new();
-        let summary = self.gather(pieces, tier(self.range, totals), &mut children)?;
-        let node = Node::Branch(summary.hash, children.finish());
-        Ok(Link::shared(summary, node, self.heat))
+        self.gather(pieces, tier(self.range, totals), &mut children)?;
+        let (summary, branch) = children.summarize(self.range).expect("they were gathered by tier");
+        Ok(Link::of_branch(summary, branch, self.heat))
     }
 
-    /// Hashes the levels above `pieces` that are in one tier, and lists the subtrees below them.
-    fn gather(self, pieces: &[Link], record_tier: u32, children: &mut BranchWriter) -> Result<Summary> {
-        let is_below = tier(self.range, totals(pieces)) < record_tier;
-        if let [piece] = pieces {
-            if is_below {
-                children.push(piece);
-            } else {
-                piece.children(self.heat)?.iter().for_each(|child| children.push(child));
+    /// Lists the largest subtrees of `pieces` that are below a tier.
+    fn gather(self, pieces: &[Link], record_tier: u32, children: &mut BranchWriter) -> Result<()> {
+        match (pieces, tier(self.range, totals(pieces)) < record_tier) {
+            ([piece], true) => children.push(piece),
+            ([piece], false) => piece.children(self.heat)?.iter().for_each(|child| children.push(child)),
+            (_, true) => children.push(&self.join_some(pieces)?),
+            (_, false) => {
+                let (left, right) = halves(pieces);
+                self.gather(left, record_tier, children)?;
+                self.gather(right, record_tier, children)?;
             }
-            return Ok(piece.summary.clone());
         }
-        if is_below {
-            let child = self.join_some(pieces)?;
-            children.push(&child);
-            return Ok(child.summary);
-        }
-        let (left, right) = halves(pieces);
-        let left = self.gather(left, record_tier, children)?;
-        Ok(Summary::parent(&left, &self.gather(right, record_tier, children)?))
+        Ok(())
     }
 
     fn page(self, batch: &Batch, span: Span<usize>) -> Link {

@@ -188,7 +188,7 @@ impl Tree {
                 break;
             }
         }
-        sum.tree = self.with_top(range, trie.splice(self.top(range).as_slice(), &grafts)?);
+        sum.tree = self.with_top(range, trie.splice(self.top(range).as_slice(), &grafts)?)?;
         Ok(sum)
     }
 }

@@ -21,7 +21,7 @@ impl Tree {
             return Ok(self.clone());
         }
         let graft = Graft { prefix: Prefix::of_bytes(prefix), subtree: None };
-        Ok(self.with_top(range, Trie::cold(range).splice(self.top(range).as_slice(), &[graft])?))
+        self.with_top(range, Trie::cold(range).splice(self.top(range).as_slice(), &[graft])?)
     }
 }
 

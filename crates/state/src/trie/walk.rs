@@ -1,18 +1,18 @@
 //! Going through a trie in key order, without filling the cache.
 
-use std::collections::VecDeque;
+use std::{borrow::Cow, collections::VecDeque};
 
 use bytes::Bytes;
 
 use super::{
     Trie,
-    link::{Link, Place, Stored},
+    link::{Link, Place},
 };
 use crate::{
     Range, Result,
     format::page::Reader,
     store::{
-        files::check_page,
+        files::checked_page,
         record::{Location, Record},
     },
 };
@@ -80,15 +80,19 @@ impl Walk {
 
     /// The bytes of the page that was handed out last. Its neighbours on disk come with it.
     pub fn read(&mut self, page: &Link) -> Result<&[u8]> {
-        if let Place::Stored(Stored { location, files }) = &page.place {
+        if let Place::Stored(stored) = &page.place {
+            let location = stored.location;
             if location.within(self.stretch.0).is_none()
-                && let Some(stretch) = self.stretch_from(*location)
+                && let Some(stretch) = self.stretch_from(location)
             {
-                self.stretch = (stretch, files.read(stretch)?);
+                self.stretch = (stretch, stored.files.read(stretch)?);
             }
             if let Some(span) = location.within(self.stretch.0) {
-                let bytes = &self.stretch.1[span];
-                return check_page(*location, &page.summary.hash, bytes).map(|()| bytes);
+                match checked_page(location, stored.patch(), &page.summary.hash, &self.stretch.1[span])? {
+                    Cow::Borrowed(bytes) => return Ok(bytes),
+                    Cow::Owned(patched) => self.page = patched.into(),
+                }
+                return Ok(&self.page);
             }
         }
         self.page = page.page(self.trie.heat)?;

@@ -23,7 +23,8 @@ fn commit_until_failure(store: &Store, seed: u64) -> (Vec<Version>, usize) {
     let mut versions = vec![Version::empty(store)];
     for number in 1..=8 {
         let last = &versions[number - 1];
-        let next = last.tidy().churn(random, Range::Headers, 300).churn(random, Range::Entries, 40);
+        let nudged = last.tidy().nudge(random, Range::Headers).nudge(random, Range::Entries);
+        let next = nudged.churn(random, Range::Headers, 300).churn(random, Range::Entries, 40);
         let result = store.commit(&next.tree, &vec![0; number]);
         versions.push(next);
         if result.is_err() {

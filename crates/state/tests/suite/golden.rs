@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use stepwise_state::{Disk, Fault, Importer, MemDisk, Range, Store, Tree};
+use stepwise_state::{Disk, Fault, Importer, MemDisk, OsDisk, Range, Store, Tree};
 use stepwise_types::{Hash, encode};
 
-use crate::model::new_store;
+use crate::model::{Version, new_store, random};
 
 fn put(tree: &Tree, range: Range, items: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) -> Tree {
     let mut changes: Vec<_> = items.into_iter().map(|(key, value)| (key, Some(value))).collect();
@@ -80,22 +80,57 @@ fn roots_chunks_and_proofs_are_pinned() {
 #[test]
 fn the_files_are_pinned() {
     let (disk, store) = new_store();
-    store.commit(&sample(&store), b"note").unwrap();
+    let tree = sample(&store);
+    store.commit(&tree, b"").unwrap();
+    let patched =
+        put(&tree, Range::Headers, [(Hash::of(&[0; 4]).0.to_vec(), [&[0; 70][..], b"patch"].concat())]);
+    store.commit(&patched, b"note").unwrap();
     let files: Vec<_> =
         disk.list().unwrap().into_iter().map(|name| (disk.read(&name).unwrap(), name)).collect();
     assert_eq!(
         Hash::of(&encode(&files)).to_string(),
-        "9da58ecbd778df2495dd53477a1d8e14abba92a338d3fa4794c3cff371cb41de"
+        "5c5446d1accd7b2ef3340fb2d4c1d8c7a2ce7486934c8d55b34bc34226da0026"
     );
+}
+
+/// Version 0.1.0 wrote the folder.
+#[test]
+fn a_folder_of_format_1_opens_and_goes_on() {
+    let released = OsDisk::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/suite/format-1"));
+    let disk = Arc::new(MemDisk::new());
+    for name in released.list().unwrap() {
+        disk.replace(&name, &released.read(&name).unwrap()).unwrap();
+    }
+    assert_eq!(disk.read("manifest").unwrap()[14], 1);
+    let (tree, note) = Store::open_read_only(disk.clone()).unwrap().latest();
+    assert_eq!(
+        tree.ledger_root().to_string(),
+        "b6b0a0c078eca3adb219b5e9618ddc5f3422faea4bb03149bb738c67865a2a99"
+    );
+    assert_eq!(note, [0; 8]);
+
+    let read = |range| {
+        tree.items(range, &[]).map(Result::unwrap).map(|(key, value)| (key, value.to_vec())).collect()
+    };
+    let mut version = Version { items: Range::ALL.map(read), tree };
+    let random = &mut random(0);
+    for _ in 0..10 {
+        let store = Store::open(disk.clone()).unwrap();
+        store.audit().unwrap();
+        version.tree = store.latest().0;
+        version.check();
+        version = version.tidy().nudge(random, Range::Headers).nudge(random, Range::Entries);
+        store.commit(&version.tree, b"").unwrap();
+    }
 }
 
 #[test]
 fn a_later_format_is_refused_and_not_taken_for_damage() {
     let disk = MemDisk::new();
-    let body = b"stepwise-state\x02\x00";
+    let body = b"stepwise-state\x03\x00";
     disk.replace("manifest", &[&body[..], &Hash::of(body).0].concat()).unwrap();
     let Err(fault @ Fault::Disk(_)) = Store::open(Arc::new(disk)) else {
         panic!("the format was not refused")
     };
-    assert!(fault.to_string().contains("format 2"));
+    assert!(fault.to_string().contains("format 3"));
 }

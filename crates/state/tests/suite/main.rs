@@ -5,5 +5,6 @@ mod edits;
 mod faults;
 mod golden;
 mod model;
+mod patches;
 mod peers;
 mod space;

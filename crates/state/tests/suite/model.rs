@@ -108,6 +108,30 @@ impl Version {
         self.apply(range, changes.into_iter().collect())
     }
 
+    /// Changes a few bytes of some values and moves a few keys, as payments do. Pages get patches.
+    pub fn nudge(&self, random: &mut Random, range: Range) -> Self {
+        let mut changes = BTreeMap::new();
+        for (key, value) in &self.items[range as usize] {
+            let (mut key, mut value) = (key.clone(), value.clone());
+            match random.random_range(0..40) {
+                0 => _ = changes.insert(key, None),
+                1 => {
+                    *key.last_mut().unwrap() ^= 1;
+                    changes.insert(key, Some(bytes(random, 8)));
+                }
+                2..8 => {
+                    let start = random.random_range(0..=value.len());
+                    let end = value.len().min(start + random.random_range(0..4));
+                    let length = random.random_range(0..4);
+                    value.splice(start..end, bytes(random, length));
+                    changes.insert(key, Some(value));
+                }
+                _ => {}
+            }
+        }
+        self.apply(range, changes.into_iter().collect())
+    }
+
     /// Rewrites the tree, and checks the result against one thread going through the map.
     pub fn rewrite(&self, range: Range, from: &[u8], limit: Limit, resize: Resize) -> Self {
         let result = self.tree.rewrite(range, from, limit, || Ok(resize)).unwrap();
@@ -138,7 +162,7 @@ impl Version {
     /// One random edit of any kind.
     pub fn step(&self, random: &mut Random, inserts: usize) -> Self {
         let range = Range::ALL[random.random_range(0..5) % 3];
-        match random.random_range(0..6) {
+        match random.random_range(0..8) {
             0 => {
                 let from = if random.random() { key(random) } else { Vec::new() };
                 let limit =
@@ -150,6 +174,7 @@ impl Version {
                 let key = key(random);
                 self.without(range, &key[..random.random_range(1..=key.len())])
             }
+            3 | 4 => self.nudge(random, range),
             _ => self.churn(random, range, inserts),
         }
     }

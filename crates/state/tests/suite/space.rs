@@ -18,7 +18,7 @@ fn fill(store: &Store, random: &mut Random) -> Vec<Vec<u8>> {
 
 /// Updates of evenly spread keys: the worst case for a cleaner.
 fn traffic(tree: &Tree, keys: &[Vec<u8>], random: &mut Random) -> Tree {
-    let touched: BTreeSet<_> = keys.sample(random, 60).cloned().collect();
+    let touched: BTreeSet<_> = keys.sample(random, 120).cloned().collect();
     tree.apply(Range::Headers, touched.into_iter().map(|key| (key, Some(bytes(random, 75)))).collect())
         .unwrap()
 }

@@ -1,0 +1,88 @@
+//! A page that changes little stays on disk, and its parent holds the difference.
+
+use std::sync::Arc;
+
+use stepwise_state::{Disk, Fault, MemDisk, Range, Store};
+
+use crate::model::{Version, new_store, random};
+
+/// 256 headers of 100 bytes, committed: 32 pages under three branch records.
+fn committed(store: &Store) -> Version {
+    let headers = (0..=255).map(|key| (vec![key], Some(vec![key; 99]))).collect();
+    let version = Version::empty(store).apply(Range::Headers, headers);
+    store.commit(&version.tree, b"").unwrap();
+    version
+}
+
+fn with_first_byte(version: &Version, key: u8, byte: u8) -> Version {
+    version.apply(Range::Headers, vec![(vec![key], Some([&[byte][..], &[key; 98]].concat()))])
+}
+
+/// The file that holds the pages, and where the value of `key` starts in it.
+fn place_of(disk: &MemDisk, key: u8) -> (String, u64) {
+    let find = |name: String| {
+        let start = disk.read(&name).unwrap().windows(100).position(|bytes| bytes == [key; 100])?;
+        Some((name, start as u64 + 1))
+    };
+    disk.list().unwrap().into_iter().find_map(find).unwrap()
+}
+
+#[test]
+fn small_changes_write_no_page_and_large_ones_do() {
+    let (disk, store) = new_store();
+    let mut version = committed(&store);
+    let (pages, _) = place_of(&disk, 7);
+    let size = || disk.read(&pages).unwrap().len();
+    let before = size();
+    for round in 0..40 {
+        version = with_first_byte(&version, round * 5, !round);
+        store.commit(&version.tree, b"").unwrap();
+    }
+    assert_eq!(size(), before);
+    version = version.apply(Range::Headers, (0..2).map(|key| (vec![key], Some(vec![9; 99]))).collect());
+    store.commit(&version.tree, b"").unwrap();
+    assert!(size() > before);
+    version.check();
+    store.audit().unwrap();
+}
+
+#[test]
+fn damage_under_a_patch_never_reaches_a_tree_without_that_patch() {
+    let (disk, store) = new_store();
+    committed(&store);
+    drop(store);
+    let store = Store::open(Arc::new(disk.clone())).unwrap();
+    let old = store.latest().0;
+    let value = [&[1][..], &[7; 98]].concat();
+    let new = old.apply(Range::Headers, vec![(vec![7], Some(value))]).unwrap();
+    store.commit(&new, b"").unwrap();
+
+    // The new page does not use this byte, so its hash holds.
+    let (name, offset) = place_of(&disk, 7);
+    assert!(disk.flip(&name, offset));
+    let reader = Store::open_read_only(Arc::new(disk)).unwrap();
+    assert!(matches!(reader.latest().0.get(Range::Headers, &[7]), Err(Fault::Damaged(_))));
+    assert!(matches!(reader.audit(), Err(Fault::Damaged(_))));
+}
+
+#[test]
+fn a_patched_page_can_become_the_whole_range() {
+    let (disk, store) = new_store();
+    let patched = with_first_byte(&committed(&store), 7, 1);
+    store.commit(&patched.tree, b"").unwrap();
+    let alone = patched.apply(Range::Headers, (8..=255).map(|key| (vec![key], None)).collect());
+    store.commit(&alone.tree, b"").unwrap();
+    alone.check_tree(&Store::open_read_only(Arc::new(disk)).unwrap().latest().0);
+    store.audit().unwrap();
+}
+
+#[test]
+fn an_old_fork_keeps_its_patches_when_their_pages_are_gone() {
+    let (disk, store) = new_store();
+    let fork = committed(&store).nudge(&mut random(0), Range::Headers);
+    store.commit(&store.empty(), b"").unwrap();
+    assert_eq!(disk.list().unwrap(), ["manifest"]);
+    store.commit(&fork.tree, b"").unwrap();
+    fork.check_tree(&Store::open_read_only(Arc::new(disk)).unwrap().latest().0);
+    store.audit().unwrap();
+}
