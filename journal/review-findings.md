@@ -71,6 +71,13 @@ see a fault that does not repeat. So the node compares its result with its peers
 
 Test: `node/tests/node/followers.rs`, `a_node_that_disagrees_records_only_the_keys_that_differ_at_that_height`.
 
+### Slow anonymous senders could keep an upload out
+
+Four stalled bodies filled the API's 32 MiB for governance. The oldest arriving body now gives way to a new one.
+[operating.md](operating.md) has the options.
+
+Test: `server/src/lanes.rs`, `a_stalled_sender_gives_way_to_an_upload`.
+
 ## Not fixed
 
 These come from reading. None has a test. The docs state each where an operator would meet it.
@@ -79,7 +86,6 @@ These come from reading. None has a test. The docs state each where an operator 
 |---|---|
 | The only holder of the latest offer can serve its chunks slowly | It must be ahead of every honest peer when asked |
 | One member's large transactions delay others at the same node | By the pool's 84 MiB for one member, about 12 blocks with four validators |
-| Slow anonymous senders can fill the API's 32 MiB for large governance bodies, and keep an upload out | Approvals are small and pass. Keep one node's API private |
 | A link's inbox is shared by all peers, so one that outruns its reader crowds out the rest | A node's own messages go in when it leads. That is too rare with many validators |
 | A bug that makes state contradict itself counts as damage. If it strikes every validator, all wait for each other | Nothing is dropped. Delete `halted.json` after installing the fix |
 | Damage found while opening is recorded at height 0, so any quorum's answer lets the node drop its data | Data that does not open is lost only if more than f others are behind too |

@@ -1,13 +1,16 @@
 """Runs the built program, and a devnet that goes away with its test."""
 
+import fcntl
 import json
 import os
 import random
+import signal
 import socket
 import subprocess
 import time
 import urllib.error
 import urllib.request
+from contextlib import contextmanager
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -102,3 +105,28 @@ class Devnet:
 
     def await_phase(self, phase):
         return self.status_when(phase, lambda status: status["migration"]["phase"] == phase)
+
+
+@contextmanager
+def running(command, log, **options):
+    """Runs a program, with its output in `log`, until the block ends."""
+    with open(log, "w") as output:
+        process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output, **options)
+    try:
+        yield process
+    finally:
+        process.terminate()
+        process.wait()
+
+
+def stop(home):
+    """Stops the node of a home, and waits until it has let go of it."""
+    with open(home / "node.pid") as lock:
+        os.kill(int(lock.read()), signal.SIGTERM)
+        fcntl.flock(lock, fcntl.LOCK_SH)
+
+
+def plant_disagreement(home, reason):
+    """Leaves the record that a node writes when it cannot reproduce a block."""
+    halt = {"cause": "disagreement", "height": 7, "finalized_root": "ab" * 32, "our_root": "cd" * 32}
+    (home / "halted.json").write_text(json.dumps({"version": 1, "in_a_row": 1, "reason": reason} | halt))

@@ -5,7 +5,7 @@ mod keys;
 mod motion;
 mod proof;
 mod read;
-mod text;
+pub mod text;
 mod transaction;
 mod upgrade;
 
@@ -77,12 +77,12 @@ fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
+pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
     serde_json::from_slice(&read_file(path)?).with_context(|| format!("{} is not {what}", path.display()))
 }
 
 /// Writes a file for others to check or submit. A slip of the path must not destroy a key or a proposal.
-fn write_json(path: &Path, value: &impl serde::Serialize) -> anyhow::Result<()> {
+pub fn write_json(path: &Path, value: &impl serde::Serialize) -> anyhow::Result<()> {
     let text = serde_json::to_string_pretty(value)? + "\n";
     fs::File::create_new(path)
         .and_then(|mut file| std::io::Write::write_all(&mut file, text.as_bytes()))

@@ -1,9 +1,9 @@
-//! The options and steps that `node init` and `deploy init` share.
+//! The options and steps that `node init`, `deploy init` and `ceremony` share.
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use std::{
     fs,
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::SocketAddr,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -60,8 +60,7 @@ impl Founding {
     /// Writes a home for each site.
     pub fn found(&self, sites: &[Site], template: &Config) -> anyhow::Result<Vec<Home>> {
         let params = self.terms.params()?;
-        let snapshot = Snapshot::open(&self.genesis, Runtimes::default())?;
-        ensure!(snapshot.state().height() == 0, "{} is not a genesis folder", self.genesis.display());
+        let snapshot = open_genesis(&self.genesis)?;
         Ok(home::found(snapshot.genesis(), params, read_operators(&self.operators)?, sites, template)?)
     }
 
@@ -73,20 +72,12 @@ impl Founding {
     ) -> anyhow::Result<Vec<Site>> {
         let mut sites: Vec<Site> = Vec::new();
         for (index, address) in addresses.iter().enumerate() {
-            let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-            let Some((host, port @ 1..)) = parts.filter(|(host, _)| !host.is_empty()) else {
-                bail!("{address:?} is not HOST:PORT");
-            };
+            let (host, listen) = home::split_address(address).map_err(anyhow::Error::msg)?;
             ensure!(sites.iter().all(|site| site.address != *address), "{address} is listed twice");
             let prefix = format!("{host}:");
             let neighbours = sites.iter().filter(|site| site.address.starts_with(&prefix)).count();
             let api_port =
                 u16::try_from(usize::from(self.api.port()) + neighbours).context("--api is too high")?;
-            let listen = match address.parse::<SocketAddr>() {
-                Ok(literal) if literal.ip().is_loopback() => literal,
-                Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
-                _ => (Ipv4Addr::UNSPECIFIED, port).into(),
-            };
             // Hosts on different loopback addresses can then share a machine.
             let both_loopback = listen.ip().is_loopback() && self.api.ip().is_loopback();
             let api = (if both_loopback { listen.ip() } else { self.api.ip() }, api_port).into();
@@ -94,6 +85,12 @@ impl Founding {
         }
         Ok(sites)
     }
+}
+
+pub fn open_genesis(dir: &Path) -> anyhow::Result<Snapshot> {
+    let snapshot = Snapshot::open(dir, Runtimes::default())?;
+    ensure!(snapshot.state().height() == 0, "{} is not a genesis folder", dir.display());
+    Ok(snapshot)
 }
 
 fn read_operators(path: &Path) -> anyhow::Result<Vec<PublicKey>> {

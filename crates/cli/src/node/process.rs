@@ -30,10 +30,12 @@ use tracing_subscriber::EnvFilter;
 /// The most threads for sockets, votes and erasure coding.
 const ASYNC_THREADS: usize = 8;
 
-pub fn run(dir: &std::path::Path, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
-    let home = Home::open(dir)?;
+pub fn run(home: Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
     let _lock = home.lock()?;
     start_log(home.config());
+    if let Err(error) = home.check_keys_are_private() {
+        tracing::warn!("{error}");
+    }
     rayon::ThreadPoolBuilder::new().num_threads(home.config().threads).build_global()?;
     restart::on_panic(&home);
 

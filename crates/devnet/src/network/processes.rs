@@ -107,6 +107,10 @@ impl Validator {
         let log = File::options().create(true).append(true).open(self.log())?;
         let mut command = Command::new(program);
         command.args(["node", "--home"]).arg(&self.home);
+        // These are meant for a node of the user's own.
+        for setting in ["API", "LISTEN", "UPSTREAM", "ARCHIVE"] {
+            command.env_remove(format!("STEPWISE_{setting}"));
+        }
         match lifetime {
             Lifetime::Detached => command.stdin(Stdio::null()),
             Lifetime::Attached => command.arg("--stop-with-stdin").stdin(Stdio::piped()),

@@ -1,7 +1,11 @@
 //! Founds a network: keys, settings and one genesis document for all its validators.
 
 use super::{Config, Home, HomeError, check_unused};
-use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::PathBuf,
+};
 use stepwise_consensus::Keys;
 use stepwise_types::{Genesis, Params, PublicKey};
 
@@ -16,6 +20,23 @@ pub struct Site {
     pub listen: SocketAddr,
     /// The `host:port` that its peers dial.
     pub address: String,
+}
+
+/// Gives the host of a validator's `host:port`, and where the validator listens.
+pub fn split_address(address: &str) -> Result<(&str, SocketAddr), String> {
+    let is_host = |host: &str| {
+        !host.is_empty() && host.chars().all(|it| it.is_ascii_alphanumeric() || "-._:[]%".contains(it))
+    };
+    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    let Some((host, port @ 1..)) = parts.filter(|(host, _)| is_host(host)) else {
+        return Err(format!("{address:?} is not HOST:PORT"));
+    };
+    let listen = match address.parse::<SocketAddr>() {
+        Ok(literal) if literal.ip().is_loopback() => literal,
+        Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
+        _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+    };
+    Ok((host, listen))
 }
 
 /// Writes a home for each site, with fresh keys and no state. `accounts` is the document of a genesis

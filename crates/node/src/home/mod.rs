@@ -1,14 +1,19 @@
 //! A node's folder: settings, keys, the genesis document and its data.
 
+mod ceremony;
 mod config;
 mod founding;
+mod keys;
 mod lock;
 
+pub use ceremony::{Card, CeremonyError, Charter};
 pub use config::Config;
-pub use founding::{Site, found};
+pub use founding::{Site, found, split_address};
+pub use keys::{read_keys, write_keys};
 pub use lock::{Lock, running_pid};
 
 use crate::{Storage, life::remove_record};
+use keys::KEYS;
 use std::{
     fmt::Display,
     fs::{self, File, OpenOptions},
@@ -25,7 +30,6 @@ use stepwise_types::{Genesis, PublicKey};
 
 const CONFIG: &str = "config.toml";
 const GENESIS: &str = "genesis.json";
-const KEYS: &str = "validator.key";
 
 /// What is wrong with a home, and with which file.
 #[derive(Debug, thiserror::Error)]
@@ -73,7 +77,7 @@ impl Home {
         check_unused(dir)?;
         fs::create_dir_all(dir).map_err(at(dir))?;
         if let Some(keys) = keys {
-            write(&dir.join(KEYS), 0o600, &keys.reveal())?;
+            write_keys(dir, keys)?;
         }
         write(&dir.join(GENESIS), 0o644, &serde_json::to_string_pretty(genesis).map_err(at(dir))?)?;
         // Last, so that a half-written home never opens.
@@ -84,16 +88,24 @@ impl Home {
 
     /// Reads a home. It creates nothing.
     pub fn open(dir: &Path) -> Result<Self, HomeError> {
+        Self::open_with(dir, |config| config)
+    }
+
+    /// Reads a home, and lets `adjust` change the settings for this run.
+    pub fn open_with(dir: &Path, adjust: impl FnOnce(Config) -> Config) -> Result<Self, HomeError> {
         let (config, genesis, keys) = (dir.join(CONFIG), dir.join(GENESIS), dir.join(KEYS));
         if !config.exists() {
-            return Err(HomeError::new(dir, "this is not a node's home: `stepwise node init` makes one"));
+            return Err(HomeError::new(
+                dir,
+                "this is not a node's home: `stepwise ceremony join`, `node init` or `node follow` makes one",
+            ));
         }
         let read = |path: &Path| fs::read_to_string(path).map_err(at(path));
         let home = Self {
             dir: dir.to_owned(),
-            config: toml::from_str(&read(&config)?).map_err(at(&config))?,
+            config: adjust(toml::from_str(&read(&config)?).map_err(at(&config))?),
             genesis: serde_json::from_str(&read(&genesis)?).map_err(at(&genesis))?,
-            keys: keys.exists().then(|| read(&keys)?.parse().map_err(at(&keys))).transpose()?,
+            keys: keys.exists().then(|| read_keys(dir)).transpose()?,
         };
         home.check()?;
         Ok(home)

@@ -1,0 +1,250 @@
+//! `node ready`: whether the node on this machine is fit for its work and for a coming upgrade.
+
+use super::settings::Settings;
+use crate::{
+    client::text,
+    output::{Exit, Output},
+};
+use anyhow::{Context, bail};
+use indicatif::{HumanBytes, HumanDuration};
+use serde::Serialize;
+use serde_json::json;
+use std::{
+    fs,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    num::NonZeroUsize,
+    path::PathBuf,
+    time::Duration,
+};
+use stepwise_client::{Client, governance::nothing_pending};
+use stepwise_node::{MIN_FREE_BYTES, home::Home};
+use stepwise_offline::CalibrateOptions;
+use stepwise_types::{
+    Hash, Height,
+    api::{Cause, Condition, Governance, NodeStatus, PendingUpgrade, Stage, Work},
+    quorum,
+};
+
+/// The blocks whose times are judged.
+const JUDGED_BLOCKS: usize = 120;
+
+#[derive(clap::Args)]
+pub struct Ready {
+    /// The node's folder
+    #[arg(long, env = "STEPWISE_HOME", value_name = "DIR")]
+    home: PathBuf,
+    /// The hash in the upgrade's notice, which must be the one on chain
+    #[arg(long, value_name = "HEX")]
+    code_hash: Option<Hash>,
+    /// The height in the upgrade's notice, which must be the one on chain
+    #[arg(long)]
+    height: Option<Height>,
+    /// Also time this machine on the heaviest block. It takes every core for a while, and up to 2 GB of disk
+    #[arg(long)]
+    calibrate: bool,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+#[derive(Serialize)]
+struct Check {
+    name: &'static str,
+    holds: bool,
+    detail: String,
+}
+
+fn check(name: &'static str, holds: bool, detail: impl ToString) -> Check {
+    Check { name, holds, detail: detail.to_string() }
+}
+
+impl Ready {
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        let home = self.settings.clone().open(&self.home)?;
+        let mut checks = vec![match home.check_keys_are_private() {
+            Ok(()) => check("keys", true, "no other user can read them"),
+            Err(error) => check("keys", false, error),
+        }];
+        let client = Client::new(&reachable(home.config().api).to_string())?;
+        let asked = tokio::runtime::Runtime::new()?.block_on(self.ask(&home, &client, &mut checks));
+        checks.extend(asked.as_ref().err().map(|error| check("node", false, format!("{error:#}"))));
+
+        let failed: Vec<_> = checks.iter().filter(|check| !check.holds).map(|check| check.name).collect();
+        let line = |it: &Check| {
+            format!("{:<5}{}\n", if it.holds { "ok" } else { "FAIL" }, text::row(it.name, &it.detail))
+        };
+        let lines = checks.iter().map(line).collect::<String>()
+            + if failed.is_empty() { "ready" } else { "not ready" };
+        output.print(&json!({ "ready": failed.is_empty(), "checks": checks }), lines)?;
+        match asked {
+            Ok(Condition::Halted) => bail!(Exit::Halted("the node has halted".to_owned())),
+            _ if failed.is_empty() => Ok(()),
+            _ => bail!(Exit::CheckFailed(format!("these checks failed: {}", failed.join(", ")))),
+        }
+    }
+
+    async fn ask(&self, home: &Home, client: &Client, checks: &mut Vec<Check>) -> anyhow::Result<Condition> {
+        let node = client.node().await?;
+        if node.identity != home.identity() || client.genesis().await? != *home.genesis() {
+            bail!("{} is another node than this home's", client.url());
+        }
+        let state = node.reason.clone().unwrap_or(format!("serves at height {}", node.applied_height));
+        checks.push(check(
+            "node",
+            node.condition == Condition::Serving,
+            format!("version {}: {state}", node.version),
+        ));
+        checks.extend(node.identity.map(|_| voting(&node, home.genesis().validators.len())));
+        checks.extend([disk(&node), memory(&node)?]);
+        if node.condition == Condition::Serving {
+            let chain = client.governance().await?;
+            checks.push(budget(&recent_work(client, chain.height).await?, home.genesis().params.budget_ms));
+            checks.push(self.notice(&chain, home.genesis().params.block_time()));
+            checks.extend(chain.pending.as_ref().and_then(|pending| trial(pending, &node)));
+            checks.extend(self.calibrate.then(|| speed(home, chain.block_weight)));
+        }
+        Ok(node.condition)
+    }
+
+    fn notice(&self, chain: &Governance, block_time: Duration) -> Check {
+        let Some(PendingUpgrade { terms, sequence, ready, needed, validators, .. }) = &chain.pending else {
+            return check(
+                "upgrade",
+                self.code_hash.is_none() && self.height.is_none(),
+                nothing_pending(chain),
+            );
+        };
+        let matches = self.code_hash.is_none_or(|hash| hash == terms.code_hash)
+            && self.height.is_none_or(|height| height == terms.height);
+        let blocks = u32::try_from(terms.height.saturating_sub(chain.height)).unwrap_or(u32::MAX);
+        let detail = format!(
+            "{}{} at height {}, in about {}, by motion {sequence}; {ready} of {} validators are ready, and {needed} must be",
+            if matches { "" } else { "not as in your notice: the chain has " },
+            terms.code_hash,
+            terms.height,
+            HumanDuration(block_time.saturating_mul(blocks)),
+            validators.len(),
+        );
+        check("upgrade", matches, detail)
+    }
+}
+
+/// A node that listens everywhere is asked on loopback.
+fn reachable(api: SocketAddr) -> SocketAddr {
+    match api {
+        _ if !api.ip().is_unspecified() => api,
+        SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, api.port()).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, api.port()).into(),
+    }
+}
+
+fn voting(node: &NodeStatus, validators: usize) -> Check {
+    let (verb, needed) = (if node.voting { "votes" } else { "does not vote" }, quorum(validators) - 1);
+    let detail =
+        format!("it {verb}, and hears {} of {} peers; it needs {needed}", node.peers, validators - 1);
+    check("voting", node.voting && node.peers >= needed, detail)
+}
+
+/// A migration stores both forms of an item for a while.
+fn disk(node: &NodeStatus) -> Check {
+    let needed = node.disk_bytes / 2 + MIN_FREE_BYTES;
+    let detail = format!("{} free; a migration may need {}", HumanBytes(node.free_bytes), HumanBytes(needed));
+    check("disk", node.free_bytes >= needed, detail)
+}
+
+/// The node must have room to grow by as much as it has ever held.
+fn memory(node: &NodeStatus) -> anyhow::Result<Check> {
+    let figures = fs::read_to_string("/proc/meminfo").context("/proc/meminfo")?;
+    let line =
+        figures.lines().find_map(|line| line.strip_prefix("MemAvailable:")?.trim().strip_suffix(" kB"));
+    let available = line.context("/proc/meminfo has no MemAvailable")?.parse::<u64>()? << 10;
+    let peak = node.peak_rss_bytes.unwrap_or(0);
+    let detail = format!("{} available; the node has held up to {}", HumanBytes(available), HumanBytes(peak));
+    Ok(check("memory", available >= peak, detail))
+}
+
+async fn recent_work(client: &Client, tip: Height) -> anyhow::Result<Vec<Work>> {
+    let mut works = Vec::new();
+    for height in (1..=tip).rev().take(JUDGED_BLOCKS) {
+        match client.block(height, Duration::ZERO).await {
+            Err(error) if error.is(Cause::Pruned) => break,
+            block => works.extend(block?.work),
+        }
+    }
+    Ok(works)
+}
+
+/// One late block in twenty is a stall. More is a machine that is too slow.
+fn budget(works: &[Work], budget_ms: u64) -> Check {
+    let timed = works.iter().filter(|work| !work.catching_up);
+    let times: Vec<f64> = timed.map(|work| work.total_ms).collect();
+    let late = times.iter().filter(|&&time| time > budget_ms as f64).count();
+    let (count, worst) = (times.len(), times.into_iter().fold(0.0, f64::max));
+    let detail =
+        format!("{late} of the last {count} blocks took over {budget_ms} ms; the worst took {worst:.0} ms");
+    check("budget", late <= count / 20, detail)
+}
+
+/// The validator's own report on chain, which says that this version compiled the code and tried it.
+fn trial(pending: &PendingUpgrade, node: &NodeStatus) -> Option<Check> {
+    let report = pending.validators.iter().find(|report| Some(report.identity) == node.identity)?;
+    let detail = match &report.obstacle {
+        _ if report.ready => "this node holds the authorized module, and has reported that it can run it",
+        _ if pending.stage == Stage::Authorized => {
+            "nobody has uploaded the module: run `stepwise upgrade upload`"
+        }
+        Some(obstacle) => obstacle,
+        None => "this node's report is not on chain yet",
+    };
+    Some(check("code", report.ready, detail))
+}
+
+/// Honest leaders keep the budget by the clock. A faulty one's heaviest block must still fit the slot.
+fn speed(home: &Home, block_weight: u64) -> Check {
+    let (threads, params) = (NonZeroUsize::new(home.config().threads), home.genesis().params);
+    let calibrate = || {
+        let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
+        let options =
+            CalibrateOptions { threads, budget: params.block_time(), scratch: home.dir().to_owned() };
+        anyhow::Ok(stepwise_offline::calibrate(&options)?.block_weight)
+    };
+    match calibrate() {
+        Ok(weight) => {
+            let detail = format!("a weight of {weight} fits a slot here; a block may have {block_weight}");
+            check("speed", weight >= block_weight, detail)
+        }
+        Err(error) => check("speed", false, format!("{error:#}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node() -> NodeStatus {
+        let text = r#"{"version": "1", "condition": "serving", "voting": true, "applied_height": 9, "lag_blocks": 0,
+            "over_budget_blocks": 0, "peers": 40, "pool_transactions": 0, "peak_rss_bytes": 1,
+            "disk_bytes": 1000000000, "free_bytes": 600000000}"#;
+        serde_json::from_str(text).unwrap()
+    }
+
+    #[test]
+    fn a_shortage_of_peers_disk_or_memory_fails() {
+        assert!(voting(&node(), 60).holds && disk(&node()).holds && memory(&node()).unwrap().holds);
+        assert!(!voting(&NodeStatus { peers: 39, ..node() }, 60).holds);
+        assert!(!voting(&NodeStatus { voting: false, ..node() }, 60).holds);
+        assert!(!disk(&NodeStatus { free_bytes: 500_000_000, ..node() }).holds);
+        assert!(!memory(&NodeStatus { peak_rss_bytes: Some(u64::MAX), ..node() }).unwrap().holds);
+    }
+
+    #[test]
+    fn one_late_block_in_twenty_is_forgiven() {
+        let holds = |late, catching_up| {
+            let block = |height| {
+                let total_ms = if height < late { 2001.0 } else { 2000.0 };
+                Work { total_ms, catching_up, ..Work::default() }
+            };
+            budget(&(0..20).map(block).collect::<Vec<_>>(), 2000).holds
+        };
+        assert_eq!([holds(1, false), holds(2, false), holds(20, true)], [true, false, true]);
+    }
+}

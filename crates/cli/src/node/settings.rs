@@ -1,0 +1,50 @@
+//! Flags and environment variables that stand in for the lines of `config.toml`.
+
+use std::{net::SocketAddr, num::NonZeroU32, path::Path};
+use stepwise_node::home::{Config, Home, HomeError};
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Settings (a flag beats the environment, which beats config.toml)")]
+pub struct Settings {
+    /// Where the HTTP API listens
+    #[arg(long, env = "STEPWISE_API", value_name = "IP:PORT")]
+    api: Option<SocketAddr>,
+    /// Where a validator listens for its peers
+    #[arg(long, env = "STEPWISE_LISTEN", value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The nodes that a follower reads from and relays to
+    #[arg(long, env = "STEPWISE_UPSTREAM", value_delimiter = ',', value_name = "URL")]
+    upstream: Option<Vec<String>>,
+    /// Keep the state before each migration, and its blocks, on a follower
+    #[arg(long, env = "STEPWISE_ARCHIVE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    archive: Option<bool>,
+    /// The most disk that finalized blocks take
+    #[arg(long, env = "STEPWISE_HISTORY_GIB", value_name = "GIB")]
+    history_gib: Option<u64>,
+    /// The threads that run blocks. 0 means one for each core
+    #[arg(long, env = "STEPWISE_THREADS", value_name = "N")]
+    threads: Option<usize>,
+    /// The requests of each kind that one address may make in a second
+    #[arg(long, env = "STEPWISE_REQUESTS_PER_SECOND", value_name = "N")]
+    requests_per_second: Option<NonZeroU32>,
+    /// Log one JSON object a line
+    #[arg(long, env = "STEPWISE_LOG_JSON", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    log_json: Option<bool>,
+}
+
+impl Settings {
+    /// Opens a home with these settings in force. Its file stays as it is.
+    pub fn open(self, dir: &Path) -> Result<Home, HomeError> {
+        Home::open_with(dir, |file| Config {
+            api: self.api.unwrap_or(file.api),
+            listen: self.listen.unwrap_or(file.listen),
+            upstream: self.upstream.unwrap_or(file.upstream),
+            archive: self.archive.unwrap_or(file.archive),
+            history_gib: self.history_gib.unwrap_or(file.history_gib),
+            threads: self.threads.unwrap_or(file.threads),
+            requests_per_second: self.requests_per_second.or(file.requests_per_second),
+            log_json: self.log_json.or(file.log_json),
+            ..file
+        })
+    }
+}

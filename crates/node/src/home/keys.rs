@@ -1,0 +1,36 @@
+//! The file that holds a validator's private keys.
+
+use super::{Home, HomeError, at, check_unused, write};
+use std::{
+    fs::{self, File},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
+use stepwise_consensus::Keys;
+
+pub(super) const KEYS: &str = "validator.key";
+
+/// Writes keys, durably, into a missing or empty folder.
+pub fn write_keys(dir: &Path, keys: &Keys) -> Result<(), HomeError> {
+    check_unused(dir)?;
+    fs::create_dir_all(dir).map_err(at(dir))?;
+    write(&dir.join(KEYS), 0o600, &keys.reveal())?;
+    File::open(dir).and_then(|folder| folder.sync_all()).map_err(at(dir))
+}
+
+/// Reads the keys in a folder.
+pub fn read_keys(dir: &Path) -> Result<Keys, HomeError> {
+    let path = dir.join(KEYS);
+    fs::read_to_string(&path).map_err(at(&path))?.parse().map_err(at(&path))
+}
+
+impl Home {
+    /// Fails if a copy has left the keys open to other users.
+    pub fn check_keys_are_private(&self) -> Result<(), HomeError> {
+        let path = self.dir.join(KEYS);
+        if self.keys.is_some() && fs::metadata(&path).map_err(at(&path))?.permissions().mode() & 0o077 != 0 {
+            return Err(HomeError::new(&path, "it is open to other users: run `chmod 600` on it"));
+        }
+        Ok(())
+    }
+}

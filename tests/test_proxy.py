@@ -1,0 +1,47 @@
+"""The recipe of docs/proxy.md, with its commands as they stand and a real nginx at each end."""
+
+import json
+import re
+import subprocess
+
+from harness import ROOT, RUNTIMES, eventually, fetch, free_ports, running
+
+
+def test_only_a_client_with_a_certificate_gets_through(devnet, tmp_path):
+    certificates = tmp_path / "stepwise"
+    certificates.mkdir()
+    recipe = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/proxy.md").read_text(), re.DOTALL)[0]
+    subprocess.run(["bash", "-ec", recipe], cwd=certificates, check=True)
+    outer, inner = free_ports(2)
+    sites = "".join((ROOT / "packaging/proxy" / name).read_text() for name in ["node.conf", "client.conf"])
+    places = {
+        "127.0.0.1:7700": devnet.apis[0].removeprefix("http://"),
+        "node.example:7743": f"127.0.0.1:{outer}",
+        "listen 7743": f"listen 127.0.0.1:{outer}",
+        "127.0.0.1:7744": f"127.0.0.1:{inner}",
+    }
+    for documented, here in places.items():
+        sites = sites.replace(documented, here)
+    folders = "".join(
+        f"{kind}_temp_path temp;" for kind in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+    )
+    frame = "daemon off; master_process off; pid nginx.pid; events {}"
+    (tmp_path / "nginx.conf").write_text(f"{frame} http {{ access_log off; {folders}\n{sites} }}")
+
+    def curl(*options):
+        target = ["--resolve", f"node.example:{outer}:127.0.0.1", f"https://node.example:{outer}/v1/status"]
+        command = ["curl", "--silent", "--fail", "--noproxy", "*", "--cacert", "node.crt", *options, *target]
+        return subprocess.run(command, cwd=certificates, capture_output=True, check=False)
+
+    with running(["nginx", "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"], tmp_path / "nginx.log"):
+        eventually("the proxies", lambda: fetch(f"http://127.0.0.1:{inner}/readyz"))
+        chain = json.loads(curl("--cert", "client.crt", "--key", "client.key").stdout)["chain_id"]
+        assert curl().returncode != 0
+        assert curl("--cert", "node.crt", "--key", "node.key").returncode != 0
+
+        node, code = f"--node=127.0.0.1:{inner}", RUNTIMES / "marrow-v2-padded.wasm"
+        sent = devnet.run("tx", "send", '{"open": {"account": "alice"}}', "--key=genesis/keys/0.key", node)
+        assert sent["status"] == "succeeded"
+        devnet.run("upgrade", "propose", "--code", code, "--height=100000", "--key=net/operators", node)
+        devnet.run("upgrade", "upload", "--code", code, node)
+        devnet.run("snapshot", "save", "--chain-id", chain, "--out=snapshot", node)
