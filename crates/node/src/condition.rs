@@ -78,6 +78,8 @@ pub struct Condition {
     pub voting: bool,
     pub dependable: bool,
     pub peers: usize,
+    /// Whether the latest block is durable in the history only, and its state is still being written.
+    pub is_storing: bool,
     pub work: BTreeMap<Height, Work>,
     pub over_budget_blocks: u64,
 }

@@ -26,6 +26,7 @@ pub async fn follow(app: &App) {
     let mut next = 0;
     loop {
         let tip: Height = *heights.borrow_and_update();
+        app.node.stored().await;
         if let Ok(history) = app.node.history() {
             let unseen = next.max(tip.saturating_sub(KEPT_BLOCKS))..=tip;
             let headers = app.system.read(&app.node, move || {

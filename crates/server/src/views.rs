@@ -24,7 +24,7 @@ pub fn status(app: &App, state: &State) -> api::Status {
         layout: system.layout,
         block_time_ms: genesis.params.block_time_ms,
         budget_ms: genesis.params.budget_ms,
-        work: app.node.work(header.height).map(work),
+        work: app.node.latest_work().map(work),
         migration: migration(app, state),
         upgrade: system.pending.as_ref().map(|it| pending(it, header.height, genesis)),
         node: node(app.node.health()),

@@ -139,7 +139,7 @@ impl Data {
                 ApplyError::Fault(fault) => fault.into(),
                 error => failed(error.to_string()),
             })?;
-            self.adopt(&mut archive, applied.state, history.seal(height)?)?;
+            self.adopt(&mut archive, applied.state, history.seal(height)?, || ())?;
         }
         Ok(())
     }
@@ -150,6 +150,17 @@ impl Data {
 
     /// Makes the next finalized block durable. A repeat of a block that is held does nothing.
     pub fn commit(&self, block: &Block, applied: &Applied, seal: Option<&Seal>) -> Result<()> {
+        self.commit_announcing(block, applied, seal, || ())
+    }
+
+    /// The same, and calls `announce` once no crash can lose a new block. The state is stored after that.
+    pub fn commit_announcing(
+        &self,
+        block: &Block,
+        applied: &Applied,
+        seal: Option<&Seal>,
+        announce: impl FnOnce(),
+    ) -> Result<()> {
         let mut archive = self.0.archive.lock();
         let (header, held) = (&block.header, self.current()?.state.height());
         if applied.state.header() != header {
@@ -167,16 +178,23 @@ impl Data {
             return Err(Error::Fault("an earlier commit failed, so the data must be opened again".into()));
         }
         self.0.history.append(block, &applied.receipts, seal)?;
-        self.adopt(&mut archive, applied.state.clone(), seal.cloned())
+        self.adopt(&mut archive, applied.state.clone(), seal.cloned(), announce)
     }
 
     /// Moves the state on to a block that the history holds.
-    fn adopt(&self, archive: &mut Option<Archive>, state: State, seal: Option<Seal>) -> Result<()> {
+    fn adopt(
+        &self,
+        archive: &mut Option<Archive>,
+        state: State,
+        seal: Option<Seal>,
+        announce: impl FnOnce(),
+    ) -> Result<()> {
         let mut current = self.current()?;
         if let Some(archive) = archive {
             archive.keep_state(&current.state, &state, &current.store, &self.0.history)?;
             archive.keep_blocks(&self.0.history)?;
         }
+        announce();
         commit_state(&current.store, &state)?;
         current.advance(state, seal);
         // Dropping the old versions can remove files, which readers should not wait for.

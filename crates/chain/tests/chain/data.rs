@@ -31,6 +31,25 @@ fn a_crash_at_any_write_across_enactment_keeps_every_committed_block() {
 }
 
 #[test]
+fn a_crash_at_any_write_keeps_a_block_that_was_announced() {
+    let (is_announced, unstored) = (Cell::new(false), Cell::new(0));
+    let job = |machine: &Machine| {
+        is_announced.set(false);
+        let Ok(data) = machine.open() else { return false };
+        let (block, seal) = CHAIN.block(H);
+        let applied = data.state().unwrap().draft().unwrap().apply(block).unwrap();
+        data.commit_announcing(block, &applied, seal.as_ref(), || is_announced.set(true)).is_ok()
+    };
+    Machine::at(H - 1).crash_at_every_write(job, |machine, has_succeeded| {
+        if is_announced.get() {
+            assert_state(&machine.open().unwrap().state().unwrap(), H);
+            unstored.set(unstored.get() + u32::from(!has_succeeded));
+        }
+    });
+    assert!(unstored.get() > 2, "clients waited for the state's writes");
+}
+
+#[test]
 fn a_crash_at_any_write_of_a_founding_leaves_no_state_or_all_of_it() {
     let (_dir, folder) = genesis_folder();
     let found = |machine: &Machine| machine.open().and_then(|data| data.found(&folder)).is_ok();

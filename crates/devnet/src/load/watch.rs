@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 use std::{
     collections::{BTreeSet, HashSet},
-    future::ready,
+    future::{pending, ready},
     ops::RangeInclusive,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
@@ -31,6 +31,9 @@ const LATE_BLOCKS: u64 = 35;
 
 /// The reads that look for parked items at once.
 const PROBES: usize = 16;
+
+/// A query that shows whether a node answers from a block.
+const ANY_READ: &str = r#"{"account": {"account": "-"}}"#;
 
 const REST: Duration = Duration::from_millis(200);
 
@@ -76,7 +79,19 @@ pub async fn recheck(session: &Session, node: usize, heights: RangeInclusive<Hei
 async fn ask_block(session: &Session, node: usize, height: Height, wait: Duration) -> Option<Shown> {
     let target = &session.nodes[node];
     let floor = target.floor.load(Relaxed);
-    let answer = match target.client.block(height, wait).await {
+    // A node answers from a block while it still writes the state, and only then knows its time on it.
+    let mut read_at = None;
+    let read = async {
+        if !wait.is_zero() && target.client.query(ANY_READ, height).await.is_ok() {
+            read_at = Some(session.now());
+        }
+        pending().await
+    };
+    let block = tokio::select! {
+        block = target.client.block(height, wait) => block,
+        never = read => never,
+    };
+    let answer = match block {
         Ok(block) => {
             let work_ms = block.work.map(|work| work.total_ms);
             target.floor.fetch_max(height, Relaxed);
@@ -91,7 +106,8 @@ async fn ask_block(session: &Session, node: usize, height: Height, wait: Duratio
         Err(error) if error.is(Cause::Pruned) => Answer::Given(Shown::Pruned),
         Err(error) => failure(&error),
     };
-    session.recorder.add(Event::Block { at: session.now(), node, floor, height, answer: answer.clone() });
+    let at = read_at.unwrap_or_else(|| session.now());
+    session.recorder.add(Event::Block { at, node, floor, height, answer: answer.clone() });
     if let Answer::Given(shown) = answer { Some(shown) } else { None }
 }
 

@@ -2,8 +2,8 @@
 
 use super::{Executed, Head, timed};
 use crate::{Failure, Halt, Node, Work, condition::Anchor, pace::Measured};
-use std::sync::Arc;
-use stepwise_engine::{ApplyError, State};
+use std::{sync::Arc, time::Duration};
+use stepwise_engine::{Applied, ApplyError, State};
 use stepwise_types::{Block, Header, Seal};
 
 impl Node {
@@ -51,50 +51,83 @@ impl Node {
             ApplyError::Fault(fault) => Failure::from(fault).at(height),
         })?;
         let executed = forks.advance(header.hash()).expect("a child of the committed block has just run");
-        let (result, commit) = timed(&self.host, || data.commit(block, &executed.applied, seal));
-        result.map_err(fault)?;
-        if self.head.borrow().as_ref().is_none_or(|head| forks.state(&head.hash).is_none()) {
-            self.head.send_replace(Some(Head::new(executed.applied.state.clone())));
+        let catching_up = self.condition.lock().caught_up.is_none();
+        // A restart replays what the history holds, so clients need not wait for the sweep's writes.
+        let mut announcing = Duration::ZERO;
+        let announce = || announcing = timed(&self.host, || self.publish(&executed.applied)).1;
+        let (result, time) =
+            timed(&self.host, || data.commit_announcing(block, &executed.applied, seal, announce));
+        let result = result.map_err(|error| self.fault(error));
+        if result.is_ok() {
+            if self.head.borrow().as_ref().is_none_or(|head| forks.state(&head.hash).is_none()) {
+                self.head.send_replace(Some(Head::new(executed.applied.state.clone())));
+            }
+            self.account(
+                &executed,
+                Work { commit: time.saturating_sub(announcing), catching_up, ..executed.work },
+            );
         }
-        self.publish(&executed, Work { commit, ..executed.work });
+        self.condition.lock().is_storing = false;
+        self.heights.send_modify(|_| ());
         drop(forks);
+        if result.is_err() {
+            return Ok(false);
+        }
 
         server.expire(self.host.now());
         data.prune().map_err(fault)?;
         Ok(true)
     }
 
-    fn publish(&self, executed: &Executed, mut work: Work) {
-        let (state, receipts) = (&executed.applied.state, &executed.applied.receipts);
-        let block_capacity = {
-            let mut pace = self.pace.lock();
-            pace.observe(Measured {
-                transactions: receipts.len() as u64,
-                signatures: (!work.led).then_some(work.signatures),
-                execution: work.execution,
-                sweep_bytes: executed.sweep_bytes,
-                commit: work.commit,
-            });
-            pace.capacity(&[]).transactions
-        };
+    fn publish(&self, Applied { state, receipts, .. }: &Applied) {
+        let block_capacity = self.pace.lock().capacity(&[]).transactions;
         self.messages.lock().finalized(state);
 
         // Under the pool's lock, so that no client sees an outcome without its state, or the reverse.
         let mut pool = self.pool.lock();
         pool.finalized(state, receipts, block_capacity);
         let mut condition = self.condition.lock();
-        work.catching_up = condition.caught_up.is_none();
-        condition.record(state.height(), work, self.genesis.params.budget());
         // After a long silence this block may be one of many, so the peers must be asked again.
         if condition.is_stale(self.host.elapsed(), self.block_time()) {
             condition.caught_up = None;
         }
         condition.anchor = Some(Anchor { time_ms: state.header().time_ms, seen: self.host.elapsed() });
+        condition.is_storing = true;
         let previous = condition.state.replace(state.clone());
         drop((condition, pool));
         self.heights.send_replace(state.height());
         drop(previous);
+    }
+
+    fn account(&self, executed: &Executed, work: Work) {
+        let Applied { state, receipts, .. } = &executed.applied;
+        self.pace.lock().observe(Measured {
+            transactions: receipts.len() as u64,
+            signatures: (!work.led).then_some(work.signatures),
+            execution: work.execution,
+            sweep_bytes: executed.sweep_bytes,
+            commit: work.commit,
+        });
+        self.condition.lock().record(state.height(), work, self.genesis.params.budget());
         log(state, receipts.len(), &work);
+    }
+
+    /// Waits until the latest block's state is written, which completes its [`Node::work`] and lets
+    /// [`Node::answer`] offer it.
+    pub async fn stored(&self) {
+        let mut heights = self.heights();
+        let height = self.condition.lock().height();
+        let is_storing = || {
+            let condition = self.condition.lock();
+            condition.is_storing && condition.height() <= height
+        };
+        while is_storing() && heights.changed().await.is_ok() {}
+    }
+
+    /// The time that this node spent on the last block that it has stored.
+    pub fn latest_work(&self) -> Option<Work> {
+        let condition = self.condition.lock();
+        condition.work.get(&(condition.height() - u64::from(condition.is_storing))).copied()
     }
 }
 

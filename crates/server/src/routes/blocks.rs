@@ -33,6 +33,9 @@ pub async fn block(
     Parameters(Waiting { wait }): Parameters<Waiting>,
 ) -> Result<Json<BlockSummary>, Refusal> {
     let history = reach(&app, height, wait).await?;
+    if height == *app.node.heights().borrow() {
+        app.node.stored().await;
+    }
     let work = app.node.work(height).map(views::work);
     let summary = app.blocks.read(&app.node, move || {
         let (Some(header), Some(receipts)) = (history.header(height)?, history.receipts(height)?) else {
@@ -74,6 +77,7 @@ pub async fn results(
 pub async fn sync(State(app): Shared, body: Bytes) -> Result<Vec<u8>, Refusal> {
     let request = Request::decode(&body).map_err(extract::malformed)?;
     let node = app.node.clone();
+    node.stored().await;
     app.copies.run(async move { encode(&node.answer(request).await) }).await
 }
 
