@@ -24,7 +24,10 @@ pub enum Unavailable {
 #[serde(tag = "cause", rename_all = "snake_case")]
 pub enum Halt {
     /// It cannot reproduce a finalized block. It stays halted until a person has looked.
-    #[error("it cannot reproduce block {height}, finalized with root {finalized_root}: {reason}")]
+    #[error(
+        "it cannot reproduce block {height}, finalized with root {finalized_root}: {reason}. \
+         Keep its log; `stepwise snapshot diff --home DIR` lists the keys that differ"
+    )]
     Disagreement {
         /// The block.
         height: Height,

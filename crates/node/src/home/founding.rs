@@ -1,6 +1,7 @@
 //! Founds a network: keys, settings and one genesis document for all its validators.
 
 use super::{Config, Home, HomeError, check_unused};
+use rayon::prelude::*;
 use std::{
     collections::BTreeMap,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
@@ -50,7 +51,7 @@ pub fn found(
 ) -> Result<Vec<Home>, HomeError> {
     sites.iter().try_for_each(|site| check_unused(&site.home))?;
     let keys: Vec<Keys> = sites.iter().map(|_| Keys::generate()).collect();
-    let validators = keys.iter().map(Keys::validator).collect();
+    let validators = keys.par_iter().map(Keys::validator).collect();
     let genesis = Genesis { operators, validators, params, ..accounts.clone() };
     genesis.check().map_err(|error| HomeError::new(super::GENESIS.as_ref(), error))?;
     let peers: BTreeMap<_, _> = genesis
@@ -59,9 +60,10 @@ pub fn found(
         .zip(sites)
         .map(|(validator, site)| (validator.identity, site.address.clone()))
         .collect();
-    let homes = sites.iter().zip(&keys).map(|(site, keys)| {
+    // The document is checked once, since that takes a signature check for each of its keys.
+    let homes = sites.par_iter().zip(keys).map(|(site, keys)| {
         let config = Config { api: site.api, listen: site.listen, peers: peers.clone(), ..template.clone() };
-        Home::create(&site.home, &config, &genesis, Some(keys))
+        Home { dir: site.home.clone(), config, genesis: genesis.clone(), keys: Some(keys) }.save()
     });
     homes.collect()
 }

@@ -74,6 +74,11 @@ impl Home {
             keys: keys.cloned(),
         };
         home.check()?;
+        home.save()
+    }
+
+    fn save(self) -> Result<Self, HomeError> {
+        let Self { dir, config, genesis, keys } = &self;
         check_unused(dir)?;
         fs::create_dir_all(dir).map_err(at(dir))?;
         if let Some(keys) = keys {
@@ -83,7 +88,7 @@ impl Home {
         // Last, so that a half-written home never opens.
         write(&dir.join(CONFIG), 0o644, &toml::to_string(config).map_err(at(dir))?)?;
         File::open(dir).and_then(|folder| folder.sync_all()).map_err(at(dir))?;
-        Ok(home)
+        Ok(self)
     }
 
     /// Reads a home. It creates nothing.

@@ -9,6 +9,7 @@ const STAGES = { authorized: "Authorized", "code-stored": "Code stored", ready: 
 
 const byId = (id) => document.getElementById(id);
 const count = (number) => number.toLocaleString("en");
+const several = (number, plural) => `${count(number)} ${number === 1 ? plural.slice(0, -1) : plural}`;
 
 function element(tag, className, ...children) {
   const node = Object.assign(document.createElement(tag), { className });
@@ -94,7 +95,7 @@ function showMigration(migration) {
     ["Parked", count(parked)],
     ["Remaining", count(remaining)],
     ["Items a block", migration.items_per_block?.toLocaleString("en")],
-    ["Ceiling", limits.map(([unit, limit]) => `${count(limit)} ${unit}`).join(", ") || null],
+    ["Ceiling", limits.map(([unit, limit]) => several(limit, unit)).join(", ") || null],
     ["Cursor", hash(migration.cursor?.slice(0, 20))],
   ]);
 }
@@ -145,11 +146,11 @@ function showNode(node) {
   const role = node.identity ? `Validator ${node.identity.slice(0, 8)}, ${node.voting ? "voting" : "not voting"}` : "Follower";
   const age = node.since_last_block_ms === null ? "" : `, applied ${duration(node.since_last_block_ms / 1000)} ago`;
   facts("node-facts", [
-    ["Role", `${role}, ${node.peers} peers`],
+    ["Role", `${role}, ${several(node.peers, "peers")}`],
     ["Blocks behind", count(node.lag_blocks)],
     ["Last block", `${count(node.applied_height)}${age}`],
     ["Blocks over budget", `${count(node.over_budget_blocks)} since it started`],
-    ["Pool", `${count(node.pool_transactions)} transactions`],
+    ["Pool", several(node.pool_transactions, "transactions")],
     ["Disk", `${size(node.disk_bytes)} used, ${size(node.free_bytes)} free`],
     ["Peak memory", node.peak_rss_bytes && size(node.peak_rss_bytes)],
     ["Version", node.version],
