@@ -34,8 +34,11 @@ pub fn key(number: u8) -> SecretKey {
 }
 
 pub fn faulty(name: &str) -> Vec<u8> {
-    fs::read(format!("{}/../../runtimes/dist/faulty/marrow-v2-{name}.wasm", env!("CARGO_MANIFEST_DIR")))
-        .unwrap()
+    module(&format!("faulty/marrow-v2-{name}"))
+}
+
+pub fn module(name: &str) -> Vec<u8> {
+    fs::read(format!("{}/../../runtimes/dist/{name}.wasm", env!("CARGO_MANIFEST_DIR"))).unwrap()
 }
 
 /// A genesis folder inside a temporary one.
@@ -71,6 +74,22 @@ pub fn exported(state: &State, format: Format) -> String {
 
 /// 200 busy accounts, 300 holds, and two accounts of another owner: [`MARKED`] and `quiet`.
 pub fn ledger() -> Ledger {
+    ledger_with("")
+}
+
+/// The holds that [`ledger_with_a_large_account`] adds to `a0`.
+pub const MORE_HOLDS: u64 = 6000;
+
+/// The same, with an account that a fold cannot convert at once. Its last hold is marked.
+pub fn ledger_with_a_large_account() -> Ledger {
+    let hold = |n| {
+        let amount = if n == MORE_HOLDS { 424_242 } else { 5 };
+        format!("{{\"account\":\"a0\",\"hold\":{},\"amount\":{amount},\"memo\":\"\"}}\n", 1000 + n)
+    };
+    ledger_with(&(1..=MORE_HOLDS).map(hold).collect::<String>())
+}
+
+fn ledger_with(more_rows: &str) -> Ledger {
     let account = |id: &str, owner: u8, balance: u64| {
         format!("{{\"account\":\"{id}\",\"owner\":\"{}\",\"balance\":{balance}}}\n", key(owner).public())
     };
@@ -78,7 +97,10 @@ pub fn ledger() -> Ledger {
     let holds = (0..300)
         .map(|n| format!("{{\"account\":\"a{}\",\"hold\":{n},\"amount\":5,\"memo\":\"m{n}\"}}\n", n % 7));
     Ledger::import(
-        accounts.chain(holds).collect::<String>() + &account(MARKED, 2, 424_242) + &account("quiet", 2, 77),
+        accounts.chain(holds).collect::<String>()
+            + &account(MARKED, 2, 424_242)
+            + &account("quiet", 2, 77)
+            + more_rows,
     )
     .unwrap()
 }
@@ -116,6 +138,15 @@ impl Chain {
         let ledger = ledger();
         let archive = Some(ledger.root.path().join("archive"));
         Self::on(ledger, Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive })
+    }
+
+    /// With a large account, after the whole migration to v2.
+    pub fn on_v2() -> Self {
+        let mut chain = Self::on(ledger_with_a_large_account(), Options::default());
+        chain.authorize(crate::MARROW_V2);
+        chain.decide(Action::Pace(Ceiling::default()));
+        chain.sweep();
+        chain
     }
 
     fn on(ledger: Ledger, options: Options) -> Self {
@@ -161,7 +192,8 @@ impl Chain {
         };
         let (calls, messages) = ((0..33).map(call).collect(), governance.len());
         let proposal = draft.propose(draft.steps(), 0, governance, calls, &|| true).unwrap();
-        assert_eq!(proposal.block.body.governance.len(), messages);
+        let is_given = |message: &&Message| !matches!(message, Message::Demand(_));
+        assert_eq!(proposal.block.body.governance.iter().filter(is_given).count(), messages);
         proposal
     }
 

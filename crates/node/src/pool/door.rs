@@ -139,6 +139,10 @@ impl Node {
         let (verdicts, time) = aside(|| timed(&self.host, || state.admit(&transactions)));
         let verdicts = verdicts.map_err(|fault| self.fault(fault))?;
         let checking = time / transactions.len().max(1) as u32;
+        let admitted = verdicts.iter().zip(&transactions);
+        let (ids, calls): (Vec<Hash>, Vec<&str>) =
+            admitted.filter_map(|(id, it)| Some((*id.as_ref().ok()?, &*it.call))).unzip();
+        let awaited = aside(|| state.awaited_by(&calls)).map_err(|fault| self.fault(fault))?;
         // A repeat of what has run is accepted even after its expiry, or its signer's removal.
         let verdicts: Vec<_> = (transactions.iter().zip(verdicts))
             .map(|(transaction, verdict)| {
@@ -167,7 +171,9 @@ impl Node {
             }
             Err((rejection, repeat)) => Option::ok_or(repeat, Refused::Invalid(rejection)),
         };
-        Ok(transactions.into_iter().zip(verdicts).zip(origins).map(place).collect())
+        let verdicts: Verdicts = transactions.into_iter().zip(verdicts).zip(origins).map(place).collect();
+        pool.queue.hold_back(ids.into_iter().zip(awaited));
+        Ok(verdicts)
     }
 
     fn repeated(&self, transaction: &Transaction) -> Option<Hash> {

@@ -48,12 +48,27 @@ impl Pool {
         let by_weight = state.system().block_weight / TYPICAL_TRANSACTION;
         let expired =
             self.queue.finalized(state.height(), receipts, by_weight.min(block_capacity.into()) as usize);
+        self.follow_jobs(state);
         self.outcomes.add(state.height(), self.outcomes.digest(receipts, &expired));
         // What a removed member has sent would stay at the front, and keep all behind it out of blocks.
         let is_removed = |signer: &PublicKey| state.members().binary_search(signer).is_err();
         if self.queue.signers().any(is_removed) {
             self.queue.advance(state.height(), |admitted| is_removed(&admitted.transaction.signer));
         }
+    }
+
+    /// Holds back what waits for a large account, and lets go what no longer does.
+    fn follow_jobs(&mut self, state: &State) {
+        let jobs = state.system().open_migration().map(|migration| &migration.jobs);
+        self.queue.release(|account| jobs.is_some_and(|jobs| jobs.is_demanded(account)));
+        if jobs.is_none_or(|jobs| jobs.demanded().is_empty()) {
+            return;
+        }
+        let (ids, calls): (Vec<_>, Vec<_>) =
+            self.queue.free().map(|it| (it.id, &*it.transaction.call)).unzip();
+        // It only saves work. A block would leave these out anyway, and meet any fault itself.
+        let awaited = state.awaited_by(&calls).unwrap_or_default();
+        self.queue.hold_back(ids.into_iter().zip(awaited));
     }
 
     /// Moves to a state whose blocks were not seen one by one. What is past its expiry may have run in

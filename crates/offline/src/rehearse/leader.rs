@@ -4,6 +4,7 @@ use super::{
     BlockCost, Writes,
     calls::{check_twins, twins},
     compare::shortened,
+    waits::{Waits, demands},
 };
 use crate::{Error, Finding, Findings, reader::Names};
 use rayon::prelude::*;
@@ -47,6 +48,7 @@ pub struct Leader {
 pub struct Tally {
     pub writes: Writes,
     pub traps: Findings,
+    pub waits: Waits,
     pub peak_disk_bytes: u64,
     pub largest_block_bytes: u64,
     pub peak_rss_bytes: Option<u64>,
@@ -83,7 +85,7 @@ impl Leader {
 
     /// Makes and commits the next block.
     pub fn block(&mut self, arriving: Vec<Transaction>) -> Result<BlockCost, Error> {
-        self.admit(arriving);
+        self.admit(arriving)?;
         let started = Instant::now();
         let mut draft = self.state.draft()?;
         let preparing = started.elapsed();
@@ -92,7 +94,7 @@ impl Leader {
         let (plan, candidates, signatures) = self.plan(&steps)?;
         let time_ms = self.state.header().time_ms + self.state.params().block_time_ms;
         let started = Instant::now();
-        let proposal = draft.propose(plan.steps, time_ms, Vec::new(), candidates, &|| true)?;
+        let proposal = draft.propose(plan.steps, time_ms, demands(&self.state), candidates, &|| true)?;
         let execution = started.elapsed();
         let Proposal { block, applied, .. } = &proposal;
         let commit = self.commit(&proposal)?;
@@ -163,12 +165,13 @@ impl Leader {
         }
     }
 
-    fn admit(&mut self, arriving: Vec<Transaction>) {
+    fn admit(&mut self, arriving: Vec<Transaction>) -> Result<(), Error> {
         self.tally.writes.submitted += arriving.len() as u64;
-        self.waiting.push_back(arriving);
+        self.waiting.push_back(self.tally.waits.runnable(&self.state, arriving)?);
         if self.waiting.len() > PATIENCE_BLOCKS {
             self.tally.writes.refused += self.waiting.pop_front().map_or(0, |calls| calls.len() as u64);
         }
+        Ok(())
     }
 
     /// Syncs the block and the state, and returns the time that took.
@@ -216,12 +219,17 @@ impl Leader {
         let bytes = block.body.transactions.iter().map(|it| it.encoded_size() as u64).sum();
         self.tally.largest_block_bytes = self.tally.largest_block_bytes.max(bytes);
         self.tally.writes.finalized += applied.receipts.len() as u64;
-        self.tally.writes.refused += set_aside.len() as u64;
-        let gone: BTreeSet<_> = applied.receipts.iter().map(|receipt| receipt.id).chain(set_aside).collect();
+        let ran: BTreeSet<_> = applied.receipts.iter().map(|receipt| receipt.id).collect();
+        let (set_aside, chain_id) = (BTreeSet::from_iter(set_aside), applied.state.chain_id());
+        let Tally { waits, writes, .. } = &mut self.tally;
         for calls in &mut self.waiting {
-            calls.retain(|call| !gone.contains(&call.id(applied.state.chain_id())));
+            calls.retain(|call| !ran.contains(&call.id(chain_id)));
+            waits.hold_back(&applied.state, calls)?;
+            writes.refused +=
+                calls.extract_if(.., |call| set_aside.contains(&call.id(chain_id))).count() as u64;
         }
-        self.tally.writes.pending = self.waiting.iter().map(|calls| calls.len() as u64).sum();
+        waits.follow(&applied.state);
+        writes.pending = self.waiting.iter().chain([&waits.held_back]).map(|calls| calls.len() as u64).sum();
         self.tally.peak_disk_bytes =
             self.tally.peak_disk_bytes.max(self.store.disk_bytes() + self.history.disk_bytes());
         self.sample_memory();

@@ -7,9 +7,11 @@ mod leader;
 mod report;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
 pub use report::{BlockCost, Reads, Rehearsal, Spread, Writes};
+pub use waits::Wait;
 
 use crate::{
     Converted, Error,
@@ -36,6 +38,9 @@ use stepwise_types::{Header, Params, Phase, Progress, Transaction, governance::C
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
 pub const MAX_RATE: u64 = 100_000;
+
+/// Clients set an expiry up to 50 blocks ahead, and the live migration may be slower than its rehearsal.
+const MAX_WAIT_BLOCKS: u64 = 25;
 
 /// The blocks of traffic for code that converts nothing.
 const LOGIC_ONLY_BLOCKS: usize = 10;
@@ -108,6 +113,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         over_budget_blocks: costs.iter().filter(|cost| cost.total_ms > budget_ms).count() as u64,
         worst_block: worst.cloned().unwrap_or_default(),
         ceiling_to_propose: ceiling(&costs, budget_ms),
+        longest_wait: tally.waits.longest,
         writes: tally.writes,
         reads: Reads {
             checked: comparison.checked,
@@ -148,6 +154,9 @@ fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String> {
         disagreement,
         (over_budget_blocks > 0)
             .then(|| format!("blocks over the budget of {budget_ms} ms: {over_budget_blocks}")),
+        report.longest_wait.as_ref().filter(|wait| wait.blocks > MAX_WAIT_BLOCKS).map(|wait| {
+            format!("account {:?} waits {} blocks, so its payments may expire", wait.account, wait.blocks)
+        }),
         (refused > 0 && !phase.is_open())
             .then(|| format!("calls refused because blocks did not keep up: {refused}")),
     ];

@@ -1,5 +1,6 @@
 //! What a rehearsal found.
 
+use super::Wait;
 use crate::{
     Converted, Findings,
     findings::{counters, show_verdict},
@@ -44,6 +45,8 @@ pub struct Rehearsal {
     pub worst_block: BlockCost,
     /// The most steps that were seen to fit in the budget.
     pub ceiling_to_propose: Ceiling,
+    /// In a fold, the large account that kept its payments waiting longest.
+    pub longest_wait: Option<Wait>,
     /// What became of the calls.
     pub writes: Writes,
     /// How the old and the new logic's answers compare.
@@ -156,6 +159,9 @@ impl fmt::Display for Rehearsal {
         writeln!(f, "  worst block  {}", self.worst_block)?;
         if let Some(steps) = self.ceiling_to_propose.steps {
             writeln!(f, "  ceiling      propose {steps} steps a block")?;
+        }
+        if let Some(Wait { account, blocks }) = &self.longest_wait {
+            writeln!(f, "  longest wait {blocks} blocks, for the payments of account {account:?}")?;
         }
         let Writes { submitted, finalized, failed, refused, pending } = self.writes;
         let [submitted, finalized, failed, refused, pending] =

@@ -1,7 +1,9 @@
 use super::*;
 use crate::{
     Format, MARROW_V1, MARROW_V2,
-    fixture::{Chain, ITEMS, Ledger, MARKED, exported, faulty, ledger, open},
+    fixture::{
+        Chain, ITEMS, Ledger, MARKED, exported, faulty, ledger, ledger_with_a_large_account, module, open,
+    },
     migrate,
 };
 use std::{collections::BTreeMap, fs};
@@ -135,6 +137,48 @@ async fn a_half_migrated_snapshot_exports_migrates_and_rehearses_a_repair() {
 
     let report = rehearse(&snapshot, MARROW_V2, &options(&chain.ledger)).unwrap();
     assert!(report.passed && report.items.phase == Phase::Finished, "{report}");
+}
+
+#[test]
+fn a_fold_reports_its_longest_wait_and_names_an_account_that_fails() {
+    let ledger = ledger_with_a_large_account();
+    let [v2, v3] = ["v2", "v3"].map(|name| ledger.root.path().join(name));
+    assert!(migrate(&ledger.path, MARROW_V2, &v2).unwrap().passed);
+    let report = rehearse(&v2, &module("marrow-v3"), &options(&ledger)).unwrap();
+    assert!(report.passed && report.offline_root_matches, "{report}");
+    assert_eq!(report.longest_wait, Some(Wait { account: "a0".into(), blocks: 2 }));
+    assert!(report.writes.refused + report.writes.failed == 0 && report.reads.checked > 6000, "{report}");
+
+    let report = rehearse(&v2, &module("faulty/marrow-v3-key-zero"), &options(&ledger)).unwrap();
+    let [finding] = &report.conversion.failing.listed[..] else { panic!("{report}") };
+    assert!(!report.passed && finding.account == "a0" && finding.reason.contains("same key"), "{report}");
+
+    // Where a fold emits its entries makes no difference.
+    let idle =
+        rehearse(&v2, &module("faulty/marrow-v3-split"), &RehearseOptions { rate: 0, ..options(&ledger) });
+    let migrated = migrate(&v2, &module("marrow-v3"), &v3).unwrap();
+    assert!(migrated.passed && migrated.ledger_root == idle.unwrap().ledger_root, "{migrated}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_from_inside_a_job_exports_and_migrates_as_if_it_were_done() {
+    let mut chain = Chain::on_v2();
+    chain.authorize(&module("marrow-v3"));
+    let entries = |chain: &Chain| chain.state.tree().totals(stepwise_state::Range::Entries).items;
+    let before = entries(&chain);
+    while entries(&chain) < before + 50 {
+        let mut draft = chain.state.draft().unwrap();
+        draft.step().unwrap();
+        chain.commit(draft.propose(1, 0, Vec::new(), Vec::new(), &|| true).unwrap(), true);
+    }
+    let (snapshot, out) = (chain.save().await, chain.ledger.root.path().join("v3"));
+    assert!(migrate(&snapshot, &module("marrow-v3"), &out).unwrap().passed);
+    let [half, whole] = [&snapshot, &out].map(|path| {
+        let mut rows = Vec::from_iter(exported(&open(path), Format::JsonLines).lines().map(str::to_owned));
+        rows.sort();
+        rows
+    });
+    assert!(half == whole && half.len() as u64 == 202 + before);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,7 @@
 use super::*;
 use crate::{
     MARROW_V2,
-    fixture::{Chain, ITEMS, Ledger, MARKED, faulty, key, lose_a_cent},
+    fixture::{Chain, ITEMS, Ledger, MARKED, faulty, key, lose_a_cent, module},
     reader::Logic,
     reference::Reference,
 };
@@ -109,6 +109,21 @@ async fn a_parked_item_is_unfinished_until_its_repair() {
     use EnactmentKind::*;
     assert_eq!(kinds, [Migration, LogicOnly, Repair, LogicOnly]);
     assert_eq!(audit.migrations[0].conversions[1].converted, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fold_passes_once_its_parked_account_is_repaired() {
+    let mut chain = Chain::on_v2();
+    chain.authorize(&module("faulty/marrow-v3-lose-cent"));
+    chain.sweep();
+    let audit = audit_from_genesis(&chain).await;
+    assert_fails(&audit, "unfinished");
+    assert_eq!(audit.migrations[1].conversions[0].failing.listed[0].account, "a0");
+
+    chain.authorize(&module("faulty/marrow-v3-repair"));
+    chain.sweep();
+    let audit = audit_from_genesis(&chain).await;
+    assert!(audit.passed && audit.migrations.len() == 2 && audit.migrations[1].counts_close, "{audit}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,6 @@
 //! Admitted transactions, in arrival order, until they are final or expired.
 
+mod held_back;
 mod order;
 
 use super::shares::{Room, Shares};
@@ -50,6 +51,8 @@ struct Entry {
     passed_over: u32,
     /// The finalized height from which it is offered again.
     resumes: Height,
+    /// The large account for whose conversion it is held back.
+    awaits: Option<String>,
 }
 
 /// The waiting transactions.
@@ -132,7 +135,7 @@ impl Queue {
             None => self.local.take(admitted.transaction.signer, size),
         }
         self.numbers.insert(admitted.id, self.next_number);
-        let mut entry = Entry { admitted, arrived: self.height, passed_over: 0, resumes: 0 };
+        let mut entry = Entry { admitted, arrived: self.height, passed_over: 0, resumes: 0, awaits: None };
         entry.ration(&mut self.bulk, self.height);
         self.entries.insert(self.next_number, entry);
         self.next_number += 1;

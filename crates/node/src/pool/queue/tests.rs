@@ -175,3 +175,24 @@ fn any_number_may_be_passed_over_while_items_are_parked() {
         assert_eq!(queue.local_passed_over, passed_over);
     }
 }
+
+#[test]
+fn what_is_held_back_takes_no_room_and_then_goes_first_in_its_order() {
+    let mut queue = queue();
+    let held = 0..10 * CAPACITY as u64;
+    for number in held.clone() {
+        assert!(queue.insert(admitted(number as u8, number, 50)));
+        queue.hold_back([(id(number), Some("giant".to_owned()))]);
+    }
+    for number in 5000..5009 {
+        assert!(queue.insert(admitted(0, number, 50)));
+        assert_eq!((offered(&queue), queue.outgoing(0).count()), (vec![id(number)], 1));
+        finalize(&mut queue, [id(number)]);
+        queue.release(|account| account == "giant");
+    }
+    queue.insert(Admitted { since: queue.height, ..admitted(0, 6000, 50) });
+    let sent = queue.next_number;
+    queue.release(|_| false);
+    assert_eq!(offered(&queue), held.clone().chain([6000]).map(id).collect::<Vec<_>>());
+    assert_eq!(queue.outgoing(sent).count(), held.count());
+}
