@@ -4,7 +4,7 @@ use crate::refusal::PROBLEM_JSON;
 use stepwise_types::api::{Cause, Problem};
 use utoipa::{
     OpenApi,
-    openapi::{self, Content, Ref, ResponseBuilder},
+    openapi::{self, Content, Ref, ResponseBuilder, header::Header},
 };
 
 #[derive(OpenApi)]
@@ -33,6 +33,7 @@ pub fn finish(mut document: openapi::OpenApi) -> String {
     *description += &format!(" An error has one of these types:\n{causes}");
     let problem = ResponseBuilder::new()
         .description("A refusal. With 429 or 503 it is retryable, and has a Retry-After header")
+        .header("Retry-After", Header::default())
         .content(PROBLEM_JSON, Content::new(Some(Ref::from_schema_name("Problem"))))
         .build();
     for path in document.paths.paths.values_mut() {

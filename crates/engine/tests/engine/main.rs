@@ -4,5 +4,6 @@ mod blocks;
 mod chain;
 mod fold;
 mod migration;
+mod proof;
 mod repair;
 mod upgrade;

@@ -18,9 +18,10 @@ use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use std::time::Duration;
+use stepwise_engine::QueryError;
 use stepwise_types::{
     Hash, Height, Transaction,
-    api::{Accepted, Answer, Cause, Problem, Submitted, TransactionStatus},
+    api::{Accepted, Answer, Cause, Problem, ProvenAnswer, Submitted, TransactionStatus},
 };
 
 /// Nodes apply a block at slightly different moments. Holding a read this long hides that from a
@@ -43,6 +44,15 @@ enum Submissions {
     One(Accepted),
     Many(Vec<Submitted>),
 }
+
+/// A query, which the runtime defines.
+#[derive(utoipa::ToSchema)]
+#[schema(value_type = Object, examples(
+    json!({"account": {"account": "DE02"}}),
+    json!({"holds": {"account": "DE02", "limit": 100}}),
+))]
+#[expect(dead_code, reason = "the runtime reads the text")]
+struct Query(String);
 
 /// Send one transaction or an array of them
 ///
@@ -108,27 +118,73 @@ pub struct Freshness {
 /// Read finalized state
 ///
 /// The runtime defines the queries, such as `{"account": {"account": "DE02"}}`.
-#[utoipa::path(post, path = "/v1/query", params(Freshness), request_body = Object,
+#[utoipa::path(post, path = "/v1/query", params(Freshness), request_body = Query,
     responses((status = 200, description = "The answer and its height", body = Answer)))]
 pub async fn query(
     State(app): Shared,
-    Parameters(Freshness { min_height, wait }): Parameters<Freshness>,
+    Parameters(freshness): Parameters<Freshness>,
     body: Bytes,
 ) -> Result<Json<Answer>, Refusal> {
     let request = extract::json::<&RawValue>(&body)?.get().to_owned();
-    let behind = |height| Problem::new(Cause::NotYet, format!("it is at height {height}, not {min_height}"));
-    let current = app.node.serving()?.height();
-    if current < min_height {
-        let wait = wait.unwrap_or(if current + 1 == min_height { NEXT_BLOCK_WAIT } else { Wait::default() });
-        let reached = || Ok((app.node.serving()?.height() >= min_height).then_some(()));
-        app.until(wait.deadline(), reached).await?.ok_or_else(|| behind(current))?;
-    }
+    freshness.reach(&app).await?;
     let node = app.node.clone();
     let (height, result) = app.queries.run(async move { node.query(request).await }).await??;
-    if height < min_height {
-        return Err(behind(height).into());
+    freshness.check(height)?;
+    Ok(Json(Answer { height, result: raw(result)? }))
+}
+
+/// Read finalized state, with a Merkle proof and the block's finality certificate
+///
+/// It takes the same queries as `/v1/query`. `stepwise proof check` verifies the answer.
+#[utoipa::path(post, path = "/v1/proof", params(Freshness), request_body = Query,
+    responses((status = 200, description = "The answer and its proof", body = ProvenAnswer)))]
+pub async fn proof(
+    State(app): Shared,
+    Parameters(freshness): Parameters<Freshness>,
+    body: Bytes,
+) -> Result<Json<ProvenAnswer>, Refusal> {
+    let query = extract::json::<&RawValue>(&body)?.get().to_owned();
+    freshness.reach(&app).await?;
+    let (state, history, request) = (app.node.serving()?, app.node.history()?, query.clone());
+    let (height, header) = (state.height(), state.header().clone());
+    freshness.check(height)?;
+    let seal = app.proofs.read(&app.node, move || history.seal(height)).await?;
+    let seal =
+        seal.ok_or_else(|| Problem::new(Cause::NotYet, format!("block {height} has no seal of its own")))?;
+    let prove = move || match state.prove_query(&request) {
+        Err(QueryError::Fault(fault)) => Err(fault),
+        other => Ok(other.ok()),
+    };
+    let Some((result, proof)) = app.proofs.read(&app.node, prove).await? else {
+        // The plain query words the refusal, and asks for an account that waits for its conversion.
+        let node = app.node.clone();
+        app.proofs.run(async move { node.query(query).await }).await??;
+        return Err(Problem::new(Cause::NotYet, format!("block {height} could not answer it")).into());
+    };
+    Ok(Json(ProvenAnswer { height, result: raw(result)?, query, header, seal, proof }))
+}
+
+impl Freshness {
+    async fn reach(&self, app: &App) -> Result<(), Refusal> {
+        let current = app.node.serving()?.height();
+        if current >= self.min_height {
+            return Ok(());
+        }
+        let usual = if current + 1 == self.min_height { NEXT_BLOCK_WAIT } else { Wait::default() };
+        let reached = || Ok((app.node.serving()?.height() >= self.min_height).then_some(()));
+        app.until(self.wait.unwrap_or(usual).deadline(), reached).await?;
+        self.check(app.node.serving()?.height())
     }
-    let not_json =
-        |error| Problem::new(Cause::BadQuery, format!("the runtime's answer is not JSON: {error}"));
-    Ok(Json(Answer { height, result: RawValue::from_string(result).map_err(not_json)? }))
+
+    fn check(&self, height: Height) -> Result<(), Refusal> {
+        if height >= self.min_height {
+            return Ok(());
+        }
+        Err(Problem::new(Cause::NotYet, format!("it is at height {height}, not {}", self.min_height)).into())
+    }
+}
+
+fn raw(answer: String) -> Result<Box<RawValue>, Problem> {
+    RawValue::from_string(answer)
+        .map_err(|error| Problem::new(Cause::BadQuery, format!("the runtime's answer is not JSON: {error}")))
 }

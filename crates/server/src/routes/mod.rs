@@ -1,6 +1,7 @@
 //! Every route, and the lane in which it runs.
 
 mod blocks;
+mod feed;
 mod governance;
 mod health;
 mod ledger;
@@ -36,6 +37,8 @@ const QUERYING: Limits = Limits { body_bytes: MAX_CALL_BYTES, ..SUBMITTING };
 /// These mostly wait, at no cost but their connection.
 const FOLLOWING: Limits =
     Limits { requests: 16_384, body_bytes: 0, memory_bytes: 128 << 20, reserved: false };
+const PROVING: Limits = Limits { requests: 64, ..QUERYING };
+const FEEDING: Limits = Limits { requests: 1024, ..FOLLOWING };
 const COPYING: Limits = Limits { requests: 32, body_bytes: stepwise_chain::MAX_REQUEST_BYTES, ..FOLLOWING };
 const GOVERNING: Limits = Limits { requests: 256, memory_bytes: 32 << 20, reserved: true, ..SUBMITTING };
 const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
@@ -72,7 +75,9 @@ fn routes(requests_per_second: NonZeroU32) -> Routes {
     Routes::with_openapi(openapi::start())
         .merge(lane(SUBMITTING, vec![routes!(ledger::submit)]))
         .merge(lane(QUERYING, vec![routes!(ledger::query)]))
+        .merge(lane(PROVING, vec![routes!(ledger::proof)]))
         .merge(lane(FOLLOWING, following))
+        .merge(lane(FEEDING, vec![routes!(feed::feed)]))
         .merge(lane(COPYING, vec![routes!(blocks::sync)]))
         .merge(lane(GOVERNING, vec![routes!(governance::govern)]))
         .merge(lane(WATCHING, watching))
@@ -94,4 +99,20 @@ async fn count(State(app): Shared, request: Request, next: Next) -> Response {
     let response = next.run(request).await;
     app.metrics.count_answer(route, response.status().as_u16());
     response
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_openapi_document_in_the_repository_is_current() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.json");
+        let document = openapi::finish(routes(NonZeroU32::MIN).into_openapi()) + "\n";
+        if std::env::var_os("UPDATE_OPENAPI").is_some() {
+            std::fs::write(path, &document).unwrap();
+        }
+        let is_current = std::fs::read_to_string(path).unwrap() == document;
+        assert!(is_current, "run `UPDATE_OPENAPI=1 cargo test --release -p stepwise-server openapi`");
+    }
 }

@@ -1,0 +1,66 @@
+//! A proof gives the node's own answer to a checker that has only the header, or gives none.
+
+use crate::chain::*;
+use serde_json::json;
+use std::sync::Arc;
+use stepwise_engine::{Runtimes, State, check_query};
+use stepwise_types::Phase;
+
+fn queries(account: &str) -> [String; 4] {
+    let queries = [
+        json!({"account": {"account": account}}),
+        json!({"hold": {"account": account, "hold": 1}}),
+        json!({"hold": {"account": account, "hold": 99_999}}),
+        json!({"holds": {"account": account}}),
+    ];
+    queries.map(|query| query.to_string())
+}
+
+fn check(runtimes: &Runtimes, state: &State, query: &str, proof: &[u8]) -> Result<String, String> {
+    check_query(runtimes, &Arc::new(state.genesis_document().clone()), state.header(), query, proof)
+}
+
+#[test]
+fn presence_and_absence_are_proven_at_every_height_of_a_migration() {
+    let mut chain = Chain::new(&accounts(300, 4));
+    let (checker, mut phases) = (Runtimes::default(), Vec::new());
+    while phases.last() != Some(&Phase::Finished) {
+        phases.push(chain.phase());
+        for query in ["a0", "a7", "a299", "nobody"].into_iter().flat_map(queries) {
+            let (answer, proof) = chain.state.prove_query(&query).unwrap();
+            assert_eq!(answer, chain.state.query(&query).unwrap());
+            assert_eq!(check(&checker, &chain.state, &query, &proof), Ok(answer));
+        }
+        if chain.phase() == Phase::None {
+            chain.prepare("marrow-v2");
+        }
+        chain.block(phases.len() as u32 / 2, &[transfer("a7", "a8", 1)]);
+    }
+    assert!(phases.iter().filter(|phase| **phase == Phase::Migrating).count() > 1, "{phases:?}");
+}
+
+#[test]
+fn a_proof_of_anything_else_gives_no_answer() {
+    let mut chain = Chain::new(&accounts(300, 4));
+    chain.prepare("marrow-v2");
+    chain.block(0, &[]);
+    let ([query, ..], before) = (queries("a7"), chain.state.clone());
+    let (answer, proof) = before.prove_query(&query).unwrap();
+    assert_eq!(check(&Runtimes::default(), &before, &query, &proof), Ok(answer), "it holds both modules");
+
+    // An account that the proof leaves out is not taken for an absent one.
+    let others = (0..300).map(|index| queries(&format!("a{index}"))[0].clone());
+    let answers = others.filter_map(|other| Some((check(&RUNTIMES, &before, &other, &proof).ok()?, other)));
+    let shown = answers.inspect(|(answer, other)| assert_eq!(*answer, before.query(other).unwrap())).count();
+    assert!((1..30).contains(&shown), "only the neighbours on its page are shown, not {shown}");
+
+    for index in (0..proof.len()).step_by(proof.len() / 40).chain(0..100) {
+        let mut lie = proof.clone();
+        lie[index] ^= 1;
+        let verdict = check(&RUNTIMES, &before, &query, &lie);
+        // A checker that has compiled a module does not read it again.
+        assert!(verdict.is_err() || verdict == check(&RUNTIMES, &before, &query, &proof), "byte {index}");
+    }
+    chain.block(0, &[transfer("a7", "a8", 1)]);
+    assert!(check(&RUNTIMES, &chain.state, &query, &proof).is_err(), "it is of the block before");
+}

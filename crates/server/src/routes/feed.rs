@@ -1,0 +1,131 @@
+//! Every finalized call, in order, from any place in the chain.
+
+use super::Shared;
+use crate::{
+    extract::{self, Parameters, Wait},
+    refusal::Refusal,
+};
+use axum::{Json, extract::State};
+use serde::Deserialize;
+use std::collections::BTreeSet;
+use stepwise_chain::{Error, History};
+use stepwise_types::{
+    Block, Height, Outcome,
+    api::{Cause, Cursor, FeedPage, FinalCall, MAX_FEED_CALLS, Problem, TransactionStatus},
+    governance::{Action, Message},
+};
+
+const DEFAULT_CALLS: usize = 1000;
+
+/// A page ends once its calls have this much text.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// A page ends after this many blocks, however empty they are.
+const PAGE_BLOCKS: u64 = 1000;
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Paging {
+    /// The first block's height, or the `next` of the page before.
+    #[param(value_type = String, pattern = "^[0-9]{1,19}(\\.[0-9]{1,9})?$", example = "1")]
+    from: Cursor,
+    /// The most calls to give. The default is 1,000.
+    #[param(minimum = 1, maximum = 10_000)]
+    limit: Option<usize>,
+    /// Seconds to hold the request until the block at `from` is final. More than 60 counts as 60.
+    #[serde(default)]
+    #[param(value_type = Option<f64>, minimum = 0)]
+    wait: Wait,
+}
+
+/// Read the calls that finalized blocks ran, with their outcomes
+///
+/// Pass each page's `next` as `from`, to any node, to see every call exactly once.
+#[utoipa::path(get, path = "/v1/feed", params(Paging),
+    responses((status = 200, description = "A page, which may be empty", body = FeedPage)))]
+pub async fn feed(
+    State(app): Shared,
+    Parameters(Paging { from, limit, wait }): Parameters<Paging>,
+) -> Result<Json<FeedPage>, Refusal> {
+    let limit = limit.unwrap_or(DEFAULT_CALLS);
+    if !(1..=MAX_FEED_CALLS).contains(&limit) {
+        return Err(extract::malformed(format!("`limit` must be from 1 to {MAX_FEED_CALLS}")).into());
+    }
+    // Block 0 ran nothing.
+    let from = from.max(Cursor { height: 1, index: 0 });
+    app.until(wait.deadline(), || Ok((app.node.serving()?.height() >= from.height).then_some(()))).await?;
+    let (state, history) = (app.node.serving()?, app.node.history()?);
+    Ok(Json(app.feed.read(&app.node, move || page(&state, &history, from, limit)).await??))
+}
+
+fn page(
+    state: &stepwise_engine::State,
+    history: &History,
+    from: Cursor,
+    limit: usize,
+) -> Result<Result<FeedPage, Problem>, Error> {
+    let (mut calls, mut next, mut bytes) = (Vec::new(), from, 0);
+    'blocks: while next.height <= state.height() && next.height - from.height < PAGE_BLOCKS {
+        let Some(all) = calls_at(state, history, next.height)? else {
+            if next == from {
+                return Ok(Err(pruned(history, from.height)));
+            }
+            break;
+        };
+        if next.index > all.len() {
+            let detail = format!("block {} has {} calls, so no page ended at {from}", next.height, all.len());
+            return Ok(Err(extract::malformed(detail)));
+        }
+        for call in all.into_iter().skip(next.index) {
+            if calls.len() == limit || bytes >= PAGE_BYTES {
+                break 'blocks;
+            }
+            (bytes, next.index) = (bytes + call.call.len(), next.index + 1);
+            calls.push(call);
+        }
+        next = Cursor { height: next.height + 1, index: 0 };
+    }
+    Ok(Ok(FeedPage { calls, next, complete_height: next.height - 1, height: state.height() }))
+}
+
+/// The calls of one block, if it is held: first the operators', then the members'.
+fn calls_at(
+    state: &stepwise_engine::State,
+    history: &History,
+    height: Height,
+) -> Result<Option<Vec<FinalCall>>, Error> {
+    let (Some(Block { header, body }), Some(receipts)) = (history.block(height)?, history.receipts(height)?)
+    else {
+        return Ok(None);
+    };
+    let mut calls = Vec::with_capacity(receipts.len());
+    let mut push = |id, signer, nonce, expires, call, outcome| {
+        let TransactionStatus { status, error, .. } = TransactionStatus::ran(id, height, outcome);
+        let (index, time_ms) = (calls.len(), header.time_ms);
+        calls.push(FinalCall { height, index, time_ms, id, signer, nonce, expires, call, status, error });
+    };
+    let voted_on = body.governance.iter().filter_map(|message| match message {
+        Message::Approval(approval) => Some(approval.motion.sequence),
+        _ => None,
+    });
+    for sequence in BTreeSet::from_iter(voted_on) {
+        if let Some(decision) = state.decision(sequence)?.filter(|decision| decision.height == height)
+            && let Action::Call(call) = &decision.motion.action
+        {
+            let outcome = decision.refusal.map_or(Outcome::Succeeded, Outcome::Failed);
+            push(decision.motion.hash(), None, None, decision.motion.expires, call.clone(), outcome);
+        }
+    }
+    for (sent, receipt) in body.transactions.into_iter().zip(receipts) {
+        push(receipt.id, Some(sent.signer), Some(sent.nonce), sent.expires, sent.call, receipt.outcome);
+    }
+    Ok(Some(calls))
+}
+
+fn pruned(history: &History, height: Height) -> Problem {
+    let held = history.first().map_or("it holds no whole block yet".to_owned(), |first| {
+        format!("its unbroken history starts at block {first}")
+    });
+    Problem::new(Cause::Pruned, format!("block {height} is gone, and {held}; ask another node or an archive"))
+}
