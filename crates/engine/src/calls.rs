@@ -4,11 +4,14 @@ use crate::{
     Fault,
     error::clipped,
     fold::Obstacle,
-    ledger::{Halted, Ledger, Stored, Written},
+    item::account_key,
+    ledger::{Halted, Headers, Ledger, Stored, Written},
     weight,
 };
+use foldhash::fast::RandomState;
 use rayon::prelude::*;
-use stepwise_types::Outcome;
+use std::collections::HashSet;
+use stepwise_types::{Hash, Outcome};
 use stepwise_vm::{Instance, Place, Runtime, Signer, Stop};
 
 /// Calls that are prepared together. It bounds the work between two checks of weight or time.
@@ -16,7 +19,6 @@ pub(crate) const BATCH: usize = 4096;
 
 /// The calls of one block, on top of its stored accounts.
 pub(crate) struct Calls<'a> {
-    runtime: &'a Runtime,
     instance: Instance,
     ledger: Ledger<'a>,
     /// The weight of the calls so far.
@@ -25,7 +27,21 @@ pub(crate) struct Calls<'a> {
     room: u64,
 }
 
-/// A call whose items are loaded.
+/// Does the work on a block's calls that no other call can affect, so it may run while earlier ones do.
+pub(crate) struct Preparer<'a> {
+    runtime: &'a Runtime,
+    stored: Stored<'a>,
+    /// The accounts whose headers were in a batch.
+    fetched: HashSet<Hash, RandomState>,
+}
+
+/// Calls, and the stored headers that they are the first to name.
+pub(crate) struct Batch<'c> {
+    calls: Vec<Prepared<'c>>,
+    headers: Headers,
+}
+
+/// A call, and what it says that it will touch.
 pub(crate) struct Prepared<'c> {
     call: &'c str,
     gas: u64,
@@ -43,20 +59,34 @@ pub(crate) enum Deferred {
     TooHeavy(u64),
 }
 
-impl<'a> Calls<'a> {
-    pub fn new(runtime: &'a Runtime, stored: Stored<'a>, room: u64) -> Result<Self, Fault> {
-        Ok(Self { runtime, instance: runtime.instance()?, ledger: Ledger::new(stored), weight: 0, room })
+impl<'a> Preparer<'a> {
+    pub fn new(runtime: &'a Runtime, stored: Stored<'a>) -> Self {
+        Self { runtime, stored, fetched: HashSet::default() }
     }
 
-    /// Asks the runtime what each call will touch, and loads it, on all cores.
-    pub fn prepare<'c>(&mut self, calls: &[&'c str]) -> Result<Vec<Prepared<'c>>, Fault> {
-        let prepared = for_each_call(self.runtime, calls, |instance, call| {
+    /// Asks the runtime what each call will touch, and reads those headers, on all cores.
+    pub fn prepare<'c>(&mut self, calls: &[&'c str]) -> Result<Batch<'c>, Fault> {
+        let calls = for_each_call(self.runtime, calls, |instance, call| {
             let hint = instance.prepare(call)?;
             // A call that fails here fails again when it runs, and that is its outcome.
             Ok(Prepared { call, gas: hint.gas, places: hint.result.unwrap_or_default() })
         })?;
-        self.ledger.prefetch(prepared.iter().flat_map(|call| &call.places))?;
-        Ok(prepared)
+        let ids = calls.iter().flat_map(|call| &call.places).map(|place| place.account.as_str());
+        let new = ids.map(|id| (account_key(id), id)).filter(|(key, _)| self.fetched.insert(*key));
+        let headers = self.stored.headers(new)?;
+        Ok(Batch { calls, headers })
+    }
+}
+
+impl<'a> Calls<'a> {
+    pub fn new(runtime: &Runtime, stored: Stored<'a>, room: u64) -> Result<Self, Fault> {
+        Ok(Self { instance: runtime.instance()?, ledger: Ledger::new(stored), weight: 0, room })
+    }
+
+    /// Takes in the next batch of a [`Preparer`] that serves this block alone, and gives its calls.
+    pub fn load<'c>(&mut self, Batch { calls, headers }: Batch<'c>) -> Result<Vec<Prepared<'c>>, Fault> {
+        self.ledger.prefetch(headers, calls.iter().flat_map(|call| &call.places))?;
+        Ok(calls)
     }
 
     /// Runs a call that was not prepared.

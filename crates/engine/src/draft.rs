@@ -1,8 +1,8 @@
 //! The next block, before its content is known.
 
 use crate::{
-    ApplyError, Conversion, Fault, State,
-    calls::{BATCH, Deferred},
+    ApplyError, Conversion, Fault, State, all_signed,
+    calls::Deferred,
     execution::{Execution, Fate, LeftOut},
     ledger::Stored,
     sweep::{Stage, Sweep},
@@ -10,7 +10,7 @@ use crate::{
 };
 use std::collections::BTreeSet;
 use stepwise_state::Range;
-use stepwise_types::{Block, Body, Hash, Receipt, Transaction, all_signed, governance::Message};
+use stepwise_types::{Block, Body, Hash, Receipt, Transaction, governance::Message};
 use stepwise_vm::Runtime;
 
 /// The work on a block that depends on its parent alone: enactment and the sweep.
@@ -122,25 +122,17 @@ impl Draft {
             Err(LeftOut::NoRoom) => false,
             _ => true,
         };
-        let mut candidates = candidates.into_iter();
         // The first batch runs whatever the time, so that a slow leader still makes progress.
-        loop {
-            let batch: Vec<_> = candidates.by_ref().take(BATCH).collect();
-            let fates = execution.transactions(&batch, has_room)?;
-            let goes_on = fates.last().is_some_and(|(_, fate)| has_room(fate));
-            for (transaction, (id, fate)) in batch.into_iter().zip(fates) {
-                match fate {
-                    Ok(()) => body.transactions.push(transaction),
-                    Err(LeftOut::Deferred(Deferred::Converting(account))) => {
-                        set_aside.push(id);
-                        demands.insert(account);
-                    }
-                    Err(LeftOut::Deferred(_)) if has_room(&fate) => set_aside.push(id),
-                    Err(_) => {}
+        let fates = execution.transactions(&candidates, has_room, in_time)?;
+        for (transaction, (id, fate)) in candidates.into_iter().zip(fates) {
+            match fate {
+                Ok(()) => body.transactions.push(transaction),
+                Err(LeftOut::Deferred(Deferred::Converting(account))) => {
+                    set_aside.push(id);
+                    demands.insert(account);
                 }
-            }
-            if !goes_on || !in_time() {
-                break;
+                Err(LeftOut::Deferred(_)) if has_room(&fate) => set_aside.push(id),
+                Err(_) => {}
             }
         }
         // No call affects a demand, and no demand a call, so they may as well be added last.
@@ -185,10 +177,10 @@ impl Draft {
             let added = execution.message(message)?;
             added.map_err(|error| ApplyError::Invalid(format!("a governance message: {error}")))?;
         }
-        for batch in body.transactions.chunks(BATCH) {
-            if let Some((id, Err(left_out))) = execution.transactions(batch, Result::is_ok)?.pop() {
-                return Err(ApplyError::Invalid(format!("transaction {id}: {left_out}")));
-            }
+        if let Some((id, Err(left_out))) =
+            execution.transactions(&body.transactions, Result::is_ok, &|| true)?.pop()
+        {
+            return Err(ApplyError::Invalid(format!("transaction {id}: {left_out}")));
         }
         Ok(execution.finish(header.sweep_steps, header.time_ms, body)?)
     }

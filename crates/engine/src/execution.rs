@@ -3,7 +3,7 @@
 
 use crate::{
     Applied, Fault, MessageError, Rejection, State, System,
-    calls::{BATCH, Calls, Deferred},
+    calls::{BATCH, Batch, Calls, Deferred, Preparer},
     governance::Governance,
     ledger::{Replaced, Stored},
     migration::Count,
@@ -43,6 +43,7 @@ pub(crate) struct Execution<'a> {
     governance: Governance<'a>,
     system: System,
     changes: Changes,
+    runtime: &'a Runtime,
     stored: Stored<'a>,
     calls: Calls<'a>,
     sweep_weight: u64,
@@ -51,6 +52,31 @@ pub(crate) struct Execution<'a> {
     transaction_bytes: usize,
     ids: HashSet<Hash, RandomState>,
     receipts: Vec<Receipt>,
+}
+
+/// A batch of transactions, as far as the parent block decides about them.
+struct Checked<'t> {
+    batch: &'t [Transaction],
+    fates: Vec<(Hash, Fate)>,
+    runnable: Batch<'t>,
+}
+
+impl<'t> Checked<'t> {
+    fn new(parent: &State, preparer: &mut Preparer<'_>, batch: &'t [Transaction]) -> Result<Self, Fault> {
+        let fates: Vec<_> = (batch.par_iter().with_min_len(64))
+            .map(|transaction| {
+                let id = transaction.id(parent.chain_id());
+                let fate = match parent.check_envelope(transaction) {
+                    Ok(()) if parent.has_run(&id, transaction.expires) => Err(LeftOut::Repeated),
+                    checked => checked.map_err(LeftOut::Rejected),
+                };
+                (id, fate)
+            })
+            .collect();
+        let runnable = batch.iter().zip(&fates).filter(|(_, (_, fate))| fate.is_ok());
+        let calls: Vec<_> = runnable.map(|(transaction, _)| transaction.call.as_str()).collect();
+        Ok(Self { batch, fates, runnable: preparer.prepare(&calls)? })
+    }
 }
 
 impl<'a> Execution<'a> {
@@ -65,6 +91,7 @@ impl<'a> Execution<'a> {
             governance: parent.next_governance(),
             system: stage.system.clone(),
             changes: Changes::default(),
+            runtime,
             stored,
             calls: Calls::new(runtime, stored, stage.system.block_weight.saturating_sub(stage.weight))?,
             sweep_weight: stage.weight,
@@ -111,29 +138,37 @@ impl<'a> Execution<'a> {
         Ok(accepted)
     }
 
-    /// Adds up to [`BATCH`] transactions whose signatures hold, and gives each one's id and fate. It
-    /// stops early when `goes_on` says so of the fate before.
+    /// Adds the block's transactions, whose signatures hold, and gives each one's id and fate. It stops
+    /// when `goes_on` says so of a fate, or `in_time` after a batch.
+    ///
+    /// Calls run one after another, so the other cores prepare the next batch meanwhile.
     pub fn transactions(
         &mut self,
-        batch: &[Transaction],
+        transactions: &[Transaction],
+        goes_on: impl Fn(&Fate) -> bool + Sync,
+        in_time: &dyn Fn() -> bool,
+    ) -> Result<Vec<(Hash, Fate)>, Fault> {
+        let (parent, mut preparer) = (self.parent, Preparer::new(self.runtime, self.stored));
+        let mut batches = transactions.chunks(BATCH).map(|batch| Checked::new(parent, &mut preparer, batch));
+        let (mut fates, mut next) = (Vec::with_capacity(transactions.len()), batches.next());
+        while let Some(batch) = next {
+            let ran;
+            (ran, next) = rayon::join(|| self.run(batch?, &goes_on), || batches.next());
+            fates.extend(ran?);
+            if !fates.last().is_some_and(|(_, fate)| goes_on(fate)) || !in_time() {
+                break;
+            }
+        }
+        Ok(fates)
+    }
+
+    fn run(
+        &mut self,
+        checked: Checked<'_>,
         goes_on: impl Fn(&Fate) -> bool,
     ) -> Result<Vec<(Hash, Fate)>, Fault> {
-        assert!(batch.len() <= BATCH);
-        let parent = self.parent;
-        let checked: Vec<_> = (batch.par_iter().with_min_len(64))
-            .map(|transaction| {
-                let id = transaction.id(parent.chain_id());
-                let fate = match parent.check_envelope(transaction) {
-                    Ok(()) if parent.has_run(&id, transaction.expires) => Err(LeftOut::Repeated),
-                    checked => checked.map_err(LeftOut::Rejected),
-                };
-                (id, fate)
-            })
-            .collect();
-        let runnable = batch.iter().zip(&checked).filter(|(_, (_, fate))| fate.is_ok());
-        let calls: Vec<_> = runnable.map(|(transaction, _)| transaction.call.as_str()).collect();
-        let mut prepared = self.calls.prepare(&calls)?.into_iter();
-
+        let Checked { batch, fates: checked, runnable } = checked;
+        let mut prepared = self.calls.load(runnable)?.into_iter();
         let mut fates = Vec::with_capacity(batch.len());
         for (transaction, (id, mut fate)) in batch.iter().zip(checked) {
             if fate.is_ok() {

@@ -95,7 +95,17 @@ pub(crate) struct Replaced {
     pub is_deleted: bool,
 }
 
+/// Headers that are read and converted, each with its account's key and id.
+pub(crate) struct Headers(Vec<(Hash, String, Slot)>);
+
 impl Stored<'_> {
+    /// Reads and converts the headers of these accounts, on all cores.
+    pub fn headers<'p>(&self, accounts: impl Iterator<Item = (Hash, &'p str)>) -> Result<Headers, Fault> {
+        let (keys, ids) = in_key_order(accounts.map(|(key, id)| (key.0, id)));
+        let headers = keys.iter().zip(ids).zip(self.load(Range::Headers, &keys)?);
+        Ok(Headers(headers.map(|((key, id), slot)| (Hash(*key), id.to_owned(), slot)).collect()))
+    }
+
     /// Reads and converts the items under sorted `keys`, on all cores.
     fn load(&self, range: Range, keys: &[impl AsRef<[u8]> + Sync]) -> Result<Vec<Slot>, Fault> {
         let items = keys.par_iter().zip(self.tree.get_many(range, keys)?).with_min_len(PARALLEL_ITEMS);
@@ -160,9 +170,13 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    /// Reads and converts `places` on all cores.
-    pub fn prefetch<'p>(&mut self, places: impl Iterator<Item = &'p Place> + Clone) -> Result<(), Fault> {
-        self.load_headers(places.clone().map(|place| place.account.as_str()))?;
+    /// Takes the `headers` that `places` still lack, and reads and converts their entries on all cores.
+    pub fn prefetch<'p>(
+        &mut self,
+        headers: Headers,
+        places: impl Iterator<Item = &'p Place>,
+    ) -> Result<(), Fault> {
+        self.add(headers)?;
         self.load_entries(places.filter_map(|place| Some((place.account.as_str(), place.entry.as_deref()?))))
     }
 
@@ -254,15 +268,19 @@ impl<'a> Ledger<'a> {
                 ));
             }
         }
-        headers.sort_unstable();
-        entries.sort_unstable();
-        let tree = self.stored.tree.apply(Range::Headers, headers)?.apply(Range::Entries, entries)?;
-        Ok(Written { tree, old })
+        let stored = self.stored.tree;
+        let apply = || {
+            headers.par_sort_unstable();
+            entries.par_sort_unstable();
+            stored.apply(Range::Headers, headers)?.apply(Range::Entries, entries)
+        };
+        let (tree, ()) = rayon::join(apply, || drop(self));
+        Ok(Written { tree: tree?, old })
     }
 
     fn touch_header(&mut self, id: &str) -> Result<usize, Fault> {
         let Some(account) = self.accounts.get(id) else {
-            self.load_headers([id].into_iter())?;
+            self.add(self.stored.headers([(item::account_key(id), id)].into_iter())?)?;
             return self.touch_header(id);
         };
         Ok(self.charge(account.header))
@@ -286,16 +304,14 @@ impl<'a> Ledger<'a> {
         index
     }
 
-    fn load_headers<'p>(&mut self, ids: impl Iterator<Item = &'p str>) -> Result<(), Fault> {
-        let missing = ids.filter(|id| !self.accounts.contains_key(*id));
-        let (keys, ids) = in_key_order(missing.map(|id| (item::account_key(id).0, id)));
-        for ((key, id), mut slot) in keys.iter().zip(ids).zip(self.stored.load(Range::Headers, &keys)?) {
-            let mut account = Account {
-                key: Hash(*key),
-                generation: slot.generation,
-                header: self.slots.len(),
-                ..Account::default()
-            };
+    fn add(&mut self, Headers(headers): Headers) -> Result<(), Fault> {
+        for (key, id, mut slot) in headers {
+            // A call may have loaded, and written, an account that it did not name.
+            if self.accounts.contains_key(&id) {
+                continue;
+            }
+            let mut account =
+                Account { key, generation: slot.generation, header: self.slots.len(), ..Account::default() };
             let restructured = slot.account.take();
             self.slots.push(slot);
             match restructured.map(|boxed| *boxed) {
@@ -303,7 +319,7 @@ impl<'a> Ledger<'a> {
                 Some(Err(obstacle)) => account.obstacle = Some(obstacle),
                 None => {}
             }
-            self.accounts.insert(id.to_owned(), account);
+            self.accounts.insert(id, account);
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use crate::{
     ApplyError, Ballots, Conversion, Fault, State,
-    calls::{BATCH, Calls},
+    calls::{BATCH, Calls, Preparer},
     ledger::Stored,
 };
 use stepwise_state::Tree;
@@ -53,8 +53,9 @@ impl Replay {
         }
         let tree = self.tree.tidy().map_err(Fault::from)?;
         let (layout, conversion) = (runtime.manifest().layout, self.conversion.as_ref());
-        let mut calls =
-            Calls::new(runtime, Stored { tree: &tree, layout, conversion, step_weight: 0 }, u64::MAX)?;
+        let stored = Stored { tree: &tree, layout, conversion, step_weight: 0 };
+        let (mut calls, mut preparer) =
+            (Calls::new(runtime, stored, u64::MAX)?, Preparer::new(runtime, stored));
 
         for message in &block.body.governance {
             if let Message::Approval(approval) = message
@@ -69,7 +70,7 @@ impl Replay {
         let mut receipts = Vec::with_capacity(block.body.transactions.len());
         for batch in block.body.transactions.chunks(BATCH) {
             let texts: Vec<_> = batch.iter().map(|transaction| transaction.call.as_str()).collect();
-            for (transaction, call) in batch.iter().zip(calls.prepare(&texts)?) {
+            for (transaction, call) in batch.iter().zip(calls.load(preparer.prepare(&texts)?)?) {
                 let ran = calls.run(Signer::Member(transaction.signer), &call)?;
                 let (id, expires) = (transaction.id(&self.chain_id), transaction.expires);
                 receipts.push(Receipt { id, expires, outcome: ran.map_err(|deferred| differs(&deferred))? });

@@ -2,7 +2,7 @@
 
 use crate::{
     Ballots, Conversion, Draft, Fault, MessageError, Migration, Parked, QueryError, Rejection, Runtimes,
-    System,
+    System, all_signed,
     calls::{for_each_call, halted},
     error::clipped,
     fold::Obstacle,
@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use std::sync::Arc;
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
-    Body, Genesis, Hash, Header, Height, Params, Progress, PublicKey, Receipt, Transaction, all_signed,
+    Body, Genesis, Hash, Header, Height, Params, Progress, PublicKey, Receipt, Transaction,
     governance::{Decision, Message},
     limits::{EXPIRY_WINDOW, MAX_CALL_BYTES},
     receipts_hash,

@@ -21,7 +21,7 @@ pub use bytes::{Hash, HexError, Nonce, PublicKey, Signature};
 pub use genesis::{Genesis, GenesisError, Params, Validator};
 pub use keys::SecretKey;
 pub use progress::{Phase, Progress};
-pub use transaction::{Transaction, all_signed};
+pub use transaction::Transaction;
 
 /// A block's position in the chain. Genesis is 0.
 pub type Height = u64;

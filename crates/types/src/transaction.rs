@@ -2,16 +2,10 @@
 
 use crate::{Hash, Height, Nonce, PublicKey, SecretKey, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_zebra::{VerificationKeyBytes, batch};
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use std::ops::RangeInclusive;
 use utoipa::ToSchema;
 
 const DOMAIN: &[u8] = b"stepwise-tx-v1";
-
-/// The signatures checked together: each core gets an equal share, within these bounds.
-const BATCH: RangeInclusive<usize> = 128..=4096;
 
 /// A signed call. Its JSON form is the body of `POST /v1/transactions`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -58,23 +52,4 @@ impl Transaction {
     pub fn encoded_size(&self) -> usize {
         32 + 8 + 16 + 4 + self.call.len() + 64
     }
-}
-
-/// Whether every signature holds, checked in parallel batches.
-pub fn all_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
-    // A batch pays once for each distinct key, so one signer's transactions go together.
-    let mut by_signer = Vec::from_iter(transactions);
-    by_signer.sort_unstable_by_key(|transaction| {
-        transaction.signer.0.first_chunk().map(|start| u64::from_be_bytes(*start))
-    });
-    let share = transactions.len().div_ceil(2 * rayon::current_num_threads());
-    by_signer.par_chunks(share.clamp(*BATCH.start(), *BATCH.end())).all(|chunk| {
-        let mut verifier = batch::Verifier::new();
-        for transaction in chunk {
-            let key = VerificationKeyBytes::from(transaction.signer.0);
-            verifier.queue((key, transaction.signature.0.into(), &transaction.signed_bytes(chain_id)));
-        }
-        // The randomness only blinds the batch; it cannot change the verdict.
-        verifier.verify(rand::rng()).is_ok()
-    })
 }

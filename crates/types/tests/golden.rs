@@ -102,14 +102,6 @@ fn the_stated_size_of_a_transaction_is_its_encoded_size() {
 }
 
 #[test]
-fn a_batch_fails_for_one_bad_signature() {
-    let mut transactions = vec![transaction(1); 1500];
-    assert!(all_signed(&hash(1), &transactions) && !all_signed(&hash(2), &transactions));
-    transactions[1499].signature = transaction(2).signature;
-    assert!(!all_signed(&hash(1), &transactions));
-}
-
-#[test]
 fn keys_that_anyone_or_nobody_can_sign_for_are_unsound() {
     let starting = |byte| PublicKey(std::array::from_fn(|index| if index == 0 { byte } else { 0 }));
     let (order_four, identity, not_a_point) = (starting(0), starting(1), starting(2));

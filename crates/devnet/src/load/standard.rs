@@ -1,7 +1,7 @@
 //! Standard traffic on a schedule, for whichever keys are at hand, with some calls meant to fail.
 
 use super::{Action, Step};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
@@ -33,19 +33,24 @@ impl Standard {
     /// keys are at hand. With none, there are only reads.
     pub fn new(state: &State, signers: Vec<PublicKey>, rate: u64, seed: u64) -> Result<Self> {
         ensure!(rate > 0, "the rate must be above zero");
-        let held: HashSet<&PublicKey> = signers.iter().collect();
-        let everyone = traffic::sample(state, SAMPLE_ACCOUNTS, &|_| true)?;
-        ensure!(!everyone.is_empty(), "the ledger has no accounts; play a script that opens some");
-        let owns_all = everyone.iter().all(|account| held.contains(&account.owner));
+        let held: HashSet<PublicKey> = signers.iter().copied().collect();
+        let everyone = Traffic::over(state, seed, SAMPLE_ACCOUNTS, Box::new(|_| true))?
+            .context("the ledger has no accounts; play a script that opens some")?;
+        let owns_all = everyone.sampled().iter().all(|account| held.contains(&account.owner));
         let owned = match owns_all || held.is_empty() {
-            true => Vec::new(),
-            false => traffic::sample(state, SAMPLE_ACCOUNTS, &|owner| held.contains(owner))?,
+            true => None,
+            false => {
+                Traffic::over(state, seed, SAMPLE_ACCOUNTS, Box::new(move |owner| held.contains(owner)))?
+            }
         };
-        let owns_accounts = owns_all || !owned.is_empty();
-        let (own, others) = if owned.is_empty() { (everyone, None) } else { (owned, Some(everyone)) };
+        let owns_accounts = owns_all || owned.is_some();
+        let (own, others) = match owned {
+            Some(owned) => (owned, Some(everyone)),
+            None => (everyone, None),
+        };
         Ok(Self {
-            own: Traffic::new(seed, own),
-            others: others.map(|accounts| Traffic::new(seed, accounts)),
+            own,
+            others,
             signers,
             owns_accounts,
             rate,
@@ -61,9 +66,9 @@ impl Standard {
         &self.others.as_ref().unwrap_or(&self.own).accounts()[0].id
     }
 
-    /// The accounts that our keys own, the busiest first.
+    /// The busiest accounts that our keys own, in order.
     pub fn owned(&self) -> &[Account] {
-        if self.owns_accounts { self.own.accounts() } else { &[] }
+        if self.owns_accounts { self.own.sampled() } else { &[] }
     }
 
     /// How the keys at hand limit the traffic, if they do.
@@ -73,8 +78,11 @@ impl Standard {
         } else if !self.owns_accounts {
             Some("The keys own no account, so transfers and holds of the original currency all fail, as they must.".into())
         } else {
-            let count = self.own.accounts().len();
-            self.others.is_some().then(|| format!("The keys own only some accounts; {count} of them send."))
+            let count = self.own.sampled().len();
+            let more = if count == SAMPLE_ACCOUNTS { " or more" } else { "" };
+            self.others
+                .is_some()
+                .then(|| format!("The keys own only some accounts; {count}{more} of them send."))
         }
     }
 

@@ -1,9 +1,11 @@
 //! What a follower accepts, and that a transaction runs at most once.
 
 use crate::chain::*;
+use serde_json::json;
+use std::time::Duration;
 use stepwise_engine::{ApplyError, Rejection};
 use stepwise_types::{
-    Block, Hash, Nonce, Outcome, SecretKey, Transaction,
+    Block, Hash, Nonce, Outcome, Params, Phase, SecretKey, Transaction,
     governance::{Action, Ceiling},
     limits::{EXPIRY_WINDOW, MAX_CALL_BYTES},
 };
@@ -134,4 +136,26 @@ fn transactions_go_before_the_sweep_and_both_stay_within_the_weight() {
     assert_eq!(busy.body.transactions, flood[..busy.body.transactions.len()]);
     assert!(refusal(&chain, &holding(&chain, flood)).contains("does not fit"));
     chain.finalize(busy);
+}
+
+#[test]
+fn calls_see_earlier_writes_though_their_items_were_read_ahead() {
+    let mut chain = Chain::with_params(&accounts(9000, 0), Params::for_devnet(Duration::from_secs(6), 1));
+    chain.prepare("marrow-v2");
+    // Only what the call before brought lets each call succeed, through three batches.
+    let pay = |from: u64, to: u64| json!({"transfer": {"from": format!("a{from}"), "to": format!("a{to}"), "currency": "USD", "amount": "5"}});
+    let issue = json!({"issue": {"to": "a0", "currency": "USD", "amount": "5"}});
+    let calls =
+        [issue].into_iter().chain((0..9000).map(|from| pay(from, (from + 1) % 9000))).chain([pay(0, 1)]);
+    let transactions: Vec<_> = calls.map(|call| chain.sign(&call)).collect();
+    // The operators' call writes the currency before any batch names it.
+    let add = json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": member().public()}});
+    let messages = approvals(&chain.motion(Action::Call(add.to_string())), 0..3);
+
+    let late = chain.state.draft().unwrap().propose(0, 0, messages.clone(), transactions.clone(), &|| false);
+    assert_eq!(late.unwrap().block.body.transactions, transactions[..4096]);
+    let outcomes = chain.finalize(chain.propose(0, messages, transactions).block);
+    assert_eq!(outcomes, vec![Outcome::Succeeded; 9002]);
+    assert_eq!(chain.sweep(), Phase::Finished);
+    assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
 }

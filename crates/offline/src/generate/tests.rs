@@ -3,6 +3,7 @@ use crate::{
     fixture::open,
     traffic::{Call, Traffic, sample},
 };
+use std::collections::{BTreeMap, BTreeSet};
 use stepwise_state::Range;
 
 fn generated(profile: Profile, accounts: u64, seed: u64) -> (tempfile::TempDir, Founded) {
@@ -49,6 +50,29 @@ fn an_hour_of_standard_traffic_overdraws_nobody_and_favours_the_giant() {
         }
     }
     assert_eq!(sent.iter().max(), sent.first());
+}
+
+#[test]
+fn accounts_outside_the_sample_get_the_same_traffic_as_inside() {
+    let (out, _) = generated(Profile::Standin, 5000, 1);
+    let state = open(out.path());
+    let all = sample(&state, 5000, &|_| true).unwrap();
+    let ranks: BTreeMap<_, _> = all.iter().map(|account| &account.id).zip(1u32..).collect();
+    // The senders of 40,000 calls: how many there are, and their transfers by the digits of their rank.
+    let senders = |sampled| {
+        let mut traffic = Traffic::over(&state, 1, sampled, Box::new(|_| true)).unwrap().unwrap();
+        let (mut distinct, mut by_digits) = (BTreeSet::new(), [0u32; 4]);
+        for _ in 0..40_000 {
+            if let Call::Transfer { from, .. } = traffic.next_call() {
+                let rank = ranks[&traffic.accounts()[from].id];
+                distinct.insert(rank);
+                by_digits[rank.ilog10() as usize] += 1;
+            }
+        }
+        [distinct.len() as u32].into_iter().chain(by_digits).collect::<Vec<_>>()
+    };
+    let (whole, part) = (senders(usize::MAX), senders(400));
+    assert!(whole.iter().zip(&part).all(|(a, b)| a.abs_diff(*b) < a / 10), "{whole:?}, {part:?}");
 }
 
 #[test]

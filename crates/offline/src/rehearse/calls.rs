@@ -10,10 +10,8 @@ use crate::{
 };
 use rayon::prelude::*;
 use std::collections::BTreeMap;
-use stepwise_engine::State;
-use stepwise_types::{
-    Hash, Height, Nonce, SecretKey, Signature, Transaction, all_signed, limits::EXPIRY_WINDOW,
-};
+use stepwise_engine::{State, all_signed};
+use stepwise_types::{Hash, Height, Nonce, SecretKey, Signature, Transaction, limits::EXPIRY_WINDOW};
 
 /// Recorded blocks for as long as there are any, then standard traffic.
 pub struct Calls {
@@ -35,11 +33,11 @@ impl Calls {
         seed: u64,
         block_time_ms: u64,
     ) -> Result<Self, Error> {
-        let accounts =
-            if rate > 0 { traffic::sample(state, SAMPLE_ACCOUNTS, &|_| true)? } else { Vec::new() };
+        let synthetic =
+            if rate > 0 { Traffic::over(state, seed, SAMPLE_ACCOUNTS, Box::new(|_| true))? } else { None };
         Ok(Self {
             recorded,
-            synthetic: (!accounts.is_empty()).then(|| Traffic::new(seed, accounts)),
+            synthetic,
             per_block: traffic::calls_per_second(rate * block_time_ms),
             owed: 0,
             sent: 0,

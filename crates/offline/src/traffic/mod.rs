@@ -1,17 +1,21 @@
-//! Standard traffic: who sends what, from a seed and a list of accounts.
+//! Standard traffic: who sends what, from a seed and a state.
 //!
 //! The stream does not depend on any answer, so the same seed gives a rehearsal and a live run the
 //! same calls.
 
 mod sample;
+mod tail;
 
 pub use sample::sample;
 
+use crate::Error;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use std::collections::VecDeque;
+use stepwise_engine::State;
 use stepwise_types::PublicKey;
+use tail::Tail;
 
 /// Standard traffic has one hold operation for this many transfers.
 pub const TRANSFERS_PER_HOLD_OPERATION: u64 = 10;
@@ -19,8 +23,11 @@ pub const TRANSFERS_PER_HOLD_OPERATION: u64 = 10;
 /// Standard traffic has one read for this many transfers.
 pub const TRANSFERS_PER_READ: u64 = 3;
 
-/// The accounts that standard traffic uses, unless the ledger has fewer.
+/// The busiest accounts, which standard traffic keeps in memory. Hold operations use only these.
 pub const SAMPLE_ACCOUNTS: usize = 1_000_000;
+
+/// Says whether an owner's accounts take part.
+pub type Usable = dyn Fn(&PublicKey) -> bool + Send + Sync;
 
 /// A placed hold is released once this many later ones are open. At the standard rate that takes
 /// half a minute, so the release rarely overtakes it.
@@ -110,7 +117,10 @@ impl Read {
 /// An endless stream of calls and reads. Reads have their own randomness, so taking more or fewer of
 /// them does not change the calls.
 pub struct Traffic {
+    /// The sample and then, with a tail, one place for each [`Role`].
     accounts: Vec<Account>,
+    sampled: usize,
+    tail: Option<Tail>,
     calls: ChaCha8Rng,
     reads: ChaCha8Rng,
     call_count: u64,
@@ -119,7 +129,33 @@ pub struct Traffic {
     placed: VecDeque<(usize, u64)>,
 }
 
+/// What an account is drawn for.
+#[derive(Clone, Copy)]
+enum Role {
+    Sender,
+    Receiver,
+    Read,
+}
+
 impl Traffic {
+    /// Traffic among all the `usable` accounts of `state`, if there are any. It keeps the `sampled` busiest
+    /// in memory, and holds on to the state if there are more.
+    pub fn over(
+        state: &State,
+        seed: u64,
+        sampled: usize,
+        usable: Box<Usable>,
+    ) -> Result<Option<Self>, Error> {
+        let accounts = sample(state, sampled, &usable)?;
+        let Some(last) = accounts.last().cloned() else { return Ok(None) };
+        let mut traffic = Self::new(seed, accounts);
+        if traffic.sampled == sampled {
+            traffic.tail = Some(Tail::below(&last, state, usable)?);
+            traffic.accounts.extend(vec![last; Role::Read as usize + 1]);
+        }
+        Ok(Some(traffic))
+    }
+
     /// Traffic among `accounts`, the busiest first.
     ///
     /// # Panics
@@ -133,7 +169,9 @@ impl Traffic {
         };
         let released = vec![0; accounts.len()];
         Self {
+            sampled: accounts.len(),
             accounts,
+            tail: None,
             calls: stream(0),
             reads: stream(1),
             call_count: 0,
@@ -142,9 +180,14 @@ impl Traffic {
         }
     }
 
-    /// The accounts that calls and reads index.
+    /// The accounts that the latest call and the latest read index.
     pub fn accounts(&self) -> &[Account] {
         &self.accounts
+    }
+
+    /// The busiest accounts, in order. They are the start of [`Self::accounts`] that never changes.
+    pub fn sampled(&self) -> &[Account] {
+        &self.accounts[..self.sampled]
     }
 
     /// The next call: ten transfers, then one hold operation. For `rate` transfers a second, take
@@ -160,7 +203,7 @@ impl Traffic {
 
     /// The next read. One in five asks for a hold, which may have been released.
     pub fn next_read(&mut self) -> Read {
-        let account = zipf(&mut self.reads, self.accounts.len());
+        let account = self.draw(Role::Read);
         let holds = &self.accounts[account].holds;
         let pick: usize = self.reads.random_range(0..usize::MAX);
         match self.reads.random_range(0..10) {
@@ -173,12 +216,26 @@ impl Traffic {
         }
     }
 
+    fn draw(&mut self, role: Role) -> usize {
+        let random = if matches!(role, Role::Read) { &mut self.reads } else { &mut self.calls };
+        let Some(tail) = &self.tail else { return zipf(random, self.sampled) };
+        loop {
+            let rank = zipf(random, tail.ranks(self.sampled));
+            if rank < self.sampled {
+                return rank;
+            }
+            if let Some(account) = tail.draw(random).expect("choosing the sample has read every header") {
+                self.accounts[self.sampled + role as usize] = account;
+                return self.sampled + role as usize;
+            }
+        }
+    }
+
     fn transfer(&mut self) -> Call {
-        let count = self.accounts.len();
         // Drawing only the receiver again would have busy accounts send more than they receive.
         let (from, to) = loop {
-            let (from, to) = (zipf(&mut self.calls, count), zipf(&mut self.calls, count));
-            if from != to || count == 1 {
+            let (from, to) = (self.draw(Role::Sender), self.draw(Role::Receiver));
+            if self.accounts[from].id != self.accounts[to].id || self.sampled == 1 {
                 break (from, to);
             }
         };
@@ -188,7 +245,7 @@ impl Traffic {
     }
 
     fn hold_operation(&mut self) -> Call {
-        let account = zipf(&mut self.calls, self.accounts.len());
+        let account = zipf(&mut self.calls, self.sampled);
         if self.placed.len() >= OPEN_HOLDS
             && let Some((account, hold)) = self.placed.pop_front()
         {

@@ -97,7 +97,7 @@ fn most_entries(tree: &Tree) -> Result<Option<Vec<u8>>, Error> {
     Ok(best.1)
 }
 
-fn parse_account(row: &str) -> Option<Account> {
+pub fn parse_account(row: &str) -> Option<Account> {
     let AccountRow { account, owner, balance } = serde_json::from_str(row).ok()?;
     Some(Account { id: account, owner, balance: balance.parse().ok()?, holds: Vec::new() })
 }

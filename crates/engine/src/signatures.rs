@@ -1,0 +1,139 @@
+//! Checks many transactions' signatures at once.
+//!
+//! Single checks and batches come from two libraries. Both follow ZIP-215, which leaves no signature
+//! open to interpretation, so they agree. `journal/execution-speed.md` has the reasons.
+
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
+use commonware_parallel::Sequential;
+use rayon::prelude::*;
+use std::ops::RangeInclusive;
+use stepwise_types::{Hash, Transaction};
+
+/// The signatures checked together: each core gets an equal share, within these bounds.
+const BATCH: RangeInclusive<usize> = 256..=4096;
+
+/// Fewer signatures than this are checked faster one by one.
+const SMALLEST_BATCH: usize = 4;
+
+/// Whether every signature holds, checked in parallel batches.
+pub fn all_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
+    if transactions.len() < SMALLEST_BATCH {
+        return transactions.iter().all(|transaction| transaction.is_signed(chain_id));
+    }
+    // A batch pays once for each distinct key, so one signer's transactions go together.
+    let mut by_signer = Vec::from_iter(transactions);
+    by_signer.sort_by_cached_key(|transaction| {
+        transaction.signer.0.first_chunk().map(|start| u64::from_be_bytes(*start))
+    });
+    let share = transactions.len().div_ceil(2 * rayon::current_num_threads());
+    by_signer.par_chunks(share.clamp(*BATCH.start(), *BATCH.end())).all(|batch| is_signed(chain_id, batch))
+}
+
+fn is_signed(chain_id: &Hash, batch: &[&Transaction]) -> bool {
+    let signed = Vec::from_iter(batch.iter().map(|transaction| transaction.signed_bytes(chain_id)));
+    let mut entries = Vec::with_capacity(batch.len());
+    for (transaction, bytes) in batch.iter().zip(&signed) {
+        match framed(bytes) {
+            Some(parts) => {
+                let key = VerifyingKey::decode(transaction.signer.0.to_vec());
+                let signature = Signature::decode(transaction.signature.0.to_vec());
+                let (Ok(key), Ok(signature)) = (key, signature) else { return false };
+                entries.push((key, signature, parts));
+            }
+            None if transaction.is_signed(chain_id) => {}
+            None => return false,
+        }
+    }
+    // The randomness only blinds the batch; it cannot change the verdict.
+    entries.is_empty()
+        || VerifyingKey::verify_batch(
+            &mut rand::rng(),
+            &entries,
+            |_, (public_key, signature, (namespace, message))| BatchEntry {
+                namespace,
+                message,
+                public_key,
+                signature,
+            },
+            &Sequential,
+        )
+}
+
+/// The library checks a signature over a length byte, a namespace of that length, and a message. Signed
+/// bytes start with an `s`, which is 115, so they have that form unless the call is under 14 bytes.
+fn framed(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (&length, rest) = bytes.split_first().filter(|(length, _)| length.is_ascii())?;
+    rest.split_at_checked(length.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_types::{Nonce, PublicKey, SecretKey};
+
+    const CHAIN: Hash = Hash([1; 32]);
+
+    /// Calls of 0 to 299 bytes, by 7 signers.
+    fn transactions(count: usize) -> Vec<Transaction> {
+        let sign = |index: usize| {
+            let key = SecretKey::from_seed([(index % 7) as u8; 32]);
+            Transaction::sign(&CHAIN, &key, index as u64, Nonce::default(), "x".repeat(index % 300))
+        };
+        (0..count).map(sign).collect()
+    }
+
+    #[test]
+    fn one_changed_transaction_fails_a_batch_of_any_size() {
+        let changes: [fn(&mut Transaction); 5] = [
+            |it| it.signature.0[3] ^= 1,
+            |it| it.signature.0[40] ^= 1,
+            |it| it.signer = SecretKey::from_seed([9; 32]).public(),
+            |it| it.nonce.0[15] ^= 1,
+            |it| it.call.push('x'),
+        ];
+        for count in [1, 3, 4, 14, 15, 16, 1500] {
+            let good = transactions(count);
+            assert!(all_signed(&CHAIN, &good) && !all_signed(&Hash([2; 32]), &good));
+            for (index, change) in
+                [0, count / 2, count - 1].into_iter().flat_map(|at| changes.map(|it| (at, it)))
+            {
+                let mut bad = good.clone();
+                change(&mut bad[index]);
+                assert!(!all_signed(&CHAIN, &bad), "{index} of {count}");
+            }
+        }
+    }
+
+    /// Ed25519 libraries differ on points of small order, on unreduced coordinates and on unreduced scalars.
+    #[test]
+    fn a_batch_agrees_with_single_checks_on_odd_points_and_scalars() {
+        let bytes = |text: &str| text.parse::<Hash>().unwrap().0;
+        let small = |low: u8| std::array::from_fn(|index| if index == 0 { low } else { 0 });
+        let large = |low: u8| std::array::from_fn(|index| [low, 0xff, 0x7f][index.div_ceil(30)]);
+        let mut points: Vec<[u8; 32]> = [0, 1, 2, 3].map(small).into();
+        points.extend([0xec, 0xed, 0xee, 0xf0].map(large));
+        points.push(bytes("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"));
+        points.push(bytes("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a"));
+        for mut point in points.clone() {
+            point[31] |= 0x80;
+            points.push(point);
+        }
+        let order = bytes("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010");
+
+        let (mut batch, mut accepted) = (transactions(24).split_off(20), 0);
+        for key in &points {
+            for (point, scalar) in points.iter().flat_map(|it| [small(0), small(1), order].map(|by| (it, by)))
+            {
+                batch[0].signer = PublicKey(*key);
+                batch[0].signature.0 = [*point, scalar].concat().try_into().unwrap();
+                let holds = batch[0].is_signed(&CHAIN);
+                assert_eq!(all_signed(&CHAIN, &batch), holds, "{:?}", batch[0]);
+                accepted += usize::from(holds);
+            }
+        }
+        // ZIP-215 accepts a zero scalar with any two of the 14 encodings of small-order points.
+        assert_eq!(accepted, 14 * 14);
+    }
+}
