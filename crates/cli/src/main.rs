@@ -7,6 +7,7 @@ mod node;
 mod node_urls;
 mod offline;
 mod output;
+mod runtime;
 mod snapshot;
 
 use clap::{CommandFactory, Parser};
@@ -40,6 +41,9 @@ enum Command {
     Offline(offline::Command),
     #[command(flatten)]
     Snapshot(snapshot::Command),
+    /// Write, build and check the next version of the ledger's logic
+    #[command(subcommand)]
+    Runtime(runtime::Command),
     /// Print a script that completes commands in a shell
     Completions {
         /// The shell
@@ -59,6 +63,7 @@ fn main() -> ExitCode {
         Command::Node(command) => node::run(command, output),
         Command::Client(command) => client::run(command, output),
         Command::Offline(command) => offline::run(command, output),
+        Command::Runtime(command) => runtime::run(command, output),
         Command::Snapshot(command) => snapshot::run(command, output),
         Command::Completions { shell } => print_completions(shell),
     };

@@ -15,12 +15,13 @@ use stepwise_types::{
     Genesis, Hash, Params,
     governance::{Ceiling, Upgrade},
 };
+use stepwise_vm::Instance;
 
 /// The sample takes this many items of each range at each of 256 points in the key space.
 const SAMPLE_RUN: usize = 8;
 
 impl State {
-    /// Compiles the pending code and converts a sample of real items with it. Gives the reason why
+    /// Compiles the pending code and converts or reads a sample of real items with it. Gives the reason why
     /// this validator is not ready, if there is one.
     pub fn trial(&self) -> Result<Option<String>, Fault> {
         let Some(pending) = self.system.pending.as_ref().filter(|pending| pending.code_stored) else {
@@ -31,26 +32,54 @@ impl State {
         }
         let mut system = (*self.system).clone();
         system.enact(pending.upgrade.height, 1);
-        // Only a new migration is sampled: no item that converts today can fail for a repair's sake.
+        // A repair's conversion is not sampled: no item that converts today can fail for its sake.
         match system.open_migration() {
-            Some(migration) if migration.to != self.system.layout && !pending.upgrade.skip_trial => {
-                self.sample(&self.conversion_of(migration)?)
+            _ if pending.upgrade.skip_trial => Ok(None),
+            Some(migration) if migration.to != self.system.layout => {
+                self.sample_conversion(&self.conversion_of(migration)?)
             }
-            _ => Ok(None),
+            _ => self.sample_reading(&pending.upgrade.code_hash),
         }
     }
 
-    fn sample(&self, conversion: &Conversion) -> Result<Option<String>, Fault> {
+    /// Code that keeps the layout's number must read the same money in the items that have it.
+    fn sample_reading(&self, code: &Hash) -> Result<Option<String>, Fault> {
+        let layout = self.system.layout;
+        let (mut old, mut new) = (self.runtime()?.instance()?, self.compiled(code)?.instance()?);
+        self.sample(|item| {
+            let read = |instance: &mut Instance| {
+                let mut holdings = Vec::new();
+                let call = instance.holdings(layout, item.entry, item.is_settings(), item.body, &mut holdings)?;
+                Ok::<_, Fault>(call.result.ok().map(|()| holdings))
+            };
+            let differs = item.layout == layout && {
+                let before = read(&mut old)?;
+                before.is_some() && before != read(&mut new)?
+            };
+            Ok(differs.then(|| {
+                format!("the code keeps layout {layout} but misreads its records, so it needs a higher layout and a conversion")
+            }))
+        })
+    }
+
+    fn sample_conversion(&self, conversion: &Conversion) -> Result<Option<String>, Fault> {
         let mut converter = conversion.converter()?;
         let mut accounts = Accounts::new(&self.tree, self.params().step_weight);
-        let mut failure = |item: &Item<'_>| match (conversion.folds(), item.entry) {
-            (false, _) => Ok::<_, Fault>(converter.convert(item, &mut Vec::new())?.failure),
+        self.sample(|item| match (conversion.folds(), item.entry) {
+            (false, _) => Ok(converter.convert(item, &mut Vec::new())?.failure),
             (true, Some(_)) => Ok(None),
             (true, None) => match accounts.convert(&mut converter, item)?.result {
                 Err(Unfolded::Failed(reason)) => Ok(Some(reason)),
                 Ok(_) | Err(Unfolded::Large) => Ok(None),
             },
-        };
+        })
+    }
+
+    /// The first failure among some items from all over the ledger.
+    fn sample(
+        &self,
+        mut failure: impl FnMut(&Item<'_>) -> Result<Option<String>, Fault>,
+    ) -> Result<Option<String>, Fault> {
         for range in [Range::Headers, Range::Entries] {
             for start in 0..=u8::MAX {
                 for stored in self.tree.items(range, &[start]).take(SAMPLE_RUN) {
@@ -79,7 +108,7 @@ impl State {
             Err(refusal) => return Ok(Err(refusal.to_string())),
         };
         let (height, layout) = (self.height() + 1, manifest.layout);
-        let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: true };
+        let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: false };
         let mut system = records::system(&self.tree)?;
         let fits = fits(&system, self.conversion()?.as_ref(), &manifest, &upgrade);
         if let Err(reason) = system.allows_layout(layout).and(fits) {

@@ -11,7 +11,8 @@ const MAX_TRANSFERS: usize = 16;
 #[derive(Deserialize)]
 #[serde(bound = "")]
 pub struct Batch<B: Book> {
-    transfers: Vec<Transfer<B>>,
+    /// 1 to 16 of them.
+    pub transfers: Vec<Transfer<B>>,
 }
 
 impl<B: Book> Batch<B> {

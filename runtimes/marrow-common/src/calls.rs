@@ -30,11 +30,15 @@ impl Open {
 #[derive(Deserialize)]
 #[serde(bound = "")]
 pub struct Transfer<B: Book> {
-    from: AccountId,
-    to: AccountId,
-    amount: Integer,
+    /// The account that pays.
+    pub from: AccountId,
+    /// The account that receives.
+    pub to: AccountId,
+    /// A count of the currency's smallest unit.
+    pub amount: Integer,
+    /// The original currency, unless the call names another.
     #[serde(default)]
-    currency: B::Currency,
+    pub currency: B::Currency,
 }
 
 impl<B: Book> Transfer<B> {
@@ -67,13 +71,18 @@ impl<B: Book> Transfer<B> {
 #[derive(Deserialize)]
 #[serde(bound = "")]
 pub struct PlaceHold<B: Book> {
-    account: AccountId,
-    hold: HoldId,
-    amount: Integer,
+    /// The account of the hold.
+    pub account: AccountId,
+    /// The hold's id.
+    pub hold: HoldId,
+    /// A count of the currency's smallest unit.
+    pub amount: Integer,
+    /// The owner's note.
     #[serde(default)]
-    memo: Memo,
+    pub memo: Memo,
+    /// The original currency, unless the call names another.
     #[serde(default)]
-    currency: B::Currency,
+    pub currency: B::Currency,
 }
 
 impl<B: Book> PlaceHold<B> {
@@ -101,10 +110,13 @@ impl<B: Book> PlaceHold<B> {
 #[derive(Deserialize)]
 #[serde(bound = "")]
 pub struct ReleaseHold<B: Book> {
-    account: AccountId,
-    hold: HoldId,
+    /// The account of the hold.
+    pub account: AccountId,
+    /// The hold's id.
+    pub hold: HoldId,
+    /// The original currency, unless the call names another.
     #[serde(default)]
-    currency: B::Currency,
+    pub currency: B::Currency,
 }
 
 impl<B: Book> ReleaseHold<B> {
@@ -135,7 +147,8 @@ fn prepare_money<B: Book>(currency: B::Currency, amount: Integer, places: &mut P
     if currency == B::Currency::default() { check_cents(amount) } else { Ok(()) }
 }
 
-fn owned_account<B: Book>(ledger: &Ledger<B>, id: &str, signer: Signer) -> Result<B::Header> {
+/// An account's header, if the signer owns it.
+pub fn owned_account<B: Book>(ledger: &Ledger<B>, id: &str, signer: Signer) -> Result<B::Header> {
     let account = ledger.header(id)?.ok_or("the account does not exist")?;
     require(signer == Signer::Member(B::owner(&account)), "the signer does not own the account")?;
     Ok(account)

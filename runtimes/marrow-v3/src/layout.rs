@@ -4,12 +4,13 @@
 //! currency also has a marker: an entry under the empty currency and the id, without money or memo.
 //! Finding a hold then takes at most three reads, however many currencies there are.
 
-use alloc::vec::Vec;
+use alloc::{string::String, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
-use marrow_common::{Book, HoldId, Purse};
-use marrow_v2::{Code, Currency, Hold, LayoutV2};
-use serde::Serialize;
-use stepwise_sdk::{Holdings, Integer, Layout, Ledger, Places, PublicKey, Result, Text};
+use marrow_common::{AccountId, Book, HoldId, Purse, rows::Row};
+use marrow_v2::{Code, Currency, Hold, LayoutV2, MarrowV2};
+use serde::{Deserialize, Serialize};
+use stepwise_sdk::{Holdings, Imported, Integer, Layout, Ledger, Places, PublicKey};
+use stepwise_sdk::{Record, Result, Runtime, Text, json};
 
 const ORIGINAL: &[u8] = marrow_common::ORIGINAL.as_bytes();
 const MARKERS: &[u8] = b"";
@@ -51,7 +52,7 @@ pub fn key(code: &[u8], id: &[u8]) -> Vec<u8> {
 }
 
 /// The id in a sub-key, if that is under `code`.
-pub fn id_under<'a>(code: &[u8], key: &'a [u8]) -> Option<&'a [u8]> {
+fn id_under<'a>(code: &[u8], key: &'a [u8]) -> Option<&'a [u8]> {
     key.strip_prefix(code)?.strip_prefix(&[0])
 }
 
@@ -174,5 +175,50 @@ impl Book for LayoutV3 {
     ) -> Result<()> {
         header.count(currency, change);
         ledger.set_header(account, header)
+    }
+}
+
+/// Asks how many holds an account has in each currency.
+#[derive(Deserialize)]
+pub struct HoldCountsQuery {
+    account: AccountId,
+}
+
+#[derive(Serialize)]
+struct CountRow {
+    currency: Code,
+    count: Integer,
+}
+
+impl HoldCountsQuery {
+    /// The answer, as JSON.
+    pub fn answer(self, ledger: &Ledger<LayoutV3>) -> Result<String> {
+        let row = |&(currency, count): &(Code, u64)| CountRow { currency, count: Integer(count.into()) };
+        let account = ledger.header(&self.account)?;
+        json::to_string(&account.map(|account| account.hold_counts.iter().map(row).collect::<Vec<_>>()))
+    }
+}
+
+/// Applies an imported row to its account.
+pub fn import(header: Option<Account>, row: Row) -> Result<Imported<LayoutV3>> {
+    let mut imported = row.import::<LayoutV3>(header)?;
+    // A row has only the original currency, so its hold needs no marker.
+    if let Some((id, hold)) = &mut imported.entry {
+        *id = key(hold.currency.as_bytes(), id);
+        imported.header.count(hold.currency, 1);
+    }
+    Ok(imported)
+}
+
+/// A record's row.
+pub fn export(record: Record<LayoutV3>) -> Result<String> {
+    match record {
+        Record::Header(id, account) => json::to_string(&LayoutV3::account_row(id, &account)),
+        Record::Entry(account, key, hold) => match id_under(hold.currency.as_bytes(), key) {
+            Some(id) => json::to_string(&LayoutV3::hold_row(account, HoldId::from_key(id)?, &hold)),
+            // A marker has no row.
+            None => Ok(String::new()),
+        },
+        Record::Setting(key, currency) => MarrowV2::export(Record::Setting(key, currency)),
     }
 }

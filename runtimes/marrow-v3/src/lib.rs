@@ -6,15 +6,16 @@ extern crate alloc;
 
 mod layout;
 
-pub use layout::{Account, LayoutV3};
+pub use layout::{Account, HoldCountsQuery, LayoutV3};
+pub use marrow_v2::Hold;
 
-use alloc::{string::String, vec::Vec};
+use alloc::string::String;
 use marrow_common::queries::{AccountQuery, HoldQuery, HoldsQuery};
-use marrow_common::{AccountId, Book, HoldId, rows::Row};
-use marrow_v2::{Code, Currency, CurrencyQuery, Hold, LayoutV2, MarrowV2};
+use marrow_common::rows::Row;
+use marrow_v2::{Currency, CurrencyQuery, LayoutV2};
 use marrow_v2_1::Call;
-use serde::{Deserialize, Serialize};
-use stepwise_sdk::{Entries, Fold, Imported, Integer, Ledger, Places, Record, Result, Runtime, Signer, json};
+use serde::Deserialize;
+use stepwise_sdk::{Entries, Fold, Imported, Ledger, Places, Record, Result, Runtime, Signer};
 
 #[cfg(feature = "module")]
 stepwise_sdk::export_runtime!(MarrowV3, folds);
@@ -29,26 +30,6 @@ pub enum Query {
     Holds(HoldsQuery),
     Currency(CurrencyQuery),
     HoldCounts(HoldCountsQuery),
-}
-
-/// Asks how many holds an account has in each currency.
-#[derive(Deserialize)]
-pub struct HoldCountsQuery {
-    account: AccountId,
-}
-
-#[derive(Serialize)]
-struct CountRow {
-    currency: Code,
-    count: Integer,
-}
-
-impl HoldCountsQuery {
-    fn answer(self, ledger: &Ledger<LayoutV3>) -> Result<String> {
-        let row = |&(currency, count): &(Code, u64)| CountRow { currency, count: Integer(count.into()) };
-        let account = ledger.header(&self.account)?;
-        json::to_string(&account.map(|account| account.hold_counts.iter().map(row).collect::<Vec<_>>()))
-    }
 }
 
 /// The rules of v3.
@@ -80,25 +61,11 @@ impl Runtime for MarrowV3 {
     }
 
     fn import(header: Option<Account>, row: Row) -> Result<Imported<LayoutV3>> {
-        let mut imported = row.import::<LayoutV3>(header)?;
-        // A row has only the original currency, so its hold needs no marker.
-        if let Some((key, hold)) = &mut imported.entry {
-            *key = layout::key(hold.currency.as_bytes(), key);
-            imported.header.count(hold.currency, 1);
-        }
-        Ok(imported)
+        layout::import(header, row)
     }
 
     fn export(record: Record<LayoutV3>) -> Result<String> {
-        match record {
-            Record::Header(id, account) => json::to_string(&LayoutV3::account_row(id, &account)),
-            Record::Entry(account, key, hold) => match layout::id_under(hold.currency.as_bytes(), key) {
-                Some(id) => json::to_string(&LayoutV3::hold_row(account, HoldId::from_key(id)?, &hold)),
-                // A marker has no row.
-                None => Ok(String::new()),
-            },
-            Record::Setting(key, currency) => MarrowV2::export(Record::Setting(key, currency)),
-        }
+        layout::export(record)
     }
 }
 
@@ -107,7 +74,7 @@ impl Fold for MarrowV3 {
     type Accumulator = Account;
 
     fn begin(old: marrow_v2::Account) -> Result<Account> {
-        Ok(Account { hold_counts: Vec::new(), money: old })
+        Ok(Account { hold_counts: Default::default(), money: old })
     }
 
     #[inline]

@@ -83,7 +83,8 @@ impl<R: Runtime> TestLedger<R> {
     }
 
     /// A copy of the ledger after a change of logic only.
-    pub fn switch<N: Runtime<Layout = R::Layout>>(&self) -> TestLedger<N> {
+    pub fn switch<N: Runtime>(&self) -> TestLedger<N> {
+        assert_eq!(N::Layout::VERSION, R::Layout::VERSION, "a new layout needs `upgrade` or `fold`");
         TestLedger { items: self.items.clone(), runtime: PhantomData }
     }
 

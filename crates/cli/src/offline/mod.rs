@@ -54,7 +54,7 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
 }
 
 /// Reads a module, and no more of a wrong file than it takes to refuse it.
-fn read_code(path: &Path) -> anyhow::Result<Vec<u8>> {
+pub fn read_code(path: &Path) -> anyhow::Result<Vec<u8>> {
     let mut code = Vec::new();
     let read = File::open(path).and_then(|file| file.take(MAX_CODE_BYTES as u64 + 1).read_to_end(&mut code));
     read.with_context(|| format!("cannot read {}", path.display()))?;

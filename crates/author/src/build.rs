@@ -1,0 +1,164 @@
+//! Builds a module whose bytes depend only on the source and the pinned compiler.
+
+use crate::explain;
+use anyhow::{Context, bail, ensure};
+use cargo_metadata::{Metadata, MetadataCommand, Package};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
+
+const TARGET: &str = "wasm32-unknown-unknown";
+
+/// The stack comes first in memory, so overflowing it traps. Memory is fixed at 2 MiB.
+const LINKER_FLAGS: [&str; 4] =
+    ["--stack-first", "-zstack-size=131072", "--initial-memory=2097152", "--max-memory=2097152"];
+
+/// What to build.
+#[derive(clap::Args)]
+pub struct Build {
+    /// The project's folder
+    #[arg(default_value = ".")]
+    pub dir: PathBuf,
+    /// The package, in a workspace of several runtimes
+    #[arg(long, value_name = "NAME")]
+    pub package: Option<String>,
+    /// Cargo features to enable
+    #[arg(long, value_name = "LIST")]
+    pub features: Option<String>,
+}
+
+impl Build {
+    /// Compiles the module. The inner error says, by source line, why a chain would refuse it.
+    pub fn run(&self) -> anyhow::Result<Result<Vec<u8>, String>> {
+        let manifest = self.dir.join("Cargo.toml");
+        ensure!(
+            manifest.exists(),
+            "{} does not exist; `stepwise runtime new` makes a project",
+            manifest.display()
+        );
+        let metadata = MetadataCommand::new().cargo_path("cargo").current_dir(&self.dir).exec();
+        let metadata =
+            metadata.context("cannot read the project with cargo, which comes from https://rustup.rs")?;
+        let toolchain = Toolchain::pinned(&metadata)?;
+        let flags = flags(&metadata, &toolchain)?;
+        let code = self.compile(&metadata, &toolchain, &flags, false)?;
+        let Err(reason) = explain::check(&code) else { return Ok(Ok(code)) };
+        eprintln!("A chain would refuse the module. Building it again to find the source lines.");
+        let with_lines = self.compile(&metadata, &toolchain, &flags, true)?;
+        Ok(Err(explain::float_lines(&with_lines).unwrap_or(reason)))
+    }
+
+    fn package<'a>(&self, metadata: &'a Metadata) -> anyhow::Result<&'a Package> {
+        let Some(name) = &self.package else {
+            return metadata.root_package().context("this is a workspace; choose a runtime with --package");
+        };
+        let found = metadata.workspace_packages().into_iter().find(|package| package.name == name);
+        found.with_context(|| format!("the workspace has no package {name:?}"))
+    }
+
+    fn compile(
+        &self,
+        metadata: &Metadata,
+        toolchain: &Toolchain,
+        flags: &str,
+        with_lines: bool,
+    ) -> anyhow::Result<Vec<u8>> {
+        let package = self.package(metadata)?;
+        let mut cargo = rust_command("cargo", &toolchain.version);
+        cargo.args(["rustc", "--quiet", "--release", "--crate-type", "cdylib", "--target", TARGET]);
+        cargo.args([
+            "--lib",
+            "--package",
+            &package.name,
+            "--features",
+            self.features.as_deref().unwrap_or(""),
+        ]);
+        cargo.current_dir(&self.dir).env("CARGO_ENCODED_RUSTFLAGS", flags).stdout(Stdio::null());
+        if with_lines {
+            cargo.args(["--", "-Cdebuginfo=line-tables-only", "-Cstrip=none", "-Awarnings"]);
+        }
+        ensure!(
+            cargo.status().context("cannot run cargo")?.success(),
+            "the project does not compile for WebAssembly. If `std` or `panic_impl` is named above, \
+             the crate or a dependency lacks `#![no_std]`: try `default-features = false`"
+        );
+        let library = package.targets.iter().find(|target| target.is_lib() || target.is_cdylib());
+        let name = &library.context("the package has no library")?.name;
+        let path = metadata.target_directory.join(format!("{TARGET}/release/{name}.wasm"));
+        fs::read(&path).with_context(|| format!("cannot read {path}"))
+    }
+}
+
+/// The compiler that a project pins, known to be installed with its Wasm target.
+struct Toolchain {
+    version: String,
+    commit: String,
+    sysroot: String,
+}
+
+impl Toolchain {
+    fn pinned(metadata: &Metadata) -> anyhow::Result<Self> {
+        let Some(version) = metadata.workspace_metadata["stepwise"]["rust"].as_str() else {
+            bail!(
+                "Cargo.toml must pin a compiler, as in `[workspace.metadata.stepwise]` with `rust = \"1.96.0\"`"
+            )
+        };
+        let ask = |question: &str| {
+            let answer = rust_command("rustc", version).arg(question).output().ok();
+            answer.map(|answer| String::from_utf8_lossy(&answer.stdout).trim().to_owned()).unwrap_or_default()
+        };
+        let (about, sysroot) = (ask("-vV"), ask("--print=sysroot"));
+        let field = |name| about.lines().find_map(|line| line.strip_prefix(name));
+        let lack = match field("release: ") {
+            None => format!("Rust {version} is not installed"),
+            Some(found) if found != version => format!("`rustc` is {found}, and the project pins {version}"),
+            Some(_) if !Path::new(&sysroot).join("lib/rustlib").join(TARGET).exists() => {
+                format!("Rust {version} lacks the target {TARGET}")
+            }
+            Some(_) => {
+                let commit = field("commit-hash: ").unwrap_or_default().to_owned();
+                return Ok(Self { version: version.to_owned(), commit, sysroot });
+            }
+        };
+        bail!(
+            "{lack}. Install the compiler and its Wasm target with one of:\n  \
+             rustup toolchain install {version} --target {TARGET}\n  \
+             micromamba create -y -p ~/rust-{version} -c conda-forge rust={version} rust-std-{TARGET}={version} \
+             && export PATH=~/rust-{version}/bin:$PATH"
+        )
+    }
+}
+
+/// A command of the pinned toolchain, without the variables that would change its output.
+fn rust_command(program: &str, version: &str) -> Command {
+    let mut command = Command::new(program);
+    for (name, _) in std::env::vars_os() {
+        let name = name.to_string_lossy();
+        if name.starts_with("CARGO_PROFILE_") || ["RUSTC", "RUSTC_WRAPPER"].contains(&&*name) {
+            command.env_remove(&*name);
+        }
+    }
+    command.envs([("RUSTUP_TOOLCHAIN", version), ("RUSTUP_AUTO_INSTALL", "0"), ("CARGO_INCREMENTAL", "0")]);
+    command
+}
+
+/// Panic messages name source files, so every path that differs between machines is remapped.
+fn flags(metadata: &Metadata, Toolchain { sysroot, commit, .. }: &Toolchain) -> anyhow::Result<String> {
+    let root = &metadata.workspace_root;
+    let mut paths = vec![format!("{root}=."), format!("{sysroot}/lib/rustlib/src/rust=/rustc/{commit}")];
+    for Package { name, version, source, manifest_path, .. } in &metadata.packages {
+        let folder = manifest_path.parent().expect("a manifest is in a folder");
+        match source {
+            Some(_) => paths.push(format!("{folder}=deps/{name}-{version}")),
+            // Cargo would mix the absolute path into the crate's symbols, which orders the module.
+            None => ensure!(
+                folder.starts_with(root),
+                "the dependency {name} is outside the project, so the hash would depend on its path; copy {folder} into {root}"
+            ),
+        }
+    }
+    let remaps = paths.iter().map(|paths| format!("--remap-path-prefix={paths}"));
+    Ok(remaps.chain(LINKER_FLAGS.map(|flag| format!("-Clink-arg={flag}"))).collect::<Vec<_>>().join("\x1f"))
+}

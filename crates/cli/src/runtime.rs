@@ -1,0 +1,139 @@
+//! `runtime`: an author's commands.
+
+use crate::offline::read_code;
+use crate::output::{Exit, Output};
+use anyhow::{Context, bail};
+use serde::Serialize;
+use std::{
+    fmt, fs,
+    path::{Path, PathBuf},
+};
+use stepwise_author::{Build, Chain, Project};
+use stepwise_chain::Snapshot;
+use stepwise_client::Client;
+use stepwise_engine::Runtimes;
+use stepwise_types::{Hash, Layout, governance::Ceiling};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a project for the next version of a Marrow chain
+    New(Project),
+    /// Compile a project to a module, with the same hash on every machine
+    Build {
+        #[command(flatten)]
+        build: Build,
+        /// Where to write the module [default: dist/NAME.wasm in the project]
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
+    /// Say what a module is, or why a chain would refuse it
+    Check(Check),
+}
+
+#[derive(clap::Args)]
+pub struct Check {
+    /// The module
+    #[arg(value_name = "FILE")]
+    code: PathBuf,
+    /// Also check that it can follow this snapshot or genesis folder, and try it on a sample of its records
+    #[arg(long, value_name = "DIR")]
+    snapshot: Option<PathBuf>,
+    /// Also check that it can follow the code that this node runs
+    #[arg(long, value_name = "URL", conflicts_with = "snapshot")]
+    node: Option<Client>,
+}
+
+pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::New(project) => {
+            let (name, dir) = (project.create()?, project.dir.display());
+            let next = "There, `cargo test` and `stepwise runtime build` work already. GUIDE.md says what to change.";
+            output.print(
+                &serde_json::json!({"name": name, "dir": project.dir}),
+                format!("made {name} in {dir}\n{next}"),
+            )
+        }
+        Command::Build { build, out } => {
+            let code = build.run()?.map_err(Exit::CheckFailed)?;
+            let mut module = Module::of(&code, Path::new(""))?;
+            module.file =
+                out.unwrap_or_else(|| build.dir.join(format!("dist/{}.wasm", module.name.replace('/', "-"))));
+            let folder = module.file.parent().unwrap_or(Path::new(""));
+            let written = fs::create_dir_all(folder).and_then(|()| fs::write(&module.file, &code));
+            written.with_context(|| format!("cannot write {}", module.file.display()))?;
+            output.print(&module, &module)
+        }
+        Command::Check(check) => check.run(output),
+    }
+}
+
+impl Check {
+    fn run(self, output: Output) -> anyhow::Result<()> {
+        let code = read_code(&self.code)?;
+        let mut module = Module::of(&code, &self.code)?;
+        let effect = |chain: Chain| chain.effect(&module.manifest).map_err(Exit::CheckFailed);
+        module.effect = if let Some(dir) = &self.snapshot {
+            let snapshot = Snapshot::open(dir, Runtimes::default())?;
+            let state = snapshot.state();
+            let is_migrating = state.header().migration.phase.is_open();
+            let effect = effect(Chain { layout: state.system().layout, is_migrating })?;
+            let pending =
+                state.rehearsal(&code, Ceiling::default(), *state.params())?.map_err(Exit::CheckFailed)?;
+            if let Some(obstacle) = pending.trial()? {
+                bail!(Exit::CheckFailed(format!("validators would not report ready: {obstacle}")));
+            }
+            Some(effect)
+        } else if let Some(node) = &self.node {
+            let status = tokio::runtime::Runtime::new()?.block_on(node.status());
+            let status = status.map_err(|error| Exit::Retryable(error.to_string()))?;
+            Some(effect(Chain {
+                layout: status.layout,
+                is_migrating: status.migration.progress.phase.is_open(),
+            })?)
+        } else {
+            None
+        };
+        output.print(&module, &module)
+    }
+}
+
+/// A module that every node accepts.
+#[derive(Serialize)]
+struct Module {
+    file: PathBuf,
+    name: String,
+    code_hash: Hash,
+    bytes: usize,
+    layout: Layout,
+    converts_from: Option<Layout>,
+    folds: bool,
+    /// What enacting it would do to the given chain.
+    effect: Option<String>,
+    #[serde(skip)]
+    manifest: stepwise_vm::Manifest,
+}
+
+impl Module {
+    fn of(code: &[u8], file: &Path) -> Result<Self, Exit> {
+        let manifest = stepwise_author::check(code).map_err(Exit::CheckFailed)?;
+        let stepwise_vm::Manifest { name, layout, converts_from, folds, .. } = manifest.clone();
+        let (file, code_hash, bytes) = (file.to_owned(), Hash::of(code), code.len());
+        Ok(Self { file, name, code_hash, bytes, layout, converts_from, folds, effect: None, manifest })
+    }
+}
+
+impl fmt::Display for Module {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "module  {}, {} bytes, in {}", self.name, self.bytes, self.file.display())?;
+        writeln!(f, "hash    {}", self.code_hash)?;
+        write!(f, "layout  {}", self.layout)?;
+        if let Some(old) = self.converts_from {
+            write!(
+                f,
+                ", converted from {old} one {} at a time",
+                if self.folds { "account" } else { "record" }
+            )?;
+        }
+        self.effect.iter().try_for_each(|effect| write!(f, "\neffect  {effect}"))
+    }
+}
