@@ -71,12 +71,14 @@ impl Peers {
     /// none if more than a third of the peers have nothing later.
     pub async fn headers(&self, after: &Header) -> Result<Vec<(Header, Option<Seal>)>> {
         let from = after.height + 1;
+        // Hundreds may answer together, and one good answer is enough.
+        let checking = &futures::lock::Mutex::new(());
         let attempt = |peer| async move {
             let headers = match self.ask(peer, Request::Headers { from }).await? {
                 Response::Headers(headers) => headers,
                 other => return Err(Miss::of(other, from)),
             };
-            let after = after.clone();
+            let (after, _turn) = (after.clone(), checking.lock().await);
             self.blocking(move |peers| peers.check_headers(&after, &headers).map(|()| headers)).await
         };
         Ok(self.first_answer(self.everyone(), |peer| attempt(peer).boxed()).await?.unwrap_or_default())

@@ -62,7 +62,7 @@ impl Node {
     }
 
     fn faults(&self) -> usize {
-        (self.genesis.validators.len() - 1) / 3
+        stepwise_types::faults(self.genesis.validators.len())
     }
 
     fn build(&self, parent: &Hash, slot: u64, early_ms: u64) -> Result<Option<(Block, State)>, Fault> {

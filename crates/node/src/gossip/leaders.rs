@@ -8,12 +8,15 @@ use crate::{
     pool::MESSAGE_BATCH,
 };
 use borsh::BorshDeserialize;
-use std::{collections::BTreeMap, convert::Infallible, io};
+use std::{collections::BTreeMap, convert::Infallible, io, iter};
 use stepwise_consensus::{Committee, Link};
 use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
 
 /// The leaders that get a pace report: this view's, and those that follow if it fails.
-const REPORT_LEADERS: u64 = 3;
+const REPORT_LEADERS: usize = 3;
+
+/// The most messages that one blocking call takes from a link.
+const TAKEN_AT_ONCE: usize = 256;
 
 /// The next view's leader is served too once a proposal is late by the block time over this.
 const LATE_DIVISOR: u64 = 8;
@@ -55,22 +58,39 @@ impl Node {
 
     pub(crate) async fn receive_transactions(&self, link: &Link) -> Infallible {
         loop {
-            let (peer, Batch::<(Height, Transaction), BATCH_COUNT>(batch)) = receive(link).await;
-            self.blocking(move |node| node.hold_forwarded(peer, batch)).await;
+            self.take_waiting(link, |node, peer, Batch::<(Height, Transaction), BATCH_COUNT>(batch)| {
+                node.hold_forwarded(peer, batch);
+            })
+            .await;
         }
     }
 
     pub(crate) async fn receive_messages(&self, link: &Link) -> Infallible {
         loop {
-            let (_, Batch::<Message, MESSAGE_BATCH>(batch)) = receive(link).await;
-            self.blocking(move |node| node.admit_forwarded_messages(batch)).await;
+            self.take_waiting(link, |node, _, Batch::<Message, MESSAGE_BATCH>(batch)| {
+                node.admit_forwarded_messages(batch);
+            })
+            .await;
         }
+    }
+
+    /// Waits for a message, and takes those behind it too. A leader of many gets thousands a second,
+    /// and on a busy machine each change of thread takes milliseconds.
+    async fn take_waiting<T: BorshDeserialize + 'static>(&self, link: &Link, take: fn(&Node, PublicKey, T)) {
+        let (first, link) = (link.recv().await, link.clone());
+        self.blocking(move |node| {
+            let waiting = iter::once(first).chain(iter::from_fn(|| link.try_recv())).take(TAKEN_AT_ONCE);
+            waiting.filter_map(decode).for_each(|(peer, message)| take(node, peer, message));
+        })
+        .await
     }
 
     pub(crate) fn report(&self, committee: &Committee, link: &Link, height: Height, capacity: &Capacity) {
         let report = Report { height, time_ms: self.time_ms(), capacity: capacity.clone() };
         let view = self.condition.lock().view;
-        for leader in (view..view + REPORT_LEADERS).map(|view| committee.leader(view)) {
+        let leaders = (view..).take(committee.members().len()).map(|view| committee.leader(view));
+        let is_up = |leader: &PublicKey| Some(*leader) == self.identity || link.is_connected(leader);
+        for leader in leaders.filter(is_up).take(REPORT_LEADERS) {
             if Some(leader) != self.identity {
                 link.send(leader, encode(&report).into());
             }
@@ -103,12 +123,18 @@ impl<T: BorshDeserialize, const MOST: usize> BorshDeserialize for Batch<T, MOST>
 /// The next message that decodes.
 pub(super) async fn receive<T: BorshDeserialize>(link: &Link) -> (PublicKey, T) {
     loop {
-        let (peer, bytes) = link.recv().await;
-        match borsh::from_slice(&bytes) {
-            Ok(message) => return (peer, message),
-            Err(error) => tracing::debug!(%peer, %error, "dropped a malformed message"),
+        if let Some(received) = decode(link.recv().await) {
+            return received;
         }
     }
+}
+
+fn decode<T: BorshDeserialize>((peer, bytes): (PublicKey, impl AsRef<[u8]>)) -> Option<(PublicKey, T)> {
+    let message = borsh::from_slice(bytes.as_ref());
+    Some((
+        peer,
+        message.inspect_err(|error| tracing::debug!(%peer, %error, "dropped a malformed message")).ok()?,
+    ))
 }
 
 #[cfg(test)]

@@ -16,8 +16,9 @@ use stepwise_types::{Block, Height, Seal, limits::EXPIRY_WINDOW, quorum};
 /// The most blocks that are read for their outcomes at a start.
 const REMEMBERED_BLOCKS: Height = 5000;
 
-/// The pause before peers are asked again.
+/// The pause before peers are asked again. All may be asking all, so it grows with their number.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const RETRY_PAUSE_PER_VALIDATOR: Duration = Duration::from_millis(2);
 
 /// The least time between two lines about a state sync's progress.
 const LOG_PAUSE: Duration = Duration::from_secs(5);
@@ -36,10 +37,14 @@ impl Node {
         .await
     }
 
+    fn retry_pause(&self) -> Duration {
+        RETRY_PAUSE.max(RETRY_PAUSE_PER_VALIDATOR * self.genesis.validators.len() as u32)
+    }
+
     /// Drops damaged data, once the peers have shown that they hold as much as it did.
     pub(super) async fn drop_damaged(&self, peers: &Peers, height: Height) -> Result<()> {
         while self.fresh_tip(peers).await < height {
-            self.host.sleep(RETRY_PAUSE).await;
+            self.host.sleep(self.retry_pause()).await;
         }
         tracing::warn!("dropping damaged data, to fetch it again from peers");
         self.blocking(move |node| {
@@ -104,7 +109,7 @@ impl Node {
                     return height;
                 }
             }
-            self.host.sleep(RETRY_PAUSE).await;
+            self.host.sleep(self.retry_pause()).await;
         }
     }
 
@@ -195,7 +200,7 @@ impl Node {
                 }
                 result => break result?,
             }
-            self.host.sleep(RETRY_PAUSE).await;
+            self.host.sleep(self.retry_pause()).await;
         };
         tracing::info!(height = state.height(), "fetched the state");
         let data = data.clone();
