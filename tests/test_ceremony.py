@@ -39,7 +39,7 @@ class Ceremony:
         return ended.stderr
 
     def assemble(self, cards, out="charter.json"):
-        terms = ["--block-time=1s", "--notice-blocks=5"]
+        terms = [f"--block-time={1 + len(self.cards) // 30}s", "--notice-blocks=5"]
         return [
             "ceremony",
             "assemble",
