@@ -56,3 +56,14 @@ are wanted most just then, and a supervisor that is set up wrongly cannot make i
 
 Refusing to start, as ssh does, would stop a validator that ran yesterday, at the moment of an unattended restart, over a leak that
 has already happened. Every key is written with mode 0600. One that a copy has opened up gets a warning, and fails `node ready`.
+
+## What was tried, and what was not
+
+Sixty operators went through the ceremony on one machine. Their sixty processes, at 3 s blocks, enacted an upgrade that 41 of them
+signed offline, and finished its migration: `STEPWISE_TEST_VALIDATORS=60 scripts/test-outside -k runs`. CI runs five.
+
+Six planted bugs each failed a test in `tests/`: text inserted as markup, a key in a debug log, a renamed metric, a lowered alert
+threshold, a proxy that does not require a certificate, and a misspelt setting in the unit.
+
+The unit has not run under systemd as process 1. It passes `systemd-analyze verify`, a test reads the node's notifications from a socket, and
+the 71 system calls of a restarted validator, traced for 25 s, were all within its filter. The Grafana dashboard has not been opened in Grafana.
