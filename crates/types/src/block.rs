@@ -1,8 +1,9 @@
 //! Blocks and their results.
 
-use crate::{Hash, Height, Progress, Transaction, encode, governance::Message};
+use crate::{Hash, Height, Progress, Transaction, encode, governance::Message, limits::MAX_GOVERNANCE_MESSAGES};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::io;
 use utoipa::ToSchema;
 
 /// Names a block's content and commits to the result of running it.
@@ -53,9 +54,20 @@ pub fn state_root(system_root: &Hash, ledger_root: &Hash) -> Hash {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Body {
     /// Approvals, uploads and readiness reports.
+    #[borsh(deserialize_with = "read_governance")]
     pub governance: Vec<Message>,
     /// Members' calls.
     pub transactions: Vec<Transaction>,
+}
+
+/// Checks the count first. A message of 5 bytes takes over 200 in memory, so a leader could otherwise
+/// make every validator allocate gigabytes for a block that it must then refuse.
+fn read_governance(reader: &mut impl io::Read) -> io::Result<Vec<Message>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > MAX_GOVERNANCE_MESSAGES {
+        return Err(io::Error::other(format!("a block holds {MAX_GOVERNANCE_MESSAGES} messages at most")));
+    }
+    (0..count).map(|_| Message::deserialize_reader(reader)).collect()
 }
 
 impl Body {
@@ -113,3 +125,16 @@ pub fn encoded_receipts_hash(bytes: &[u8]) -> Hash {
 /// it. A block that became final only through a descendant has none.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Seal(#[serde(with = "hex")] pub Vec<u8>);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn too_many_messages_are_refused_by_their_count_alone() {
+        let body = |count| Body { governance: vec![Message::Upload(Vec::new()); count], ..Body::default() };
+        let (full, over) = (body(MAX_GOVERNANCE_MESSAGES), encode(&body(MAX_GOVERNANCE_MESSAGES + 1)));
+        assert_eq!(borsh::from_slice::<Body>(&encode(&full)).unwrap(), full);
+        assert!(borsh::from_slice::<Body>(&over[..4]).unwrap_err().to_string().ends_with("at most"));
+    }
+}
