@@ -3,9 +3,10 @@
 //! A key file holds a 32-byte Ed25519 seed as 64 hex digits, and only its owner can read it. A folder
 //! holds `0.key`, `1.key` and so on, and `public.txt` with their public keys in the same order.
 
+use crate::files::read_text;
 use std::{
     fs::{self, DirBuilder, File, OpenOptions},
-    io::{self, ErrorKind, Read, Write},
+    io::{self, ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::Path,
 };
@@ -17,8 +18,8 @@ pub const PUBLIC_FILE: &str = "public.txt";
 /// Where a genesis folder or a devnet keeps its members' keys.
 pub const MEMBERS_FOLDER: &str = "keys";
 
-/// More than a key and its line ending, so that a wrong file is refused unread.
-const MAX_KEY_FILE_BYTES: u64 = 128;
+/// More than a key and its line ending in UTF-16, so that a wrong file is refused unread.
+const MAX_KEY_FILE_BYTES: usize = 256;
 
 /// A new key from the system's randomness.
 pub fn generate() -> SecretKey {
@@ -54,11 +55,7 @@ pub fn read_folder(dir: &Path) -> io::Result<Vec<SecretKey>> {
 
 /// Reads one key file.
 pub fn read_file(path: &Path) -> io::Result<SecretKey> {
-    let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut bytes))
-        .map_err(at(path))?;
-    let key = str::from_utf8(&bytes).ok().and_then(|text| text.trim().parse().ok());
+    let key = read_text(path, MAX_KEY_FILE_BYTES)?.trim().parse().ok();
     key.ok_or_else(|| at(path)(io::Error::new(ErrorKind::InvalidData, "a key file holds 64 hex digits")))
 }
 

@@ -5,6 +5,7 @@
 
 mod client;
 mod error;
+pub mod files;
 pub mod governance;
 pub mod keys;
 mod nodes;

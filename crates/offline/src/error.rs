@@ -1,6 +1,7 @@
 //! Why a tool could not do its job. A check that ran and failed is a report, not an error.
 
 use std::{fmt::Display, io};
+use stepwise_client::files::LineError;
 
 /// Why a tool could not do its job.
 #[derive(Debug, thiserror::Error)]
@@ -79,6 +80,15 @@ impl From<stepwise_chain::Error> for Error {
             stepwise_chain::Error::Damaged(reason) | stepwise_chain::Error::Fault(reason) => {
                 Self::Fault(reason)
             }
+        }
+    }
+}
+
+impl From<LineError> for Error {
+    fn from(error: LineError) -> Self {
+        match error {
+            LineError::Unusable(line, cause) => Self::Line { line, cause },
+            LineError::Io(error) => Self::io("cannot read the rows")(error),
         }
     }
 }

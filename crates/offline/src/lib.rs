@@ -25,12 +25,12 @@ pub mod traffic;
 mod verify;
 
 pub use error::Error;
-pub use export::{Format, export, rows};
+pub use export::{Format, export, rows, sheet::rows_as_csv};
 pub use findings::{Finding, Findings, MAX_LISTED};
 pub use folder::{discard_and_exit, scratch_beside};
 pub use founding::{Founded, Frozen};
 pub use generate::{MAX_ACCOUNTS, Profile, Recipe, generate};
-pub use import::{MAX_MEMBERS, import};
+pub use import::{MAX_MEMBERS, import, read_rows};
 pub use migrate::{Migrated, migrate};
 pub use one_shot::{Converted, Heavy};
 pub use rehearse::{

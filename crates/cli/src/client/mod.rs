@@ -13,6 +13,7 @@ use crate::output::{Exit, Output};
 use anyhow::Context;
 use serde::de::DeserializeOwned;
 use std::{fs, path::Path};
+use stepwise_client::files::{MAX_FILE_BYTES, read_text};
 use stepwise_client::{Error, governance::Failure};
 use stepwise_types::api::Cause;
 
@@ -78,7 +79,8 @@ fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
-    serde_json::from_slice(&read_file(path)?).with_context(|| format!("{} is not {what}", path.display()))
+    serde_json::from_str(&read_text(path, MAX_FILE_BYTES)?)
+        .with_context(|| format!("{} is not {what}", path.display()))
 }
 
 /// Writes a file for others to check or submit. A slip of the path must not destroy a key or a proposal.

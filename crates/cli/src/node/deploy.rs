@@ -9,6 +9,7 @@ use std::{
     net::Ipv6Addr,
     path::{Path, PathBuf},
 };
+use stepwise_client::files::{MAX_FILE_BYTES, read_text};
 use stepwise_devnet::network::Machine;
 use stepwise_node::home::Config;
 use stepwise_offline::{Profile, Recipe};
@@ -76,7 +77,7 @@ pub fn run(command: Command, output: Output) -> Result<()> {
 }
 
 fn init(hosts: &Path, peer_port: u16, out: &Path, founding: &Founding, output: Output) -> Result<()> {
-    let text = fs::read_to_string(hosts).with_context(|| format!("cannot read {}", hosts.display()))?;
+    let text = read_text(hosts, MAX_FILE_BYTES)?;
     let machines = parse_hosts(&text).with_context(|| hosts.display().to_string())?;
     let addresses: Vec<String> = machines
         .iter()

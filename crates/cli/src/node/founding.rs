@@ -2,12 +2,12 @@
 
 use anyhow::{Context, ensure};
 use std::{
-    fs,
     net::SocketAddr,
     path::{Path, PathBuf},
     time::Duration,
 };
 use stepwise_chain::Snapshot;
+use stepwise_client::files::{MAX_FILE_BYTES, read_text};
 use stepwise_engine::Runtimes;
 use stepwise_node::home::{self, Config, Home, Site};
 use stepwise_types::{Params, PublicKey};
@@ -94,7 +94,7 @@ pub fn open_genesis(dir: &Path) -> anyhow::Result<Snapshot> {
 }
 
 fn read_operators(path: &Path) -> anyhow::Result<Vec<PublicKey>> {
-    let text = fs::read_to_string(path).with_context(|| path.display().to_string())?;
+    let text = read_text(path, MAX_FILE_BYTES)?;
     let lines = text.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty());
     lines
         .map(|(line, number)| line.trim().parse().with_context(|| format!("{}:{number}", path.display())))

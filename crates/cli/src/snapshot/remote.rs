@@ -1,9 +1,8 @@
 //! Asking nodes, and what a command trusts instead of them.
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use serde::Serialize;
 use std::{
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -59,8 +58,7 @@ impl Anchor {
 }
 
 pub fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&bytes).with_context(|| format!("{} is not a genesis document", path.display()))
+    crate::client::read_json(path, "a genesis document")
 }
 
 /// The genesis document of the first node that is on the expected chain.

@@ -3,7 +3,7 @@
 use super::{ABSENCE_PATIENCE, Load, Setup, Standard, Step, script, source};
 use crate::{blocking, report::Report};
 use anyhow::{Context, Result};
-use std::{collections::HashSet, fs::File, future::pending, io::BufReader, path::PathBuf, time::Duration};
+use std::{collections::HashSet, fs::File, future::pending, path::PathBuf, time::Duration};
 use stepwise_chain::Snapshot;
 use stepwise_client::{Client, Nodes};
 use stepwise_engine::{Runtimes, State};
@@ -98,8 +98,7 @@ impl Job {
     fn schedule(&self, opening: &State, members: &HashSet<PublicKey>) -> Result<Schedule> {
         let held: Vec<PublicKey> = self.keys.iter().map(SecretKey::public).collect();
         if let Some(path) = &self.script {
-            let text =
-                BufReader::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?);
+            let text = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
             let steps = script::read(text, &held, self.rate, |account| script::owner_in(opening, account))?;
             return Ok(Schedule { steps: Box::new(steps.into_iter()), giant: None, notes: Vec::new() });
         }

@@ -4,7 +4,8 @@ use super::{Action, Step};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
-use std::{collections::HashMap, io::BufRead, time::Duration};
+use std::{collections::HashMap, io::Read, time::Duration};
+use stepwise_client::files::Lines;
 use stepwise_engine::State;
 use stepwise_types::{PublicKey, limits::MAX_CALL_BYTES};
 
@@ -34,7 +35,7 @@ pub fn owner_in(state: &State, account: &str) -> Option<PublicKey> {
 /// Reads a whole script before anything is sent. Lines without a time follow each other at `rate` a
 /// second. A call without a signer is signed by the owner of its account, or else by the first of `keys`.
 pub fn read(
-    text: impl BufRead,
+    text: impl Read + Send,
     keys: &[PublicKey],
     rate: u64,
     owner: impl Fn(&str) -> Option<PublicKey>,
@@ -48,10 +49,9 @@ pub fn read(
         next: Duration::ZERO,
         last_at: Duration::ZERO,
     };
-    let mut steps = Vec::new();
-    for (line, number) in text.lines().zip(1..) {
-        let step = line.map_err(Into::into).and_then(|line| reader.step(&line));
-        steps.extend(step.with_context(|| format!("line {number} of the script"))?);
+    let (mut lines, mut steps) = (Lines::new(text, 2 * MAX_CALL_BYTES).context("the script")?, Vec::new());
+    while let Some(line) = lines.next_line().context("the script")? {
+        steps.extend(reader.step(&line.text).with_context(|| format!("line {} of the script", line.number))?);
     }
     ensure!(!steps.is_empty(), "the script is empty");
     Ok(steps)

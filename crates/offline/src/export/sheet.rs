@@ -26,6 +26,13 @@ pub fn header() -> String {
     format!("\u{feff}{},{OTHER_COLUMN},{GUARDED_COLUMN}\n", Field::ALL.map(Field::name).join(","))
 }
 
+/// JSON rows as an export writes them in CSV.
+pub fn rows_as_csv(rows: &[String]) -> Result<Vec<u8>, Error> {
+    let mut text = header().into_bytes();
+    rows.iter().try_for_each(|row| append(&mut text, row))?;
+    Ok(text)
+}
+
 /// Appends the line for a JSON row.
 pub fn append(out: &mut Vec<u8>, row: &str) -> Result<(), Error> {
     let mut fields: Map<String, Value> = serde_json::from_str(row).map_err(|error| {

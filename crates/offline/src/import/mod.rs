@@ -1,6 +1,5 @@
 //! Makes v1 state from a file of rows, in any order and of any size.
 
-mod lines;
 mod owners;
 pub(crate) mod row;
 mod sorter;
@@ -15,23 +14,21 @@ use crate::{
     meter::{Meter, note},
     scan::pipeline,
 };
-use encoding_rs_io::DecodeReaderBytesBuilder;
-use lines::{Line, Lines};
 use owners::Owners;
 use rayon::prelude::*;
 use row::{Kind, Values, shown};
 use sorter::{Placed, Sorter};
-use std::{
-    fs::File,
-    io::{BufReader, Read},
-    path::Path,
-};
+use std::{fs::File, io::Read, path::Path};
+use stepwise_client::files::{Line, Lines};
 use stepwise_engine::item::account_key;
-use stepwise_types::{Hash, PublicKey};
+use stepwise_types::{Hash, PublicKey, limits::MAX_CALL_BYTES};
 use table::{Record, Table};
 
 /// The most distinct owners. Every node holds the genesis document, which lists them, in memory.
 pub const MAX_MEMBERS: usize = 2_000_000;
+
+/// The longest row. It fits the longest memo with every byte escaped.
+const MAX_ROW_BYTES: usize = MAX_CALL_BYTES;
 
 /// The rows that are sorted in memory at once.
 const SORT_BYTES: usize = 256 << 20;
@@ -51,7 +48,7 @@ pub fn import(file: &Path, out: &Path) -> Result<Founded, Error> {
 fn import_from(source: impl Read + Send, size: u64, out: &Path, memory: usize) -> Result<Founded, Error> {
     let folder = Folder::output(out)?;
     let mut sorter = Sorter::new(folder.path(), memory)?;
-    let (owners, count) = read(source, size, &mut sorter)?;
+    let (owners, count) = read(source, size, |row| sorter.push(row))?;
     if count == 0 {
         return Err(Error::Refused("the file holds no rows".to_owned()));
     }
@@ -73,16 +70,30 @@ fn import_from(source: impl Read + Send, size: u64, out: &Path, memory: usize) -
     Ok(Founded { frozen: owners.frozen(), ..founded })
 }
 
+/// The rows of a file in memory, in its order, each checked by itself and spelled as JSON in one way.
+pub fn read_rows(file: &[u8]) -> Result<Vec<String>, Error> {
+    let mut rows = Vec::new();
+    let keep = |row: Placed| {
+        rows.push(row.json);
+        Ok(())
+    };
+    read(file, file.len() as u64, keep)?;
+    Ok(rows)
+}
+
 /// A row that is cut out of the file but not parsed yet.
 enum Raw {
     Json(Line),
     Csv(Record),
 }
 
-/// Checks each row by itself and hands it to the sorter. Returns the owners and the number of rows.
-fn read(source: impl Read + Send, size: u64, sorter: &mut Sorter) -> Result<(Owners, u64), Error> {
-    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source);
-    let mut lines = Lines::new(BufReader::with_capacity(1 << 20, text));
+/// Checks each row by itself and hands it to `keep`. Returns the owners and the number of rows.
+fn read(
+    source: impl Read + Send,
+    size: u64,
+    mut keep: impl FnMut(Placed) -> Result<(), Error>,
+) -> Result<(Owners, u64), Error> {
+    let mut lines = Lines::new(source, MAX_ROW_BYTES)?;
     let (mut owners, mut count) = (Owners::default(), 0);
     let (table, mut first) = match first_line(&mut lines)? {
         None => return Ok((owners, 0)),
@@ -99,7 +110,7 @@ fn read(source: impl Read + Send, size: u64, sorter: &mut Sorter) -> Result<(Own
         {
             let raw = match &table {
                 Some(table) => table.record(&mut lines).map(|record| record.map(Raw::Csv)),
-                None => lines.next().map(|line| line.map(Raw::Json)),
+                None => lines.next_line().map(|line| line.map(Raw::Json)).map_err(Error::from),
             };
             let Some(raw) = raw.transpose() else { break };
             batch.push(raw);
@@ -116,7 +127,7 @@ fn read(source: impl Read + Send, size: u64, sorter: &mut Sorter) -> Result<(Own
             let Some((placed, owner)) = row? else { continue };
             named.extend(owner.map(|owner| (owner, placed.line)));
             count += 1;
-            sorter.push(placed)?;
+            keep(placed)?;
         }
         owners.add(&named)
     })?;
@@ -124,7 +135,7 @@ fn read(source: impl Read + Send, size: u64, sorter: &mut Sorter) -> Result<(Own
 }
 
 fn first_line(lines: &mut Lines) -> Result<Option<Line>, Error> {
-    while let Some(line) = lines.next()? {
+    while let Some(line) = lines.next_line()? {
         if !line.text.trim().is_empty() {
             return Ok(Some(line));
         }

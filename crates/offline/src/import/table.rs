@@ -4,13 +4,14 @@
 //! it reads the following rows as part of a memo, and their money is lost without a word.
 
 use super::{
-    lines::{Line, Lines, MAX_ROW_BYTES},
+    MAX_ROW_BYTES,
     row::{Field, Values, shown, unknown},
 };
 use crate::{
     Error,
     export::sheet::{GUARD, GUARDED_COLUMN, OTHER_COLUMN},
 };
+use stepwise_client::files::{Line, Lines};
 
 const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 
@@ -69,7 +70,7 @@ impl Table {
             if !line.text.trim().is_empty() {
                 title.push(line);
             }
-            next = lines.next()?;
+            next = lines.next_line()?;
         }
         let cause = "expected a JSON object on each line, or a CSV header such as \
                      account,owner,balance,hold,amount,memo";
@@ -111,7 +112,7 @@ impl Table {
 
     /// The next row, which may span lines inside quotes.
     pub fn record(&self, lines: &mut Lines) -> Result<Option<Record>, Error> {
-        let Some(mut line) = lines.next()? else { return Ok(None) };
+        let Some(mut line) = lines.next_line()? else { return Ok(None) };
         let first = line.number;
         let mut size = line.text.len();
         let (mut cells, mut at) = (Vec::new(), 0);
@@ -123,7 +124,7 @@ impl Table {
                 while !read_quoted(&line.text, &mut at, &mut text) {
                     text.push_str(line.ending);
                     let unclosed = || Error::line(first, "a quote opens here and is never closed");
-                    line = lines.next()?.ok_or_else(unclosed)?;
+                    line = lines.next_line()?.ok_or_else(unclosed)?;
                     at = 0;
                     size += line.text.len() + 1;
                     if size > MAX_ROW_BYTES {
