@@ -1,0 +1,95 @@
+//! Damaged files. They are refused, or give what was written.
+
+use crate::fixture::*;
+use std::{
+    fs,
+    path::Path,
+    sync::{Arc, LazyLock},
+};
+use stepwise_chain::{Data, Disks, History, Options, Snapshot};
+use stepwise_engine::State;
+use stepwise_state::{Disk, OsDisk, Range};
+use stepwise_types::{Height, receipts_hash};
+
+const HEIGHT: Height = 5;
+
+/// Each edit is a file, a kind, an offset of 3 bytes, and 8 bytes to write.
+const EDIT_BYTES: usize = 13;
+
+pub fn damages() -> Vec<Vec<u8>> {
+    (0..12)
+        .flat_map(|file| (0..5).map(move |kind| [&[file, kind, 9, 0, 0][..], &[0xff; 8]].concat()))
+        .collect()
+}
+
+fn damage(disks: &[&dyn Disk], edits: &[u8]) {
+    for &[file, kind, a, b, c, ref bytes @ ..] in edits.as_chunks::<EDIT_BYTES>().0.iter().take(4) {
+        let named = |disk: &&dyn Disk| disk.list().unwrap().into_iter();
+        let files = Vec::from_iter(disks.iter().flat_map(|disk| named(disk).map(move |name| (disk, name))));
+        let (disk, name) = &files[usize::from(file) % files.len()];
+        let Ok(file) = disk.open(name) else { continue };
+        let size = file.size().unwrap();
+        let offset = u64::from(u32::from_le_bytes([a, b, c, 0])) % (size + 1);
+        match kind % 5 {
+            0 => file.write_at(offset, bytes),
+            1 => file.write_at(offset, &bytes[..1]),
+            2 => file.write_at(size - offset, &bytes[..4]),
+            3 => file.truncate(size - offset),
+            _ => disk.remove(name),
+        }
+        .unwrap();
+    }
+}
+
+fn check(state: &State, history: &History) {
+    assert_eq!(state.header(), CHAIN.header(state.height()));
+    for height in 1..=HEIGHT {
+        let (block, seal) = CHAIN.block(height);
+        assert!(history.block(height).ok().flatten().is_none_or(|read| read == *block));
+        assert!(history.seal(height).ok().flatten().is_none_or(|read| Some(read) == *seal));
+        let receipts = history.receipts(height).ok().flatten();
+        assert!(receipts.is_none_or(|read| receipts_hash(&read) == block.header.receipts_hash));
+    }
+    static TRUTH: LazyLock<Vec<State>> =
+        LazyLock::new(|| (0..=HEIGHT).map(|it| Machine::at(it).open().unwrap().state().unwrap()).collect());
+    for range in Range::ALL {
+        let truth = TRUTH[state.height() as usize].tree().items(range, &[]).map(Result::unwrap);
+        assert!(state.tree().items(range, &[]).map_while(Result::ok).zip(truth).all(|(a, b)| a == b));
+    }
+}
+
+/// A node's state and history, as it opens them at a start.
+pub fn home(input: &[u8]) {
+    static STOPPED: LazyLock<Machine> = LazyLock::new(|| Machine::at(HEIGHT));
+    let Machine { state, history } = STOPPED.copy();
+    damage(&[&state, &history], input);
+    let disks = Disks { state: Arc::new(state), history: Arc::new(history) };
+    if let Ok(data) = Data::open(disks, &CHAIN.genesis, RUNTIMES.clone(), Options::default())
+        && let Some(state) = data.state()
+    {
+        check(&state, &data.history());
+    }
+}
+
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match entry.path().is_dir() {
+            true => copy(&entry.path(), &to.join(entry.file_name())),
+            false => drop(fs::copy(entry.path(), to.join(entry.file_name())).unwrap()),
+        }
+    }
+}
+
+/// A snapshot's folder.
+pub fn snapshot(input: &[u8]) {
+    static SAVED: LazyLock<tempfile::TempDir> = LazyLock::new(|| saved(HEIGHT).0);
+    let dir = tempfile::tempdir().unwrap();
+    copy(SAVED.path(), dir.path());
+    let disks = ["", "state", "history"].map(|name| OsDisk::new(dir.path().join(name)));
+    damage(&disks.each_ref().map(|disk| disk as &dyn Disk), input);
+    if let Ok(snapshot) = Snapshot::open(dir.path(), RUNTIMES.clone()) {
+        let _ = snapshot.check(&|_| {});
+        check(snapshot.state(), snapshot.history());
+    }
+}

@@ -1,0 +1,171 @@
+//! Transactions, blocks and governance, run by the engine before an upgrade and during a migration.
+//!
+//! A fuzzer cannot sign, so `call` and `governance` sign what it writes, as a member or the operators could.
+
+use crate::{chain::*, decode};
+use serde_json::json;
+use std::sync::LazyLock;
+use stepwise_engine::{ApplyError, QueryError, State};
+use stepwise_types::{
+    Block, Nonce, Transaction, encode,
+    governance::{Action, Ceiling, Message, Motion, Readiness},
+};
+
+static CHAINS: LazyLock<[Chain; 2]> = LazyLock::new(|| {
+    let [before, mut during] = [(); 2].map(|()| Chain::new(&accounts(100, 20)));
+    during.prepare("marrow-v2");
+    during.block(1, &[]);
+    [before, during]
+});
+
+/// A leader's block, which a follower must reproduce. Neither may meet a fault.
+fn next(
+    state: &State,
+    steps: u32,
+    governance: Vec<Message>,
+    transactions: Vec<Transaction>,
+) -> (Block, State) {
+    let mut draft = state.draft().unwrap();
+    (0..steps).for_each(|_| draft.step().unwrap());
+    let block = draft.propose(draft.steps(), 0, governance, transactions, &|| true).unwrap().block;
+    let applied = state.draft().unwrap().apply(&block).unwrap();
+    (block, applied.state)
+}
+
+fn signed(state: &State, call: &str) -> Transaction {
+    Transaction::sign(state.chain_id(), &member(), state.height() + 9, Nonce::default(), call.to_owned())
+}
+
+pub fn calls() -> Vec<Vec<u8>> {
+    let calls = [
+        transfer("a1", "a2", 5),
+        place_hold("a0", 77, 5),
+        release_hold("a0", 1),
+        json!({"open": {"account": "Zoë \"🦀\""}}),
+        json!({"transfer": {"from": "a1", "to": "a2", "amount": 1, "currency": "MRW"}}),
+        json!({"issue": {"currency": "USD", "to": "a1", "amount": "1"}}),
+        json!({"account": {"account": "a1"}}),
+        json!({"holds": {"account": "a0", "after": "3", "limit": 5}}),
+    ];
+    calls.map(|call| call.to_string().into_bytes()).into()
+}
+
+/// Any text as a member's call, and as a query.
+pub fn call(input: &[u8]) {
+    let Ok(text) = str::from_utf8(input) else { return };
+    for Chain { state, .. } in &*CHAINS {
+        match state.query(text) {
+            Ok(answer) => drop(serde_json::from_str::<serde_json::Value>(&answer).unwrap()),
+            Err(QueryError::Rejected(reason)) => assert!(!reason.starts_with("the runtime trapped"), "{reason}"),
+            Err(error) => panic!("{error}"),
+        }
+        let transaction = signed(state, text);
+        if state.admit(std::slice::from_ref(&transaction)).unwrap()[0].is_ok() {
+            serde_json::from_str::<serde_json::Value>(text).expect("only JSON is admitted");
+            assert_eq!(next(state, 0, Vec::new(), vec![transaction]).0.body.transactions.len(), 1);
+        }
+    }
+}
+
+fn sample_messages(state: &State) -> Vec<Message> {
+    let motion = Motion { chain_id: *state.chain_id(), sequence: 0, expires: 9, action: Action::Pause };
+    let report = Readiness::sign(state.chain_id(), &validator(0), 0, Some("no disk".to_owned()));
+    [
+        approvals(&motion, 0..1),
+        vec![Message::Upload(vec![0; 8]), Message::Readiness(report), Message::Demand("a0".into())],
+    ]
+    .concat()
+}
+
+pub fn transactions() -> Vec<Vec<u8>> {
+    let state = &CHAINS[0].state;
+    let transaction = serde_json::to_vec(&signed(state, &transfer("a1", "a2", 5).to_string()));
+    sample_messages(state).iter().map(serde_json::to_vec).chain([transaction]).map(Result::unwrap).collect()
+}
+
+/// The JSON bodies that the API takes.
+pub fn transaction(input: &[u8]) {
+    let state = &CHAINS[0].state;
+    if let Ok(transaction) = serde_json::from_slice::<Transaction>(input) {
+        assert_eq!(transaction.encoded_size(), encode(&transaction).len());
+        if state.admit(std::slice::from_ref(&transaction)).unwrap()[0].is_ok() {
+            assert_eq!(transaction, signed(state, &transfer("a1", "a2", 5).to_string()), "a forgery");
+        }
+    }
+    if let Ok(message) = serde_json::from_slice::<Message>(input) {
+        let _ = state.check_message(&message).unwrap();
+    }
+}
+
+pub fn blocks() -> Vec<Vec<u8>> {
+    let blocks = CHAINS.iter().map(|Chain { state, .. }| {
+        let calls = [transfer("a1", "a2", 5), release_hold("a0", 1)];
+        next(state, 1, sample_messages(state), calls.map(|call| signed(state, &call.to_string())).into()).0
+    });
+    let mut blocks = Vec::from_iter(blocks);
+    // The message that is smallest on the wire, many times over.
+    let mut flood = blocks[0].clone();
+    flood.body.governance = vec![Message::Upload(Vec::new()); 100_000];
+    blocks.push(flood);
+    blocks.iter().map(encode).collect()
+}
+
+/// A leader's bytes. Signatures are taken as checked, since a leader may be a member too.
+pub fn block(input: &[u8]) {
+    let Some(mut block) = decode::<Block>(input) else { return };
+    block.header.body_hash = block.body.hash();
+    for Chain { state, .. } in &*CHAINS {
+        if let Err(ApplyError::Fault(fault)) = state.draft().unwrap().apply_signed(&block) {
+            panic!("{fault}");
+        }
+    }
+}
+
+/// Each step is a block. It passes a motion that expires so many blocks on, or brings an upload and reports.
+type Agenda = Vec<Option<(u64, Action)>>;
+
+pub fn agendas() -> Vec<Vec<u8>> {
+    let add = json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": member().public()}});
+    let actions = [
+        Action::Pause,
+        Action::Pace(Ceiling { steps: Some(1), items: Some(3) }),
+        Action::Resume,
+        Action::BlockWeight(20_000_000),
+        Action::AddMembers(vec![validator(9).public()]),
+        Action::RemoveMembers(vec![member().public()]),
+        Action::Call(add.to_string()),
+        Action::Cancel,
+    ];
+    let upgrade = Some((5, Action::Upgrade(CHAINS[0].terms("marrow-v2"))));
+    let enact = [vec![upgrade], vec![None; 6]].concat();
+    let alone = actions.map(|action| vec![Some((5, action)), None]);
+    alone.into_iter().chain([enact]).map(|agenda: Agenda| encode(&agenda)).collect()
+}
+
+/// Whatever the operators sign, blocks go on and the counters close.
+pub fn governance(input: &[u8]) {
+    static V2: LazyLock<Vec<u8>> = LazyLock::new(|| code("marrow-v2"));
+    let Some(agenda) = decode::<Agenda>(input).filter(|agenda| agenda.len() <= 12) else { return };
+    for chain in &*CHAINS {
+        let mut state = chain.state.clone();
+        for step in agenda.iter().cloned() {
+            let (chain_id, system) = (*state.chain_id(), state.system());
+            let messages = match (step, &system.pending) {
+                (Some((blocks, action)), _) => {
+                    let (sequence, expires) =
+                        (system.ballots.sequence, state.height().saturating_add(blocks));
+                    approvals(&Motion { chain_id, sequence, expires, action }, 0..3)
+                }
+                (None, Some(pending)) if !pending.code_stored => vec![Message::Upload(V2.clone())],
+                (None, Some(pending)) => (0..3)
+                    .map(|index| Readiness::sign(&chain_id, &validator(index), pending.sequence, None))
+                    .map(Message::Readiness)
+                    .collect(),
+                (None, None) => Vec::new(),
+            };
+            state = next(&state, 1, messages, Vec::new()).1;
+            let progress = state.header().migration;
+            assert_eq!(progress.total, progress.done() + progress.parked + progress.remaining);
+        }
+    }
+}
