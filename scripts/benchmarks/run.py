@@ -1,0 +1,151 @@
+"""Reruns the local benchmarks, on the cores that this process may use. Needs an otherwise idle machine.
+
+Exits with 3 if a check of the live upgrade does not hold.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import plot
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "release"
+CODE = ROOT / "runtimes/dist/marrow-v2.wasm"
+
+
+def cargo(*arguments: object) -> None:
+    verb, *rest = map(str, arguments)
+    subprocess.run(["cargo", verb, "--release", "--locked", "--quiet", *rest], cwd=ROOT, check=True)
+
+
+def calls(options: argparse.Namespace, scratch: Path) -> bool:
+    """each call into the runtime, on one core"""
+    cargo("run", "-p", "stepwise-vm", "--example", "speed")
+    return True
+
+
+def store(options: argparse.Namespace, scratch: Path) -> bool:
+    """the store's share of a block, without and with a sweep"""
+    example = ("run", "-p", "stepwise-state", "--example", "blocks", "--")
+    cargo(*example, "build", scratch / "store", options.accounts)
+    cargo(*example, "run", scratch / "store", 10, 800_000)
+    return True
+
+
+def tools(options: argparse.Namespace, scratch: Path) -> bool:
+    """the offline commands, at a tenth of the accounts and at all of them"""
+    cargo("build", "-p", "stepwise")
+    print(f"{'command':18}{'accounts':>12}{'wall s':>9}{'CPU s':>9}")
+    for accounts in (max(options.accounts // 10, 1), options.accounts):
+        folder = scratch / str(accounts)
+        folder.mkdir()
+        commands = [
+            ("genesis generate", f"--profile standin --accounts {accounts} --seed 1 --out old".split()),
+            ("export", ["--snapshot", "old"]),
+            ("genesis import", ["export", "--out", "imported"]),
+            ("migrate", ["--snapshot", "old", "--code", str(CODE), "--out", "new"]),
+            ("rehearse", ["--snapshot", "old", "--code", str(CODE), "--rate", str(options.rate)]),
+        ]
+        for name, arguments in commands:
+            wall, processor = timed([str(BUILT / "stepwise"), *name.split(), *arguments], folder / name)
+            print(f"{name:18}{accounts:12,}{wall:9.1f}{processor:9.1f}", flush=True)
+        shutil.rmtree(folder)
+    return True
+
+
+def timed(command: list[str], output: Path) -> tuple[float, float]:
+    """Runs a command beside the file for its output. Gives its wall and processor seconds."""
+    start, before = time.monotonic(), os.times()
+    with output.open("w") as file:
+        done = subprocess.run(
+            command, cwd=output.parent, stdout=file, stderr=subprocess.PIPE, text=True, check=False
+        )
+    if done.returncode:
+        sys.exit(f"{' '.join(command)} ended with {done.returncode}:\n{done.stderr}{output.read_text()}")
+    after = os.times()
+    processor = after.children_user + after.children_system - before.children_user - before.children_system
+    return time.monotonic() - start, processor
+
+
+def upgrade(options: argparse.Namespace, scratch: Path) -> bool:
+    """four validators through a migration under checked load, with a report and a plot"""
+    cargo("build", "-p", "stepwise")
+    size = f"--validators 4 --accounts {options.accounts} --rate {options.rate} --block-time 6s"
+    command = [str(BUILT / "stepwise"), "demo", "--json", "--scratch", str(scratch), *size.split()]
+    done = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+    if done.returncode not in (0, 3):
+        sys.exit(f"the demo ended with {done.returncode}: {done.stdout}")
+    (options.out / "upgrade.json").write_text(done.stdout)
+    show(options.out / "upgrade.json", options.out)
+    return done.returncode == 0
+
+
+def show(path: Path, out: Path) -> None:
+    """Prints the main figures of a report, and plots it."""
+    try:
+        report = json.loads(path.read_text(encoding="utf-8-sig"))
+        figures = {
+            name: report[name]
+            for name in ("migration_seconds", "block_ms", "over_budget_blocks", "finality_ms", "problems")
+        }
+        plot.draw(report, out / f"{path.stem}.png")
+    except OSError as error:
+        sys.exit(str(error))
+    except (ValueError, LookupError, TypeError):
+        sys.exit(
+            f"{path} is not a --json report of `demo` or `load` with blocks in it. "
+            "`stepwise load --judge RECORD --json` makes one from a record."
+        )
+    if report["finish_height"] and report["enactment_height"]:
+        blocks = report["finish_height"] - report["enactment_height"] + 1
+        figures = {"items_per_block": report["items"]["total"] // blocks, **figures}
+    for name, value in figures.items():
+        print(f"{name:20}{json.dumps(value)}")
+    print(f"{'plot':20}{out / path.stem}.png")
+
+
+PARTS = {part.__name__: part for part in (calls, store, tools, upgrade)}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        prog="scripts/bench",
+        description=__doc__,
+        epilog="parts:\n" + "\n".join(f"  {name:9}{part.__doc__}" for name, part in PARTS.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("parts", nargs="*", metavar="PART", help="what to run (default: every part)")
+    parser.add_argument("--accounts", type=int, default=2_000_000, help="standin accounts (%(default)s)")
+    parser.add_argument("--rate", type=int, default=3000, help="transfers a second (%(default)s)")
+    parser.add_argument("--scratch", type=Path, help="a folder on the disk to measure (the temporary one)")
+    parser.add_argument("--out", type=Path, default=BUILT.parent / "bench", help="for reports and plots")
+    parser.add_argument("--plot", type=Path, metavar="REPORT", help="run nothing, and plot this JSON report")
+    options = parser.parse_args()
+    if unknown := [name for name in options.parts if name not in PARTS]:
+        parser.error(f"there is no part {unknown[0]!r}; choose from {', '.join(PARTS)}")
+    if min(options.accounts, options.rate) < 1:
+        parser.error("--accounts and --rate must be above zero")
+    if options.scratch and not options.scratch.is_dir():
+        parser.error(f"{options.scratch} is not a folder")
+
+    options.out.mkdir(parents=True, exist_ok=True)
+    if options.plot:
+        show(options.plot, options.out)
+        return 0
+    held = True
+    for name in options.parts or PARTS:
+        print(f"== {name}: {PARTS[name].__doc__}", flush=True)
+        with tempfile.TemporaryDirectory(prefix="stepwise-bench-", dir=options.scratch) as scratch:
+            held &= PARTS[name](options, Path(scratch).resolve())
+    return 0 if held else 3
+
+
+if __name__ == "__main__":
+    sys.exit(main())
