@@ -17,6 +17,9 @@ use stepwise_vm::{Instance, Place, Runtime, Signer, Stop};
 /// Calls that are prepared together. It bounds the work between two checks of weight or time.
 pub(crate) const BATCH: usize = 4096;
 
+/// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
+pub const CALLS_PER_THREAD: usize = 64;
+
 /// The calls of one block, on top of its stored accounts.
 pub(crate) struct Calls<'a> {
     instance: Instance,
@@ -158,6 +161,6 @@ pub(crate) fn for_each_call<'c, T: Send>(
         let mut instance = runtime.instance()?;
         calls.iter().map(|call| work(&mut instance, call)).collect()
     };
-    let chunks: Vec<Vec<T>> = calls.par_chunks(64).map(chunk).collect::<Result<_, Fault>>()?;
+    let chunks: Vec<Vec<T>> = calls.par_chunks(CALLS_PER_THREAD).map(chunk).collect::<Result<_, Fault>>()?;
     Ok(chunks.into_iter().flatten().collect())
 }

@@ -35,6 +35,7 @@ mod trial;
 pub mod weight;
 
 pub use ballots::{Ballots, OpenMotion};
+pub use calls::CALLS_PER_THREAD;
 pub use conversion::{Conversion, Converted, Converter};
 pub use draft::{Applied, Draft, Proposal};
 pub use error::{ApplyError, Fault, MessageError, QueryError, Rejection};

@@ -3,7 +3,7 @@
 use crate::{
     Ballots, Conversion, Draft, Fault, MessageError, Migration, Parked, QueryError, Rejection, Runtimes,
     System, all_signed,
-    calls::{for_each_call, halted},
+    calls::{CALLS_PER_THREAD, for_each_call, halted},
     error::clipped,
     fold::Obstacle,
     governance::Governance,
@@ -256,7 +256,8 @@ impl State {
             let is_signed = is_batch_signed || transaction.is_signed(&self.chain_id);
             is_signed.then(|| transaction.id(&self.chain_id)).ok_or(Rejection::BadSignature)
         };
-        let mut verdicts: Vec<_> = transactions.par_iter().with_min_len(64).map(check).collect();
+        let mut verdicts: Vec<_> =
+            transactions.par_iter().with_min_len(CALLS_PER_THREAD).map(check).collect();
 
         let signed = transactions.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
         let calls: Vec<_> = signed.map(|(transaction, _)| transaction.call.as_str()).collect();

@@ -164,21 +164,23 @@ impl Node {
 
     /// Has the runtime answer a request from the latest finalized state, and names its height.
     pub async fn query(&self, request: String) -> Result<(Height, String), Unanswered> {
-        self.blocking(move |node| {
-            let state = node.serving()?;
-            match state.query(&request) {
-                Ok(answer) => Ok((state.height(), answer)),
-                Err(QueryError::Rejected(reason)) => Err(Unanswered::Rejected(reason)),
-                Err(error @ QueryError::Parked(_)) => Err(Unanswered::Parked(error.to_string())),
-                Err(ref error @ QueryError::Converting(ref account)) => {
-                    // It is refused if the account is in demand already, or too many are.
-                    let _ = node.admit_message(&state, Message::Demand(account.clone()), true);
-                    Err(Unanswered::Converting(error.to_string()))
-                }
-                Err(QueryError::Fault(fault)) => Err(node.fault(fault).into()),
+        self.blocking(move |node| node.query_here(&request)).await
+    }
+
+    /// The same as [`Self::query`], on the calling thread, which it may block.
+    pub fn query_here(&self, request: &str) -> Result<(Height, String), Unanswered> {
+        let state = self.serving()?;
+        match state.query(request) {
+            Ok(answer) => Ok((state.height(), answer)),
+            Err(QueryError::Rejected(reason)) => Err(Unanswered::Rejected(reason)),
+            Err(error @ QueryError::Parked(_)) => Err(Unanswered::Parked(error.to_string())),
+            Err(ref error @ QueryError::Converting(ref account)) => {
+                // It is refused if the account is in demand already, or too many are.
+                let _ = self.admit_message(&state, Message::Demand(account.clone()), true);
+                Err(Unanswered::Converting(error.to_string()))
             }
-        })
-        .await
+            Err(QueryError::Fault(fault)) => Err(self.fault(fault).into()),
+        }
     }
 
     /// The time that this node spent on a recent block, if this process ran it.

@@ -3,7 +3,7 @@
 use super::Admitted;
 use crate::{Node, Refused, Unavailable, condition::may_be_in_reach, driver::timed};
 use std::{convert::Infallible, sync::LazyLock, time::Duration};
-use stepwise_engine::{Rejection, State};
+use stepwise_engine::{CALLS_PER_THREAD, Rejection, State};
 use stepwise_types::{Hash, Height, PublicKey, Transaction};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
 
@@ -56,13 +56,13 @@ impl Door {
 }
 
 /// Runs parallel work on a second set of threads. On the first it would queue behind a sweep step, or
-/// be run from inside one.
-fn aside<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+/// be run from inside one. Work on few `transactions` is never parallel, and wakes no thread.
+fn aside<T: Send>(transactions: usize, work: impl FnOnce() -> T + Send) -> T {
     static THREADS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
         let builder = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
         builder.thread_name(|index| format!("aside-{index}")).build().expect("threads can be started")
     });
-    THREADS.install(work)
+    if transactions <= CALLS_PER_THREAD { work() } else { THREADS.install(work) }
 }
 
 impl Node {
@@ -136,13 +136,13 @@ impl Node {
         transactions: Vec<Transaction>,
         origins: impl Iterator<Item = (Option<PublicKey>, Height)>,
     ) -> Result<Verdicts, Unavailable> {
-        let (verdicts, time) = aside(|| timed(&self.host, || state.admit(&transactions)));
+        let (verdicts, time) = aside(transactions.len(), || timed(&self.host, || state.admit(&transactions)));
         let verdicts = verdicts.map_err(|fault| self.fault(fault))?;
         let checking = time / transactions.len().max(1) as u32;
         let admitted = verdicts.iter().zip(&transactions);
         let (ids, calls): (Vec<Hash>, Vec<&str>) =
             admitted.filter_map(|(id, it)| Some((*id.as_ref().ok()?, &*it.call))).unzip();
-        let awaited = aside(|| state.awaited_by(&calls)).map_err(|fault| self.fault(fault))?;
+        let awaited = aside(calls.len(), || state.awaited_by(&calls)).map_err(|fault| self.fault(fault))?;
         // A repeat of what has run is accepted even after its expiry, or its signer's removal.
         let verdicts: Vec<_> = (transactions.iter().zip(verdicts))
             .map(|(transaction, verdict)| {

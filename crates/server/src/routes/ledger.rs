@@ -19,6 +19,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use std::time::Duration;
 use stepwise_engine::QueryError;
+use stepwise_node::Failure;
 use stepwise_types::{
     Hash, Height, Transaction,
     api::{Accepted, Answer, Cause, Problem, ProvenAnswer, Submitted, TransactionStatus},
@@ -128,7 +129,8 @@ pub async fn query(
     let request = extract::json::<&RawValue>(&body)?.get().to_owned();
     freshness.reach(&app).await?;
     let node = app.node.clone();
-    let (height, result) = app.queries.run(async move { node.query(request).await }).await??;
+    let query = move || Ok::<_, Failure>(node.query_here(&request));
+    let (height, result) = app.queries.read(&app.node, query).await??;
     freshness.check(height)?;
     Ok(Json(Answer { height, result: raw(result)? }))
 }
