@@ -45,6 +45,9 @@ pub struct Rehearse {
     /// [default: the chain's, or 6s for a genesis folder]
     #[arg(long, value_parser = humantime::parse_duration)]
     block_time: Option<Duration>,
+    /// Wait for each block's slot. It takes as long as the live migration, and loads the disk as that would
+    #[arg(long)]
+    real_time: bool,
     /// The most sweep steps in a block
     #[arg(long, value_name = "N")]
     steps_per_block: Option<u32>,
@@ -89,6 +92,7 @@ pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
         recorded: command.recorded.as_deref().map(source).transpose()?,
         threads: command.threads.map_or_else(std::thread::available_parallelism, Ok)?,
         block_time: command.block_time,
+        real_time: command.real_time,
         ceiling: Ceiling { steps: command.steps_per_block, items: command.items_per_block },
         scratch: command.scratch.scratch.unwrap_or_else(|| scratch_beside(&command.snapshot)),
     };

@@ -160,12 +160,9 @@ impl Forks {
 impl Ahead {
     /// Runs and times one more step.
     pub fn step(&mut self, host: &Host) -> Result<(), Fault> {
-        let before = self.draft.written_bytes();
-        let (result, time) = timed(host, || self.draft.step());
-        result?;
+        let step = Step::run(&mut self.draft, || host.elapsed())?;
         let opening = if self.steps.is_empty() { self.opening } else { Duration::ZERO };
-        self.steps
-            .push(Step { time: time + opening, bytes: self.draft.written_bytes().saturating_sub(before) });
+        self.steps.push(Step { time: step.time + opening, ..step });
         Ok(())
     }
 

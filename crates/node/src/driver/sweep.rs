@@ -65,8 +65,9 @@ impl Node {
     }
 
     fn step(&self, parent: &Hash) -> Result<Swept, Fault> {
-        let pace = self.pace.lock().clone();
+        // In this order, the pace has learnt from a commit that was under way.
         let mut forks = self.forks.lock();
+        let pace = self.pace.lock().clone();
         let Some(ahead) = forks.ahead(parent)? else { return Ok(Swept::Gone) };
         if !ahead.draft.can_step() || !pace.wants_step(&ahead.steps) {
             return Ok(Swept::Enough(pace.capacity(&ahead.steps)));

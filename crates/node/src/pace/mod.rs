@@ -10,6 +10,7 @@ pub use plan::{Capacity, Plan, Report};
 
 use estimate::Estimate;
 use std::time::Duration;
+use stepwise_engine::{Draft, Fault};
 
 /// The most steps that a node runs ahead, which bounds a report's size.
 pub const MAX_STEPS: usize = 1000;
@@ -17,6 +18,9 @@ pub const MAX_STEPS: usize = 1000;
 /// The percent of the budget that the sweep gets however busy a block is, so that a migration ends.
 /// It always gets one step.
 const FLOOR_PERCENT: u32 = 5;
+
+/// The floor for steps that payments wait for.
+const AWAITED_PERCENT: u32 = 25;
 
 /// The percent of the budget that a block aims at. The rest absorbs noise.
 const TARGET_PERCENT: u32 = 72;
@@ -54,6 +58,18 @@ pub struct Step {
     pub time: Duration,
     /// What it adds to the commit.
     pub bytes: u64,
+    /// Whether a call or a query waits for it.
+    pub is_awaited: bool,
+}
+
+impl Step {
+    /// Runs a draft's next step, and times it by the clock `now`.
+    pub fn run(draft: &mut Draft, now: impl Fn() -> Duration) -> Result<Self, Fault> {
+        let (is_awaited, written, start) = (draft.is_awaited(), draft.written_bytes(), now());
+        draft.step()?;
+        let time = now().saturating_sub(start);
+        Ok(Self { time, bytes: draft.written_bytes().saturating_sub(written), is_awaited })
+    }
 }
 
 /// What one block cost this node, apart from its sweep's time.
@@ -160,7 +176,8 @@ impl Pace {
         let (ns_per_mib, proven_bytes) = (self.commit_ns_per_mib.high(), self.proven_bytes());
         let fits = |sum: &Step| {
             let cost = nanos(sum.time) + writing_ns(ns_per_mib, sum.bytes);
-            cost <= nanos(self.budget * FLOOR_PERCENT / 100) && sum.bytes <= proven_bytes
+            let percent = if sum.is_awaited { AWAITED_PERCENT } else { FLOOR_PERCENT };
+            cost <= nanos(self.budget * percent / 100) && sum.bytes <= proven_bytes
         };
         (1..).zip(sums(steps)).take_while(|(count, sum)| *count == 1 || fits(sum)).last().unwrap_or_default()
     }
@@ -201,7 +218,7 @@ impl Pace {
 /// The cost of the first step, of the first two, and so on.
 fn sums<'a>(steps: impl Iterator<Item = &'a Step>) -> impl Iterator<Item = Step> {
     steps.scan(Step::default(), |sum, step| {
-        *sum = Step { time: sum.time + step.time, bytes: sum.bytes + step.bytes };
+        *sum = Step { time: sum.time + step.time, bytes: sum.bytes + step.bytes, ..*step };
         Some(*sum)
     })
 }

@@ -42,7 +42,7 @@ impl Machine {
 }
 
 fn step(ms: u64, mib: u64) -> Step {
-    Step { time: Duration::from_millis(ms), bytes: mib << 20 }
+    Step { time: Duration::from_millis(ms), bytes: mib << 20, is_awaited: false }
 }
 
 /// Runs one block that the first machine leads, and gives the slowest machine's time.
@@ -184,6 +184,15 @@ fn an_overload_is_cut_and_leaves_the_floor() {
         let (plan, time) = block(&mut machines, 50 * USUAL, &|_| step(30, 1));
         assert!(plan.transactions > 2 * USUAL && time < BUDGET, "{plan:?} took {time:?}");
         assert!((2..=3).contains(&plan.steps), "{plan:?} is not a twentieth of the budget");
+    }
+}
+
+#[test]
+fn steps_that_payments_wait_for_get_a_quarter_of_a_full_block() {
+    let mut machines = warm(Machine::new(1, 400));
+    for _ in 0..10 {
+        let (plan, time) = block(&mut machines, 50 * USUAL, &|_| Step { is_awaited: true, ..step(30, 0) });
+        assert!(plan.steps == 16 && plan.transactions > USUAL && time < BUDGET, "{plan:?} took {time:?}");
     }
 }
 

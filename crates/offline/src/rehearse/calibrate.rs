@@ -102,7 +102,7 @@ fn measure(workload: &Workload, options: &CalibrateOptions) -> Result<Speed, Err
     let (mut weight, mut wall_ms) = (0, 0.0);
     for _ in 0..BLOCKS {
         let arriving = calls.arriving(leader.state.height() + 1)?;
-        wall_ms += pool.install(|| leader.block(arriving))?.total_ms;
+        wall_ms += pool.install(|| leader.block(arriving, false))?.total_ms;
         weight += leader.state.header().weight;
         if leader.state.header().migration.phase == Phase::Finished {
             break;

@@ -10,7 +10,7 @@ use crate::{Error, Finding, Findings, reader::Names};
 use rayon::prelude::*;
 use std::{
     collections::{BTreeSet, VecDeque},
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 use stepwise_chain::History;
 use stepwise_engine::{Draft, Proposal, State, item::Item};
@@ -84,12 +84,9 @@ impl Leader {
     }
 
     /// Makes and commits the next block.
-    pub fn block(&mut self, arriving: Vec<Transaction>) -> Result<BlockCost, Error> {
+    pub fn block(&mut self, arriving: Vec<Transaction>, waits_for_slot: bool) -> Result<BlockCost, Error> {
         self.admit(arriving)?;
-        let started = Instant::now();
-        let mut draft = self.state.draft()?;
-        let preparing = started.elapsed();
-        let steps = self.sweep(&mut draft)?;
+        let (draft, steps) = self.sweep()?;
 
         let (plan, candidates, signatures) = self.plan(&steps)?;
         let time_ms = self.state.header().time_ms + self.state.params().block_time_ms;
@@ -97,11 +94,14 @@ impl Leader {
         let proposal = draft.propose(plan.steps, time_ms, demands(&self.state), candidates, &|| true)?;
         let execution = started.elapsed();
         let Proposal { block, applied, .. } = &proposal;
+        if waits_for_slot {
+            wait_for_slot(self.state.params().block_time_ms);
+        }
         let commit = self.commit(&proposal)?;
         drop(draft);
 
         let taken = &steps[..block.header.sweep_steps as usize];
-        let sweep = preparing + taken.iter().map(|step| step.time).sum::<Duration>();
+        let sweep = taken.iter().map(|step| step.time).sum::<Duration>();
         let transactions = applied.receipts.len() as u64;
         let sweep_bytes = taken.iter().map(|step| step.bytes).sum();
         self.pace.observe(Measured { transactions, signatures: None, execution, sweep_bytes, commit });
@@ -187,14 +187,16 @@ impl Leader {
         Ok(started.elapsed())
     }
 
-    fn sweep(&self, draft: &mut Draft) -> Result<Vec<Step>, Error> {
-        let mut steps = Vec::new();
+    /// Starts a draft and sweeps ahead. As on a node, the start counts with the first step.
+    fn sweep(&self) -> Result<(Draft, Vec<Step>), Error> {
+        let started = Instant::now();
+        let (mut draft, mut steps) = (self.state.draft()?, Vec::new());
+        let mut opening = started.elapsed();
         while draft.can_step() && self.pace.wants_step(&steps) {
-            let (started, written) = (Instant::now(), draft.written_bytes());
-            draft.step()?;
-            steps.push(Step { time: started.elapsed(), bytes: draft.written_bytes() - written });
+            let step = Step::run(&mut draft, || started.elapsed())?;
+            steps.push(Step { time: step.time + std::mem::take(&mut opening), ..step });
         }
-        Ok(steps)
+        Ok((draft, steps))
     }
 
     /// Counts a committed block's calls, and takes them out of the pool.
@@ -243,6 +245,12 @@ impl Leader {
             .peak_rss_bytes
             .max(memory_stats::memory_stats().map(|memory| memory.physical_mem as u64));
     }
+}
+
+/// Slots are multiples of the block time, so rehearsals that share a disk commit at once, as validators do.
+fn wait_for_slot(block_time_ms: u64) {
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    std::thread::sleep(Duration::from_millis(block_time_ms - now_ms % block_time_ms));
 }
 
 fn account_at_cursor(state: &State) -> Result<Option<String>, Error> {

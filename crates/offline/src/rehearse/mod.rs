@@ -65,6 +65,8 @@ pub struct RehearseOptions {
     pub threads: NonZeroUsize,
     /// Replaces the chain's own timing and limits by a devnet's for this block time.
     pub block_time: Option<Duration>,
+    /// Commits one block a slot, as a validator does.
+    pub real_time: bool,
     /// Bounds each block's sweep.
     pub ceiling: Ceiling,
     /// Where it makes and removes a folder of about twice the snapshot's size.
@@ -213,7 +215,7 @@ fn run_live(
     drop(old);
     let (mut costs, mut arriving) = (Vec::new(), first_calls.clone());
     loop {
-        costs.push(pool.install(|| leader.block(arriving))?);
+        costs.push(pool.install(|| leader.block(arriving, options.real_time))?);
         let last = leader.state.header().clone();
         meter.set(last.migration.done() + last.migration.parked);
         let is_over = last.migration != earlier || costs.len() >= LOGIC_ONLY_BLOCKS;

@@ -17,6 +17,7 @@ fn options(ledger: &Ledger) -> RehearseOptions {
         recorded: None,
         threads: NonZeroUsize::new(2).unwrap(),
         block_time: Some(Duration::from_secs(60)),
+        real_time: false,
         ceiling: Ceiling { steps: None, items: Some(150) },
         scratch: ledger.root.path().to_owned(),
     }
