@@ -2,6 +2,9 @@
 
 import copy
 import json
+import os
+import signal
+import subprocess
 import threading
 from collections import Counter
 from contextlib import contextmanager
@@ -9,7 +12,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 import requests
-from harness import Devnet, attempt, stepwise
+from harness import PROGRAM, Devnet, attempt, eventually, stepwise
 
 GIANT = "DE77100000000000000000"
 ACCOUNT = json.dumps({"account": {"account": GIANT}})
@@ -218,3 +221,21 @@ def test_the_feed_waits_and_refuses_what_no_page_gave(migrating):
     assert page(**{"from": "999999.3"}).json()["next"] == "999999.3"
     for parameters in {}, {"from": "1.99999"}, {"from": "-1"}, {"from": 1, "limit": 0}:
         assert page(**parameters).json()["type"] == "urn:stepwise:malformed"
+
+
+def test_a_node_without_the_block_says_so_and_the_command_asks_the_next(migrating):
+    api, home = migrating.apis[3], migrating.homes[3]
+    migrating.run("snapshot", "save", "--out=recent")
+    os.kill(migrating.pids[3], signal.SIGKILL)
+    restore = ["snapshot", "restore", migrating.folder / "recent", "--home", home, "--discard-newer"]
+    eventually("the node's lock to be free", lambda: attempt(*restore).returncode == 0)
+    with subprocess.Popen([PROGRAM, "node", "--home", home], stderr=subprocess.DEVNULL) as process:
+        try:
+            migrating.status_when("the restored node", bool, node=3)
+            refusal = http.get(f"{api}/v1/feed?from=1", timeout=90)
+            assert (refusal.status_code, refusal.json()["type"]) == (410, "urn:stepwise:pruned")
+            assert attempt("feed", "--from=1", "--node", api).returncode == 1
+            page = stepwise("feed", "--from=1", "--node", f"{api},{migrating.apis[0]}")
+            assert page["calls"][0]["id"] == migrating.sent[0]["id"]
+        finally:
+            process.kill()

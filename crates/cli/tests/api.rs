@@ -261,7 +261,8 @@ fn the_document_describes_the_routes(net: &Net) {
     for (path, item) in document["paths"].as_object().unwrap() {
         assert!(include_str!("../../../docs/api.md").contains(path.split('{').next().unwrap()), "{path}");
         if item.get("get").is_some() && !path.contains('{') {
-            assert_eq!(net.get(path).status, 200, "{path}");
+            let required = if path == "/v1/feed" { "?from=1" } else { "" };
+            assert_eq!(net.get(&format!("{path}{required}")).status, 200, "{path}");
         }
     }
     assert!(net.get("/metrics").text.contains("\nstepwise_ready 1"));
