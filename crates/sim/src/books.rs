@@ -57,6 +57,11 @@ impl Call {
 }
 
 impl Question {
+    pub(crate) fn account(&self) -> &str {
+        let (Self::Account { account } | Self::Hold { account, .. } | Self::Holds { account, .. }) = self;
+        account
+    }
+
     pub(crate) fn text(&self) -> String {
         match self {
             Self::Account { account } => json!({"account": {"account": account}}),

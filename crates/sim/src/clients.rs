@@ -141,10 +141,17 @@ impl World {
             Some((Err(Unanswered::Parked(_)), heights)) => {
                 (*heights.end(), Said::Parked(question, *heights.start()))
             }
-            Some((Err(Unanswered::Unavailable(_) | Unanswered::Converting(_)), _)) | None => return false,
+            Some((Err(Unanswered::Converting(_)), heights)) => {
+                (*heights.end(), Said::Converting(question, *heights.start()))
+            }
+            Some((Err(Unanswered::Unavailable(_)), _)) | None => return false,
         };
         let is_final = matches!(said, Said::Read(..));
-        self.count(if is_final { "reads" } else { "reads of parked items" });
+        self.count(match said {
+            Said::Parked(..) => "reads of parked items",
+            Said::Converting(..) => "reads of accounts being converted",
+            _ => "reads",
+        });
         self.hear(site, height, least, said);
         is_final
     }

@@ -75,7 +75,8 @@ fn draw_accounts(scenario: &Scenario, members: &[SecretKey], random: &mut ChaCha
     let account = |index: usize| {
         let count = if index == GIANT { scenario.giant_holds } else { 24 / index as u64 };
         let hold = |hold| {
-            let is_marked = (index, hold) == (GIANT, MARKED_HOLD);
+            let is_marked =
+                (index, hold) == (GIANT, MARKED_HOLD) || scenario.folds && (index, hold) == (MARKED, 1);
             let amount = if is_marked { MARK } else { random.random_range(0..500) };
             (hold, (amount, "m".repeat(random.random_range(0..scenario.longest_memo)).into()))
         };

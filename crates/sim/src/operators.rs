@@ -5,18 +5,24 @@ use std::sync::Arc;
 use stepwise_engine::State;
 use stepwise_node::Node;
 use stepwise_types::{
-    Hash, Phase,
-    governance::{Action, Message, Motion, Upgrade},
+    Hash, Layout, Phase,
+    governance::{Action, Ceiling, Message, Motion, Upgrade},
 };
 
 /// The blocks in which a motion must gather its approvals.
 const VOTING_BLOCKS: u64 = 3;
 
-/// Returns once the migration has finished.
+/// Returns once the last migration has finished.
 pub async fn operate(world: Arc<World>) {
     let scenario = &world.scenario;
     wait(&world, |state| state.height() >= scenario.upgrade_from).await;
-    enact(&world, scenario.faulty_runtime.map_or(modules::V2, |index| modules::FAULTY[index])).await;
+    if scenario.folds {
+        enact(&world, modules::V2.sound, modules::V2.layout, Ceiling::default()).await;
+        wait(&world, |state| state.header().migration.phase == Phase::Finished).await;
+        world.count("folds");
+    }
+    let release = scenario.release();
+    enact(&world, scenario.enacted(), release.layout, scenario.ceiling).await;
     if scenario.pauses {
         for action in [Action::Pause, Action::Resume] {
             while !decide(&world, action.clone()).await {}
@@ -26,7 +32,7 @@ pub async fn operate(world: Arc<World>) {
     if scenario.faulty_runtime.is_some() {
         wait(&world, |state| scenario.repairs_early || state.header().migration.phase != Phase::Migrating)
             .await;
-        enact(&world, modules::REPAIR).await;
+        enact(&world, release.repair, release.layout, scenario.ceiling).await;
         world.count("repairs");
     }
     wait(&world, |state| state.header().migration.phase == Phase::Finished).await;
@@ -36,13 +42,13 @@ async fn wait(world: &World, holds: impl FnMut(&State) -> bool) {
     drop(world.latest.subscribe().wait_for(holds).await);
 }
 
-async fn enact(world: &World, code: &[u8]) {
+async fn enact(world: &World, code: &[u8], layout: Layout, ceiling: Ceiling) {
     let code_hash = Hash::of(code);
     while world.latest().header().code_hash != code_hash {
         let params = &world.scenario.params;
         let height = world.latest().height() + VOTING_BLOCKS + params.notice_blocks + world.below(3) as u64;
-        let (ceiling, skip_trial) = (world.scenario.ceiling, world.scenario.faulty_runtime.is_some());
-        decide(world, Action::Upgrade(Upgrade { code_hash, height, layout: 2, ceiling, skip_trial })).await;
+        let skip_trial = world.scenario.faulty_runtime.is_some();
+        decide(world, Action::Upgrade(Upgrade { code_hash, height, layout, ceiling, skip_trial })).await;
         while let Some(pending) = world.latest().system().pending.clone() {
             if !pending.code_stored {
                 send(world, Message::Upload(code.to_vec())).await;

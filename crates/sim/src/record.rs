@@ -1,11 +1,14 @@
 //! What a run leaves for the checkers.
 
 use crate::{Books, Call, Question, Scenario};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use stepwise_consensus::sim::SignedVote;
 use stepwise_engine::{Rejection, State};
 use stepwise_node::{Halt, TransactionStatus};
-use stepwise_types::{Block, Hash, Header, Height, PublicKey, Receipt};
+use stepwise_types::{Block, Hash, Header, Height, Layout, PublicKey, Receipt};
 
 /// How often each kind of fault, lie or event occurred.
 pub type Counts = BTreeMap<&'static str, u64>;
@@ -19,7 +22,7 @@ pub struct Record {
     pub first: State,
     /// The accounts at height 0.
     pub books: Books,
-    /// The state before the first block of the new layout.
+    /// The state before the first block of the last layout.
     pub before_migration: Option<State>,
     /// The finalized blocks from height 1, as consensus first delivered them.
     pub chain: Vec<Final>,
@@ -60,6 +63,12 @@ pub struct Final {
     pub receipts: Vec<Receipt>,
     /// The items of the old layout that a scan finds after it.
     pub old_items: u64,
+    /// The accounts whose headers are among them.
+    pub old_accounts: BTreeSet<String>,
+    /// The layout that it stores.
+    pub layout: Layout,
+    /// All headers and entries after it.
+    pub items: u64,
 }
 
 /// A node's word to a client, other than a refusal to answer at all.
@@ -85,6 +94,8 @@ pub enum Said {
     /// A read needs an item that waits for a repair. A refusal names no height, so this is the one
     /// at which it was asked.
     Parked(Question, Height),
+    /// A read needs a large account that is being converted, and was asked at this height.
+    Converting(Question, Height),
     /// What became of a transaction.
     Status(Hash, TransactionStatus),
     /// A transaction was refused for good.

@@ -1,6 +1,9 @@
 //! What a seed decides before its run begins.
 
-use crate::{faults::Fault, modules};
+use crate::{
+    faults::Fault,
+    modules::{self, Release},
+};
 use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom},
@@ -41,8 +44,10 @@ pub struct Scenario {
     pub(crate) longest_memo: usize,
     /// The height at which the operators start on the upgrade.
     pub(crate) upgrade_from: u64,
+    /// Whether v3 follows a plain v2, and gets the ceiling, the faulty runtime and the pause in its place.
+    pub(crate) folds: bool,
     pub(crate) ceiling: Ceiling,
-    /// Which faulty runtime is enacted in place of v2, to be repaired later.
+    /// Which faulty runtime is enacted in place of the sound one, to be repaired later.
     pub(crate) faulty_runtime: Option<usize>,
     /// Whether the repair comes while the sweep still runs.
     pub(crate) repairs_early: bool,
@@ -53,7 +58,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub(crate) fn draw(random: &mut ChaCha8Rng) -> Self {
+    pub(crate) fn draw(seed: u64, random: &mut ChaCha8Rng) -> Self {
         let validators = pick(random, &[4, 4, 4, 4, 4, 5, 6, 7, 7]);
         let block_time = Duration::from_millis(pick(random, &[1000, 1000, 2000]));
         // Large memos make a state of several chunks.
@@ -81,13 +86,24 @@ impl Scenario {
             longest_memo,
             // A late upgrade falls where the window of remembered transactions starts to slide.
             upgrade_from: if random.random_ratio(1, 20) { 100 } else { random.random_range(0..8) },
+            folds: seed % 5 % 2 == 1,
             ceiling,
-            faulty_runtime: random.random_ratio(1, 4).then(|| random.random_range(0..modules::FAULTY.len())),
+            faulty_runtime: random.random_ratio(1, 4).then(|| random.random_range(0..modules::FAULTY)),
             repairs_early: random.random(),
             pauses: random.random_ratio(1, 8),
             faults,
             longest_calm: block_time * pick(random, &[3, 8, 20]),
         }
+    }
+
+    /// The last change of layout.
+    pub(crate) fn release(&self) -> Release {
+        if self.folds { modules::V3 } else { modules::V2 }
+    }
+
+    /// The code that opens the last migration.
+    pub(crate) fn enacted(&self) -> &'static [u8] {
+        self.faulty_runtime.map_or(self.release().sound, |index| self.release().faulty[index])
     }
 
     /// The machines that play one of these parts.

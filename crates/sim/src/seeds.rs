@@ -35,7 +35,7 @@ pub fn simulate(seed: u64) -> Record {
 async fn play(sim: Sim, seed: u64) -> Record {
     let (host, mut random) = (sim.host().clone(), ChaCha8Rng::seed_from_u64(seed));
     let _clock = clock::lend(&host);
-    let scenario = Scenario::draw(&mut random);
+    let scenario = Scenario::draw(seed, &mut random);
     tracing::info!(?scenario);
     let founding = Founding::new(&scenario, &mut random).expect("the first accounts are sound");
     let world = Arc::new(World::new(host.clone(), scenario, founding, random));

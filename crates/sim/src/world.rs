@@ -4,12 +4,12 @@ use crate::{Final, Record, Scenario, founding::Founding};
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 use stepwise_consensus::Host;
 use stepwise_engine::{State, item::Item};
 use stepwise_node::Node;
 use stepwise_state::Range;
-use stepwise_types::{Block, Height, Phase};
+use stepwise_types::{Block, Height, Receipt, governance::Message};
 use tokio::sync::watch;
 
 /// A running node, as others reach it.
@@ -109,13 +109,13 @@ impl World {
         }
         match parent.draft().map_err(Into::into).and_then(|mut draft| draft.apply(block)) {
             Ok(applied) => {
-                if parent.header().migration.phase == Phase::None
-                    && block.header.migration.phase != Phase::None
-                {
+                if parent.system().layout != applied.state.system().layout {
                     record.before_migration = Some(parent);
                 }
-                let old_items = old_items(&applied.state);
-                record.chain.push(Final { block: block.clone(), receipts: applied.receipts, old_items });
+                for _ in block.body.governance.iter().filter(|it| matches!(it, Message::Demand(_))) {
+                    *record.counts.entry("demands").or_default() += 1;
+                }
+                record.chain.push(scanned(block, applied.receipts, &applied.state));
                 self.latest.send_replace(applied.state);
             }
             Err(error) => record.invalid.push(format!("block {}: {error}", block.header.height)),
@@ -123,13 +123,19 @@ impl World {
     }
 }
 
-fn old_items(state: &State) -> u64 {
-    let in_range = |range| {
-        let layouts = state.tree().items(range, &[]).map(|stored| {
+fn scanned(block: &Block, receipts: Vec<Receipt>, state: &State) -> Final {
+    let (layout, old_accounts) = (state.system().layout, BTreeSet::new());
+    let mut entry = Final { block: block.clone(), receipts, old_items: 0, old_accounts, layout, items: 0 };
+    for range in [Range::Headers, Range::Entries] {
+        for stored in state.tree().items(range, &[]) {
             let (key, value) = stored.expect("this disk has no faults");
-            Item::parse(range, &key, &value).expect("the engine wrote it").layout
-        });
-        layouts.filter(|&layout| layout == 1).count() as u64
-    };
-    in_range(Range::Headers) + in_range(Range::Entries)
+            let item = Item::parse(range, &key, &value).expect("the engine wrote it");
+            entry.items += 1;
+            entry.old_items += u64::from(item.layout != layout);
+            if item.layout != layout && item.entry.is_none() {
+                entry.old_accounts.insert(item.account().expect("the engine wrote it").0.to_owned());
+            }
+        }
+    }
+    entry
 }

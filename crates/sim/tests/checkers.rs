@@ -9,9 +9,17 @@ use stepwise_types::{Hash, Outcome, Phase};
 
 static RECORD: LazyLock<Record> = LazyLock::new(|| simulate(20));
 
+/// A run that goes on to v3.
+static FOLDED: LazyLock<Record> = LazyLock::new(|| simulate(21));
+
 #[track_caller]
 fn catches(checker: &str, plant: impl FnOnce(&mut Record)) {
-    let mut record = RECORD.clone();
+    catches_in(&RECORD, checker, plant);
+}
+
+#[track_caller]
+fn catches_in(record: &Record, checker: &str, plant: impl FnOnce(&mut Record)) {
+    let mut record = record.clone();
     assert_eq!(judge(&record).len(), 0);
     plant(&mut record);
     let found = judge(&record);
@@ -133,4 +141,22 @@ fn a_halt_without_cause_and_a_stall() {
 fn a_root_that_is_not_the_offline_one() {
     catches("offline", |record| record.chain.last_mut().unwrap().block.header.ledger_root = Hash::default());
     catches("offline", |record| record.before_migration = None);
+}
+
+#[test]
+fn a_fold_that_goes_wrong_or_keeps_the_wrong_account_waiting() {
+    let is_waiting = |said: &Said| matches!(said, Said::Converting(..));
+    catches_in(&FOLDED, "answers", |record| {
+        let Said::Converting(question, _) = &mut answer(record, is_waiting).said else { unreachable!() };
+        *question = stepwise_sim::Question::Account { account: "a19".to_owned() };
+    });
+    catches_in(&FOLDED, "answers", |record| {
+        let (last, answer) = (record.chain.len() as u64, answer(record, is_waiting));
+        let Said::Converting(_, asked_at) = &mut answer.said else { unreachable!() };
+        (*asked_at, answer.height) = (last, last);
+    });
+    catches_in(&FOLDED, "counters", |record| near_enactment(record, 1).old_items += 1);
+    catches_in(&FOLDED, "offline", |record| {
+        record.chain.last_mut().unwrap().block.header.ledger_root = Hash::default();
+    });
 }

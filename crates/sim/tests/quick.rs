@@ -7,7 +7,8 @@ fn a_few_seeds_keep_every_promise() {
     let summary = run_seeds(0..10, 2, |seed, failure| eprintln!("seed {seed}: {failure}"));
     assert!(summary.failures.is_empty(), "{summary}");
     // A lie that no longer fits the node's messages would otherwise vanish unseen.
-    for event in ["false sync answers", "false pace reports", "wrong roots", "state syncs", "halts"] {
+    let lies = ["false sync answers", "false pace reports", "wrong roots"];
+    for event in lies.into_iter().chain(["state syncs", "halts", "folds", "demands"]) {
         assert!(summary.counts.contains_key(event), "no {event} in {summary}");
     }
 }

@@ -1,13 +1,20 @@
-//! Every outcome and every read is right by independent books. Only a marked item may be refused.
+//! Every outcome and every read is right by independent books. Only a marked item may be refused, and
+//! in a fold an unconverted account with many holds.
 
 use crate::{
     Answer, Books, Question, Record, Said,
-    books::PAGE,
+    books::{Account, PAGE},
     founding::{GIANT, MARKED_HOLD, account_id},
     modules::MARK,
 };
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
+use stepwise_types::Height;
+
+/// Generous bounds on what folding a hold weighs: its bytes besides the memo count as so many, each at
+/// this weight.
+const HOLD_BYTES: usize = 600;
+const BYTE_WEIGHT: u64 = 4;
 
 pub fn check(record: &Record) -> Result<()> {
     let mut by_height = vec![record.books.clone()];
@@ -28,6 +35,14 @@ pub fn check(record: &Record) -> Result<()> {
 
 /// `books` has every height up to the answer's.
 fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()> {
+    let before = record.before_migration.as_ref().and_then(|before| books.get(before.height() as usize));
+    // The account as it was at H-1, if it was still so when the question was asked.
+    let unfolded = |question: &Question, asked_at: Height| {
+        let first = asked_at.max(record.before_migration.as_ref()?.height() + 1);
+        let is_old = first <= answer.height
+            && record.chain[first as usize - 1].old_accounts.contains(question.account());
+        before?.0.get(question.account()).filter(|_| is_old)
+    };
     match &answer.said {
         Said::Read(question, result) => {
             let given = result.as_ref().ok().and_then(|text| serde_json::from_str::<Value>(text).ok());
@@ -35,12 +50,24 @@ fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()>
             ensure!(given.as_ref() == Some(&right), "the books say {right}, against {answer:?}");
         }
         Said::Parked(question, asked_at) => {
-            let enactment = record.chain.iter().position(|entry| entry.block.header.migration.total > 0);
-            let before = enactment.and_then(|blocks_before| books.get(blocks_before));
             let is_marked = |books| before.is_some_and(|before| touches_mark(before, books, question));
-            let may_refuse = record.scenario.faulty_runtime.is_some()
-                && books.iter().skip(*asked_at as usize).any(is_marked);
-            ensure!(may_refuse, "a read was refused without cause: {answer:?}");
+            let is_marked = match record.scenario.folds {
+                true => unfolded(question, *asked_at)
+                    .is_some_and(|it| it.holds.values().any(|hold| hold.0 == MARK)),
+                false => books.iter().skip(*asked_at as usize).any(is_marked),
+            };
+            ensure!(
+                is_marked && record.scenario.faulty_runtime.is_some(),
+                "a read was refused without cause: {answer:?}"
+            );
+        }
+        Said::Converting(question, asked_at) => {
+            let is_large = |account: &Account| {
+                let bytes: usize = account.holds.values().map(|(_, memo)| HOLD_BYTES + memo.len()).sum();
+                bytes as u64 * BYTE_WEIGHT > record.scenario.params.step_weight
+            };
+            let may_refuse = record.scenario.folds && unfolded(question, *asked_at).is_some_and(is_large);
+            ensure!(may_refuse, "a read was kept waiting without cause: {answer:?}");
         }
         Said::Status(..) | Said::Rejected(..) => {}
     }
@@ -49,8 +76,7 @@ fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()>
 
 /// `before` has the books at H-1.
 fn touches_mark(before: &Books, books: &Books, question: &Question) -> bool {
-    let (Question::Account { account } | Question::Hold { account, .. } | Question::Holds { account, .. }) =
-        question;
+    let account = question.account();
     let names_marked_hold = match *question {
         Question::Account { .. } => false,
         Question::Hold { hold, .. } => hold == MARKED_HOLD,
@@ -63,5 +89,5 @@ fn touches_mark(before: &Books, books: &Books, question: &Question) -> bool {
     // Releasing the marked hold into an empty balance marks the giant's header too.
     let is_marked = |books: &Books| books.0.get(account).is_some_and(|account| account.balance == MARK);
     let has_marked_header = is_marked(before) && is_marked(books);
-    has_marked_header || *account == account_id(GIANT) && names_marked_hold
+    has_marked_header || account == account_id(GIANT) && names_marked_hold
 }

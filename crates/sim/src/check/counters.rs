@@ -2,17 +2,26 @@
 
 use crate::Record;
 use anyhow::{Result, ensure};
-use stepwise_types::{Phase, Progress};
+use stepwise_types::{Phase, Progress, governance::Ceiling};
 
 pub fn check(record: &Record) -> Result<()> {
-    let ceiling = record.scenario.ceiling;
     for pair in record.chain.windows(2).filter(|pair| pair[1].block.header.migration.phase != Phase::None) {
         let (header, old_items) = (&pair[1].block.header, pair[1].old_items);
-        let (before, now @ Progress { total, parked, remaining, .. }) =
-            (pair[0].block.header.migration, header.migration);
-        let first_total = if before.phase == Phase::None { pair[0].old_items } else { before.total };
+        let now @ Progress { total, parked, remaining, .. } = header.migration;
+        let before = match pair[0].layout == pair[1].layout {
+            true => pair[0].block.header.migration,
+            false => Progress { total: pair[0].items, ..Progress::default() },
+        };
+        let is_last = pair[1].layout == record.scenario.release().layout;
+        let ceiling = if is_last { record.scenario.ceiling } else { Ceiling::default() };
+        // A fold counts an account's items together, when the last of them is converted.
+        let accounts = pair[0].old_accounts.len().saturating_sub(pair[1].old_accounts.len()) as u64;
+        let passed = match is_last && record.scenario.folds {
+            true => accounts.saturating_sub(now.on_access.saturating_sub(before.on_access)),
+            false => now.swept.saturating_sub(before.swept),
+        };
         let rules = [
-            ("the total is the number of items before H", total == first_total),
+            ("the total is the number of items before H", total == before.total),
             ("the counters add up to the total", total == now.done() + parked + remaining),
             ("the old items are those parked or remaining", old_items == parked + remaining),
             ("it is finished when no old item is left", (now.phase == Phase::Finished) == (old_items == 0)),
@@ -23,10 +32,7 @@ pub fn check(record: &Record) -> Result<()> {
                     && now.deleted >= before.deleted,
             ),
             ("the steps keep to the ceiling", ceiling.steps.is_none_or(|steps| header.sweep_steps <= steps)),
-            (
-                "the items keep to the ceiling",
-                ceiling.items.is_none_or(|items| now.swept <= before.swept + items),
-            ),
+            ("the items keep to the ceiling", ceiling.items.is_none_or(|items| passed <= items)),
             ("a paused sweep stands still", before.phase != Phase::Paused || now.swept == before.swept),
         ];
         for (rule, holds) in rules {

@@ -1,25 +1,29 @@
 //! From the migration's last block on, the ledger equals the offline reference: the state before H,
 //! converted in one pass into a new trie, with every later call run on it.
 
-use crate::{Record, modules};
-use anyhow::{Context, Result, ensure};
+use crate::{Final, Record, modules};
+use anyhow::{Context, Result, anyhow, ensure};
 use std::sync::Arc;
 use stepwise_engine::{Conversion, Replay, State, item::Item};
 use stepwise_state::{MemDisk, Range, Store, Tree};
 use stepwise_types::{Hash, Phase};
 
 pub fn check(record: &Record) -> Result<()> {
-    let is_finished = record.chain.iter().any(|entry| entry.block.header.migration.phase == Phase::Finished);
-    let Some(before) = record.before_migration.as_ref().filter(|_| is_finished) else {
+    let release = record.scenario.release();
+    let is_finished = |entry: &Final| {
+        entry.layout == release.layout && entry.block.header.migration.phase == Phase::Finished
+    };
+    let Some(before) = record.before_migration.as_ref().filter(|_| record.chain.iter().any(is_finished))
+    else {
         ensure!(record.stall.is_some(), "the run ended without a finished migration");
         return Ok(());
     };
     let compile = |code| modules::runtimes().compile(code);
-    let (old, repair) = (compile(modules::V1)?, compile(modules::REPAIR)?);
-    let new = compile(record.scenario.faulty_runtime.map_or(modules::V2, |index| modules::FAULTY[index]))?;
-    // Converting with the sound v2 shows that a faulty runtime and its repair left no trace.
+    let (new, repair) = (compile(record.scenario.enacted())?, compile(release.repair)?);
+    // Converting with the sound code shows that a faulty runtime and its repair left no trace.
     let store = Store::create(Arc::new(MemDisk::new()))?;
-    let converted = convert(before, &Conversion::new(old, compile(modules::V2)?), &store)?;
+    let converted =
+        convert(before, &Conversion::new(compile(release.old)?, compile(release.sound)?), &store)?;
 
     let mut replay = Replay::new(before, converted, None);
     for block in record.chain[before.height() as usize..].iter().map(|entry| &entry.block) {
@@ -39,12 +43,25 @@ pub fn check(record: &Record) -> Result<()> {
 
 fn convert(before: &State, conversion: &Conversion, store: &Store) -> Result<Tree> {
     let (mut builder, mut converter) = (store.builder(), conversion.converter()?);
-    for range in [Range::Headers, Range::Entries] {
-        for stored in before.tree().items(range, &[]) {
-            let ((key, value), mut out) = (stored?, Vec::new());
-            let failure = converter.convert(&Item::parse(range, &key, &value)?, &mut out)?.failure;
+    for stored in before.tree().items(Range::Headers, &[]) {
+        let (key, value) = stored?;
+        let entries = before.tree().items(Range::Entries, &key);
+        let entries = entries.take_while(|it| it.as_ref().map_or(true, |it| it.0.starts_with(&key)));
+        let (header, entries) =
+            (Item::parse(Range::Headers, &key, &value)?, entries.collect::<Result<Vec<_>, _>>()?);
+        if conversion.folds() {
+            let folded = converter.fold(&header, &entries, u64::MAX)?.1;
+            let folded = folded.map_err(|why| anyhow!("an account does not convert: {why:?}"))?;
+            builder.push(Range::Headers, &key, &folded.header)?;
+            folded.entries.iter().try_for_each(|(key, value)| builder.push(Range::Entries, key, value))?;
+            continue;
+        }
+        let entries = entries.iter().map(|(key, value)| (Range::Entries, key, value));
+        for (range, key, value) in [(Range::Headers, &key, &value)].into_iter().chain(entries) {
+            let mut out = Vec::new();
+            let failure = converter.convert(&Item::parse(range, key, value)?, &mut out)?.failure;
             ensure!(failure.is_none(), "an item does not convert: {failure:?}");
-            builder.push(range, &key, &out)?;
+            builder.push(range, key, &out)?;
         }
     }
     let tree = builder.finish()?;

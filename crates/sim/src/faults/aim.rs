@@ -20,10 +20,16 @@ pub fn moment(state: &State) -> Option<&'static str> {
         _ if height == migration.enacted_at + 1 => Some("aimed at H+1"),
         _ if migration.finished_at == Some(height) => Some("aimed at the last step"),
         (_, Phase::Migrating) if migration.progress.remaining <= LAST_ITEMS => Some("aimed at the last step"),
+        _ if !migration.jobs.all().is_empty() => Some(MID_JOB),
         (Cursor::Entries(key), Phase::Migrating) if key.starts_with(&giant.0) => Some(MID_ACCOUNT),
         _ => None,
     }
 }
 
-/// It lasts for many blocks, unlike the others.
-pub const MID_ACCOUNT: &str = "aimed inside the giant";
+const MID_ACCOUNT: &str = "aimed inside the giant";
+const MID_JOB: &str = "aimed at a large account's job";
+
+/// Whether a moment lasts for many blocks, unlike the others.
+pub fn lasts(moment: &str) -> bool {
+    [MID_ACCOUNT, MID_JOB].contains(&moment)
+}

@@ -48,7 +48,7 @@ pub async fn storm(cluster: &mut Cluster) {
                 }
             }
             if let Some(moment) = aim::moment(&world.latest())
-                && world.one_in(if moment == aim::MID_ACCOUNT { 5 } else { 2 })
+                && world.one_in(if aim::lasts(moment) { 5 } else { 2 })
                 && cluster.strike(None, &backups).await
             {
                 world.count(moment);
@@ -71,7 +71,8 @@ pub async fn storm(cluster: &mut Cluster) {
 fn is_over(cluster: &Cluster) -> bool {
     let latest = cluster.world.latest.borrow();
     let finished_at = latest.system().migration.as_ref().and_then(|migration| migration.finished_at);
-    finished_at.is_some_and(|height| latest.height() >= height + AFTERMATH_BLOCKS)
+    latest.system().layout == cluster.world.scenario.release().layout
+        && finished_at.is_some_and(|height| latest.height() >= height + AFTERMATH_BLOCKS)
 }
 
 impl Cluster {
