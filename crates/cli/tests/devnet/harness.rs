@@ -179,7 +179,7 @@ impl Network {
     pub fn code(&self, name: &str) -> PathBuf {
         let dist = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../runtimes/dist");
         let copy = self.path().join("code.wasm");
-        fs::copy(dist.join(name).with_extension("wasm"), &copy).unwrap();
+        fs::copy(dist.join(format!("{name}.wasm")), &copy).unwrap();
         copy
     }
 

@@ -7,3 +7,4 @@ mod faults;
 mod harness;
 mod load;
 mod network;
+mod upgrades;
