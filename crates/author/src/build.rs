@@ -43,6 +43,7 @@ impl Build {
             metadata.context("cannot read the project with cargo, which comes from https://rustup.rs")?;
         let toolchain = Toolchain::pinned(&metadata)?;
         let flags = flags(&metadata, &toolchain)?;
+        forget_other_projects(&metadata, &toolchain)?;
         let code = self.compile(&metadata, &toolchain, &flags, false)?;
         let Err(reason) = explain::check(&code) else { return Ok(Ok(code)) };
         eprintln!("A chain would refuse the module. Building it again to find the source lines.");
@@ -129,6 +130,18 @@ impl Toolchain {
              && export PATH=~/rust-{version}/bin:$PATH"
         )
     }
+}
+
+/// In a build folder that projects share, Cargo can take another project's crate for this one's.
+fn forget_other_projects(metadata: &Metadata, toolchain: &Toolchain) -> anyhow::Result<()> {
+    if metadata.target_directory.starts_with(&metadata.workspace_root) {
+        return Ok(());
+    }
+    let mut cargo = rust_command("cargo", &toolchain.version);
+    cargo.args(["clean", "--quiet", "--release", "--workspace", "--target", TARGET, "--target-dir"]);
+    let status = cargo.arg(&metadata.target_directory).current_dir(&metadata.workspace_root).status();
+    ensure!(status.context("cannot run cargo")?.success(), "cannot clean {}", metadata.target_directory);
+    Ok(())
 }
 
 /// A command of the pinned toolchain, without the variables that would change its output.

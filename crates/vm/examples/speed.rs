@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use std::error::Error;
 use std::time::Instant;
 use stepwise_types::PublicKey;
-use stepwise_vm::{Abort, Instance, Ledger, Place, Runtime, Signer};
+use stepwise_vm::{Abort, Instance, Ledger, NewEntries, Place, Runtime, Signer};
 
 const V1: &[u8] = include_bytes!("../../../runtimes/dist/marrow-v1.wasm");
 const V2: &[u8] = include_bytes!("../../../runtimes/dist/marrow-v2.wasm");
+const V3: &[u8] = include_bytes!("../../../runtimes/dist/marrow-v3.wasm");
 const FROM: &str = "DE02120300000000202051";
 const TO: &str = "DE02500105170137075030";
 
@@ -37,6 +38,29 @@ fn main() -> Result<(), Box<dyn Error>> {
         println!("{}: {} bytes, compiled in {:.0?}", runtime.manifest().name, code.len(), start.elapsed());
         measure(&mut old, &mut runtime.instance()?)?;
     }
+    measure_fold()
+}
+
+/// What a fold does for one hold, apart from summing its holdings.
+fn measure_fold() -> Result<(), Box<dyn Error>> {
+    let (mut old, mut new) = (Runtime::compile(V2)?.instance()?, Runtime::compile(V3)?.instance()?);
+    let account = format!(r#"{{"account":"a","owner":"{}","balance":1234567}}"#, PublicKey([7; 32]));
+    let header = old.import(None, &account)?.result?.header;
+    let row = format!(r#"{{"account":"a","hold":7,"amount":4999,"memo":"{}"}}"#, "m".repeat(32));
+    let (key, hold) = old.import(Some(&header), &row)?.result?.entry.ok_or("no entry")?;
+    let (mut accumulator, mut entries, mut holdings) = (Vec::new(), NewEntries::default(), Vec::new());
+    gas(new.fold_begin(false, &header, &mut accumulator));
+    gas(new.fold_step(&mut accumulator, &key, &hold, &mut entries));
+    println!("marrow-v3:");
+    time("fold and audit a hold, memo of 32 B", || {
+        entries.clear();
+        holdings.clear();
+        let total = gas(old.holdings(2, Some(&key), false, &hold, &mut holdings))
+            + gas(new.fold_step(&mut accumulator, &key, &hold, &mut entries));
+        entries.iter().fold(total, |total, (key, body)| {
+            total + gas(new.holdings(3, Some(key), false, body, &mut holdings))
+        })
+    });
     Ok(())
 }
 

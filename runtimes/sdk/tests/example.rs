@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 use stepwise_sdk::testing::TestLedger;
 use stepwise_sdk::{
-    Holdings, Imported, Integer, Layout, Ledger, Places, Record, Result, Runtime, Signer, Upgrade, json,
-    require,
+    Entries, Fold, Holdings, Imported, Integer, Layout, Ledger, Places, Record, Result, Runtime, Signer,
+    Upgrade, json, require,
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -111,4 +111,36 @@ fn an_upgrade_must_keep_holdings() {
     ledger.import("a", AWARD).unwrap();
     assert_eq!(ledger.upgrade::<Cards<10>>().unwrap().export().unwrap(), ["\"50\""]);
     assert!(ledger.upgrade::<Cards<9>>().is_err());
+}
+
+/// Right for layout 10. Layout 20 gives one key twice, and any other changes the points.
+impl<const N: u16> Fold for Cards<N> {
+    type Previous = Cards<1>;
+    type Accumulator = Card;
+
+    fn begin(old: Card) -> Result<Card> {
+        Self::convert_header(old)
+    }
+
+    fn step(_: &mut Card, _: &[u8], (): (), _: &mut Entries<Self>) -> Result<()> {
+        Ok(())
+    }
+
+    fn finish(card: Card, entries: &mut Entries<Self>) -> Result<Card> {
+        entries.add(&[10], &())?;
+        entries.add(&[30 - N as u8], &()).map(|()| card)
+    }
+
+    fn convert_setting(_: &[u8], (): ()) -> Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_fold_must_keep_holdings_and_give_each_key_once() {
+    let mut ledger = TestLedger::<Cards<1>>::default();
+    ledger.import("a", AWARD).unwrap();
+    assert_eq!(ledger.fold::<Cards<10>>().unwrap().query("\"a\"").unwrap(), "\"50\"");
+    assert!(ledger.fold::<Cards<9>>().err().unwrap().as_str().contains("changes holdings"));
+    assert!(ledger.fold::<Cards<20>>().err().unwrap().as_str().contains("two new entries"));
 }

@@ -1,0 +1,152 @@
+"""An author's commands, outside the checkout and with the pinned compiler."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+from harness import HANG_SECONDS, PROGRAM, ROOT, RUNTIMES, attempt, stepwise
+
+
+@pytest.fixture(scope="module")
+def env():
+    compiler = subprocess.check_output(ROOT / "scripts/wasm-toolchain", text=True).strip()
+    path = os.pathsep.join([compiler, str(PROGRAM.parent), os.environ["PATH"]])
+    # The projects share the dependencies that scripts/build-runtimes has compiled.
+    return os.environ | {"PATH": path, "CARGO_TARGET_DIR": str(ROOT / ".tools/runtimes-target")}
+
+
+def replace(file, old, new):
+    text = file.read_text()
+    assert text.count(old) == 1, f"{file} does not have this once:\n{old}"
+    file.write_text(text.replace(old, new))
+
+
+def apply(folder, diff):
+    """Applies a diff of the guide. A part without old lines is appended."""
+    name, body = diff.removeprefix("--- ").split("\n", 1)
+    for part in body.split("@@\n"):
+        lines = part.splitlines(keepends=True)
+        old, new = ("".join(line[1:] for line in lines if line[0] != other) for other in "+-")
+        if old:
+            replace(folder / name, "\n" + old, "\n" + new)
+        else:
+            (folder / name).write_text((folder / name).read_text() + new)
+
+
+def test_the_guide_works_as_written(tmp_path, env):
+    folder, printed = tmp_path, ""
+    guide = (ROOT / "docs/authoring.md").read_text()
+    try:
+        for kind, block in re.findall(r"```(sh|diff)\n(.*?)```", guide, re.DOTALL):
+            if kind == "diff":
+                apply(folder, block)
+                continue
+            script = ["bash", "-euo", "pipefail", "-c", block + "pwd"]
+            printed += subprocess.check_output(script, cwd=folder, env=env, text=True, timeout=HANG_SECONDS)
+            folder = tmp_path / printed.splitlines()[-1]
+    finally:
+        attempt("devnet", "down", "--dir", tmp_path / "net")
+    for test in ["a_frozen_account_cannot_pay", "holds_are_counted"]:
+        assert f"test {test} ... ok" in printed
+    assert printed.count("migrates the chain from layout 1 to 2") == 2
+
+
+def test_the_hash_does_not_depend_on_the_folder_or_the_environment(tmp_path, env):
+    first, second = tmp_path / "next", tmp_path / "a longer/päth"
+    stepwise("runtime", "new", first, "--from=marrow-v3", "--convert=accounts")
+    shutil.copytree(first, second)
+    built = stepwise("runtime", "build", first, env=env)
+    # The shared build folder knows sources by their age, so these must look new to be compiled again.
+    for source in second.rglob("*.rs"):
+        source.touch()
+    noisy = env | {"RUSTFLAGS": "-Copt-level=1", "CARGO_PROFILE_RELEASE_LTO": "false"}
+    assert stepwise("runtime", "build", cwd=second, env=noisy)["code_hash"] == built["code_hash"]
+    assert (built["layout"], built["converts_from"], built["folds"]) == (4, 3, True)
+    assert os.fsencode(tmp_path) not in (first / "dist/next.wasm").read_bytes()
+
+
+def test_a_float_is_refused_with_its_line(tmp_path, env):
+    stepwise("runtime", "new", tmp_path, "--name=fees", "--from=marrow-v2.1", "--convert=nothing")
+    source, old = tmp_path / "src/lib.rs", "Call::Transfer(call) => call.execute(ledger, signer),"
+    line = source.read_text().split(old)[0].count("\n") + 1
+    fee = 'Call::Transfer(call) if call.amount.0 as u64 as f64 * 0.015 > 9.5 => Err("fee".into()),\n'
+    replace(source, old, fee + old)
+    ended = attempt("runtime", "build", tmp_path, env=env)
+    assert ended.returncode == 3, ended.stderr
+    assert f"floating point at src/lib.rs:{line}" in ended.stderr
+    assert not (tmp_path / "dist").exists()
+
+
+@pytest.mark.parametrize(
+    ("release", "lack"), [("1.96.0", "lacks the target wasm32"), ("1.95.0", "the project pins 1.96.0")]
+)
+def test_a_missing_compiler_or_target_is_explained(tmp_path, env, release, lack):
+    stepwise("runtime", "new", tmp_path / "next")
+    real, rustc = shutil.which("rustc", path=env["PATH"]), tmp_path / "rustc"
+    rustc.write_text(f"""#!/bin/sh
+case $* in
+    -vV) {real} -vV | sed 's/^release: .*/release: {release}/' ;;
+    --print=sysroot) echo {tmp_path} ;;
+    *) exec {real} "$@" ;;
+esac""")
+    rustc.chmod(0o755)
+    ended = attempt("runtime", "build", tmp_path / "next", env=env | {"PATH": f"{tmp_path}:{env['PATH']}"})
+    assert ended.returncode == 1
+    assert lack in ended.stderr
+    assert "rustup toolchain install 1.96.0 --target wasm32-unknown-unknown" in ended.stderr
+
+
+def test_new_keeps_a_folder_that_is_in_use_and_refuses_a_bad_name(tmp_path):
+    (tmp_path / "Cargo.toml").write_text("mine")
+    for folder, name, reason in [
+        (tmp_path, "next", "is not empty"),
+        (tmp_path / "a", "Next One", "cannot name a runtime"),
+        (tmp_path / "a", "marrow_v2", "give another --name"),
+    ]:
+        assert reason in attempt("runtime", "new", folder, "--name", name).stderr
+    assert [(file.name, file.read_text()) for file in tmp_path.iterdir()] == [("Cargo.toml", "mine")]
+
+
+@pytest.fixture(scope="module")
+def states(tmp_path_factory):
+    """Folders `v1` and `v2`, with a hold that the faulty modules fail on."""
+    folder = tmp_path_factory.mktemp("states")
+    stepwise("keys", "new", "--count=1", "--out=keys", cwd=folder)
+    owner = (folder / "keys/public.txt").read_text().strip()
+    rows = [{"account": "a", "owner": owner, "balance": 9}, {"account": "a", "hold": 1, "amount": 424242}]
+    (folder / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    stepwise("genesis", "import", "rows.jsonl", "--out=v1", cwd=folder)
+    stepwise("migrate", "--snapshot=v1", "--code", RUNTIMES / "marrow-v2.wasm", "--out=v2", cwd=folder)
+    return folder
+
+
+@pytest.mark.parametrize(
+    ("module", "state", "code", "words"),
+    [
+        ("marrow-v3", "v2", 0, "migrates the chain from layout 2 to 3"),
+        ("marrow-v2.1", "v2", 0, "starts no migration"),
+        ("marrow-v3", "v1", 3, "it converts from layout 2"),
+        ("faulty/marrow-v3-lose-cent", "v2", 3, "validators would not report ready"),
+    ],
+)
+def test_check_tries_a_module_on_a_snapshot(states, module, state, code, words):
+    ended = attempt("runtime", "check", RUNTIMES / f"{module}.wasm", "--snapshot", states / state)
+    assert (ended.returncode, words in ended.stdout + ended.stderr) == (code, True), ended
+
+
+def test_check_catches_other_records_under_the_same_layout_number(states, tmp_path):
+    code = (RUNTIMES / "marrow-v2.1.wasm").read_bytes()
+    (tmp_path / "m.wasm").write_bytes(code.replace(b"stepwise\x01\0\x02\0", b"stepwise\x01\0\x01\0"))
+    ended = attempt("runtime", "check", tmp_path / "m.wasm", "--snapshot", states / "v1")
+    assert (ended.returncode, "keeps layout 1 but misreads" in ended.stderr) == (3, True), ended
+
+
+@pytest.mark.parametrize(("module", "state"), [("marrow-v2-trap-one", "v1"), ("marrow-v3-trap-one", "v2")])
+def test_a_panic_reaches_the_rehearsals_report(states, module, state):
+    code = RUNTIMES / f"faulty/{module}.wasm"
+    ended = attempt("rehearse", "--snapshot", states / state, "--code", code, "--rate=0")
+    assert ended.returncode == 3, ended
+    assert re.search(r"cannot convert 424242 cents \(\S+/src/lib.rs:\d+\)", ended.stdout), ended.stdout
