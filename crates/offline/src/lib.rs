@@ -35,7 +35,7 @@ pub use migrate::{Migrated, migrate};
 pub use one_shot::{Converted, Heavy};
 pub use rehearse::{
     BlockCost, CalibrateOptions, Calibration, MAX_RATE, Reads, Rehearsal, RehearseOptions, Speed, Spread,
-    Writes, calibrate, rehearse,
+    Wait, Writes, calibrate, rehearse,
 };
 pub use totals::{Total, Totals};
 pub use verify::{Audit, Enactment, EnactmentKind, MigrationAudit, VerifyOptions, verify};

@@ -45,6 +45,7 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
             Cursor::Entries(key) => Some(format!("entries/{}", hex::encode(key))),
             Cursor::End => None,
         },
+        converting: migration.jobs.all().iter().map(|job| job.account.clone()).collect(),
         ceiling: migration.is_open().then_some(migration.ceiling),
         paused_because: migration.pause.map(|pause| match pause {
             Pause::Operators => "the operators paused it".to_owned(),

@@ -68,6 +68,7 @@ fn migration(migration: &Migration) -> Vec<String> {
     let mut rows = vec![row("migration", line), row("items", counts.join(", "))];
     rows.extend(migration.ceiling.as_ref().map(|it| row("ceiling", ceiling(it))));
     rows.extend(migration.cursor.as_ref().map(|cursor| row("cursor", cursor)));
+    rows.extend(migration.converting.iter().map(|account| row("converting", format!("account {account:?}"))));
     rows
 }
 

@@ -48,6 +48,9 @@ pub struct Migration {
     pub finish_height: Option<Height>,
     /// Where the sweep goes on, while it has items to reach.
     pub cursor: Option<String>,
+    /// The large accounts that a fold is converting. Calls and queries on them wait.
+    #[serde(default)]
+    pub converting: Vec<String>,
     /// The most that a block may sweep, while the migration is open.
     pub ceiling: Option<Ceiling>,
     /// Why the sweep is paused.
