@@ -81,6 +81,16 @@ impl Draft {
         self.last().bytes
     }
 
+    /// The items that the steps so far have passed.
+    pub fn passed_items(&self) -> u64 {
+        self.last().visited
+    }
+
+    /// Whether new code takes over in this block.
+    pub fn enacts(&self) -> bool {
+        self.last().system.code_hash != self.parent.system().code_hash
+    }
+
     /// Whether a call or a query waits for the next step, which goes to a large account.
     pub fn is_awaited(&self) -> bool {
         self.last().is_awaited()
@@ -111,7 +121,8 @@ impl Draft {
         in_time: &dyn Fn() -> bool,
     ) -> Result<Proposal, Fault> {
         let block_weight = self.last().system.block_weight;
-        let steps = self.leaving_room(steps, candidates.len());
+        let steps =
+            self.leaving_room(steps, weight::TYPICAL_TRANSACTION.saturating_mul(candidates.len() as u64));
         let mut execution = self.execution(steps)?;
         let (mut body, mut set_aside, mut demands) = (Body::default(), Vec::new(), BTreeSet::new());
         body.governance = execution.accepted(governance)?;
@@ -185,9 +196,8 @@ impl Draft {
         Ok(execution.finish(header.sweep_steps, header.time_ms, body)?)
     }
 
-    /// Transactions go first: cuts `steps` until typical candidates fit, but keeps one.
-    fn leaving_room(&self, steps: u32, candidates: usize) -> u32 {
-        let wanted = weight::TYPICAL_TRANSACTION.saturating_mul(candidates as u64);
+    /// Transactions go first: cuts `steps` until they have the `wanted` weight, but keeps one.
+    pub fn leaving_room(&self, steps: u32, wanted: u64) -> u32 {
         let room = self.last().system.block_weight.saturating_sub(wanted);
         let fitting = self.stages.partition_point(|stage| stage.weight <= room) as u32 - 1;
         fitting.max(1).min(steps).min(self.steps())

@@ -25,6 +25,7 @@ impl Node {
         let (Some((data, server)), Some(parent)) = (self.opened.get(), forks.committed()) else {
             return Ok(false);
         };
+        let is_enactment = header.code_hash != parent.header().code_hash;
         let (height, parent) = (parent.height(), parent.header().hash());
         let fault = |error: stepwise_chain::Error| Failure::from(error).at(height);
         if self.is_halted() || header.height > height + 1 {
@@ -64,6 +65,7 @@ impl Node {
             }
             self.account(
                 &executed,
+                is_enactment,
                 Work { commit: time.saturating_sub(announcing), catching_up, ..executed.work },
             );
         }
@@ -99,12 +101,14 @@ impl Node {
         drop(previous);
     }
 
-    fn account(&self, executed: &Executed, work: Work) {
-        let Applied { state, receipts, .. } = &executed.applied;
+    fn account(&self, executed: &Executed, is_enactment: bool, work: Work) {
+        let Applied { state, receipts, sweep_weight } = &executed.applied;
         self.pace.lock().observe(Measured {
             transactions: receipts.len() as u64,
             signatures: (!work.led).then_some(work.signatures),
             execution: work.execution,
+            weight: state.header().weight - sweep_weight,
+            is_enactment,
             sweep_bytes: executed.sweep_bytes,
             commit: work.commit,
         });

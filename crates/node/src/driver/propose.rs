@@ -82,7 +82,7 @@ impl Node {
         let peers = self.reported(state.height() + 1, |report, _| report.capacity.clone());
         let plan = pace.capacity(&ahead.steps).plan(&peers, faults, transactions.len() as u32, lag);
         transactions.truncate(plan.transactions as usize);
-        let steps = plan.steps.min(ahead.draft.steps());
+        let steps = ahead.draft.leaving_room(plan.steps, pace.weight_of(plan.transactions.into()));
 
         let deadline =
             self.host.elapsed() + pace.deadline(&ahead.steps[..steps as usize], transactions.len() as u64);

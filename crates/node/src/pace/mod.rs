@@ -41,6 +41,9 @@ const ASSUMED_TRANSACTION_NS: u64 = 30_000;
 /// About what one transaction adds to a commit: two pages, their paths, and its history.
 const TRANSACTION_BYTES: u64 = 2 << 10;
 
+/// The items that a transaction is taken to convert.
+const TRANSACTION_ITEMS: u64 = 2;
+
 /// What any disk is trusted to write in each millisecond of the budget, before it is measured.
 const UNPROVEN_BYTES_PER_MS: u64 = 8 << 10;
 
@@ -60,15 +63,21 @@ pub struct Step {
     pub bytes: u64,
     /// Whether a call or a query waits for it.
     pub is_awaited: bool,
+    /// In an enactment's block, its time for one item. No earlier block shows what a transaction will
+    /// spend on converting.
+    pub conversion_ns: u64,
 }
 
 impl Step {
     /// Runs a draft's next step, and times it by the clock `now`.
     pub fn run(draft: &mut Draft, now: impl Fn() -> Duration) -> Result<Self, Fault> {
         let (is_awaited, written, start) = (draft.is_awaited(), draft.written_bytes(), now());
+        let passed = draft.passed_items();
         draft.step()?;
         let time = now().saturating_sub(start);
-        Ok(Self { time, bytes: draft.written_bytes().saturating_sub(written), is_awaited })
+        let items = draft.passed_items().saturating_sub(passed).max(1);
+        let conversion_ns = if draft.enacts() { nanos(time) / items } else { 0 };
+        Ok(Self { time, bytes: draft.written_bytes().saturating_sub(written), is_awaited, conversion_ns })
     }
 }
 
@@ -81,6 +90,10 @@ pub struct Measured {
     pub signatures: Option<Duration>,
     /// Running them, and the roots.
     pub execution: Duration,
+    /// Their weight.
+    pub weight: u64,
+    /// Whether it was the first to run new code.
+    pub is_enactment: bool,
     /// What its sweep wrote.
     pub sweep_bytes: u64,
     /// The durable commit.
@@ -92,6 +105,7 @@ pub struct Measured {
 pub struct Pace {
     budget: Duration,
     transactions: Estimate,
+    transaction_weight: Estimate,
     signature_ns: Estimate,
     execution_ns: Estimate,
     commit_ns_per_mib: Estimate,
@@ -113,7 +127,11 @@ impl Pace {
 
     /// Learns from a committed block.
     pub fn observe(&mut self, block: Measured) {
+        if block.is_enactment {
+            (self.execution_ns, self.transaction_weight) = Default::default();
+        }
         let count = self.fixed_transactions() + block.transactions;
+        self.transaction_weight.observe(block.weight / count, count);
         let execution_ns = nanos(block.execution) + self.fixed_transactions() * ASSUMED_TRANSACTION_NS;
         self.execution_ns.observe(execution_ns / count, count);
         if let Some(signatures) = block.signatures {
@@ -156,6 +174,11 @@ impl Pace {
         }
     }
 
+    /// The weight to keep free of the sweep for this many transactions.
+    pub fn weight_of(&self, transactions: u64) -> u64 {
+        (self.transaction_weight.wary() * 9 / 8).saturating_mul(transactions)
+    }
+
     /// How long a leader needs to run this many transactions.
     pub fn building_time(&self, transactions: u64) -> Duration {
         let needed = self.execution_ns.usual().saturating_mul(self.fixed_transactions() + transactions);
@@ -185,7 +208,11 @@ impl Pace {
     fn beside_each<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> Vec<u32> {
         let (costs, proven_bytes) = (self.costs(Estimate::wary), self.proven_bytes());
         let proven = sums(steps).take_while(|sum| sum.bytes <= proven_bytes);
-        proven.map_while(|sum| self.fit(TARGET_PERCENT, sum, costs)).collect()
+        let fit = |sum: Step| {
+            let transaction_ns = costs.transaction_ns + TRANSACTION_ITEMS * sum.conversion_ns;
+            self.fit(TARGET_PERCENT, sum, Costs { transaction_ns, ..costs })
+        };
+        proven.map_while(fit).collect()
     }
 
     fn costs(&self, read: fn(&Estimate) -> u64) -> Costs {

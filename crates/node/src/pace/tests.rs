@@ -36,13 +36,20 @@ impl Machine {
         let execution = Duration::from_micros(3000 + 20 * transactions) * self.slowness;
         let written = sweep_bytes + 1500 * transactions;
         let commit = Duration::from_micros(5000 + written / self.disk_mib_per_second);
-        self.pace.observe(Measured { transactions, signatures: None, execution, sweep_bytes, commit });
+        self.pace.observe(Measured {
+            transactions,
+            signatures: None,
+            execution,
+            sweep_bytes,
+            commit,
+            ..Measured::default()
+        });
         steps.iter().map(|step| step.time).sum::<Duration>() + execution + commit
     }
 }
 
 fn step(ms: u64, mib: u64) -> Step {
-    Step { time: Duration::from_millis(ms), bytes: mib << 20, is_awaited: false }
+    Step { time: Duration::from_millis(ms), bytes: mib << 20, ..Step::default() }
 }
 
 /// Runs one block that the first machine leads, and gives the slowest machine's time.
@@ -132,6 +139,25 @@ fn a_pause_inside_one_block_costs_the_sweep_part_of_one_block() {
     machines[3].pace.observe(Measured { transactions: USUAL.into(), execution, ..Measured::default() });
     let steps: Vec<u32> = (0..2).map(|_| block(&mut machines, USUAL, &|_| step(30, 1)).0.steps).collect();
     assert!(steps[0] > usual / 2 && steps[1] + 1 >= usual, "{steps:?} after {usual}");
+}
+
+#[test]
+fn a_heavy_conversion_on_access_takes_its_time_from_the_sweep_from_the_first_block() {
+    let mut pace = warm(Machine::new(1, 400)).remove(0).pace;
+    let steps =
+        |pace: &Pace, conversion_ns| pace.capacity(&[Step { conversion_ns, ..step(30, 0) }; 60]).steps(USUAL);
+    let usual = steps(&pace, 0);
+    // Converting two items each, the transactions take 540 ms more, which is 18 steps.
+    assert!(steps(&pace, 15_000).abs_diff(usual - 18) <= 1 && steps(&pace, 500) + 1 >= usual);
+    let (execution, weight) = (Duration::from_millis(900), u64::from(USUAL) * 300_000);
+    pace.observe(Measured {
+        transactions: USUAL.into(),
+        execution,
+        weight,
+        is_enactment: true,
+        ..Measured::default()
+    });
+    assert!(steps(&pace, 0).abs_diff(usual - 18) <= 1 && pace.weight_of(USUAL.into()) > weight);
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Leader {
         let (transactions, execution) = (applied.receipts.len() as u64, started.elapsed());
         self.store.commit(applied.state.tree(), &[])?;
         let commit = started.elapsed() - execution;
-        self.pace.observe(Measured { transactions, signatures, execution, sweep_bytes: 0, commit });
+        self.pace.observe(Measured { transactions, signatures, execution, commit, ..Measured::default() });
         Ok(())
     }
 
@@ -90,8 +90,9 @@ impl Leader {
 
         let (plan, candidates, signatures) = self.plan(&steps)?;
         let time_ms = self.state.header().time_ms + self.state.params().block_time_ms;
-        let started = Instant::now();
-        let proposal = draft.propose(plan.steps, time_ms, demands(&self.state), candidates, &|| true)?;
+        let taking = draft.leaving_room(plan.steps, self.pace.weight_of(plan.transactions.into()));
+        let (is_enactment, started) = (draft.enacts(), Instant::now());
+        let proposal = draft.propose(taking, time_ms, demands(&self.state), candidates, &|| true)?;
         let execution = started.elapsed();
         let Proposal { block, applied, .. } = &proposal;
         if waits_for_slot {
@@ -104,7 +105,16 @@ impl Leader {
         let sweep = taken.iter().map(|step| step.time).sum::<Duration>();
         let transactions = applied.receipts.len() as u64;
         let sweep_bytes = taken.iter().map(|step| step.bytes).sum();
-        self.pace.observe(Measured { transactions, signatures: None, execution, sweep_bytes, commit });
+        let weight = block.header.weight - applied.sweep_weight;
+        self.pace.observe(Measured {
+            transactions,
+            signatures: None,
+            execution,
+            weight,
+            is_enactment,
+            sweep_bytes,
+            commit,
+        });
         let before = if self.state.system().open_migration().is_some() {
             self.state.system().progress().done()
         } else {

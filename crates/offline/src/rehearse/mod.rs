@@ -203,8 +203,13 @@ fn run_live(
     let old = snapshot.state_in(&store, snapshot.genesis())?;
     let recorded = options.recorded.clone().map(|node| recorded(node, snapshot, &store)).transpose()?;
     let mut leader = Leader::new(enacting(&old)?, store, history.clone());
-    let mut calls =
-        Calls::new(&old, recorded, options.rate, options.seed, leader.state.params().block_time_ms)?;
+    let mut calls = Calls::new(
+        snapshot.state(),
+        recorded,
+        options.rate,
+        options.seed,
+        leader.state.params().block_time_ms,
+    )?;
     let first_calls = calls.arriving(old.height() + 1)?;
 
     let pool = thread_pool(options.threads)?;
