@@ -32,16 +32,16 @@ fn a_run_of_dead_leaders_costs_little_more_than_one() {
 
 #[test]
 fn a_needed_validator_that_missed_a_certificate_gets_it() {
-    run_started(2, 13, async |cluster| {
+    run_started(2, 16, async |cluster| {
         spread_out(cluster);
         // The others pass on each certificate while it is cut off, and then stall without it.
-        cluster.partition(&[12], &Vec::from_iter(0..12));
+        cluster.partition(&[15], &Vec::from_iter(0..15));
         cluster.advance(2).await;
-        cluster.crash(8..12).await;
+        cluster.crash(10..15).await;
         cluster.sleep(20 * SECOND).await;
         let height = cluster.height();
         cluster.sim.heal();
         assert!(cluster.advance(1).await <= 3 * BLOCK_TIME);
-        cluster.until("it has the block", || cluster.nodes[12].height() > height).await;
+        cluster.until("it has the block", || cluster.nodes[15].height() > height).await;
     });
 }

@@ -55,17 +55,21 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn a_dead_leader_delays_one_block_by_at_most_3_seconds() {
-    for work in [SECOND / 2, 3 * SECOND / 2, 2 * SECOND] {
+    let works = [SECOND / 2, 3 * SECOND / 2, 2 * SECOND];
+    for (work, is_frozen) in works.into_iter().flat_map(|work| [(work, false), (work, true)]) {
         run_started(2, 7, async |cluster| {
             spread_out(cluster);
             set_work(cluster, work);
             cluster.advance(2).await;
             cluster.turn_of(3).await;
             let height = cluster.nodes[0].height();
-            cluster.crash([3]).await;
+            match is_frozen {
+                true => cluster.nodes[3].machine.set_paused(true),
+                false => cluster.crash([3]).await,
+            }
             cluster.advance(4).await;
             let delay = cluster.longest_interval(0, height) - BLOCK_TIME;
-            println!("dead leader, {work:?} of work: {delay:?} late");
+            println!("dead leader, frozen {is_frozen}, {work:?} of work: {delay:?} late");
             assert!(delay <= 3 * SECOND, "{delay:?}");
 
             // At its next turn it is known to be silent.
