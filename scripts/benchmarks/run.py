@@ -1,12 +1,15 @@
-"""Reruns the local benchmarks, on the cores that this process may use. Needs an otherwise idle machine.
+"""Reruns the local benchmarks, on the cores that this process may use. Needs an idle Linux machine.
 
 Exits with 3 if a check of the live upgrade does not hold.
 """
 
 import argparse
+import contextlib
 import json
 import os
+import re
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -18,11 +21,19 @@ import plot
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "release"
 CODE = ROOT / "runtimes/dist/marrow-v2.wasm"
+VALIDATORS = 4
+FIGURES = ("migration_seconds", "block_ms", "over_budget_blocks", "finality_ms", "writes", "problems")
 
 
 def cargo(*arguments: object) -> None:
     verb, *rest = map(str, arguments)
     subprocess.run(["cargo", verb, "--release", "--locked", "--quiet", *rest], cwd=ROOT, check=True)
+
+
+def program(options: argparse.Namespace) -> str:
+    if not options.binary:
+        cargo("build", "-p", "stepwise")
+    return str((options.binary or BUILT / "stepwise").resolve())
 
 
 def calls(options: argparse.Namespace, scratch: Path) -> bool:
@@ -41,7 +52,7 @@ def store(options: argparse.Namespace, scratch: Path) -> bool:
 
 def tools(options: argparse.Namespace, scratch: Path) -> bool:
     """the offline commands, at a tenth of the accounts and at all of them"""
-    cargo("build", "-p", "stepwise")
+    stepwise = program(options)
     print(f"{'command':18}{'accounts':>12}{'wall s':>9}{'CPU s':>9}")
     for accounts in (max(options.accounts // 10, 1), options.accounts):
         folder = scratch / str(accounts)
@@ -54,7 +65,7 @@ def tools(options: argparse.Namespace, scratch: Path) -> bool:
             ("rehearse", ["--snapshot", "old", "--code", str(CODE), "--rate", str(options.rate)]),
         ]
         for name, arguments in commands:
-            wall, processor = timed([str(BUILT / "stepwise"), *name.split(), *arguments], folder / name)
+            wall, processor = timed([stepwise, *name.split(), *arguments], folder / name)
             print(f"{name:18}{accounts:12,}{wall:9.1f}{processor:9.1f}", flush=True)
         shutil.rmtree(folder)
     return True
@@ -76,25 +87,72 @@ def timed(command: list[str], output: Path) -> tuple[float, float]:
 
 def upgrade(options: argparse.Namespace, scratch: Path) -> bool:
     """four validators through a migration under checked load, with a report and a plot"""
-    cargo("build", "-p", "stepwise")
-    size = f"--validators 4 --accounts {options.accounts} --rate {options.rate} --block-time 6s"
-    command = [str(BUILT / "stepwise"), "demo", "--json", "--scratch", str(scratch), *size.split()]
-    done = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
-    if done.returncode not in (0, 3):
-        sys.exit(f"the demo ended with {done.returncode}: {done.stdout}")
-    (options.out / "upgrade.json").write_text(done.stdout)
+    size = f"--validators {VALIDATORS} --accounts {options.accounts} --rate {options.rate} --block-time 6s"
+    command = [program(options), "demo", "--json", "--keep", "--scratch", str(scratch), *size.split()]
+    cores, count = sorted(os.sched_getaffinity(0)), VALIDATORS * (options.cores or 0)
+    # The demo divides the cores that it sees among the validators' threads and their block weight.
+    with (
+        (options.out / "upgrade.json").open("w") as report,
+        subprocess.Popen(["taskset", "-c", listed(cores[:count] or cores), *command], stdout=report) as demo,
+    ):
+        if options.cores:
+            separate(demo, cores[:count], cores[count:] or cores)
+    logs = [log.read_text().splitlines() for log in sorted(scratch.rglob("node.log"))]
+    if demo.returncode:
+        for number, lines in enumerate(logs):
+            print(f"-- validator {number}", *lines[-200:], sep="\n", file=sys.stderr)
+    if demo.returncode not in (0, 3):
+        sys.exit(f"the demo ended with {demo.returncode}: {(options.out / 'upgrade.json').read_text()}")
     show(options.out / "upgrade.json", options.out)
-    return done.returncode == 0
+    show_parts([line for lines in logs for line in lines])
+    return demo.returncode == 0
+
+
+def listed(cores: list[int]) -> str:
+    return ",".join(map(str, cores))
+
+
+def separate(demo: subprocess.Popen[bytes], shared: list[int], rest: list[int]) -> None:
+    """Once the demo has started its validators, gives each its own cores, and the load the rest."""
+    validators: list[str] = []
+    while len(validators) < VALIDATORS:
+        if demo.poll() is not None:
+            return
+        time.sleep(1)
+        validators = subprocess.run(
+            ["pgrep", "--parent", str(demo.pid)], stdout=subprocess.PIPE, text=True, check=False
+        ).stdout.split()
+    each = len(shared) // VALIDATORS
+    places = [(pid, shared[index * each : (index + 1) * each]) for index, pid in enumerate(validators)]
+    for pid, cores in [*places, (str(demo.pid), rest)]:
+        # Again, until no thread has started on the old cores meanwhile.
+        while strays := [task for task in os.listdir(f"/proc/{pid}/task") if is_stray(int(task), cores)]:
+            for task in strays:
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(task), cores)
+
+
+def is_stray(task: int, cores: list[int]) -> bool:
+    with contextlib.suppress(ProcessLookupError):
+        return os.sched_getaffinity(task) != set(cores)
+    return False
+
+
+def show_parts(log: list[str]) -> None:
+    """Prints the median milliseconds of each part of a block that swept."""
+    blocks = [dict(re.findall(r"(\w+)=(\w+)", line)) for line in log if " committed " in line]
+    for role, led in (("follower", "false"), ("leader", "true")):
+        if own := [block for block in blocks if block["steps"] != "0" and block["led"] == led]:
+            parts = ("transactions", "sweep_ms", "signatures_ms", "execution_ms", "commit_ms")
+            medians = {part: statistics.median_low(int(block[part]) for block in own) for part in parts}
+            print(f"{role:20}{json.dumps(medians)}")
 
 
 def show(path: Path, out: Path) -> None:
     """Prints the main figures of a report, and plots it."""
     try:
         report = json.loads(path.read_text(encoding="utf-8-sig"))
-        figures = {
-            name: report[name]
-            for name in ("migration_seconds", "block_ms", "over_budget_blocks", "finality_ms", "problems")
-        }
+        figures = {name: report[name] for name in FIGURES}
         plot.draw(report, out / f"{path.stem}.png")
     except OSError as error:
         sys.exit(str(error))
@@ -124,6 +182,8 @@ def main() -> int:
     parser.add_argument("parts", nargs="*", metavar="PART", help="what to run (default: every part)")
     parser.add_argument("--accounts", type=int, default=2_000_000, help="standin accounts (%(default)s)")
     parser.add_argument("--rate", type=int, default=3000, help="transfers a second (%(default)s)")
+    parser.add_argument("--cores", type=int, help="give each validator this many cores of its own")
+    parser.add_argument("--binary", type=Path, help="another `stepwise` for tools and upgrade, to compare")
     parser.add_argument("--scratch", type=Path, help="a folder on the disk to measure (the temporary one)")
     parser.add_argument("--out", type=Path, default=BUILT.parent / "bench", help="for reports and plots")
     parser.add_argument("--plot", type=Path, metavar="REPORT", help="run nothing, and plot this JSON report")
@@ -132,6 +192,10 @@ def main() -> int:
         parser.error(f"there is no part {unknown[0]!r}; choose from {', '.join(PARTS)}")
     if min(options.accounts, options.rate) < 1:
         parser.error("--accounts and --rate must be above zero")
+    if options.cores is not None and not 0 < VALIDATORS * options.cores <= len(os.sched_getaffinity(0)):
+        parser.error(f"--cores must be above zero, and the machine must have {VALIDATORS} times as many")
+    if options.binary and not options.binary.is_file():
+        parser.error(f"{options.binary} is not a file")
     if options.scratch and not options.scratch.is_dir():
         parser.error(f"{options.scratch} is not a folder")
 
