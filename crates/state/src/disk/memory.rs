@@ -305,6 +305,11 @@ impl DiskFile for MemFile {
         Ok(())
     }
 
+    /// A third of the reads would have to wait.
+    fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        offset % 3 != 1 && self.read_at(offset, buffer).is_ok()
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (start, end) = (offset as usize, offset as usize + bytes.len());
         let _folder = self.admit(end as u64)?;

@@ -79,6 +79,15 @@ pub trait DiskFile: Send + Sync {
     /// Makes the file's bytes and length durable.
     fn sync(&self) -> io::Result<()>;
 
-    /// A hint that the file will hardly be read again, so the memory that caches it can be reused.
-    fn uncache(&self) {}
+    /// [`Self::read_at`] if that needs no wait for the device. Otherwise it returns false, and the
+    /// device starts reading.
+    fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> bool;
+
+    /// [`Self::write_at`] for bytes that should not push others out of memory.
+    fn write_uncached(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(offset, bytes)
+    }
+
+    /// A hint that these bytes will hardly be read again, so the memory that caches them can be reused.
+    fn uncache(&self, _offset: u64, _length: u64) {}
 }

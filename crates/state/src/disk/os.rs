@@ -10,6 +10,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
+#[cfg(target_os = "linux")]
+use {
+    rustix::{
+        fs::{Advice, fadvise},
+        io::{ReadWriteFlags, preadv2},
+    },
+    std::num::NonZero,
+};
 
 use super::{Disk, DiskFile, DiskLock};
 
@@ -140,7 +148,7 @@ impl DiskFile for OsFile {
         drop(writing);
         #[cfg(target_os = "linux")]
         if bytes.len() >= EARLY_WRITE_BYTES {
-            start_writing_back(self.file(), offset, bytes.len());
+            write_back(self.file(), offset, bytes.len(), libc::SYNC_FILE_RANGE_WRITE)?;
         }
         Ok(())
     }
@@ -153,9 +161,39 @@ impl DiskFile for OsFile {
         self.file().sync_data()
     }
 
+    #[cfg(not(target_os = "linux"))]
+    fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.read_at(offset, buffer).is_ok()
+    }
+
     #[cfg(target_os = "linux")]
-    fn uncache(&self) {
-        let _ = rustix::fs::fadvise(self.file(), 0, None, rustix::fs::Advice::DontNeed);
+    fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let length = buffer.len();
+        let buffers = &mut [io::IoSliceMut::new(buffer)];
+        let is_read = preadv2(self.file(), buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length);
+        if !is_read {
+            let _ = fadvise(self.file(), offset, NonZero::new(length as u64), Advice::WillNeed);
+        }
+        is_read
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_uncached(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(offset, bytes)?;
+        // This wait takes the report of a failed write away from the sync.
+        write_back(
+            self.file(),
+            offset,
+            bytes.len(),
+            libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER,
+        )?;
+        self.uncache(offset, bytes.len() as u64);
+        Ok(())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uncache(&self, offset: u64, length: u64) {
+        let _ = fadvise(self.file(), offset, NonZero::new(length), Advice::DontNeed);
     }
 }
 
@@ -173,11 +211,14 @@ impl Drop for OsFile {
     }
 }
 
-/// Sets the device to work now, so that the sync has less to wait for. The sync reports any failure.
+/// Sets the device to work now, so that the sync has less to wait for.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn start_writing_back(file: &File, offset: u64, length: usize) {
+fn write_back(file: &File, offset: u64, length: usize, flags: libc::c_uint) -> io::Result<()> {
     use std::os::fd::AsRawFd;
     // SAFETY: the call touches no memory of this process, and the file is open.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE) };
+    let status = unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, length as _, flags) };
+    // Some sandboxes lack the call. The sync then does all the work.
+    let failure = (status != 0).then(io::Error::last_os_error);
+    failure.filter(|error| error.kind() != io::ErrorKind::Unsupported).map_or(Ok(()), Err)
 }

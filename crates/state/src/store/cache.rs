@@ -41,6 +41,11 @@ impl Cache {
         Some(record.clone())
     }
 
+    /// Whether the record at `location` could be held, and is not.
+    pub fn lacks(&self, location: Location) -> bool {
+        self.set(location).is_some_and(|(ways, _)| find(&ways, location).is_none())
+    }
+
     /// Holds a record in place of those of its set that were used longest ago, unless it is very long.
     pub fn insert(&self, location: Location, record: Record) {
         let Some((mut ways, mut room)) = self.set(location) else { return };

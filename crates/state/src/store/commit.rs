@@ -35,18 +35,21 @@ const PARALLEL_DEPTH: usize = 3;
 /// when put end to end.
 type Unwritten = BTreeMap<Stream, Vec<Vec<(usize, Arc<Slot>)>>>;
 
+/// The nodes to write, and where.
+type Plan = Vec<(Location, Arc<Slot>)>;
+
 impl Store {
     /// The steps of [`Store::commit`]. After a failure `segments` no longer matches the disk.
     pub(super) fn write_commit(&self, segments: &mut Segments, tree: &Tree, note: &[u8]) -> Result<()> {
         let disk = &*self.shared.disk;
         let written = self.count_stored_records(segments, tree)?;
-        let plan = self.place_new_records(segments, &written)?;
+        let (plan, bulk) = self.place_new_records(segments, &written)?;
         let unused: Vec<_> = segments.all.extract_if(.., |_, segment| segment.usage.live == 0).collect();
         segments.heads.retain(|_, number| segments.all.contains_key(number));
         // The new records then go to memory that was just in use. Some virtual machines take idle
         // memory back, and writing to that costs ten times as much.
-        unused.iter().for_each(|(_, segment)| segment.file.uncache());
-        segments.write(&plan, |slot, buffer| self.encode(slot, buffer))?;
+        unused.iter().for_each(|(_, segment)| segment.file.uncache(0, segment.usage.size.into()));
+        segments.write(&plan, &bulk, |slot, buffer| self.encode(slot, buffer))?;
         segments.sync(disk)?;
 
         let [page_cursor, branch_cursor] = tree.cursors.clone();
@@ -113,8 +116,9 @@ impl Store {
         Ok(tally.finish())
     }
 
-    /// Gives a place to each node of `tree` that is still in memory, and counts it as live.
-    fn place_new_records(&self, segments: &mut Segments, tree: &Tree) -> Result<Vec<(Location, Arc<Slot>)>> {
+    /// Gives a place to each node of `tree` that is still in memory, and counts it as live. Also returns
+    /// the segments that get swept entries, which must not push the headers out of memory.
+    fn place_new_records(&self, segments: &mut Segments, tree: &Tree) -> Result<(Plan, Vec<u32>)> {
         let mut unwritten = Unwritten::new();
         for range in Range::ALL {
             if let Some(top) = tree.top(range) {
@@ -123,10 +127,14 @@ impl Store {
         }
         let full_size = segment::full_size(Range::ALL.map(|range| tree.totals(range).bytes).iter().sum());
         let mut plan = Vec::with_capacity(unwritten.values().flatten().map(Vec::len).sum());
+        let mut bulk = Vec::new();
         for (stream, lists) in unwritten {
             for (size, slot) in lists.into_iter().flatten() {
                 let location =
                     segments.reserve(&*self.shared.disk, stream, size, full_size, || self.claim_segment())?;
+                if stream == Stream::ColdPages(Range::Entries) && bulk.last() != Some(&location.segment) {
+                    bulk.push(location.segment);
+                }
                 plan.push((location, slot));
             }
         }
@@ -137,7 +145,7 @@ impl Store {
         plan.par_iter().with_min_len(PARALLEL_NODES).for_each(|(location, slot)| {
             slot.planned.set(*location).expect("a node is written once");
         });
-        Ok(plan)
+        Ok((plan, bulk))
     }
 
     /// Appends a node's record, and caches it if the next block is likely to read it.
@@ -199,7 +207,7 @@ fn top_slot(top: &Link) -> &Arc<Slot> {
 }
 
 /// Points the written nodes and the tree's tops at the new commit, which frees their memory.
-fn settle(plan: Vec<(Location, Arc<Slot>)>, tree: &Tree, manifest: &Manifest, files: &Arc<Files>) {
+fn settle(plan: Plan, tree: &Tree, manifest: &Manifest, files: &Arc<Files>) {
     plan.into_par_iter().with_min_len(PARALLEL_NODES).for_each_init(
         || Arc::new(Files::clone(files)),
         |files, (location, slot)| slot.settle(Stored::whole(location, files.clone())),

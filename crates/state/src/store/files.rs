@@ -12,6 +12,9 @@ use super::{
 };
 use crate::{DiskFile, Fault, Result, format::page, trie::link::Heat};
 
+/// A sweep frees memory in pieces of this size.
+const WINDOW_BYTES: u32 = 4 << 20;
+
 /// The open segment files of one commit.
 ///
 /// Whoever holds this can read every record of that commit. A later commit may remove a file's
@@ -42,23 +45,16 @@ impl Files {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
-    /// The checked base of a page. Bulk work would nearly always miss the cache, so it does not look there.
-    pub fn base(&self, location: Location, patch: &[u8], hash: &Hash, heat: Heat) -> Result<Record> {
-        let cached = (heat == Heat::Hot).then(|| self.0.cache.get(location)).flatten();
-        let check = |base: &[u8]| checked_page(location, patch, hash, base).map(drop);
-        cached.map_or_else(|| self.load(location, heat, check), Ok)
-    }
-
-    /// A checked branch record.
-    pub fn branch(&self, location: Location, hash: &Hash, heat: Heat) -> Result<Record> {
-        let cached = self.0.cache.get(location);
-        cached.map_or_else(
-            || self.load(location, heat, |bytes| matches(location, record::is_branch(bytes, hash))),
-            Ok,
-        )
-    }
-
-    fn load(&self, location: Location, heat: Heat, check: impl Fn(&[u8]) -> Result<()>) -> Result<Record> {
+    /// The record at `location`, which must pass `check` unless it is cached.
+    pub fn checked(
+        &self,
+        location: Location,
+        heat: Heat,
+        check: impl Fn(&[u8]) -> Result<()>,
+    ) -> Result<Record> {
+        if let Some(record) = self.0.cache.get(location) {
+            return Ok(record);
+        }
         let record = self.read(location)?;
         check(&record)?;
         if heat == Heat::Hot {
@@ -67,14 +63,25 @@ impl Files {
         Ok(record)
     }
 
+    /// Caches a record if that needs no wait for the device. Otherwise it returns false, and the device
+    /// starts reading.
+    pub fn fetch(&self, location: Location, check: impl Fn(&[u8]) -> Result<()>) -> Result<bool> {
+        if !self.0.cache.lacks(location) {
+            return Ok(true);
+        }
+        let (file, mut record) = (self.file(location)?, blank(location));
+        let is_read = file.read_if_cached(location.offset.into(), Arc::make_mut(&mut record));
+        if is_read {
+            check(&record)?;
+            self.0.cache.insert(location, record);
+        }
+        Ok(is_read)
+    }
+
     /// Reads bytes from disk, unchecked.
     pub fn read(&self, location: Location) -> Result<Record> {
-        let Ok(index) = self.0.segments.binary_search_by_key(&location.segment, |(number, _)| *number) else {
-            return Err(damaged(location, "is in no file of this commit"));
-        };
-        let mut record: Record = std::iter::repeat_n(0, location.size as usize).collect();
-        let bytes = Arc::get_mut(&mut record).expect("it is new");
-        match self.0.segments[index].1.read_at(location.offset.into(), bytes) {
+        let mut record = blank(location);
+        match self.file(location)?.read_at(location.offset.into(), Arc::make_mut(&mut record)) {
             Ok(()) => Ok(record),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 Err(damaged(location, "is cut short"))
@@ -82,6 +89,32 @@ impl Files {
             Err(error) => Err(error.into()),
         }
     }
+
+    /// Tells that a sweep has reached `location`. Now and then that frees the memory which holds the
+    /// bytes well behind it, for the coming ones to be read into.
+    pub fn sweep_past(&self, location: Location) -> Result<()> {
+        let window = (location.offset + location.size) / WINDOW_BYTES;
+        if window >= 2 && window != location.offset / WINDOW_BYTES {
+            self.file(location)?.uncache(((window - 2) * WINDOW_BYTES).into(), WINDOW_BYTES.into());
+        }
+        Ok(())
+    }
+
+    fn file(&self, location: Location) -> Result<&dyn DiskFile> {
+        let index = self.0.segments.binary_search_by_key(&location.segment, |(number, _)| *number);
+        index
+            .map(|index| &*self.0.segments[index].1)
+            .map_err(|_| damaged(location, "is in no file of this commit"))
+    }
+}
+
+fn blank(location: Location) -> Record {
+    std::iter::repeat_n(0, location.size as usize).collect()
+}
+
+/// Checks the bytes that were read from a branch's location.
+pub fn check_branch(location: Location, hash: &Hash, record: &[u8]) -> Result<()> {
+    matches(location, record::is_branch(record, hash))
 }
 
 /// The page that `patch` makes of the bytes that were read from `location`, if they are intact.

@@ -9,7 +9,7 @@ use super::{cache::Cache, files::Files, record::Location};
 use crate::{Disk, DiskFile, Range, Result, trie::link::Heat};
 
 /// Records that lie side by side are written in runs of about this size.
-const RUN_BYTES: u32 = 1 << 20;
+const RUN_BYTES: u32 = 2 << 20;
 
 /// Less than this is written and synced by one thread, in one fixed order.
 const PARALLEL_BYTES: u64 = 2 << 20;
@@ -116,10 +116,12 @@ impl Segments {
         Ok(Location { segment: number, offset: 0, size: size as u32 })
     }
 
-    /// Writes records to their reserved places. `encode` appends one to a buffer.
+    /// Writes records to their reserved places. `encode` appends one to a buffer. Long runs in the
+    /// `uncached` segments are not left in memory.
     pub fn write<T: Sync>(
         &self,
         records: &[(Location, T)],
+        uncached: &[u32],
         encode: impl Fn(&T, &mut Vec<u8>) + Sync,
     ) -> Result<()> {
         let runs: Vec<_> = records
@@ -138,7 +140,9 @@ impl Segments {
                 (last.offset + last.size - first.offset) as usize,
                 "records changed size"
             );
-            Ok(self.all[&first.segment].file.write_at(first.offset.into(), buffer)?)
+            let (file, offset) = (&self.all[&first.segment].file, first.offset.into());
+            let is_bulk = uncached.contains(&first.segment) && buffer.len() >= RUN_BYTES as usize / 2;
+            Ok(if is_bulk { file.write_uncached(offset, buffer) } else { file.write_at(offset, buffer) }?)
         };
         if records.iter().map(|(location, _)| u64::from(location.size)).sum::<u64>() < PARALLEL_BYTES {
             let mut buffer = Vec::new();

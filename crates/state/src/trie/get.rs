@@ -1,6 +1,11 @@
 //! Looking up keys.
+//!
+//! A thread does not wait for a record that is only on the device. It asks for it, puts those keys off
+//! and goes on with others. So a state larger than memory costs a block a few waits with thousands of
+//! reads in each, and not thousands of waits.
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::{Trie, link::Link};
@@ -8,6 +13,13 @@ use crate::{Fault, Range, Result, Tree, format::page};
 
 /// Fewer keys than this are not worth handing to another thread.
 const PARALLEL_KEYS: usize = 64;
+
+/// Some keys, the subtree that would hold them, and where their values go.
+struct Search<'a> {
+    link: Link,
+    keys: &'a [&'a [u8]],
+    values: &'a mut [Option<Bytes>],
+}
 
 impl Tree {
     /// The value of `key`.
@@ -22,23 +34,37 @@ impl Tree {
             return Err(Fault::Misuse("the keys to get must be sorted".into()));
         }
         let mut values = vec![None; keys.len()];
-        if let Some(top) = self.top(range) {
-            Trie::hot(range).get(top, &keys, &mut values)?;
+        let search = self.top(range).clone().map(|link| Search { link, keys: &keys, values: &mut values });
+        let mut searches = Vec::from_iter(search);
+        while !searches.is_empty() {
+            let later = Mutex::default();
+            let wave = searches.into_par_iter().with_min_len(PARALLEL_KEYS);
+            wave.try_for_each(|search| Trie::hot(range).get(search, &later))?;
+            searches = later.into_inner();
         }
+        drop(searches);
         Ok(values)
     }
 }
 
 impl Trie {
-    /// Fills in the values of those `keys` that are under `link`.
-    fn get(self, link: &Link, mut keys: &[&[u8]], mut values: &mut [Option<Bytes>]) -> Result<()> {
-        if self.is_page(link) {
+    /// Fills in the values, or leaves searches for them in `later`.
+    fn get<'a>(self, search: Search<'a>, later: &Mutex<Vec<Search<'a>>>) -> Result<()> {
+        let Search { link, mut keys, mut values } = search;
+        if self.is_page(&link) {
             let page = link.page(self.heat)?;
             for (key, value) in keys.iter().zip(values) {
                 *value = page::find(&page, key).map(Bytes::copy_from_slice);
             }
             return Ok(());
         }
+        let go_on = |search: Search<'a>| {
+            if search.link.fetch(self.is_page(&search.link))? {
+                return self.get(search, later);
+            }
+            later.lock().push(search);
+            Ok(())
+        };
         let is_parallel = keys.len() >= PARALLEL_KEYS;
         let mut shares = Vec::new();
         let branch = link.branch(self.heat)?;
@@ -47,10 +73,10 @@ impl Trie {
             let end = absent + keys[absent..].iter().take_while(|key| child.encoded.covers(key)).count();
             let share;
             (share, values) = std::mem::take(&mut values).split_at_mut(end);
-            if end > absent && is_parallel {
-                shares.push((child.link(), &keys[absent..end], &mut share[absent..]));
-            } else if end > absent {
-                self.get(&child.link(), &keys[absent..end], &mut share[absent..])?;
+            if end > absent {
+                let search =
+                    Search { link: child.link(), keys: &keys[absent..end], values: &mut share[absent..] };
+                if is_parallel { shares.push(search) } else { go_on(search)? }
             }
             keys = &keys[end..];
             if keys.is_empty() {
@@ -60,6 +86,6 @@ impl Trie {
         if shares.is_empty() {
             return Ok(());
         }
-        shares.into_par_iter().try_for_each(|(child, keys, values)| self.get(&child, keys, values))
+        shares.into_par_iter().try_for_each(go_on)
     }
 }

@@ -14,7 +14,7 @@ use crate::{
     format::{Summary, Totals},
     proof::Exhibits,
     store::{
-        files::{Files, patched},
+        files::{Files, check_branch, checked_page, patched},
         record::{Location, Record, USUAL_CHILDREN},
     },
 };
@@ -98,7 +98,14 @@ impl Stored {
 
     /// The checked record of the page whose hash is `hash`.
     pub fn base(&self, hash: &Hash, heat: Heat) -> Result<Record> {
-        self.files.base(self.location, self.patch(), hash, heat)
+        self.files.checked(self.location, heat, |base| self.check(true, hash, base))
+    }
+
+    fn check(&self, is_page: bool, hash: &Hash, record: &[u8]) -> Result<()> {
+        match is_page {
+            true => checked_page(self.location, self.patch(), hash, record).map(drop),
+            false => check_branch(self.location, hash, record),
+        }
     }
 
     /// The page, given that record.
@@ -166,6 +173,12 @@ impl Link {
         )
     }
 
+    /// Whether the node can be read without waiting for the device. If not, the device starts reading.
+    pub fn fetch(&self, is_page: bool) -> Result<bool> {
+        let Place::Stored(stored) = &self.place else { return Ok(true) };
+        stored.files.fetch(stored.location, |record| stored.check(is_page, &self.summary.hash, record))
+    }
+
     /// The bytes of a page.
     pub fn page(&self, heat: Heat) -> Result<Record> {
         let read = |stored: &Stored| {
@@ -178,7 +191,8 @@ impl Link {
     /// The branch at the top of a subtree that is no page.
     pub fn branch(&self, heat: Heat) -> Result<Branch> {
         let read = |Stored { location, files, .. }: &Stored| {
-            let record = files.branch(*location, &self.summary.hash, heat)?;
+            let record = files
+                .checked(*location, heat, |record| check_branch(*location, &self.summary.hash, record))?;
             let is_large = self.summary.totals.bytes > ONE_THREAD_BYTES;
             Ok(Branch::stored(record, if is_large { Arc::new(Files::clone(files)) } else { files.clone() }))
         };

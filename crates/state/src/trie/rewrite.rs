@@ -9,7 +9,12 @@
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use super::{Trie, link::Link, splice::Graft, walk::Walk};
+use super::{
+    Trie,
+    link::{Link, Place},
+    splice::Graft,
+    walk::Walk,
+};
 use crate::{
     Fault, Range, Result, Tree,
     format::{
@@ -19,10 +24,14 @@ use crate::{
 };
 
 /// The most that a worker takes at once, unless one page is larger.
-const PART_BYTES: u64 = 32 << 10;
+const PART_BYTES: u64 = 256 << 10;
 
-/// Where items are heavy, parts shrink until each thread gets about this many.
-const PARTS_PER_THREAD: u64 = 16;
+/// Less than this is not worth another thread.
+const THREAD_BYTES: u64 = 32 << 10;
+
+/// A part is sized so that what is left would give each thread this many. So parts shrink towards the
+/// limit, where threads wait for each other and one part runs twice.
+const PARTS_PER_THREAD: u64 = 4;
 
 /// Decides what becomes of each item. Each worker thread has its own.
 pub trait Rewriter {
@@ -110,9 +119,9 @@ struct Ahead<N> {
     walk: Walk,
     /// The limit less the finished parts. It is never below what is really left for the next one.
     left: Limit,
-    /// What a part should weigh.
-    part_weight: u64,
-    /// The size that would have given the last part that weight. The first parts are single pages.
+    /// How many parts should be left.
+    parts_left: u64,
+    /// The size that would have given the last part its share. The first parts are single pages.
     part_bytes: u64,
     /// Each subtree that was taken, and its result if it got through without failing.
     parts: Vec<(Link, Option<Part<N>>)>,
@@ -139,11 +148,11 @@ impl Tree {
         let start = || {
             worker().map(|rewriter| Worker { trie, from, rewriter, batch: Batch::default(), out: Vec::new() })
         };
-        let threads = (self.totals(range).bytes / PART_BYTES).clamp(1, rayon::current_num_threads() as u64);
+        let threads = (self.totals(range).bytes / THREAD_BYTES).clamp(1, rayon::current_num_threads() as u64);
         let ahead = Mutex::new(Ahead {
             walk: self.walk(range, from),
             left: limit,
-            part_weight: limit.weight / threads / PARTS_PER_THREAD,
+            parts_left: threads * PARTS_PER_THREAD,
             part_bytes: 0,
             parts: Vec::new(),
         });
@@ -218,7 +227,8 @@ fn run_ahead<'a, R: Rewriter>(
             None => Limit { weight: 0, items: 0 },
         };
         if let Some(part) = &part {
-            let scaled = link.summary.totals.bytes.saturating_mul(shared.part_weight) / part.weight.max(1);
+            let share = shared.left.weight / shared.parts_left;
+            let scaled = link.summary.totals.bytes.saturating_mul(share) / part.weight.max(1);
             shared.part_bytes = scaled.min(PART_BYTES);
         }
         shared.parts[index].1 = part;
@@ -237,23 +247,39 @@ impl<R: Rewriter> Worker<'_, R> {
             bytes: 0,
             flagged: Vec::new(),
         };
-        let mut pieces = Vec::new();
-        let mut walk = Walk::new(self.trie.range, Some(subtree.clone()), &[]);
-        while let Some(page) = walk.next_subtree(0)? {
-            let replaced = part.replaced;
-            if part.next.is_none() && !page.summary.prefix.is_below(self.from) {
-                self.visit(walk.read(&page)?, limit, &mut part)?;
-            }
-            if part.replaced == replaced {
-                pieces.push(page);
-            } else {
-                self.trie.paginate(&self.batch, 0..self.batch.len(), &mut pieces);
-            }
-        }
-        if part.replaced > 0 {
-            part.subtree = self.trie.join(&pieces)?;
-        }
+        part.subtree = self.rewrite(subtree, limit, &mut part)?;
         Ok(part)
+    }
+
+    /// What `subtree` becomes. A record with no new value below it stays, however the parts were cut.
+    fn rewrite(
+        &mut self,
+        subtree: &Link,
+        limit: Limit,
+        part: &mut Part<R::Note>,
+    ) -> Result<Option<Link>, R::Error> {
+        let (mut pieces, before) = (Vec::new(), part.replaced);
+        let mut walk = Walk::new(self.trie.range, Some(subtree.clone()), &[]);
+        walk.descend()?;
+        while let Some(child) = walk.skip() {
+            let replaced = part.replaced;
+            if part.next.is_some() || child.summary.prefix.is_below(self.from) {
+                pieces.push(child);
+            } else if !self.trie.is_page(&child) {
+                pieces.extend(self.rewrite(&child, limit, part)?);
+            } else {
+                self.visit(walk.read(&child)?, limit, part)?;
+                if let (Range::Entries, Place::Stored(stored)) = (self.trie.range, &child.place) {
+                    stored.files.sweep_past(stored.location)?;
+                }
+                if part.replaced == replaced {
+                    pieces.push(child);
+                } else {
+                    self.trie.paginate(&self.batch, 0..self.batch.len(), &mut pieces);
+                }
+            }
+        }
+        Ok(if part.replaced == before { Some(subtree.clone()) } else { self.trie.join(&pieces)? })
     }
 
     /// Visits the items of one page, and leaves all of them in the batch as they should be.
