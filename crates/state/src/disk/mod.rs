@@ -83,9 +83,10 @@ pub trait DiskFile: Send + Sync {
     /// device starts reading.
     fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> bool;
 
-    /// [`Self::write_at`] for bytes that should not push others out of memory.
-    fn write_uncached(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_at(offset, bytes)
+    /// Waits until the device has taken these bytes, so that they can be uncached. They are not yet
+    /// durable. A failure that it reports is not reported again by [`Self::sync`].
+    fn drain(&self, _offset: u64, _length: u64) -> io::Result<()> {
+        Ok(())
     }
 
     /// A hint that these bytes will hardly be read again, so the memory that caches them can be reused.

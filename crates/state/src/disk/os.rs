@@ -148,7 +148,7 @@ impl DiskFile for OsFile {
         drop(writing);
         #[cfg(target_os = "linux")]
         if bytes.len() >= EARLY_WRITE_BYTES {
-            write_back(self.file(), offset, bytes.len(), libc::SYNC_FILE_RANGE_WRITE)?;
+            write_back(self.file(), offset, bytes.len() as u64, libc::SYNC_FILE_RANGE_WRITE)?;
         }
         Ok(())
     }
@@ -178,17 +178,13 @@ impl DiskFile for OsFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn write_uncached(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_at(offset, bytes)?;
-        // This wait takes the report of a failed write away from the sync.
+    fn drain(&self, offset: u64, length: u64) -> io::Result<()> {
         write_back(
             self.file(),
             offset,
-            bytes.len(),
+            length,
             libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER,
-        )?;
-        self.uncache(offset, bytes.len() as u64);
-        Ok(())
+        )
     }
 
     #[cfg(target_os = "linux")]
@@ -214,7 +210,7 @@ impl Drop for OsFile {
 /// Sets the device to work now, so that the sync has less to wait for.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn write_back(file: &File, offset: u64, length: usize, flags: libc::c_uint) -> io::Result<()> {
+fn write_back(file: &File, offset: u64, length: u64, flags: libc::c_uint) -> io::Result<()> {
     use std::os::fd::AsRawFd;
     // SAFETY: the call touches no memory of this process, and the file is open.
     let status = unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, length as _, flags) };

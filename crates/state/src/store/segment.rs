@@ -11,6 +11,9 @@ use crate::{Disk, DiskFile, Range, Result, trie::link::Heat};
 /// Records that lie side by side are written in runs of about this size.
 const RUN_BYTES: u32 = 2 << 20;
 
+/// How many runs of bulk records the device may have before it.
+const RUNS_UNDER_WAY: usize = 12;
+
 /// Less than this is written and synced by one thread, in one fixed order.
 const PARALLEL_BYTES: u64 = 2 << 20;
 
@@ -116,40 +119,51 @@ impl Segments {
         Ok(Location { segment: number, offset: 0, size: size as u32 })
     }
 
-    /// Writes records to their reserved places. `encode` appends one to a buffer. Long runs in the
-    /// `uncached` segments are not left in memory.
+    /// Writes records to their reserved places. `encode` appends one to a buffer. Of those in the
+    /// `bulk` segments only the last few megabytes stay in memory.
     pub fn write<T: Sync>(
         &self,
         records: &[(Location, T)],
-        uncached: &[u32],
+        bulk: &[u32],
         encode: impl Fn(&T, &mut Vec<u8>) + Sync,
     ) -> Result<()> {
-        let runs: Vec<_> = records
-            .chunk_by(|(a, _), (b, _)| {
-                a.segment == b.segment
-                    && a.offset + a.size == b.offset
-                    && a.offset / RUN_BYTES == b.offset / RUN_BYTES
-            })
-            .collect();
-        let write = |buffer: &mut Vec<u8>, run: &&[(Location, T)]| {
+        let runs = records.chunk_by(|(a, _), (b, _)| {
+            a.segment == b.segment
+                && a.offset + a.size == b.offset
+                && a.offset / RUN_BYTES == b.offset / RUN_BYTES
+        });
+        let place = |run: &[(Location, T)]| {
+            let (first, last) = (run[0].0, run[run.len() - 1].0);
+            (
+                &self.all[&first.segment].file,
+                u64::from(first.offset),
+                u64::from(last.offset + last.size - first.offset),
+            )
+        };
+        let write = |buffer: &mut Vec<u8>, run: &[(Location, T)]| -> Result<()> {
             buffer.clear();
             run.iter().for_each(|(_, record)| encode(record, buffer));
-            let (first, last) = (run[0].0, run[run.len() - 1].0);
-            assert_eq!(
-                buffer.len(),
-                (last.offset + last.size - first.offset) as usize,
-                "records changed size"
-            );
-            let (file, offset) = (&self.all[&first.segment].file, first.offset.into());
-            let is_bulk = uncached.contains(&first.segment) && buffer.len() >= RUN_BYTES as usize / 2;
-            Ok(if is_bulk { file.write_uncached(offset, buffer) } else { file.write_at(offset, buffer) }?)
+            let (file, offset, length) = place(run);
+            assert_eq!(buffer.len() as u64, length, "records changed size");
+            Ok(file.write_at(offset, buffer)?)
         };
         if records.iter().map(|(location, _)| u64::from(location.size)).sum::<u64>() < PARALLEL_BYTES {
             let mut buffer = Vec::new();
-            runs.iter().try_for_each(|run| write(&mut buffer, run))
-        } else {
-            runs.par_iter().try_for_each_init(Vec::new, write)
+            return runs.into_iter().try_for_each(|run| write(&mut buffer, run));
         }
+        let (bulk, others): (Vec<_>, _) = runs.partition(|run| bulk.contains(&run[0].0.segment));
+        bulk.iter().enumerate().par_bridge().try_for_each_init(Vec::new, |buffer, (index, run)| {
+            if let Some((file, offset, length)) =
+                index.checked_sub(RUNS_UNDER_WAY).map(|old| place(bulk[old]))
+            {
+                file.drain(offset, length)?;
+                // The kernel frees only whole pieces, which may have begun in the run before.
+                let start = offset - offset % u64::from(RUN_BYTES);
+                file.uncache(start, offset + length - start);
+            }
+            write(buffer, run)
+        })?;
+        others.into_par_iter().try_for_each_init(Vec::new, write)
     }
 
     /// Makes everything written so far durable, with the names of new files.
