@@ -164,6 +164,9 @@ fn rehearse_migrate_and_a_live_network_reach_one_root() {
         serde_json::from_slice(&fs::read(desk.path().join("net/devnet.json")).unwrap()).unwrap();
     let node = devnet["nodes"][0]["api"].as_str().unwrap();
     let verify = format!("verify --snapshot genesis --node {node}");
+    // The same node, by an address that does not say that it is on this machine.
+    let unpinned = desk.json(1, &verify.replace("127.0.0.1", "0.0.0.0"));
+    assert!(unpinned["error"].as_str().unwrap().contains("give --chain-id"));
     assert_eq!(desk.json(3, &verify)["offline_root_matches"], false);
 
     let height =

@@ -1,7 +1,10 @@
 //! `migrate`, `rehearse` and `verify`.
 
 use super::read_code;
-use crate::output::{Exit, Output};
+use crate::{
+    output::{Exit, Output},
+    snapshot::remote::read_genesis,
+};
 use serde::Serialize;
 use std::{fmt::Display, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 use stepwise_chain::Source;
@@ -66,7 +69,7 @@ pub struct Verify {
     /// A node that still holds the blocks after the snapshot
     #[arg(long, value_name = "URL", env = "STEPWISE_NODE")]
     node: String,
-    /// Fail unless the node serves this chain; a genesis folder cannot tell
+    /// Fail unless the node serves this chain. Needed for a genesis folder and a node on another machine
     #[arg(long, value_name = "HASH")]
     chain_id: Option<Hash>,
     #[command(flatten)]
@@ -104,6 +107,14 @@ pub async fn verify(
     Verify { snapshot, node, chain_id, scratch }: Verify,
     output: Output,
 ) -> anyhow::Result<()> {
+    // Anybody can found a chain on the same accounts with validators of their own, and it would pass.
+    let names_no_chain =
+        read_genesis(&snapshot.join("genesis.json")).is_ok_and(|it| it.validators.is_empty());
+    anyhow::ensure!(
+        !names_no_chain || chain_id.is_some() || Client::new(&node)?.is_local(),
+        "a genesis folder does not name its chain, and {node} is not on this machine; give --chain-id from \
+         your own records"
+    );
     let options =
         VerifyOptions { scratch: scratch.scratch.unwrap_or_else(|| scratch_beside(&snapshot)), chain_id };
     let report = stepwise_offline::verify(&snapshot, source(&node)?, &options).await?;
