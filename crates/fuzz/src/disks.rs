@@ -9,7 +9,7 @@ use std::{
 use stepwise_chain::{Data, Disks, History, Options, Snapshot};
 use stepwise_engine::State;
 use stepwise_state::{Disk, OsDisk, Range};
-use stepwise_types::{Height, receipts_hash};
+use stepwise_types::{Hash, Height, receipts_hash};
 
 const HEIGHT: Height = 5;
 
@@ -17,9 +17,8 @@ const HEIGHT: Height = 5;
 const EDIT_BYTES: usize = 13;
 
 pub fn damages() -> Vec<Vec<u8>> {
-    (0..12)
-        .flat_map(|file| (0..5).map(move |kind| [&[file, kind, 9, 0, 0][..], &[0xff; 8]].concat()))
-        .collect()
+    let edit = |file, kind| [&[file, kind][..], &Hash::of(&[file, kind]).0[..EDIT_BYTES - 2]].concat();
+    (0..12).flat_map(|file| (0..10).map(move |kind| edit(file, kind))).collect()
 }
 
 fn damage(disks: &[&dyn Disk], edits: &[u8]) {

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use stepwise_engine::{ApplyError, QueryError, State};
 use stepwise_types::{
     Block, Nonce, Transaction, encode,
-    governance::{Action, Ceiling, Message, Motion, Readiness},
+    governance::{Action, Ceiling, Message, Motion, Readiness, Upgrade},
 };
 
 static CHAINS: LazyLock<[Chain; 2]> = LazyLock::new(|| {
@@ -56,7 +56,9 @@ pub fn call(input: &[u8]) {
     for Chain { state, .. } in &*CHAINS {
         match state.query(text) {
             Ok(answer) => drop(serde_json::from_str::<serde_json::Value>(&answer).unwrap()),
-            Err(QueryError::Rejected(reason)) => assert!(!reason.starts_with("the runtime trapped"), "{reason}"),
+            Err(QueryError::Rejected(reason)) => {
+                assert!(!reason.starts_with("the runtime trapped"), "{reason}")
+            }
             Err(error) => panic!("{error}"),
         }
         let transaction = signed(state, text);
@@ -135,10 +137,14 @@ pub fn agendas() -> Vec<Vec<u8>> {
         Action::RemoveMembers(vec![member().public()]),
         Action::Call(add.to_string()),
         Action::Cancel,
+        // Mutation seldom arrives at the very end of a range.
+        Action::Upgrade(Upgrade { height: u64::MAX, layout: u16::MAX, ..CHAINS[0].terms("marrow-v2") }),
+        Action::Pace(Ceiling { steps: Some(u32::MAX), items: Some(u64::MAX) }),
+        Action::BlockWeight(u64::MAX),
     ];
     let upgrade = Some((5, Action::Upgrade(CHAINS[0].terms("marrow-v2"))));
     let enact = [vec![upgrade], vec![None; 6]].concat();
-    let alone = actions.map(|action| vec![Some((5, action)), None]);
+    let alone = actions.map(|action| vec![Some((5, action)), None, None]);
     alone.into_iter().chain([enact]).map(|agenda: Agenda| encode(&agenda)).collect()
 }
 

@@ -15,7 +15,8 @@ pub fn files() -> Vec<Vec<u8>> {
     let utf16 =
         format!("\u{feff}{}", csv.replace(',', "\t")).encode_utf16().flat_map(u16::to_le_bytes).collect();
     let titled = "sep=;\nHolds\n\nAccount; Hold; Amount;guarded\r\n\"'1\";1;2;account\r\n";
-    vec![csv.into(), lines.into(), utf16, titled.into()]
+    let alone = |byte: u8| format!(r#"{{"account":"a\u{byte:04x}b","hold":1,"amount":2}}"#).into_bytes();
+    (0..128).map(alone).chain([csv.into(), lines.into(), utf16, titled.into()]).collect()
 }
 
 /// Whatever a file gives must survive an export in either format.

@@ -17,7 +17,7 @@ const MEMORY_BYTES: usize = limits::MIN_MEMORY_PAGES * limits::PAGE_BYTES;
 const DIGEST_BYTES: u32 = 16;
 
 pub fn recipes() -> Vec<Vec<u8>> {
-    let noise = |seed: u8| (0..8 + 2 * seed).flat_map(move |index| Hash::of(&[seed, index]).0).collect();
+    let noise = |seed: u8| (0..10 + 6 * seed).flat_map(move |index| Hash::of(&[seed, index]).0).collect();
     (0..40).map(noise).collect()
 }
 
@@ -85,6 +85,7 @@ fn generate(recipe: &[u8]) -> Option<Vec<u8>> {
     let config = wasm_smith::Config {
         disallow_traps: choices & 6 != 0,
         bulk_memory_enabled,
+        min_data_segments: usize::from(!bulk_memory_enabled),
         max_data_segments: if bulk_memory_enabled { 0 } else { 3 },
         max_element_segments: if bulk_memory_enabled { 0 } else { 3 },
         allow_floats: false,
@@ -93,6 +94,7 @@ fn generate(recipe: &[u8]) -> Option<Vec<u8>> {
         min_types: 1,
         min_funcs: 1,
         max_funcs: 8,
+        min_globals: 2,
         max_globals: 8,
         min_exports: 1,
         min_memories: 1,
@@ -123,11 +125,12 @@ fn generate(recipe: &[u8]) -> Option<Vec<u8>> {
     Some(module.finish())
 }
 
-/// Adds a function that calls all others, and answers with a digest of their results and of the memory.
+/// Adds a function that calls all others, and answers with a digest of their results, the globals and the memory.
 #[derive(Default)]
 struct Fitting {
     types: Vec<FuncType>,
     functions: Vec<u32>,
+    globals: Vec<wasmparser::ValType>,
 }
 
 type Fitted<T = ()> = Result<T, reencode::Error<Infallible>>;
@@ -154,6 +157,11 @@ impl Reencode for Fitting {
         self.functions = section.into_iter().collect::<Result<_, _>>()?;
         self.functions.iter().chain([&(self.types.len() as u32)]).for_each(|&index| _ = out.function(index));
         Ok(())
+    }
+
+    fn global_type(&mut self, global: wasmparser::GlobalType) -> Fitted<wasm_encoder::GlobalType> {
+        self.globals.push(global.content_type);
+        utils::global_type(self, global)
     }
 
     fn memory_type(&mut self, memory: wasmparser::MemoryType) -> Fitted<MemoryType> {
@@ -212,6 +220,11 @@ impl Fitting {
                 (result == wasmparser::ValType::I32).then(|| code.i64_extend_i32_u());
                 mix(&mut code);
             }
+        }
+        for (index, &global) in (0..).zip(&self.globals) {
+            code.global_get(index);
+            (global == wasmparser::ValType::I32).then(|| code.i64_extend_i32_u());
+            mix(&mut code);
         }
         code.loop_(BlockType::Empty).local_get(address).i64_load(at(0));
         mix(&mut code);

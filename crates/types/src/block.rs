@@ -1,6 +1,8 @@
 //! Blocks and their results.
 
-use crate::{Hash, Height, Progress, Transaction, encode, governance::Message, limits::MAX_GOVERNANCE_MESSAGES};
+use crate::{
+    Hash, Height, Progress, Transaction, encode, governance::Message, limits::MAX_GOVERNANCE_MESSAGES,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::io;

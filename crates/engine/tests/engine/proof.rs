@@ -64,3 +64,20 @@ fn a_proof_of_anything_else_gives_no_answer() {
     chain.block(0, &[transfer("a7", "a8", 1)]);
     assert!(check(&RUNTIMES, &chain.state, &query, &proof).is_err(), "it is of the block before");
 }
+
+#[test]
+fn a_fold_is_proven_too_and_an_account_that_waits_for_it_has_no_proof() {
+    let mut chain = Chain::on_v2(&accounts(30, 3000));
+    chain.prepare("marrow-v3");
+    let (checker, mut refused) = (Runtimes::default(), 0);
+    while chain.state.system().layout < 3 || chain.phase() != Phase::Finished {
+        chain.block(u32::from(refused > 0) * 20, &[]);
+        for query in ["a0", "a7", "nobody"].into_iter().flat_map(queries) {
+            let proven = chain.state.prove_query(&query).ok();
+            let checked = proven.map(|(_, proof)| check(&checker, &chain.state, &query, &proof).unwrap());
+            assert_eq!(checked, chain.state.query(&query).ok());
+            refused += usize::from(checked.is_none());
+        }
+        assert!(refused > 0, "the large account waits at first");
+    }
+}
