@@ -14,8 +14,8 @@ from harness import HANG_SECONDS, PROGRAM, ROOT, RUNTIMES, attempt, stepwise
 def env():
     compiler = subprocess.check_output(ROOT / "scripts/wasm-toolchain", text=True).strip()
     path = os.pathsep.join([compiler, str(PROGRAM.parent), os.environ["PATH"]])
-    # The projects share the dependencies that scripts/build-runtimes has compiled.
-    return os.environ | {"PATH": path, "CARGO_TARGET_DIR": str(ROOT / ".tools/runtimes-target")}
+    # The projects share their compiled dependencies.
+    return os.environ | {"PATH": path, "CARGO_TARGET_DIR": str(ROOT / ".tools/authoring-target")}
 
 
 def replace(file, old, new):
