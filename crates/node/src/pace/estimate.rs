@@ -25,6 +25,12 @@ impl Estimate {
         self.samples.push_front((sample, size << 10));
     }
 
+    /// Takes every earlier block to have cost what the last one did.
+    pub fn forget_earlier(&mut self) {
+        let last = self.last();
+        self.samples.iter_mut().for_each(|(sample, _)| *sample = last);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.samples.is_empty()
     }
@@ -49,8 +55,18 @@ impl Estimate {
 
     /// Also follows a slowdown from its first block, though not all the way into a stall.
     pub fn wary(&self) -> u64 {
+        self.short_of_stall(self.last())
+    }
+
+    /// The highest of all, though not all the way into a stall, and at least a third above the median:
+    /// a few calm blocks prove little.
+    pub fn worst(&self) -> u64 {
+        self.short_of_stall(self.most()).max(self.usual() * 4 / 3)
+    }
+
+    fn short_of_stall(&self, sample: u64) -> u64 {
         let high = self.high();
-        self.last().clamp(high, high.saturating_add(high / 2))
+        sample.clamp(high, high.saturating_add(high / 2))
     }
 
     /// The highest sample that is left when one `part` of the weight is taken off the top.

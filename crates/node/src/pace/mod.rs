@@ -25,8 +25,19 @@ const AWAITED_PERCENT: u32 = 25;
 /// The percent of the budget that a block aims at. The rest absorbs noise.
 const TARGET_PERCENT: u32 = 72;
 
+/// Where the target leaves the sweep less than this percent, it may take up to it all the same, as long as
+/// the block would stay within the limit at the worst recent costs.
+const FAIR_PERCENT: u32 = 40;
+const LIMIT_PERCENT: u32 = 97;
+
 /// The percent of the budget that transactions may fill when they need it.
 const TRANSACTIONS_PERCENT: u32 = 80;
+
+/// Whatever earlier blocks cost, they may fill this percent at the last one's speed, and double its count.
+const RECOVERY_PERCENT: u32 = 50;
+
+/// A leader cuts its block short at this percent of the budget.
+const DEADLINE_PERCENT: u32 = 88;
 
 /// However slow a machine is, a block may hold this many transactions.
 const MIN_TRANSACTIONS: u32 = 500;
@@ -38,8 +49,8 @@ const BUDGET_MS_PER_FIXED_TRANSACTION: u64 = 10;
 /// What each of those adds to a sample. Without it, empty blocks would show that transactions are free.
 const ASSUMED_TRANSACTION_NS: u64 = 30_000;
 
-/// About what one transaction adds to a commit: two pages, their paths, and its history.
-const TRANSACTION_BYTES: u64 = 2 << 10;
+/// A transaction adds as much to a commit's time as this much of a sweep. It writes less, but scattered.
+const TRANSACTION_BYTES: u64 = 4 << 10;
 
 /// The items that a transaction is taken to convert.
 const TRANSACTION_ITEMS: u64 = 2;
@@ -50,6 +61,9 @@ const UNPROVEN_BYTES_PER_MS: u64 = 8 << 10;
 /// What a transaction is taken to cost before any block has been timed. After a restart, caches are
 /// cold and a backlog waits.
 const UNPROVEN_TRANSACTION_NS: u64 = 300_000;
+
+/// For this many blocks with traffic, caches are warming, and only the last one's costs count.
+const WARMING_BLOCKS: u32 = 6;
 
 /// A sweep may write this many times more than recent blocks did.
 const GROWTH: u64 = 4;
@@ -104,6 +118,7 @@ pub struct Measured {
 #[derive(Clone, Debug, Default)]
 pub struct Pace {
     budget: Duration,
+    warming_blocks: u32,
     transactions: Estimate,
     transaction_weight: Estimate,
     signature_ns: Estimate,
@@ -141,6 +156,12 @@ impl Pace {
         self.commit_ns_per_mib.observe((nanos(block.commit) / kib) << 10, kib);
         self.transactions.observe(block.transactions, 1);
         self.sweep_bytes.observe(block.sweep_bytes, 1);
+        if self.warming_blocks < WARMING_BLOCKS && block.transactions >= self.fixed_transactions() {
+            self.warming_blocks += 1;
+            [&mut self.signature_ns, &mut self.execution_ns, &mut self.commit_ns_per_mib]
+                .into_iter()
+                .for_each(Estimate::forget_earlier);
+        }
     }
 
     /// The model for a block that this node leads, whose transactions took `checking` to admit.
@@ -160,18 +181,24 @@ impl Pace {
 
     /// What this node can take, given the steps that it has run.
     pub fn capacity(&self, done: &[Step]) -> Capacity {
-        let (steps, floor) = self.floor(done.iter());
+        Capacity {
+            transactions: self.most_transactions(done.iter()),
+            floor: self.floor(done.iter()).0 as u32,
+            beside_step: self.beside_each(done.iter()),
+        }
+    }
+
+    fn most_transactions<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> u32 {
+        let (_, floor) = self.floor(steps);
         // However slow a step is, transactions keep a share.
         let floor = Step { time: floor.time.min(self.budget / 2), ..floor };
         let fit = |percent, cost| self.fit(percent, floor, self.costs(cost)).unwrap_or(0);
         let most = fit(TRANSACTIONS_PERCENT, Estimate::high);
         // A burst gets more margin, until blocks that large have been timed.
         let timed = u32::try_from(self.transactions.usual() * 5 / 4).unwrap_or(u32::MAX);
-        Capacity {
-            transactions: most.min(timed.max(fit(TARGET_PERCENT, Estimate::high))).max(MIN_TRANSACTIONS),
-            floor: steps as u32,
-            beside_step: self.beside_each(done.iter()),
-        }
+        let fitting = most.min(timed.max(fit(TARGET_PERCENT, Estimate::high)));
+        let doubled = u32::try_from(self.transactions.last() * 2).unwrap_or(u32::MAX);
+        fitting.max(doubled.min(fit(RECOVERY_PERCENT, Estimate::last))).max(MIN_TRANSACTIONS)
     }
 
     /// The weight to keep free of the sweep for this many transactions.
@@ -191,7 +218,7 @@ impl Pace {
         let spent = taken.iter().map(|step| step.time).sum::<Duration>()
             + Duration::from_nanos(self.signature_ns.usual().saturating_mul(transactions))
             + Duration::from_nanos(writing_ns(self.commit_ns_per_mib.usual(), bytes));
-        (self.budget * TRANSACTIONS_PERCENT / 100).saturating_sub(spent).max(self.budget / 10)
+        (self.budget * DEADLINE_PERCENT / 100).saturating_sub(spent).max(self.budget / 10)
     }
 
     /// The first steps that fit in the floor's share with their commit, and their sum.
@@ -205,14 +232,23 @@ impl Pace {
         (1..).zip(sums(steps)).take_while(|(count, sum)| *count == 1 || fits(sum)).last().unwrap_or_default()
     }
 
-    fn beside_each<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> Vec<u32> {
-        let (costs, proven_bytes) = (self.costs(Estimate::wary), self.proven_bytes());
-        let proven = sums(steps).take_while(|sum| sum.bytes <= proven_bytes);
-        let fit = |sum: Step| {
-            let transaction_ns = costs.transaction_ns + TRANSACTION_ITEMS * sum.conversion_ns;
-            self.fit(TARGET_PERCENT, sum, Costs { transaction_ns, ..costs })
+    fn beside_each<'a>(&self, steps: impl Iterator<Item = &'a Step> + Clone) -> Vec<u32> {
+        let (wary, worst) = (self.costs(Estimate::wary), self.costs(Estimate::worst));
+        // A block that is full, larger than those timed or the first of new code needs its margin.
+        let timed = u32::try_from(self.transactions.usual() * 9 / 8).unwrap_or(u32::MAX);
+        let steady = timed.min(self.most_transactions(steps.clone()) - 1);
+        let room = |sum: Step| {
+            let fit = |percent, costs: Costs| {
+                let transaction_ns = costs.transaction_ns + TRANSACTION_ITEMS * sum.conversion_ns;
+                self.fit(percent, sum, Costs { transaction_ns, ..costs })
+            };
+            let cost = nanos(sum.time) + writing_ns(wary.commit_ns_per_mib, sum.bytes);
+            let is_fair = sum.conversion_ns == 0 && cost <= nanos(self.budget * FAIR_PERCENT / 100);
+            let stretched = fit(LIMIT_PERCENT, worst).filter(|_| is_fair).map(|room| room.min(steady));
+            fit(TARGET_PERCENT, wary).max(stretched)
         };
-        proven.map_while(fit).collect()
+        let proven_bytes = self.proven_bytes();
+        sums(steps).take_while(|sum| sum.bytes <= proven_bytes).map_while(room).collect()
     }
 
     fn costs(&self, read: fn(&Estimate) -> u64) -> Costs {

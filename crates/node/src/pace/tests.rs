@@ -157,7 +157,27 @@ fn a_heavy_conversion_on_access_takes_its_time_from_the_sweep_from_the_first_blo
         is_enactment: true,
         ..Measured::default()
     });
-    assert!(steps(&pace, 0).abs_diff(usual - 18) <= 1 && pace.weight_of(USUAL.into()) > weight);
+    assert!(steps(&pace, 0) < usual - 9 && pace.weight_of(USUAL.into()) > weight);
+}
+
+#[test]
+fn a_slow_machine_still_gives_the_sweep_a_fair_share_but_not_of_a_full_block() {
+    let mut machines = vec![Machine::new(3, 400); 4];
+    let (plan, time) = (0..20).map(|_| block(&mut machines, USUAL, &|_| step(10, 0))).last().unwrap();
+    // The target alone would leave 9 steps.
+    assert!(plan.steps >= 12 && time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
+    let (plan, _) = block(&mut machines, 2 * USUAL, &|_| step(10, 0));
+    assert_eq!(plan.steps, 3);
+}
+
+#[test]
+fn blocks_grow_as_fast_as_caches_warm() {
+    let mut machines = vec![Machine::new(1, 400); 4];
+    let sizes = [9, 6, 4, 2, 1, 1].map(|slowness| {
+        machines.iter_mut().for_each(|machine| machine.slowness = slowness);
+        block(&mut machines, 9 * USUAL, &|_| step(3, 0)).0.transactions
+    });
+    assert!(sizes.is_sorted_by(|a, b| b * 4 > a * 5) && sizes[5] > 2 * USUAL, "{sizes:?}");
 }
 
 #[test]
