@@ -28,6 +28,9 @@ use crate::{
 /// Fewer nodes than this are not worth handing to another thread.
 const PARALLEL_NODES: usize = 4096;
 
+/// If a segment of pages loses this much in one commit, a sweep or the cleaner is going through it.
+const SWEPT_BYTES: i64 = 4 << 20;
+
 /// The children of this many levels of branch records are listed in parallel.
 const PARALLEL_DEPTH: usize = 3;
 
@@ -46,9 +49,6 @@ impl Store {
         let (plan, bulk) = self.place_new_records(segments, &written)?;
         let unused: Vec<_> = segments.all.extract_if(.., |_, segment| segment.usage.live == 0).collect();
         segments.heads.retain(|_, number| segments.all.contains_key(number));
-        // The new records then go to memory that was just in use. Some virtual machines take idle
-        // memory back, and writing to that costs ten times as much.
-        unused.iter().for_each(|(_, segment)| segment.file.uncache(0, segment.usage.size.into()));
         segments.write(&plan, &bulk, |slot, buffer| self.encode(slot, buffer))?;
         segments.sync(disk)?;
 
@@ -103,6 +103,12 @@ impl Store {
         for (segment, change) in segments.all.values_mut().zip(changes.ok_or_else(miscounted)?) {
             let live = u32::try_from(i64::from(segment.usage.live) + change).ok();
             segment.usage.live = live.filter(|live| *live <= segment.usage.size).ok_or_else(miscounted)?;
+            // The new records then go to memory that was just in use. Some virtual machines take idle
+            // memory back, and writing to that costs ten times as much. A sweep empties a segment of
+            // pages from its start.
+            if segment.usage.live == 0 || !segment.has_only_branches && change <= -SWEPT_BYTES {
+                segment.file.uncache(0, (segment.usage.size - segment.usage.live).into());
+            }
         }
         Ok(written)
     }
