@@ -42,7 +42,7 @@ pub fn rewriter(input: &[u8]) {
     let Some(code) = generate(input).filter(|code| stepwise_vm::check(code).is_ok()) else { return };
     let mut metered = Runtime::compile(&code).unwrap().instance().unwrap();
     let plain = wasmtime::Module::new(&ENGINE, &code).unwrap();
-    let calls = ["", "a longer request", ""].map(|request| {
+    let calls = ["a", "", "a longer request", "", "a"].map(|request| {
         let call = metered.query(request, &mut Nothing).unwrap();
         match &call.result {
             Ok(digest) => assert_eq!(run_plain(&plain, request).as_ref(), Some(digest)),
@@ -52,7 +52,7 @@ pub fn rewriter(input: &[u8]) {
         }
         (call.gas, call.result)
     });
-    assert_eq!(calls[0], calls[2]);
+    assert_eq!(calls[0], calls[4]);
 }
 
 fn run_plain(module: &wasmtime::Module, request: &str) -> Option<String> {
@@ -210,6 +210,8 @@ impl Fitting {
         let mix = |code: &mut wasm_encoder::InstructionSink| {
             code.local_get(digest).i64_const(0x100_0000_01b3).i64_mul().i64_add().local_set(digest);
         };
+        // An empty request calls nothing, so it shows the reset even after a call that trapped.
+        code.local_get(length).if_(BlockType::Empty);
         for (index, signature) in (0..).zip(self.functions.iter().map(|&index| &self.types[index as usize])) {
             for &parameter in signature.params() {
                 code.local_get(length);
@@ -221,6 +223,7 @@ impl Fitting {
                 mix(&mut code);
             }
         }
+        code.end();
         for (index, &global) in (0..).zip(&self.globals) {
             code.global_get(index);
             (global == wasmparser::ValType::I32).then(|| code.i64_extend_i32_u());
