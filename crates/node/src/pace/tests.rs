@@ -281,3 +281,46 @@ fn lagging_finality_shrinks_the_sweep() {
     let steps: Vec<u32> = (0..=MAX_LAG).map(|lag| own.plan(&[], 1, 10, lag).steps).collect();
     assert_eq!(steps, [40, 40, 20, 10, 5, 2, 1, 1, 0]);
 }
+
+/// Every block's steps and every validator's time, where the slowest machine takes twice as long as the
+/// fastest, and each part of each block swings twofold at random.
+fn crowd(validators: u64, transactions_ms: u64) -> (Vec<u32>, Vec<Duration>) {
+    let mut draws = (0u64..).map(|draw| u32::from(stepwise_types::Hash::of(&draw.to_le_bytes()).0[0]));
+    let mut noisy = |machine: u64, ms: u64| {
+        let percent = 70 + draws.by_ref().take(2).sum::<u32>() * 70 / 510;
+        Duration::from_millis(ms) * (validators + machine) as u32 / validators as u32 * percent / 100
+    };
+    let mut paces = vec![Pace::new(BUDGET); validators as usize];
+    let (mut steps, mut times) = (Vec::new(), Vec::new());
+    for height in 0..40 {
+        let own: Vec<Step> =
+            (0..validators).map(|it| Step { time: noisy(it, 15), ..Step::default() }).collect();
+        let reports: Vec<_> =
+            paces.iter().zip(&own).map(|(pace, &step)| pace.capacity(&[step; 96])).collect();
+        let plan = reports[height].plan(&reports, reports.len() / 3, USUAL, 0);
+        for ((machine, pace), step) in (0..).zip(&mut paces).zip(&own) {
+            let (execution, commit) =
+                (noisy(machine, transactions_ms * 3 / 4), noisy(machine, transactions_ms / 4));
+            pace.observe(Measured { transactions: USUAL.into(), execution, commit, ..Measured::default() });
+            times.extend((height >= 10).then_some(step.time * plan.steps + execution + commit));
+        }
+        steps.extend((height >= 10).then_some(plan.steps));
+    }
+    steps.sort_unstable();
+    times.sort_unstable();
+    (steps, times)
+}
+
+#[test]
+fn the_lowest_of_many_noisy_reports_keeps_the_budget_and_stays_off_the_floor() {
+    for validators in [60, 1000] {
+        for (transactions_ms, least_steps, p99_ms) in [(200, 20, 1500), (350, 15, 1600), (500, 8, 1700)] {
+            let (steps, times) = crowd(validators, transactions_ms);
+            let (p99, most) = (times[times.len() * 99 / 100], times[times.len() - 1]);
+            let summary =
+                format!("{validators}, {transactions_ms} ms: {steps:?}, p99 {p99:?}, at most {most:?}");
+            println!("{summary}");
+            assert!(steps[0] >= least_steps && p99.as_millis() < p99_ms && most < BUDGET, "{summary}");
+        }
+    }
+}
