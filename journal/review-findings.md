@@ -78,6 +78,14 @@ Four stalled bodies filled the API's 32 MiB for governance. The oldest arriving 
 
 Test: `server/src/lanes.rs`, `a_stalled_sender_gives_way_to_an_upload`.
 
+### 8. One member's large transactions delayed others at the same node
+
+A node forwards in arrival order, and one member may hold 84 MiB of its pool: about 12 blocks with four validators.
+A node now offers 7 MiB of a member's large transactions at a time. Refusing the rest at the door was shorter, but would
+turn away a bank that places many large holds on an idle chain.
+
+Test: `node/tests/node/serving.rs`, `a_members_large_calls_hold_nobody_up`.
+
 ## Not fixed
 
 These come from reading. None has a test. The docs state each where an operator would meet it.
@@ -85,7 +93,6 @@ These come from reading. None has a test. The docs state each where an operator 
 | Weakness | Bound or cure |
 |---|---|
 | The only holder of the latest offer can serve its chunks slowly | It must be ahead of every honest peer when asked |
-| One member's large transactions delay others at the same node | By the pool's 84 MiB for one member, about 12 blocks with four validators |
 | A link's inbox is shared by all peers, so one that outruns its reader crowds out the rest | A node's own messages go in when it leads. That is too rare with many validators |
 | A bug that makes state contradict itself counts as damage. If it strikes every validator, all wait for each other | Nothing is dropped. Delete `halted.json` after installing the fix |
 | Damage found while opening is recorded at height 0, so any quorum's answer lets the node drop its data | Data that does not open is lost only if more than f others are behind too |
