@@ -26,7 +26,7 @@ macro_rules! fixed_bytes {
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.pad(&hex::encode(self.0))
+                f.pad(const_hex::Buffer::<$length>::new().format(&self.0))
             }
         }
 
@@ -40,9 +40,9 @@ macro_rules! fixed_bytes {
             type Err = HexError;
 
             fn from_str(text: &str) -> Result<Self, HexError> {
-                let mut bytes = [0; $length];
-                hex::decode_to_slice(text, &mut bytes).map_err(|_| HexError { digits: 2 * $length })?;
-                Ok(Self(bytes))
+                // The library would also take a `0x` in front.
+                let bytes = const_hex::decode_to_array(text).ok().filter(|_| text.len() == 2 * $length);
+                bytes.map(Self).ok_or(HexError { digits: 2 * $length })
             }
         }
 

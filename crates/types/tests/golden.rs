@@ -118,3 +118,12 @@ fn a_genesis_that_one_key_could_govern_or_that_shares_keys_is_refused() {
     assert!(Genesis { operators: vec![key(2).public()], ..genesis() }.check().is_err());
     assert!(Genesis { members: vec![key(4).public()], ..genesis() }.check().is_err());
 }
+
+#[test]
+fn hex_is_read_in_either_case_and_at_exactly_its_length() {
+    let text = "aB".repeat(32);
+    assert_eq!(text.parse::<Hash>().unwrap().to_string(), text.to_lowercase());
+    for bad in [format!("0x{text}"), format!("0x{}", &text[2..]), format!("{text}00"), text[1..].to_owned()] {
+        assert!(bad.parse::<Hash>().is_err(), "{bad}");
+    }
+}
