@@ -91,7 +91,7 @@ fn an_old_fork_keeps_its_patches_when_their_pages_are_gone() {
 fn a_patched_fork_can_follow_a_sibling_that_wrote_the_page() {
     let (_, store) = new_store();
     let parent = committed(&store);
-    let sibling = parent.apply(Range::Headers, (0..2).map(|key| (vec![key], Some(vec![9; 99]))).collect());
+    let sibling = parent.apply(Range::Headers, (0..2).map(|key| (vec![key], Some(vec![9; 90]))).collect());
     store.commit(&sibling.tree, b"").unwrap();
     let fork = with_first_byte(&parent, 7, 1);
     store.commit(&fork.tree, b"").unwrap();
