@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cargo run --release -p stepwise-state --example blocks -- build FOLDER ACCOUNTS
-//! cargo run --release -p stepwise-state --example blocks -- run FOLDER BLOCKS SWEEP_ITEMS PAUSE_SECONDS
+//! cargo run --release -p stepwise-state --example blocks -- run FOLDER BLOCKS SWEEP_ITEMS [PAUSE_SECONDS]
 //! ```
 //!
 //! `run` does BLOCKS blocks of traffic, then traffic and a sweep of SWEEP_ITEMS items a block until
@@ -33,11 +33,16 @@ fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["build", folder, accounts] => build(folder, accounts.parse()?),
+        ["run", folder, blocks, sweep_items] => {
+            run(folder, blocks.parse()?, sweep_items.parse()?, Duration::ZERO)
+        }
         ["run", folder, blocks, sweep_items, pause] => {
             run(folder, blocks.parse()?, sweep_items.parse()?, Duration::from_secs(pause.parse()?))
         }
         _ => {
-            bail!("usage: blocks build FOLDER ACCOUNTS | blocks run FOLDER BLOCKS SWEEP_ITEMS PAUSE_SECONDS")
+            bail!(
+                "usage: blocks build FOLDER ACCOUNTS | blocks run FOLDER BLOCKS SWEEP_ITEMS [PAUSE_SECONDS]"
+            )
         }
     }
 }
