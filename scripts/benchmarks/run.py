@@ -8,15 +8,16 @@ import contextlib
 import json
 import os
 import re
-import shutil
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import plot
+import waits
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "release"
@@ -52,37 +53,22 @@ def store(options: argparse.Namespace, scratch: Path) -> bool:
 
 def tools(options: argparse.Namespace, scratch: Path) -> bool:
     """the offline commands, at a tenth of the accounts and at all of them"""
-    stepwise = program(options)
-    print(f"{'command':18}{'accounts':>12}{'wall s':>9}{'CPU s':>9}")
-    for accounts in (max(options.accounts // 10, 1), options.accounts):
-        folder = scratch / str(accounts)
-        folder.mkdir()
-        commands = [
-            ("genesis generate", f"--profile standin --accounts {accounts} --seed 1 --out old".split()),
-            ("export", ["--snapshot", "old"]),
-            ("genesis import", ["export", "--out", "imported"]),
-            ("migrate", ["--snapshot", "old", "--code", str(CODE), "--out", "new"]),
-            ("rehearse", ["--snapshot", "old", "--code", str(CODE), "--rate", str(options.rate)]),
-        ]
-        for name, arguments in commands:
-            wall, processor = timed([stepwise, *name.split(), *arguments], folder / name)
-            print(f"{name:18}{accounts:12,}{wall:9.1f}{processor:9.1f}", flush=True)
-        shutil.rmtree(folder)
+    for bench in two_sizes(options, scratch):
+        bench.offline(options.rate)
     return True
 
 
-def timed(command: list[str], output: Path) -> tuple[float, float]:
-    """Runs a command beside the file for its output. Gives its wall and processor seconds."""
-    start, before = time.monotonic(), os.times()
-    with output.open("w") as file:
-        done = subprocess.run(
-            command, cwd=output.parent, stdout=file, stderr=subprocess.PIPE, text=True, check=False
-        )
-    if done.returncode:
-        sys.exit(f"{' '.join(command)} ended with {done.returncode}:\n{done.stderr}{output.read_text()}")
-    after = os.times()
-    processor = after.children_user + after.children_system - before.children_user - before.children_system
-    return time.monotonic() - start, processor
+def nodes(options: argparse.Namespace, scratch: Path) -> bool:
+    """queries, snapshots, state sync, a restart, load and verify, at the same two sizes"""
+    for bench in two_sizes(options, scratch):
+        bench.network(options.rate)
+    return True
+
+
+def two_sizes(options: argparse.Namespace, scratch: Path) -> Iterator[waits.Bench]:
+    for accounts in (max(options.accounts // 10, 1), options.accounts):
+        with tempfile.TemporaryDirectory(dir=scratch) as folder:
+            yield waits.Bench(Path(program(options)), CODE, Path(folder), options.profile, accounts)
 
 
 def upgrade(options: argparse.Namespace, scratch: Path) -> bool:
@@ -169,7 +155,7 @@ def show(path: Path, out: Path) -> None:
     print(f"{'plot':20}{out / path.stem}.png")
 
 
-PARTS = {part.__name__: part for part in (calls, store, tools, upgrade)}
+PARTS = {part.__name__: part for part in (calls, store, tools, nodes, upgrade)}
 
 
 def main() -> int:
@@ -180,10 +166,11 @@ def main() -> int:
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("parts", nargs="*", metavar="PART", help="what to run (default: every part)")
-    parser.add_argument("--accounts", type=int, default=2_000_000, help="standin accounts (%(default)s)")
+    parser.add_argument("--accounts", type=int, default=2_000_000, help="accounts (%(default)s)")
+    parser.add_argument("--profile", default="standin", help="of tools and nodes (%(default)s)")
     parser.add_argument("--rate", type=int, default=3000, help="transfers a second (%(default)s)")
     parser.add_argument("--cores", type=int, help="give each validator this many cores of its own")
-    parser.add_argument("--binary", type=Path, help="another `stepwise` for tools and upgrade, to compare")
+    parser.add_argument("--binary", type=Path, help="another `stepwise` to run, for comparison")
     parser.add_argument("--scratch", type=Path, help="a folder on the disk to measure (the temporary one)")
     parser.add_argument("--out", type=Path, default=BUILT.parent / "bench", help="for reports and plots")
     parser.add_argument("--plot", type=Path, metavar="REPORT", help="run nothing, and plot this JSON report")
