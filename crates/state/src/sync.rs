@@ -45,6 +45,37 @@ enum Content {
     Outline(Vec<Summary>),
 }
 
+/// A chunk whose pages have been made and hashed. That is most of an import's work, and needs no importer.
+pub struct Unpacked(Hashed);
+
+enum Hashed {
+    Subtree(Result<Link, ImportError>),
+    Outline(Vec<Summary>),
+}
+
+impl Chunk {
+    /// Prepares the answer to `id` for [`Importer::take`].
+    pub fn unpack(&self, id: &ChunkId) -> Unpacked {
+        Unpacked(match &self.0 {
+            Content::Items(items) => Hashed::Subtree(subtree(id.range, items)),
+            Content::Outline(parts) => Hashed::Outline(parts.clone()),
+        })
+    }
+}
+
+fn subtree(range: Range, items: &[u8]) -> Result<Link, ImportError> {
+    let mut batch = Batch::default();
+    let mut reader = Reader::new(items);
+    while let Some((key, value)) = reader.next_item() {
+        check_item(batch.last_key(), key, value).map_err(|_| ImportError::False)?;
+        batch.push(key, value);
+        if batch.len() > 1 && batch.totals(0..batch.len()).bytes > ITEMS_BYTES {
+            return Err(ImportError::False);
+        }
+    }
+    Trie::cold(range).build(&batch)?.ok_or(ImportError::False)
+}
+
 /// Why a chunk was not taken. The importer is unchanged.
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
@@ -123,10 +154,15 @@ impl Importer {
 
     /// Checks a chunk and takes it in. One that is not wanted, such as a repeat, is ignored.
     pub fn accept(&mut self, id: &ChunkId, chunk: &Chunk) -> Result<(), ImportError> {
+        self.take(id, chunk.unpack(id))
+    }
+
+    /// The same for a chunk that was unpacked for `id`, perhaps on another thread.
+    pub fn take(&mut self, id: &ChunkId, chunk: Unpacked) -> Result<(), ImportError> {
         let Some(&Wanted { hash, .. }) = self.wanted.get(id) else { return Ok(()) };
-        match &chunk.0 {
-            Content::Items(items) => self.accept_items(id, hash, items)?,
-            Content::Outline(parts) => self.accept_outline(id, hash, parts)?,
+        match chunk.0 {
+            Hashed::Subtree(subtree) => self.accept_subtree(id, hash, subtree?)?,
+            Hashed::Outline(parts) => self.accept_outline(id, hash, &parts)?,
         }
         self.wanted.remove(id);
         Ok(())
@@ -152,19 +188,13 @@ impl Importer {
         self.wanted.values().fold(0, |sum, wanted| sum.saturating_add(wanted.bytes))
     }
 
-    fn accept_items(&mut self, id: &ChunkId, hash: Hash, items: &[u8]) -> Result<(), ImportError> {
-        let mut batch = Batch::default();
-        let mut reader = Reader::new(items);
-        while let Some((key, value)) = reader.next_item() {
-            check_item(batch.last_key(), key, value).map_err(|_| ImportError::False)?;
-            batch.push(key, value);
-            if batch.len() > 1 && batch.totals(0..batch.len()).bytes > ITEMS_BYTES {
-                return Err(ImportError::False);
-            }
+    fn accept_subtree(&mut self, id: &ChunkId, hash: Hash, subtree: Link) -> Result<(), ImportError> {
+        if subtree.summary.hash != hash {
+            return Err(ImportError::False);
         }
-        let subtree = Trie::cold(id.range).build(&batch)?.filter(|subtree| subtree.summary.hash == hash);
-        self.graft(id, Some(subtree.ok_or(ImportError::False)?))?;
-        self.received_bytes += batch.totals(0..batch.len()).bytes;
+        let bytes = subtree.summary.totals.bytes;
+        self.graft(id, Some(subtree))?;
+        self.received_bytes += bytes;
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{Error, Result};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use std::{collections::BTreeSet, sync::Arc};
 use stepwise_state::{Chunk, ChunkId, Disk, ImportError, Importer, Store, Tree};
 use stepwise_types::{Height, encode};
@@ -18,8 +18,9 @@ use stepwise_types::{Height, encode};
 /// The chunks that are on their way at once, up to a megabyte each.
 const PARALLEL_CHUNKS: usize = 16;
 
-/// How much a crash can lose, and about how much of the tree is held in memory.
-const CHECKPOINT_BYTES: u64 = 64 << 20;
+/// One checkpoint is written while the next is collected. So a crash can lose twice this, and about as
+/// much of the tree is held in memory.
+const CHECKPOINT_BYTES: u64 = 32 << 20;
 
 /// Starts the note of a commit that holds part of a state. The height follows.
 const CHECKPOINT: &[u8] = b"stepwise-download-v1";
@@ -47,7 +48,9 @@ pub(super) fn interrupted_height(disk: Arc<dyn Disk>) -> Option<Height> {
 struct Import {
     importer: Importer,
     height: Height,
-    store: Option<Store>,
+    /// Locked while a checkpoint is written.
+    store: Arc<Mutex<Option<Store>>>,
+    max_bytes: u64,
     committed_bytes: u64,
     /// The chunks that have been asked for, and not accepted.
     asked: BTreeSet<ChunkId>,
@@ -56,7 +59,7 @@ struct Import {
 impl Import {
     /// More chunks to ask for.
     fn plan(&mut self) -> Vec<ChunkId> {
-        if self.store.is_none() && self.importer.received_bytes() >= MAX_MEMORY_BYTES {
+        if self.importer.received_bytes() >= self.max_bytes {
             return Vec::new();
         }
         let room = PARALLEL_CHUNKS - self.asked.len();
@@ -64,29 +67,33 @@ impl Import {
         wanted.filter(|id| self.asked.insert(id.clone())).take(room).collect()
     }
 
-    fn accept(&mut self, id: &ChunkId, chunk: &Chunk) -> Attempt<()> {
-        match self.importer.accept(id, chunk) {
-            Ok(()) => self.asked.remove(id),
+    /// Holds the lock neither for the hashing nor for a checkpoint.
+    fn accept(import: &Mutex<Self>, id: &ChunkId, chunk: &Chunk) -> Attempt<()> {
+        let (unpacked, mut import) = (chunk.unpack(id), import.lock());
+        match import.importer.take(id, unpacked) {
+            Ok(()) => import.asked.remove(id),
             Err(ImportError::False) => return Err(Miss::False("its chunk is not of the finalized state")),
             Err(ImportError::Fault(fault)) => return Err(Error::from(fault).into()),
         };
-        if self.importer.received_bytes() - self.committed_bytes >= CHECKPOINT_BYTES {
-            self.checkpoint()?;
+        if import.importer.received_bytes() - import.committed_bytes >= CHECKPOINT_BYTES {
+            Self::checkpoint(import)?;
         }
         Ok(())
     }
 
-    fn checkpoint(&mut self) -> Result<()> {
-        self.committed_bytes = self.importer.received_bytes();
-        let Some(store) = &self.store else { return Ok(()) };
-        Ok(store.commit(self.importer.tree(), &[CHECKPOINT, &encode(&self.height)].concat())?)
+    /// Everything waits while the checkpoint before is written, which keeps them in order and bounds memory.
+    fn checkpoint(mut import: MutexGuard<Self>) -> Result<()> {
+        import.committed_bytes = import.importer.received_bytes();
+        let (tree, note) = (import.importer.tree().clone(), [CHECKPOINT, &encode(&import.height)].concat());
+        let shared = import.store.clone();
+        let store = shared.lock();
+        drop(import);
+        Ok(store.as_ref().map_or(Ok(()), |store| store.commit(&tree, &note))?)
     }
 
-    /// Keeps what has come, and frees the store for the next attempt, whatever is still on its way.
-    fn abandon(&mut self) -> Result<()> {
-        let result = self.checkpoint();
-        self.store = None;
-        result
+    /// Frees the store for the next step or attempt, whatever is still on its way.
+    fn release(&self) {
+        self.store.lock().take();
     }
 
     fn transfer(&self) -> Transfer {
@@ -106,7 +113,10 @@ impl Peers {
         progress: &(dyn Fn(Transfer) + Sync),
     ) -> Result<Tree> {
         let height = lease.offer.height();
-        let import = Import { importer, height, store, committed_bytes: 0, asked: BTreeSet::new() };
+        let max_bytes = if store.is_some() { u64::MAX } else { MAX_MEMORY_BYTES };
+        let store = Arc::new(Mutex::new(store));
+        let import =
+            Import { importer, height, store, max_bytes, committed_bytes: 0, asked: BTreeSet::new() };
         let (import, mut running) = (Arc::new(Mutex::new(import)), FuturesUnordered::new());
         loop {
             let shared = import.clone();
@@ -122,11 +132,20 @@ impl Peers {
                 Some(Err(retry @ Error::Retry(_))) => {
                     // The chunks that are on their way are worth keeping.
                     while running.next().await.is_some() {}
-                    self.blocking(move |_| import.lock().abandon()).await?;
+                    let abandon = move |_: &Self| {
+                        let kept = Import::checkpoint(import.lock());
+                        import.lock().release();
+                        kept
+                    };
+                    self.blocking(abandon).await?;
                     return Err(retry);
                 }
                 Some(Err(error)) => return Err(error),
-                None => return Ok(tree),
+                None => {
+                    // A chunk that came from two peers may have left a checkpoint under way.
+                    self.blocking(move |_| import.lock().release()).await;
+                    return Ok(tree);
+                }
             }
         }
     }
@@ -138,7 +157,7 @@ impl Peers {
             match self.ask_large(peer, Request::Chunk(height, id.clone()), patience).await? {
                 Response::Chunk(chunk) => {
                     let (import, id) = (import.clone(), id.clone());
-                    self.blocking(move |_| import.lock().accept(&id, &chunk)).await
+                    self.blocking(move |_| Import::accept(&import, &id, &chunk)).await
                 }
                 Response::Unavailable => Err(Miss::Failed("its lease has ended".into())),
                 _ => Err(Miss::False("it answered another question")),

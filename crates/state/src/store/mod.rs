@@ -18,6 +18,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
+use rayon::prelude::*;
 
 use crate::{
     Builder, Disk, DiskLock, Fault, Range, Result, Tree,
@@ -28,11 +29,14 @@ use cache::Cache;
 use files::Files;
 use manifest::Manifest;
 use record::Location;
-use segment::{Segment, Segments};
+use segment::{Segment, Segments, Usage};
 use space::{Cleaning, Tally};
 
 /// How much is copied at once.
 const COPY_BYTES: u32 = 4 << 20;
+
+/// A store of this size is copied by several threads.
+const PARALLEL_COPY_BYTES: u64 = 64 << 20;
 
 /// How often a reader starts over because the writer removed a file that it was about to open.
 const OPEN_ATTEMPTS: usize = 8;
@@ -179,13 +183,19 @@ impl Store {
     pub fn copy_to(&self, disk: Arc<dyn Disk>) -> Result<()> {
         let _lock = claim_new(&*disk)?;
         let Commit { manifest, files, .. } = self.shared.latest.read().clone();
-        for (&segment, usage) in &manifest.segments {
+        let copy = |(&segment, usage): (&u32, &Usage)| -> Result<()> {
             let copy = disk.create(&segment::file_name(segment))?;
             for offset in (0..usage.size).step_by(COPY_BYTES as usize) {
                 let size = COPY_BYTES.min(usage.size - offset);
                 copy.write_at(offset.into(), &files.read(Location { segment, offset, size })?)?;
             }
-            copy.sync()?;
+            Ok(copy.sync()?)
+        };
+        // A small store is copied in one fixed order, as a small commit is written.
+        if self.disk_bytes() < PARALLEL_COPY_BYTES {
+            manifest.segments.iter().try_for_each(copy)?;
+        } else {
+            manifest.segments.par_iter().try_for_each(copy)?;
         }
         disk.sync()?;
         manifest.save(&*disk)
