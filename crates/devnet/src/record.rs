@@ -1,6 +1,7 @@
 //! What a load run sent and was told: one JSON event a line, and all that the judge sees.
 
 use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::{
@@ -10,6 +11,7 @@ use std::{
     sync::mpsc::{self, SyncSender},
     thread::{self, JoinHandle},
 };
+use stepwise_offline::Meter;
 use stepwise_types::{
     Hash, Header, Height, Params, Transaction,
     governance::{Decision, Upgrade},
@@ -20,6 +22,9 @@ pub const FORMAT: u32 = 1;
 
 /// Events that may wait for the disk before the load does.
 const QUEUE: usize = 1 << 18;
+
+/// The lines that are parsed at once, on all cores.
+const PARSED_LINES: usize = 1 << 15;
 
 /// Microseconds since the run began.
 pub type Micros = u64;
@@ -190,9 +195,17 @@ impl Recording {
 /// Reads a record: its first line, and the events after it.
 pub fn read(path: &Path) -> Result<(Start, impl Iterator<Item = Result<Event>> + use<>)> {
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    let mut events = BufReader::with_capacity(1 << 20, file).lines().zip(1..).map(|(line, number)| {
+    let meter = Meter::of_bytes("reading the record", file.metadata()?.len());
+    let mut lines = BufReader::with_capacity(1 << 20, file).lines().zip(1..);
+    let parse = |(line, number): (io::Result<String>, u64)| {
         serde_json::from_str(&line?).with_context(|| format!("line {number} of the record is not an event"))
+    };
+    let batches = std::iter::from_fn(move || {
+        let batch: Vec<_> = lines.by_ref().take(PARSED_LINES).collect();
+        meter.add(batch.iter().map(|(line, _)| line.as_ref().map_or(0, |line| line.len() as u64 + 1)).sum());
+        (!batch.is_empty()).then(|| batch.into_par_iter().map(parse).collect::<Vec<Result<Event>>>())
     });
+    let mut events = batches.flatten();
     let Some(Event::Start(start)) = events.next().transpose()? else {
         anyhow::bail!("{} is not the record of a load run", path.display());
     };

@@ -3,27 +3,32 @@
 use crate::{
     Error, MARROW_V1,
     folder::Folder,
-    scan::{ledger_bytes, pipeline},
+    import::row::Row,
+    parallel::{Items, PART_BYTES, in_order},
+    scan::ledger_bytes,
 };
 use indicatif::{DecimalBytes, HumanCount};
-use rayon::prelude::*;
 use serde::Serialize;
 use std::{fmt, time::Duration};
 use stepwise_chain::{Snapshot, Writer};
 use stepwise_engine::{State, item};
-use stepwise_state::{Builder, Range, Tree};
+use stepwise_state::{Range, Tree};
 use stepwise_types::{Genesis, Hash, Params, PublicKey};
 use stepwise_vm::{Instance, Runtime};
 
-/// The rows that are handed to the runtime at once.
-pub const BATCH_BYTES: usize = 32 << 20;
+/// A part ends inside an account only at this size.
+const MAX_PART_BYTES: usize = 8 * PART_BYTES;
 
-/// Consecutive rows of one account, each with its line. The account's own row comes first, unless the
-/// part before had it. Holds come in the order of their ids.
-pub struct Part {
-    pub key: Hash,
-    pub account: String,
-    pub rows: Vec<(u64, String)>,
+/// Consecutive rows in the store's order: an account's own row, and then its holds by id.
+pub struct Part<R> {
+    /// Whether it starts with a hold of the account that the part before ended with.
+    pub continues: bool,
+    pub rows: R,
+}
+
+/// Whether a part of `bytes` should end before a row that starts an account, or does not.
+pub fn is_full(bytes: usize, starts_account: bool) -> bool {
+    bytes >= if starts_account { PART_BYTES } else { MAX_PART_BYTES }
 }
 
 /// What a new genesis folder holds.
@@ -62,40 +67,61 @@ impl fmt::Display for Founded {
     }
 }
 
-/// Items that are ready for the store.
-#[derive(Default)]
-struct Items {
-    headers: Vec<(Hash, Vec<u8>)>,
-    entries: Vec<(Vec<u8>, Vec<u8>)>,
-}
-
-/// The last account of a batch, whose header may still change.
+/// An account whose header may still change.
 struct Open {
     key: Hash,
     account: String,
     body: Vec<u8>,
 }
 
-/// Turns batches of parts, in key order, into a genesis folder.
-pub fn found(
+/// Gives the rows of one part to the runtime.
+pub struct Batch {
+    instance: Instance,
+    json: Vec<u8>,
+    items: Items,
+    open: Option<Open>,
+}
+
+/// What a worker makes of a part. Each hold changes its account's header, so a part that continues an
+/// account has to wait for the one before.
+enum Worked<R> {
+    Done(Items, Option<Open>),
+    Waiting(R),
+}
+
+/// Turns parts, in key order, into a genesis folder. `add` puts a part's rows into a batch.
+pub fn found<R: Send>(
     folder: &Folder,
     members: Vec<PublicKey>,
-    batches: impl Iterator<Item = Result<Vec<Part>, Error>> + Send,
+    parts: impl Iterator<Item = Result<Part<R>, Error>> + Send,
+    add: impl Fn(R, &mut Batch) -> Result<(), Error> + Sync,
 ) -> Result<Founded, Error> {
     let runtime = crate::runtimes().compile(MARROW_V1)?;
     let writer = Snapshot::create(folder.path())?;
-    let mut builder = writer.store().builder();
-    let produce = |send: &mut dyn FnMut(Items) -> bool| {
-        let mut open = None;
-        for parts in batches {
-            if !send(import_batch(&runtime, parts?, &mut open)?) {
-                return Ok(());
-            }
-        }
-        send(Items { headers: Vec::from_iter(open.map(|open| open.close(&runtime))), entries: Vec::new() });
-        Ok(())
+    let (mut builder, mut open) = (writer.store().builder(), None::<Open>);
+    let run = |rows, open| {
+        let mut batch =
+            Batch { instance: runtime.instance()?, json: Vec::new(), items: Items::default(), open };
+        add(rows, &mut batch).map(|()| (batch.items, batch.open))
     };
-    pipeline(produce, |items| push(&mut builder, items))?;
+    let work = |part: Result<Part<R>, Error>| match part? {
+        Part { continues: true, rows } => Ok(Worked::Waiting(rows)),
+        Part { continues: false, rows } => run(rows, None).map(|(items, last)| Worked::Done(items, last)),
+    };
+    let last = |open: Option<Open>| open.map(|open| (open.key, open.header(&runtime)));
+    in_order(parts, work, |worked| {
+        let (items, left) = match worked {
+            Worked::Done(items, left) => (items, left),
+            Worked::Waiting(rows) => run(rows, open.take())?,
+        };
+        if let Some((key, header)) = last(std::mem::replace(&mut open, left)) {
+            builder.push(Range::Headers, &key.0, &header)?;
+        }
+        items.feed(|range, key, value| builder.push(range, key, value))
+    })?;
+    if let Some((key, header)) = last(open) {
+        builder.push(Range::Headers, &key.0, &header)?;
+    }
     let tree = builder.finish()?;
     let founded = Founded {
         accounts: tree.totals(Range::Headers).items,
@@ -125,60 +151,27 @@ pub fn finish(writer: Writer, tree: Tree, mut members: Vec<PublicKey>, code: &[u
     Ok(writer.finish(&State::genesis(crate::runtimes(), tree, &genesis, code)?)?)
 }
 
-fn push(builder: &mut Builder, items: Items) -> Result<(), Error> {
-    for (key, value) in items.headers {
-        builder.push(Range::Headers, &key.0, &value)?;
-    }
-    for (key, value) in items.entries {
-        builder.push(Range::Entries, &key, &value)?;
-    }
-    Ok(())
-}
-
-fn import_batch(runtime: &Runtime, parts: Vec<Part>, open: &mut Option<Open>) -> Result<Items, Error> {
-    // Each hold changes its account's header, so the rows of one account run in order.
-    let accounts: Vec<&[Part]> = parts.chunk_by(|a, b| a.key == b.key).collect();
-    let imported = accounts.par_iter().map_init(
-        || runtime.instance(),
-        |instance, parts| {
-            let header = open.as_ref().filter(|open| open.key == parts[0].key).map(|open| open.body.clone());
-            import_account(instance.as_mut().map_err(|fault| fault.clone())?, parts, header)
-        },
-    );
-    let mut items = Items::default();
-    for account in imported.collect::<Vec<_>>() {
-        let (account, entries) = account?;
-        let key = account.key;
-        items
-            .headers
-            .extend(open.replace(account).filter(|last| last.key != key).map(|last| last.close(runtime)));
-        items.entries.extend(entries.entries);
-    }
-    drop(accounts);
-    parts.into_par_iter().for_each(drop);
-    Ok(items)
-}
-
-fn import_account(
-    instance: &mut Instance,
-    parts: &[Part],
-    mut header: Option<Vec<u8>>,
-) -> Result<(Open, Items), Error> {
-    let (key, layout) = (parts[0].key, instance.runtime().manifest().layout);
-    let mut items = Items::default();
-    for (line, row) in parts.iter().flat_map(|part| &part.rows) {
-        let imported = instance.import(header.as_deref(), row)?.result;
-        let imported = imported.map_err(|failure| Error::line(*line, failure.to_string()))?;
-        if let Some((sub_key, body)) = imported.entry {
-            items.entries.push((item::entry_key(&key, 0, &sub_key), item::entry_value(layout, &body)));
+impl Batch {
+    /// Adds the next row. `key` is its account's, and `line` is for an error.
+    pub fn add(&mut self, key: Hash, line: u64, row: &Row) -> Result<(), Error> {
+        if let Some(ended) = self.open.take_if(|open| open.key != key) {
+            self.items.push(Range::Headers, &ended.key.0, &ended.header(self.instance.runtime()));
         }
-        header = Some(imported.header);
+        let header = self.open.as_ref().map(|open| &open.body[..]);
+        let imported = self.instance.import(header, row.to_json(&mut self.json))?.result;
+        let imported = imported.map_err(|failure| Error::line(line, failure.to_string()))?;
+        if let Some((sub_key, body)) = imported.entry {
+            let value = item::entry_value(self.instance.runtime().manifest().layout, &body);
+            self.items.push(Range::Entries, &item::entry_key(&key, 0, &sub_key), &value);
+        }
+        let new = || Open { key, account: row.account.as_ref().to_owned(), body: Vec::new() };
+        self.open.get_or_insert_with(new).body = imported.header;
+        Ok(())
     }
-    Ok((Open { key, account: parts[0].account.clone(), body: header.expect("a part has a row") }, items))
 }
 
 impl Open {
-    fn close(self, runtime: &Runtime) -> (Hash, Vec<u8>) {
-        (self.key, item::header_value(runtime.manifest().layout, 0, &self.account, &self.body))
+    fn header(&self, runtime: &Runtime) -> Vec<u8> {
+        item::header_value(runtime.manifest().layout, 0, &self.account, &self.body)
     }
 }

@@ -15,6 +15,7 @@ mod import;
 mod meter;
 mod migrate;
 mod one_shot;
+mod parallel;
 mod reader;
 mod reference;
 mod rehearse;
@@ -31,6 +32,7 @@ pub use folder::{discard_and_exit, scratch_beside};
 pub use founding::{Founded, Frozen};
 pub use generate::{MAX_ACCOUNTS, Profile, Recipe, generate};
 pub use import::{MAX_MEMBERS, import, read_rows};
+pub use meter::Meter;
 pub use migrate::{Migrated, migrate};
 pub use one_shot::{Converted, Heavy};
 pub use rehearse::{

@@ -6,8 +6,9 @@
 use crate::{
     Error, Finding, Findings, Totals,
     meter::Meter,
+    parallel::Items,
     reader::{self, Logic, Names},
-    scan::{LEDGER, Unit, items_in, ledger_items, scan, scan_units},
+    scan::{LEDGER, Stored, Unit, items_in, ledger_items, scan, scan_units},
 };
 use serde::Serialize;
 use std::{cmp::Reverse, slice::from_ref};
@@ -73,10 +74,8 @@ pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Conve
     let meter = Meter::new("converting", ledger_items(tree), "items");
     let (mut builder, mut report) = (store.builder(), Converted::default());
     let work = |units| convert_batch(tree, logic, units);
-    scan_units(tree, logic.folds(), work, |(units, batch): (Vec<Unit>, Converted)| {
-        for (range, (key, value)) in units.iter().flat_map(Unit::stored) {
-            builder.push(range, key, value)?;
-        }
+    scan_units(tree, logic.folds(), work, |(items, batch): (Items, Converted)| {
+        items.feed(|range, key, value| builder.push(range, key, value))?;
         meter.add(batch.items);
         report.merge(batch);
         Ok(())
@@ -84,7 +83,7 @@ pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Conve
     Ok((builder.finish()?, report))
 }
 
-fn convert_batch(tree: &Tree, logic: &Logic, mut units: Vec<Unit>) -> Result<(Vec<Unit>, Converted), Error> {
+fn convert_batch(tree: &Tree, logic: &Logic, mut units: Vec<Unit>) -> Result<(Items, Converted), Error> {
     let (mut names, mut report) = (Names::new(tree), Converted::default());
     let (layout, mut current) = (logic.current.manifest().layout, logic.current.instance()?);
     let instances = |(old, conversion): &(Runtime, Conversion)| {
@@ -131,7 +130,9 @@ fn convert_batch(tree: &Tree, logic: &Logic, mut units: Vec<Unit>) -> Result<(Ve
             }
         }
     }
-    Ok((units, report))
+    let mut items = Items::default();
+    units.iter().flat_map(Unit::stored).for_each(|(range, (key, value))| items.push(range, key, value));
+    Ok((items, report))
 }
 
 /// The totals come from calls of their own, not from the conversion's check. If such a call fails, so does
@@ -159,10 +160,13 @@ pub fn root_from_scratch(tree: &Tree) -> Result<Hash, Error> {
     let meter = Meter::new("recomputing the root", ledger_items(tree), "items");
     let mut hasher = RootBuilder::new();
     for range in LEDGER {
-        scan(tree, range, Ok, |items| {
-            meter.add(items.len() as u64);
-            Ok(items.iter().try_for_each(|(key, value)| hasher.push(range, key, value))?)
-        })?;
+        let work = |stored: Vec<Stored>| {
+            let mut items = Items::default();
+            stored.iter().for_each(|(key, value)| items.push(range, key, value));
+            meter.add(stored.len() as u64);
+            Ok(items)
+        };
+        scan(tree, range, work, |items| items.feed(|range, key, value| hasher.push(range, key, value)))?;
     }
     let [headers, entries, _] = hasher.finish();
     Ok(ledger_root(&headers, &entries))

@@ -1,6 +1,9 @@
 //! Reads stored items as rows, in the meaning that the ledger gives them.
 
-use crate::{Error, scan::Unit};
+use crate::{
+    Error,
+    scan::{Stored, Unit},
+};
 use bytes::Bytes;
 use stepwise_engine::{
     Conversion, Converter, Folded, State, Unfolded,
@@ -9,6 +12,9 @@ use stepwise_engine::{
 use stepwise_state::{Range, Tree};
 use stepwise_types::Layout;
 use stepwise_vm::{Abort, Instance, Ledger, Manifest, Place, Runtime, Stop};
+
+/// The headers that [`Names`] passes before it looks one up from the root instead.
+const NEAR_HEADERS: usize = 128;
 
 /// The code that gives a state's items their meaning.
 pub struct Logic {
@@ -203,22 +209,34 @@ pub struct Names<'a> {
     tree: &'a Tree,
     key: Option<[u8; 32]>,
     id: String,
+    /// The headers after `key`. A scan of entries wants them in that order.
+    following: Box<dyn Iterator<Item = stepwise_state::Result<Stored>> + Send>,
 }
 
 impl<'a> Names<'a> {
     pub fn new(tree: &'a Tree) -> Self {
-        Self { tree, key: None, id: String::new() }
+        Self { tree, key: None, id: String::new(), following: Box::new(std::iter::empty()) }
     }
 
     pub fn of(&mut self, item: &Item) -> Result<&str, Error> {
         if item.entry.is_none() {
             item.account()?.0.clone_into(&mut self.id);
         } else if self.key != Some(*item.account_key) {
-            let header = self.tree.get(Range::Headers, item.account_key)?;
-            let header = header.ok_or_else(|| Error::Fault("an entry has no header".to_owned()))?;
+            let header = self.header(item.account_key)?;
             Item::parse(Range::Headers, item.account_key, &header)?.account()?.0.clone_into(&mut self.id);
         }
         self.key = Some(*item.account_key);
         Ok(&self.id)
+    }
+
+    fn header(&mut self, wanted: &[u8]) -> Result<Bytes, Error> {
+        let mut near = self.following.by_ref().take(NEAR_HEADERS);
+        let near = near.find(|it| it.as_ref().map_or(true, |(key, _)| key[..] >= *wanted)).transpose()?;
+        if let Some((_, header)) = near.filter(|(key, _)| key == wanted) {
+            return Ok(header);
+        }
+        self.following = Box::new(self.tree.items(Range::Headers, wanted));
+        let found = self.following.next().transpose()?.filter(|(key, _)| key == wanted);
+        found.map(|(_, header)| header).ok_or_else(|| Error::Fault("an entry has no header".to_owned()))
     }
 }

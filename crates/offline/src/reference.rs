@@ -1,6 +1,6 @@
 //! The offline reference, and the scratch stores on which it and the engine run.
 
-use crate::{Converted, Error, folder::Folder, one_shot, reader::Logic};
+use crate::{Converted, Error, folder::Folder, meter::Meter, one_shot, reader::Logic};
 use stepwise_chain::Snapshot;
 use stepwise_engine::{ApplyError, Replay, State};
 use stepwise_state::{Store, Tree};
@@ -15,6 +15,7 @@ const EMPTY_BLOCK_WEIGHT: u64 = UNCOMMITTED_WEIGHT / 64;
 /// Copies a snapshot's store into a subfolder of `scratch`.
 pub fn copy(snapshot: &Snapshot, scratch: &Folder, name: &str) -> Result<Store, Error> {
     let disk = scratch.disk(name)?;
+    let _meter = Meter::copying(snapshot.store().disk_bytes(), vec![scratch.path().join(name)]);
     snapshot.store().copy_to(disk.clone())?;
     Ok(Store::open(disk)?)
 }

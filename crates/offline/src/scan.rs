@@ -1,21 +1,16 @@
 //! Reads a whole range on all cores, in bounded memory, and hands over the results in key order.
 
-use crate::Error;
+use crate::{
+    Error,
+    parallel::{PART_BYTES, in_order},
+};
 use bytes::Bytes;
-use rayon::prelude::*;
-use std::{sync::mpsc, thread};
 use stepwise_engine::{Fault, item::Item};
 use stepwise_state::{Range, Tree};
 use stepwise_types::Hash;
 
-/// The items in one call of `work`. A giant account is cut into parts like any other.
-const PART_BYTES: u64 = 256 << 10;
-
 /// Bounds the list of parts. Only a range of hundreds of gigabytes gets larger ones.
 const MAX_PARTS: u64 = 1 << 20;
-
-/// The parts that each thread does before their results are handed over.
-const PARTS_PER_THREAD: usize = 4;
 
 /// A key and its value.
 pub type Stored = (Vec<u8>, Bytes);
@@ -65,7 +60,8 @@ pub fn items_in(units: &[Unit]) -> u64 {
     units.iter().map(|unit| 1 + unit.entries.as_ref().map_or(0, Vec::len) as u64).sum()
 }
 
-/// Calls `work` on batches of items in parallel, and `collect` on its results in order.
+/// Calls `work` on batches of items in parallel, and `collect` on its results in order. A giant account is
+/// cut into batches like any other.
 pub fn scan<T: Send>(
     tree: &Tree,
     range: Range,
@@ -119,7 +115,7 @@ fn accounts(tree: &Tree, start: &[u8], end: Option<&[u8]>) -> Result<Vec<Unit>, 
 }
 
 fn cuts(tree: &Tree, range: Range) -> Result<Vec<Vec<u8>>, Error> {
-    Ok(tree.cuts(range, PART_BYTES.max(tree.totals(range).bytes / MAX_PARTS))?)
+    Ok(tree.cuts(range, (PART_BYTES as u64).max(tree.totals(range).bytes / MAX_PARTS))?)
 }
 
 fn between(
@@ -136,32 +132,7 @@ fn between(
 fn in_parts<T: Send>(
     cuts: &[Vec<u8>],
     work: impl Fn(&[u8], Option<&[u8]>) -> Result<T, Error> + Sync,
-    mut collect: impl FnMut(T) -> Result<(), Error>,
+    collect: impl FnMut(T) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let part = |index: usize| work(&cuts[index], cuts.get(index + 1).map(Vec::as_slice));
-    let wave = PARTS_PER_THREAD * rayon::current_num_threads();
-    let produce = |send: &mut dyn FnMut(Vec<T>) -> bool| {
-        for first in (0..cuts.len()).step_by(wave) {
-            let indexes = first..cuts.len().min(first + wave);
-            if !send(indexes.into_par_iter().map(part).collect::<Result<_, _>>()?) {
-                break;
-            }
-        }
-        Ok(())
-    };
-    pipeline(produce, |results| results.into_iter().try_for_each(&mut collect))
-}
-
-/// Runs `produce` on its own thread, one message ahead of `consume`. Its argument sends a message,
-/// and returns false once the consumer has failed.
-pub fn pipeline<T: Send>(
-    produce: impl FnOnce(&mut dyn FnMut(T) -> bool) -> Result<(), Error> + Send,
-    consume: impl FnMut(T) -> Result<(), Error>,
-) -> Result<(), Error> {
-    thread::scope(|scope| {
-        let (sender, receiver) = mpsc::sync_channel(0);
-        let producer = scope.spawn(move || produce(&mut |message| sender.send(message).is_ok()));
-        let consumed = receiver.into_iter().try_for_each(consume);
-        consumed.and(producer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-    })
+    in_order(0..cuts.len(), |index| work(&cuts[index], cuts.get(index + 1).map(Vec::as_slice)), collect)
 }

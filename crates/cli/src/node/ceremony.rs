@@ -171,7 +171,7 @@ impl Join {
         let config = Config { api: self.api, listen, peers: charter.peers(), ..Config::default() };
         let home = Home::create(&self.home, &config, &genesis, Some(&keys))?;
         if let Some(dir) = &self.check.genesis {
-            home.seed(&open_genesis(dir)?)?;
+            stepwise_devnet::network::seed(&[&home], &open_genesis(dir)?)?;
         }
         Ok((charter, genesis))
     }

@@ -65,7 +65,7 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Follow(arguments) => vec![follow(arguments)?],
         Command::Seed { home, genesis } => {
             let home = Home::open(&home)?;
-            home.seed(&Snapshot::open(&genesis, Runtimes::default())?)?;
+            stepwise_devnet::network::seed(&[&home], &Snapshot::open(&genesis, Runtimes::default())?)?;
             vec![home]
         }
     };

@@ -7,12 +7,6 @@ mod save;
 mod status;
 
 use crate::output::{Exit, Output};
-use indicatif::{ProgressBar, ProgressStyle};
-
-use std::{
-    sync::Mutex,
-    time::{Duration, Instant},
-};
 use stepwise_chain::Error;
 
 #[derive(clap::Subcommand)]
@@ -46,43 +40,4 @@ pub fn run(Command::Snapshot(verb): Command, output: Output) -> anyhow::Result<(
         Some(Error::Retry(_) | Error::Pruned(_)) => Exit::Retryable(format!("{error:#}")).into(),
         _ => error,
     })
-}
-
-/// Bytes done, on stderr: a bar on a terminal, and otherwise a line every few seconds.
-struct Meter {
-    bar: ProgressBar,
-    printed: Mutex<Instant>,
-}
-
-impl Meter {
-    fn new(what: &'static str, total_bytes: u64) -> Self {
-        let style =
-            ProgressStyle::with_template("{msg} {wide_bar} {decimal_bytes}/{decimal_total_bytes} {eta}");
-        let bar =
-            ProgressBar::new(total_bytes).with_message(what).with_style(style.expect("a fixed template"));
-        Self { bar, printed: Mutex::new(Instant::now()) }
-    }
-
-    fn set(&self, done_bytes: u64, total_bytes: u64) {
-        self.bar.set_length(total_bytes);
-        self.bar.set_position(done_bytes);
-        self.add(0);
-    }
-
-    fn add(&self, bytes: u64) {
-        self.bar.inc(bytes);
-        let mut printed = self.printed.lock().expect("printing does not panic");
-        if self.bar.is_hidden() && printed.elapsed() >= Duration::from_secs(5) {
-            *printed = Instant::now();
-            let [done, total] =
-                [self.bar.position(), self.bar.length().unwrap_or(0)].map(indicatif::DecimalBytes);
-            eprintln!("{} {done} of {total}", self.bar.message());
-        }
-    }
-}
-
-impl Drop for Meter {
-    fn drop(&mut self) {
-        self.bar.finish_and_clear();
-    }
 }

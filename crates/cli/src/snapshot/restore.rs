@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use stepwise_chain::{Data, Error};
 use stepwise_engine::Runtimes;
 use stepwise_node::home::Home;
+use stepwise_offline::Meter;
 
 #[derive(clap::Args)]
 pub struct Restore {
@@ -40,10 +41,12 @@ impl Restore {
             opened => opened,
         }?;
         let hint = "nothing was restored (--discard-newer lets a node go back)";
+        let meter = Meter::copying(snapshot.store().disk_bytes(), vec![self.home.join("state")]);
         match data.restore(&snapshot, self.discard_newer) {
             refused @ Err(Error::Refused(_)) => refused.context(hint)?,
             restored => restored?,
         };
+        drop(meter);
         home.forget_halt()?;
         let summary = Summary::of(&snapshot);
         output.print(&summary, format_args!("{summary}\nRestored into {}.", self.home.display()))

@@ -1,7 +1,6 @@
 //! `snapshot save`.
 
 use super::{
-    Meter,
     remote::{Anchor, Trusted, persevere},
     status::Summary,
 };
@@ -9,9 +8,10 @@ use crate::node_urls::NodeUrls;
 use crate::output::Output;
 use serde::Serialize;
 use std::path::PathBuf;
-use stepwise_chain::{Peers, Transfer};
+use stepwise_chain::Peers;
 use stepwise_consensus::Host;
 use stepwise_engine::Runtimes;
+use stepwise_offline::Meter;
 use tokio::runtime::Runtime;
 
 #[derive(clap::Args)]
@@ -42,8 +42,8 @@ impl Save {
         let sources = self.nodes.sources();
         let (genesis, trusted) = self.anchor.genesis(&sources).await?;
         let peers = Peers::new(Host::current(), &genesis, sources)?;
-        let meter = Meter::new("downloading", 0);
-        let progress = |transfer: Transfer| meter.set(transfer.done_bytes, transfer.total_bytes);
+        let meter = Meter::of_bytes("downloading", 0);
+        let progress = |transfer| meter.follow(transfer);
         let attempt = async || peers.save(&self.out, Runtimes::default(), &progress).await;
         let snapshot = persevere(attempt).await?;
         Ok(Saved { summary: Summary::of(&snapshot), trusted })

@@ -1,6 +1,5 @@
 //! `snapshot status`.
 
-use super::Meter;
 use crate::output::Output;
 use indicatif::{DecimalBytes, HumanCount};
 use serde::Serialize;
@@ -10,6 +9,7 @@ use std::{
 };
 use stepwise_chain::Snapshot;
 use stepwise_engine::Runtimes;
+use stepwise_offline::Meter;
 use stepwise_state::Range;
 use stepwise_types::{Hash, Height, Layout, Progress};
 
@@ -32,7 +32,7 @@ impl Folder {
         let snapshot = Snapshot::open(dir, Runtimes::default())?;
         let totals = [Range::Headers, Range::Entries, Range::System]
             .map(|range| snapshot.state().tree().totals(range));
-        let meter = Meter::new("checking", totals.iter().map(|totals| totals.bytes).sum());
+        let meter = Meter::of_bytes("checking", totals.iter().map(|totals| totals.bytes).sum());
         snapshot.check(&|bytes| meter.add(bytes))?;
         Ok(snapshot)
     }

@@ -6,6 +6,7 @@ use stepwise_chain::{Part, Peers, Request, Response, Snapshot, Source};
 use stepwise_client::{Client, Error, Nodes};
 use stepwise_consensus::Host;
 use stepwise_engine::Runtimes;
+use stepwise_offline::Meter;
 use stepwise_types::{Body, Height, PublicKey, Transaction, governance::Action, limits::MAX_BLOCK_BYTES};
 
 /// The keys that may sign now: the first members, as the operators have since changed them.
@@ -49,5 +50,9 @@ pub async fn save_snapshot(nodes: &Nodes, dir: &Path) -> Result<Snapshot> {
     eprintln!("Saving a snapshot for the starting balances. With --snapshot, this is not needed.");
     let sources = nodes.clients().iter().map(|client| Arc::new(client.clone()) as Arc<dyn Source>).collect();
     let peers = Peers::new(Host::current(), &genesis, sources)?;
-    peers.save(dir, Runtimes::default(), &|_| {}).await.context("cannot save a snapshot")
+    let meter = Meter::of_bytes("downloading", 0);
+    peers
+        .save(dir, Runtimes::default(), &|transfer| meter.follow(transfer))
+        .await
+        .context("cannot save a snapshot")
 }

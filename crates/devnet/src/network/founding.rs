@@ -137,7 +137,7 @@ fn found(
     let operators = operators.iter().map(SecretKey::public).collect();
     let homes = homes::found(&accounts, params, operators, &sites, &Config { threads, ..Config::default() })?;
     eprintln!("Copying the state to {validators} validators");
-    homes.par_iter().try_for_each(|home| home.seed(&snapshot))?;
+    seed(&Vec::from_iter(&homes), &snapshot)?;
 
     let node = |site: Site| Validator { home: site.home, api: format!("http://{}", site.api), pid: None };
     let devnet = Devnet {
@@ -153,6 +153,13 @@ fn found(
     };
     devnet.save()?;
     Ok(devnet)
+}
+
+/// Gives each home its own copy of a snapshot's state, and shows the progress.
+pub fn seed(homes: &[&homes::Home], snapshot: &Snapshot) -> Result<()> {
+    let folders = homes.iter().map(|home| home.dir().to_owned()).collect();
+    let _meter = stepwise_offline::Meter::copying(snapshot.store().disk_bytes(), folders);
+    Ok(homes.par_iter().try_for_each(|home| home.seed(snapshot))?)
 }
 
 fn open_genesis(dir: &Path) -> Result<Snapshot> {

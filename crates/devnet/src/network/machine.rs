@@ -53,7 +53,7 @@ impl Machine {
     /// Gives each stopped validator that has no state its own copy of a genesis folder's.
     pub fn seed(&self, genesis: &Path) -> Result<()> {
         let snapshot = Snapshot::open(genesis, Runtimes::default())?;
-        Ok(self.unseeded()?.par_iter().try_for_each(|home| home.seed(&snapshot))?)
+        super::seed(&self.unseeded()?, &snapshot)
     }
 
     /// The same from accounts that are generated here, and removed afterwards.

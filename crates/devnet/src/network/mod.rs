@@ -5,7 +5,7 @@ mod machine;
 mod ports;
 mod processes;
 
-pub use founding::{DEFAULT_BLOCK_TIME, DEFAULT_VALIDATORS, Plan};
+pub use founding::{DEFAULT_BLOCK_TIME, DEFAULT_VALIDATORS, Plan, seed};
 pub use machine::Machine;
 pub use processes::{Lifetime, Processes};
 

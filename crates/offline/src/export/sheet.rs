@@ -3,8 +3,12 @@
 //! A cell that would become a formula, a date or a rounded number gets an apostrophe in front. The
 //! last column names those cells, so import removes exactly the apostrophes that export added.
 
-use crate::{Error, import::row::Field};
-use serde_json::{Map, Value};
+use crate::{
+    Error,
+    import::row::{Field, members, unquoted},
+};
+use serde_json::Map;
+use std::borrow::Cow;
 
 /// Makes a spreadsheet keep a cell as text.
 pub const GUARD: char = '\'';
@@ -35,23 +39,31 @@ pub fn rows_as_csv(rows: &[String]) -> Result<Vec<u8>, Error> {
 
 /// Appends the line for a JSON row.
 pub fn append(out: &mut Vec<u8>, row: &str) -> Result<(), Error> {
-    let mut fields: Map<String, Value> = serde_json::from_str(row).map_err(|error| {
-        Error::Fault(format!("the runtime exported a row that is no JSON object: {error}"))
-    })?;
-    let mut guarded = Vec::new();
-    for field in Field::ALL {
-        let mut text = match fields.remove(field.name()) {
-            Some(Value::String(text)) => text,
-            Some(Value::Null) | None => String::new(),
-            Some(other) => other.to_string(),
+    let bad = |error| Error::Fault(format!("the runtime exported a row that is no JSON object: {error}"));
+    let (mut cells, mut other) = (<[Cow<str>; Field::ALL.len()]>::default(), Map::new());
+    for (name, value) in members(row).map_err(bad)? {
+        let Some(field) = Field::ALL.into_iter().find(|field| field.name() == name) else {
+            other.insert(name.into_owned(), serde_json::from_str(value.get()).map_err(bad)?);
+            continue;
         };
+        cells[field as usize] = match value.get() {
+            "null" => "".into(),
+            string if string.starts_with('"') => unquoted(string).map_err(bad)?,
+            text => text.into(),
+        };
+    }
+    let mut guarded = Vec::new();
+    for (field, mut text) in Field::ALL.into_iter().zip(cells) {
         if would_change(field, &text) {
-            text.insert(0, GUARD);
+            text.to_mut().insert(0, GUARD);
             guarded.push(field.name());
         }
         append_cell(out, &text);
     }
-    append_cell(out, &if fields.is_empty() { String::new() } else { Value::Object(fields).to_string() });
+    append_cell(
+        out,
+        &if other.is_empty() { String::new() } else { serde_json::Value::Object(other).to_string() },
+    );
     out.extend_from_slice(guarded.join(" ").as_bytes());
     out.push(b'\n');
     Ok(())
@@ -74,7 +86,7 @@ fn would_change(field: Field, text: &str) -> bool {
 
 /// Quotes a cell that holds anything which some spreadsheet splits on or trims.
 fn append_cell(out: &mut Vec<u8>, text: &str) {
-    if text.contains([',', ';', '\t', '|', ' ', '"', '\r', '\n']) {
+    if text.bytes().any(|byte| matches!(byte, b',' | b';' | b'\t' | b'|' | b' ' | b'"' | b'\r' | b'\n')) {
         out.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes());
     } else {
         out.extend_from_slice(text.as_bytes());

@@ -7,20 +7,19 @@ mod tests;
 use crate::{
     Error, Founded,
     folder::Folder,
-    founding::{BATCH_BYTES, Part, found},
+    founding::{Batch, Part, found, is_full},
     meter::Meter,
 };
-use population::{Population, Slice};
+use population::{Account, Population, Slice};
 use rayon::prelude::*;
 use std::{fmt, path::Path, str::FromStr};
-use stepwise_engine::item::account_key;
-use stepwise_types::{Hash, SecretKey};
+use stepwise_types::SecretKey;
 
 /// The most accounts that can be generated.
 pub const MAX_ACCOUNTS: u64 = 1_000_000_000;
 
 /// The accounts whose keys are sorted in memory at once.
-const ACCOUNTS_PER_PASS: u64 = 4 << 20;
+const ACCOUNTS_PER_PASS: u64 = 1 << 20;
 
 /// The shape of generated data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,34 +75,40 @@ pub fn generate(recipe: Recipe, out: &Path) -> Result<Founded, Error> {
     stepwise_client::keys::write_folder(&out.join(stepwise_client::keys::MEMBERS_FOLDER), &keys)
         .map_err(Error::io("cannot write the keys"))?;
     let meter = Meter::new("generating", recipe.accounts, "accounts");
-    let mut slices = in_key_order(recipe.accounts).flat_map(|(key, index)| population.slices(key, index));
-    let batches = std::iter::from_fn(|| {
-        let mut bytes = 0;
-        let mut batch: Vec<Slice> = Vec::new();
-        while bytes < BATCH_BYTES
-            && let Some(slice) = slices.next()
-        {
+    let accounts = in_key_order(&population, recipe.accounts, ACCOUNTS_PER_PASS);
+    let mut slices = accounts.flat_map(Account::slices).peekable();
+    let parts = std::iter::from_fn(|| {
+        let continues = !slices.peek()?.starts_account();
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        while let Some(slice) = slices.next_if(|slice| !is_full(bytes, slice.starts_account())) {
             bytes += population.bytes(&slice);
-            batch.push(slice);
+            rows.push(slice);
         }
-        meter.add(batch.iter().filter(|slice| slice.holds.start == 0).count() as u64);
-        let parts: Vec<Part> = batch.par_iter().map(|slice| population.part(slice)).collect();
-        (!parts.is_empty()).then_some(Ok(parts))
+        Some(Ok(Part { continues, rows }))
     });
-    let founded = found(&folder, members, batches)?;
+    let add = |slices: Vec<Slice>, batch: &mut Batch| {
+        meter.add(slices.iter().filter(|slice| slice.starts_account()).count() as u64);
+        slices.iter().try_for_each(|slice| population.add(slice, batch))
+    };
+    let founded = found(&folder, members, parts, add)?;
     folder.keep()?;
     Ok(founded)
 }
 
-/// Every account's key and number, sorted. Each pass hashes all ids again and keeps one span of keys,
-/// which costs less than the disk that an external sort would need.
-fn in_key_order(accounts: u64) -> impl Iterator<Item = (Hash, u64)> + Send {
-    let passes = accounts.div_ceil(ACCOUNTS_PER_PASS);
+/// Every account, sorted by key, in up to 256 passes of about `per_pass`. The first byte of each key is
+/// kept, so that a pass finds its own accounts without hashing all ids again.
+fn in_key_order(
+    population: &Population,
+    accounts: u64,
+    per_pass: u64,
+) -> impl Iterator<Item = Account> + Send {
+    let passes = accounts.div_ceil(per_pass).min(256) as usize;
+    let pass_of = |index| ((usize::from(population::key(index as u64).0[0]) * passes) >> 8) as u8;
+    let pass_of: Vec<u8> = (0..accounts as usize).into_par_iter().map(pass_of).collect();
     (0..passes).flat_map(move |pass| {
-        let keyed = (0..accounts).into_par_iter().map(|index| (account_key(&population::id(index)), index));
-        let span = |key: &Hash| (u64::from(u16::from_be_bytes([key.0[0], key.0[1]])) * passes) >> 16;
-        let mut keys: Vec<_> = keyed.filter(|(key, _)| span(key) == pass).collect();
-        keys.par_sort_unstable();
-        keys
+        let own = pass_of.par_iter().enumerate().filter(|(_, own)| usize::from(**own) == pass);
+        let mut accounts: Vec<_> = own.map(|(index, _)| population.account(index as u64)).collect();
+        accounts.par_sort_unstable_by_key(Account::order);
+        accounts
     })
 }

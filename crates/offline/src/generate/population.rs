@@ -3,12 +3,14 @@
 
 use super::{Profile, Recipe};
 use crate::{
-    founding::Part,
+    Error,
+    founding::Batch,
     import::row::{Kind, Row},
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::ops::Range;
+use stepwise_engine::item::account_key;
 use stepwise_types::{Hash, PublicKey, SecretKey};
 
 /// The number of the account with the most holds.
@@ -18,14 +20,14 @@ const GIANT: u64 = 0;
 const MAX_MARROW_GIANT_HOLDS: u64 = 2_000_000;
 
 /// The holds that are generated together.
-const SLICE_HOLDS: u64 = 4096;
+const SLICE_HOLDS: u64 = 256;
 
 const MAX_MEMBERS: u64 = 4000;
 const ACCOUNTS_PER_MEMBER: u64 = 250;
 const MIN_MEMBERS: u64 = 4;
 
-/// What a row takes in memory beside its memo.
-const ROW_BYTES: u64 = 200;
+/// About the size of a row, beside a long memo.
+const ROW_BYTES: u64 = 100;
 
 /// The members' keys. Anyone who knows the seed can derive them, so they are for tests only.
 pub fn member_keys(recipe: Recipe) -> Vec<SecretKey> {
@@ -36,17 +38,51 @@ pub fn member_keys(recipe: Recipe) -> Vec<SecretKey> {
 }
 
 /// An account's id: a German IBAN with valid check digits.
-pub fn id(index: u64) -> String {
+fn id(index: u64) -> String {
     let number = 100_000_000_000_000_000 + index;
     let check = 98 - (u128::from(number) * 1_000_000 + 131_400) % 97;
     format!("DE{check:02}{number}")
 }
 
-/// Consecutive holds of one account. The first slice brings the account's own row.
+/// The hash of an account's id.
+pub fn key(index: u64) -> Hash {
+    account_key(&id(index))
+}
+
+/// An account whose rows are still to be made.
+pub struct Account {
+    key: Hash,
+    index: u64,
+    holds: u64,
+}
+
+impl Account {
+    /// Its key, in a form that compares quickly.
+    pub fn order(&self) -> [u128; 2] {
+        std::array::from_fn(|half| u128::from_be_bytes(self.key.0.as_chunks().0[half]))
+    }
+
+    pub fn slices(self) -> impl Iterator<Item = Slice> {
+        (0..self.holds.div_ceil(SLICE_HOLDS).max(1)).map(move |slice| Slice {
+            key: self.key,
+            account: self.index,
+            holds: slice * SLICE_HOLDS..self.holds.min((slice + 1) * SLICE_HOLDS),
+        })
+    }
+}
+
+/// Consecutive holds of one account.
 pub struct Slice {
     key: Hash,
     account: u64,
-    pub holds: Range<u64>,
+    holds: Range<u64>,
+}
+
+impl Slice {
+    /// Whether it brings the account's own row.
+    pub fn starts_account(&self) -> bool {
+        self.holds.start == 0
+    }
 }
 
 /// All accounts of a recipe.
@@ -65,14 +101,9 @@ impl Population {
         self.recipe.accounts * if self.recipe.profile == Profile::Standin { 140 } else { 7000 }
     }
 
-    /// Cuts an account into slices.
-    pub fn slices(&self, key: Hash, account: u64) -> impl Iterator<Item = Slice> + use<> {
-        let count = self.hold_count(account);
-        (0..count.div_ceil(SLICE_HOLDS).max(1)).map(move |slice| Slice {
-            key,
-            account,
-            holds: slice * SLICE_HOLDS..count.min((slice + 1) * SLICE_HOLDS),
-        })
+    /// The account with this number.
+    pub fn account(&self, index: u64) -> Account {
+        Account { key: key(index), index, holds: self.hold_count(index) }
     }
 
     /// About the size of a slice's rows.
@@ -81,17 +112,16 @@ impl Population {
         (ROW_BYTES + (slice.holds.end - slice.holds.start) * (ROW_BYTES + memo)) as usize
     }
 
-    /// A slice's rows.
-    pub fn part(&self, slice: &Slice) -> Part {
+    /// Makes a slice's rows.
+    pub fn add(&self, slice: &Slice, batch: &mut Batch) -> Result<(), Error> {
         let account = id(slice.account);
-        let own = (slice.holds.start == 0).then(|| self.account(slice.account));
-        let kinds = own.into_iter().chain(slice.holds.clone().map(|hold| self.hold(slice.account, hold)));
-        let rows = kinds.map(|kind| (0, Row { account: account.clone(), kind }.to_json())).collect();
-        Part { key: slice.key, account, rows }
+        let own = slice.starts_account().then(|| self.own_row(slice.account));
+        let mut kinds = own.into_iter().chain(slice.holds.clone().map(|hold| self.hold(slice.account, hold)));
+        kinds.try_for_each(|kind| batch.add(slice.key, 0, &Row { account: account.as_str().into(), kind }))
     }
 
     /// Balances start at 100,000.00, so that standard traffic does not overdraw them.
-    fn account(&self, account: u64) -> Kind {
+    fn own_row(&self, account: u64) -> Kind<'static> {
         let random = self.random(b'a', account, 0);
         let least = if account == GIANT { 1_000_000_000_000 } else { 10_000_000 << (random[0] % 8) };
         let owner = self.members[(account % self.members.len() as u64) as usize];
@@ -100,7 +130,7 @@ impl Population {
 
     /// Hold ids rise with gaps. Amounts are multiples of 5, so no sum of them is the 424242 on which
     /// the planted-bug runtimes fail.
-    fn hold(&self, account: u64, index: u64) -> Kind {
+    fn hold(&self, account: u64, index: u64) -> Kind<'static> {
         let random = self.random(b'h', account, index);
         let length = match self.recipe.profile {
             Profile::Standin => random[2] % 25,
@@ -110,7 +140,7 @@ impl Population {
         Kind::Hold {
             id: index * 8 + 1 + random[0] % 8,
             amount: 5 * (1 + random[1] % 10_000),
-            memo: memo(random[3], length),
+            memo: memo(random[3], length).into(),
         }
     }
 

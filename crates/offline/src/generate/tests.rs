@@ -4,6 +4,7 @@ use crate::{
     traffic::{Call, Traffic, sample},
 };
 use std::collections::{BTreeMap, BTreeSet};
+use stepwise_engine::item::account_key;
 use stepwise_state::Range;
 
 fn generated(profile: Profile, accounts: u64, seed: u64) -> (tempfile::TempDir, Founded) {
@@ -17,6 +18,18 @@ fn the_seed_alone_decides_the_state() {
     let root = |profile, seed| generated(profile, 300, seed).1.ledger_root.to_string();
     assert_eq!(root(Profile::Standin, 7), "0d40e7b8607a3ea4208ecef76f8820687ba7d7efff61c43127293e85eee05e3c");
     assert_ne!(root(Profile::Standin, 8), root(Profile::Standin, 7));
+}
+
+#[test]
+fn any_number_of_passes_gives_every_account_in_order() {
+    let population =
+        Population::new(Recipe { profile: Profile::Standin, accounts: 3000, seed: 1 }, Vec::new());
+    let mut sorted: Vec<u64> = (0..3000).collect();
+    sorted.sort_by_key(|index| population::key(*index));
+    let expected: Vec<_> = sorted.into_iter().map(|index| population.account(index).order()).collect();
+    for per_pass in [1, 450, 3000] {
+        assert_eq!(Vec::from_iter(in_key_order(&population, 3000, per_pass).map(|it| it.order())), expected);
+    }
 }
 
 #[test]

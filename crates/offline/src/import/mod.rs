@@ -1,6 +1,7 @@
 //! Makes v1 state from a file of rows, in any order and of any size.
 
 mod owners;
+mod placed;
 pub(crate) mod row;
 mod sorter;
 mod table;
@@ -10,19 +11,18 @@ mod tests;
 use crate::{
     Error, Founded, Frozen,
     folder::Folder,
-    founding::{BATCH_BYTES, Part, found},
+    founding::{Batch, Part, found, is_full},
     meter::{Meter, note},
-    scan::pipeline,
+    parallel::{PART_BYTES, Packed, in_order},
 };
 use owners::Owners;
-use rayon::prelude::*;
-use row::{Kind, Values, shown};
-use sorter::{Placed, Sorter};
+use placed::Place;
+use row::{Kind, Row, Values, shown};
+use sorter::{Sorted, Sorter};
 use std::{fs::File, io::Read, path::Path};
 use stepwise_client::files::{Line, Lines};
-use stepwise_engine::item::account_key;
-use stepwise_types::{Hash, PublicKey, limits::MAX_CALL_BYTES};
-use table::{Record, Table};
+use stepwise_types::limits::MAX_CALL_BYTES;
+use table::Table;
 
 /// The most distinct owners. Every node holds the genesis document, which lists them, in memory.
 pub const MAX_MEMBERS: usize = 2_000_000;
@@ -32,9 +32,6 @@ const MAX_ROW_BYTES: usize = MAX_CALL_BYTES;
 
 /// The rows that are sorted in memory at once.
 const SORT_BYTES: usize = 256 << 20;
-
-/// The text that is parsed in parallel at once.
-const PARSE_BYTES: usize = 4 << 20;
 
 /// Writes a genesis folder from JSON Lines or CSV. Rows that do not fit in memory are sorted in an
 /// unnamed file inside `out`.
@@ -48,18 +45,18 @@ pub fn import(file: &Path, out: &Path) -> Result<Founded, Error> {
 fn import_from(source: impl Read + Send, size: u64, out: &Path, memory: usize) -> Result<Founded, Error> {
     let folder = Folder::output(out)?;
     let mut sorter = Sorter::new(folder.path(), memory)?;
-    let (owners, count) = read(source, size, |row| sorter.push(row))?;
+    let (owners, count) = read(source, size, |rows| sorter.add(rows))?;
     if count == 0 {
         return Err(Error::Refused("the file holds no rows".to_owned()));
     }
     let meter = Meter::new("building", count, "rows");
     let (mut rows, mut previous) = (sorter.finish()?, None);
-    let batches = std::iter::from_fn(|| {
-        let batch = next_batch(&mut rows, &mut previous);
-        meter.add(batch.iter().flatten().map(|part| part.rows.len() as u64).sum());
-        batch.map(|parts| (!parts.is_empty()).then_some(parts)).transpose()
-    });
-    let founded = found(&folder, owners.members(), batches)?;
+    let parts = std::iter::from_fn(|| next_part(&mut rows, &mut previous).transpose());
+    let add = |rows: Packed, batch: &mut Batch| {
+        meter.add(rows.len() as u64);
+        rows.iter().map(placed::unpack).try_for_each(|(place, row)| batch.add(place.key, place.line, &row))
+    };
+    let founded = found(&folder, owners.members(), until_error(parts), add)?;
     folder.keep()?;
     if let Some(Frozen { accounts, first_line }) = owners.frozen() {
         note(format_args!(
@@ -72,64 +69,62 @@ fn import_from(source: impl Read + Send, size: u64, out: &Path, memory: usize) -
 
 /// The rows of a file in memory, in its order, each checked by itself and spelled as JSON in one way.
 pub fn read_rows(file: &[u8]) -> Result<Vec<String>, Error> {
-    let mut rows = Vec::new();
-    let keep = |row: Placed| {
-        rows.push(row.json);
+    let (mut rows, mut json) = (Vec::new(), Vec::new());
+    let keep = |packed: Packed| {
+        rows.extend(packed.iter().map(|row| placed::unpack(row).1.to_json(&mut json).to_owned()));
         Ok(())
     };
     read(file, file.len() as u64, keep)?;
     Ok(rows)
 }
 
-/// A row that is cut out of the file but not parsed yet.
-enum Raw {
-    Json(Line),
-    Csv(Record),
+/// Rows that are cut out of the file but not parsed yet.
+#[derive(Default)]
+struct Raw {
+    text: String,
+    /// Each row's line, its end in `text`, and whether a line ending follows.
+    rows: Vec<(u64, usize, bool)>,
+    /// Why the file cannot be read on. It waits for the rows above, so that the first bad line is reported.
+    error: Option<Error>,
 }
 
-/// Checks each row by itself and hands it to `keep`. Returns the owners and the number of rows.
+/// Checks each row by itself and hands it to `keep`, packed. Returns the owners and the number of rows.
 fn read(
     source: impl Read + Send,
     size: u64,
-    mut keep: impl FnMut(Placed) -> Result<(), Error>,
+    mut keep: impl FnMut(Packed) -> Result<(), Error>,
 ) -> Result<(Owners, u64), Error> {
     let mut lines = Lines::new(source, MAX_ROW_BYTES)?;
-    let (mut owners, mut count) = (Owners::default(), 0);
+    let (owners, mut count) = (Owners::default(), 0);
     let (table, mut first) = match first_line(&mut lines)? {
         None => return Ok((owners, 0)),
-        Some(line) if line.text.trim_start().starts_with('{') => (None, Some(Raw::Json(line))),
+        Some(line) if line.text.trim_start().starts_with('{') => (None, Some(line)),
         Some(line) => (Some(find_table(line, &mut lines)?), None),
     };
-    let meter = Meter::new("reading", size, "bytes");
-    let produce = |send: &mut dyn FnMut(Vec<_>) -> bool| loop {
-        let (mut batch, limit) = (Vec::from_iter(first.take().map(Ok)), lines.bytes() + PARSE_BYTES as u64);
-        // An error stays in its place, so that the first bad line is the one reported.
-        while lines.bytes() < limit
-            && batch.last().is_none_or(Result::is_ok)
-            && batch.len() < PARSE_BYTES / 64
-        {
-            let raw = match &table {
-                Some(table) => table.record(&mut lines).map(|record| record.map(Raw::Csv)),
-                None => lines.next_line().map(|line| line.map(Raw::Json)).map_err(Error::from),
+    let (meter, mut is_over) = (Meter::of_bytes("reading", size), false);
+    let cut = || {
+        let (mut raw, limit) = ((!is_over).then(Raw::default)?, lines.bytes() + PART_BYTES as u64);
+        while !is_over && lines.bytes() < limit {
+            let next = match (first.take(), &table) {
+                (Some(line), _) => Ok(Some(line)),
+                (None, Some(table)) => table.record(&mut lines),
+                (None, None) => lines.next_line().map_err(Error::from),
             };
-            let Some(raw) = raw.transpose() else { break };
-            batch.push(raw);
+            match next {
+                Ok(Some(line)) => {
+                    raw.text.push_str(&line.text);
+                    raw.rows.push((line.number, raw.text.len(), !line.ending.is_empty()));
+                }
+                end => (raw.error, is_over) = (end.err(), true),
+            }
         }
         meter.set(lines.bytes());
-        let last = batch.last().is_none_or(Result::is_err);
-        if !send(batch.into_par_iter().map(|raw| parse(raw?, table.as_ref())).collect()) || last {
-            return Ok(());
-        }
+        Some(raw)
     };
-    pipeline(produce, |rows| {
-        let mut named = Vec::new();
-        for row in rows {
-            let Some((placed, owner)) = row? else { continue };
-            named.extend(owner.map(|owner| (owner, placed.line)));
-            count += 1;
-            keep(placed)?;
-        }
-        owners.add(&named)
+    let work = |raw| parse(raw, table.as_ref(), &owners);
+    in_order(std::iter::from_fn(cut), work, |rows| {
+        count += rows.len() as u64;
+        keep(rows)
     })?;
     Ok((owners, count))
 }
@@ -155,56 +150,60 @@ fn find_table(first: Line, lines: &mut Lines) -> Result<Table, Error> {
     Ok(table)
 }
 
-/// A row and its owner if it has one, or nothing for an empty row.
-fn parse(raw: Raw, table: Option<&Table>) -> Result<Option<(Placed, Option<PublicKey>)>, Error> {
-    let (line, values) = match raw {
-        Raw::Csv(record) => (record.line, table.expect("a record comes from a table").values(record)),
-        Raw::Json(line) if line.text.trim().is_empty() => return Ok(None),
-        Raw::Json(line) => {
-            (line.number, Values::from_json(line.text.trim_start_matches('\u{feff}')).map(Some))
+fn parse(raw: Raw, table: Option<&Table>, owners: &Owners) -> Result<Packed, Error> {
+    let (mut packed, mut named, mut start) = (Packed::default(), Vec::new(), 0);
+    for (line, end, ended) in raw.rows {
+        let text = &raw.text[std::mem::replace(&mut start, end)..end];
+        let values = match table {
+            Some(table) => table.values(text, ended),
+            None if text.trim().is_empty() => continue,
+            None => Values::from_json(text.trim_start_matches('\u{feff}')).map(Some),
+        };
+        let row = values.and_then(|values| values.map(Values::check).transpose());
+        let Some(row) = row.map_err(|cause| Error::line(line, cause))? else { continue };
+        if let Kind::Account { owner, .. } = row.kind {
+            named.push((owner, line));
         }
-    };
-    let row = values.and_then(|values| values.map(Values::check).transpose());
-    let Some(row) = row.map_err(|cause| Error::line(line, cause))? else { return Ok(None) };
-    let (hold, owner) = match row.kind {
-        Kind::Account { owner, .. } => (None, Some(owner)),
-        Kind::Hold { id, .. } => (Some(id), None),
-    };
-    let json = row.to_json();
-    Ok(Some((Placed { key: account_key(&row.account), hold, line, account: row.account, json }, owner)))
+        placed::pack(&row, line, &mut packed);
+    }
+    owners.add(named)?;
+    raw.error.map_or(Ok(packed), Err)
 }
 
-/// Groups sorted rows by account, and refuses duplicates and holds without an account. `previous`
-/// is the key, hold and line of the row before.
-fn next_batch(
-    rows: &mut impl Iterator<Item = Result<Placed, Error>>,
-    previous: &mut Option<(Hash, Option<u64>, u64)>,
-) -> Result<Vec<Part>, Error> {
-    let (mut parts, mut bytes) = (Vec::<Part>::new(), 0);
-    while bytes < BATCH_BYTES
-        && let Some(row) = rows.next().transpose()?
-    {
-        let before = previous.replace((row.key, row.hold, row.line)).filter(|(key, ..)| *key == row.key);
-        let what = || match row.hold {
-            Some(hold) => format!("hold {hold} of account {}", shown(&row.account)),
-            None => format!("account {}", shown(&row.account)),
-        };
-        match before {
-            Some((_, hold, line)) if hold == row.hold => {
-                return Err(Error::line(row.line, format!("{} is a duplicate of line {line}", what())));
-            }
-            None if row.hold.is_some() => {
-                return Err(Error::line(
-                    row.line,
-                    format!("{} has no account row with exactly that id", what()),
-                ));
-            }
-            _ => bytes += row.bytes(),
+/// Takes sorted rows, and refuses duplicates and holds without an account. `previous` is the row before.
+fn next_part(sorted: &mut Sorted, previous: &mut Option<Place>) -> Result<Option<Part<Packed>>, Error> {
+    let Some(first) = sorted.peek().map(placed::place) else { return Ok(None) };
+    let mut rows = Packed::default();
+    while let Some(row) = sorted.peek() {
+        let Place { key, hold, line } = placed::place(row);
+        if is_full(rows.bytes(), hold.is_none()) {
+            break;
         }
-        match parts.last_mut().filter(|part| part.key == row.key) {
-            Some(part) => part.rows.push((row.line, row.json)),
-            None => parts.push(Part { key: row.key, account: row.account, rows: vec![(row.line, row.json)] }),
+        let refuse =
+            |cause: &str| Err(Error::line(line, format!("{} {cause}", name(&placed::unpack(row).1))));
+        match previous.replace(Place { key, hold, line }).filter(|before| before.key == key) {
+            Some(before) if before.hold == hold => {
+                return refuse(&format!("is a duplicate of line {}", before.line));
+            }
+            None if hold.is_some() => return refuse("has no account row with exactly that id"),
+            _ => rows.push(&[row]),
         }
+        sorted.advance()?;
     }
-    Ok(parts)
+    Ok(Some(Part { continues: first.hold.is_some(), rows }))
+}
+
+/// Ends after the first error.
+fn until_error<T>(results: impl Iterator<Item = Result<T, Error>>) -> impl Iterator<Item = Result<T, Error>> {
+    let mut rest = Some(results);
+    std::iter::from_fn(move || {
+        rest.as_mut()?.next().inspect(|result| drop(rest.take_if(|_| result.is_err())))
+    })
+}
+
+fn name(row: &Row) -> String {
+    match row.kind {
+        Kind::Hold { id, .. } => format!("hold {id} of account {}", shown(&row.account)),
+        Kind::Account { .. } => format!("account {}", shown(&row.account)),
+    }
 }

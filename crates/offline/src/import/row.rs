@@ -2,7 +2,7 @@
 
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
-use std::fmt;
+use std::{borrow::Cow, fmt};
 use stepwise_types::{PublicKey, limits::MAX_ACCOUNT_ID_BYTES};
 
 /// A field that a row may have.
@@ -26,7 +26,8 @@ impl Field {
 
     /// The field with this name, in any case.
     pub fn named(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|field| field.name().eq_ignore_ascii_case(name.trim()))
+        let name = name.trim();
+        Self::ALL.into_iter().find(|field| field.name().eq_ignore_ascii_case(name))
     }
 
     /// Whether every byte of the value counts.
@@ -41,25 +42,23 @@ impl Field {
 
 /// A row's values as the file spells them, indexed by [`Field`].
 #[derive(Default)]
-pub struct Values(pub [Option<String>; 6]);
+pub struct Values<'a>(pub [Option<Cow<'a, str>>; 6]);
 
 /// A checked row.
-pub struct Row {
-    pub account: String,
-    pub kind: Kind,
+pub struct Row<'a> {
+    pub account: Cow<'a, str>,
+    pub kind: Kind<'a>,
 }
 
-pub enum Kind {
+pub enum Kind<'a> {
     Account { owner: PublicKey, balance: u64 },
-    Hold { id: u64, amount: u64, memo: String },
+    Hold { id: u64, amount: u64, memo: Cow<'a, str> },
 }
 
-impl Values {
+impl<'a> Values<'a> {
     /// Reads one line of JSON Lines. A null counts as a missing field.
-    pub fn from_json(line: &str) -> Result<Self, String> {
-        let mut reader = serde_json::Deserializer::from_str(line);
-        let pairs = reader.deserialize_map(Pairs).and_then(|pairs| reader.end().map(|()| pairs));
-        let pairs = pairs.map_err(|error| {
+    pub fn from_json(line: &'a str) -> Result<Self, String> {
+        let pairs = members(line).map_err(|error| {
             let cause = error.to_string().replace(" at line 1 column", " at column");
             format!("it is not one whole JSON object ({cause})")
         })?;
@@ -73,10 +72,10 @@ impl Values {
             values.0[field as usize] = match raw.get() {
                 "null" => None,
                 text if text.starts_with('"') => Some(
-                    serde_json::from_str(text)
+                    unquoted(text)
                         .map_err(|_| format!("`{}` holds an escape that is no character", field.name()))?,
                 ),
-                number if field.is_number() => Some(number.to_owned()),
+                number if field.is_number() => Some(number.into()),
                 other => {
                     return Err(format!("`{}` must be a JSON string, not {}", field.name(), shown(other)));
                 }
@@ -86,14 +85,14 @@ impl Values {
     }
 
     /// Decides what kind of row this is, and reads its numbers.
-    pub fn check(self) -> Result<Row, String> {
+    pub fn check(self) -> Result<Row<'a>, String> {
         let [account, rest @ ..] = self.0;
         let account = account.filter(|id| !id.is_empty()).ok_or("`account` is missing or empty")?;
         if account.len() > MAX_ACCOUNT_ID_BYTES {
             return Err(format!("the account id is too long: {} bytes", account.len()));
         }
         let [owner, balance, hold, amount, memo] = rest;
-        let filled = |value: Option<String>| value.filter(|text| !text.trim().is_empty());
+        let filled = |value: Option<Cow<'a, str>>| value.filter(|text| !text.trim().is_empty());
         let memo = memo.filter(|memo| !memo.is_empty());
         let kind = match (filled(owner), filled(balance), filled(hold), filled(amount), memo) {
             (Some(owner), Some(balance), None, None, None) => Kind::Account {
@@ -120,26 +119,42 @@ impl Values {
     }
 }
 
-impl Row {
-    /// The one spelling that the runtime is given.
-    pub fn to_json(&self) -> String {
-        let account = quoted(&self.account);
+impl Row<'_> {
+    /// The one spelling that the runtime is given, written over `out`.
+    pub fn to_json<'a>(&self, out: &'a mut Vec<u8>) -> &'a str {
+        out.clear();
+        append(out, r#"{"account":"#, &self.account);
         match &self.kind {
             Kind::Account { owner, balance } => {
-                format!(r#"{{"account":{account},"owner":"{owner}","balance":"{balance}"}}"#)
+                let mut digits = [0; 2 * size_of::<PublicKey>()];
+                hex::encode_to_slice(owner.0, &mut digits).expect("there are two digits a byte");
+                out.extend(br#","owner":""#);
+                out.extend(digits);
+                append(out, r#"","balance":""#, balance);
+                out.extend(br#""}"#);
             }
             Kind::Hold { id, amount, memo } => {
-                format!(
-                    r#"{{"account":{account},"hold":"{id}","amount":"{amount}","memo":{}}}"#,
-                    quoted(memo)
-                )
+                append(out, r#","hold":""#, id);
+                append(out, r#"","amount":""#, amount);
+                append(out, r#"","memo":"#, memo);
+                out.push(b'}');
             }
         }
+        str::from_utf8(out).expect("JSON is text")
     }
 }
 
-fn quoted(text: &str) -> String {
-    serde_json::to_string(text).expect("any string has a JSON form")
+fn append(out: &mut Vec<u8>, before: &str, value: &impl serde::Serialize) {
+    out.extend(before.as_bytes());
+    serde_json::to_writer(out, value).expect("strings and numbers have a JSON form");
+}
+
+/// The text of a JSON string, which has been read as one already.
+pub fn unquoted(string: &str) -> serde_json::Result<Cow<'_, str>> {
+    match string.contains('\\') {
+        true => serde_json::from_str(string).map(Cow::Owned),
+        false => Ok(string[1..string.len() - 1].into()),
+    }
 }
 
 /// Digits only. `12.00` may be euros and `1,000` may be one, so neither is guessed at.
@@ -166,17 +181,26 @@ pub fn shown(text: &str) -> String {
     format!("{start:?}{}", if start.len() < text.len() { "..." } else { "" })
 }
 
-/// Reads an object's members as written, keeping repeats and the spelling of numbers.
+/// An object's members as written, keeping repeats and the spelling of numbers.
+pub fn members(object: &str) -> serde_json::Result<Vec<(Cow<'_, str>, &RawValue)>> {
+    let mut reader = serde_json::Deserializer::from_str(object);
+    reader.deserialize_map(Pairs).and_then(|pairs| reader.end().map(|()| pairs))
+}
+
 struct Pairs;
 
 impl<'de> Visitor<'de> for Pairs {
-    type Value = Vec<(String, &'de RawValue)>;
+    type Value = Vec<(Cow<'de, str>, &'de RawValue)>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("an object")
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        std::iter::from_fn(|| map.next_entry().transpose()).collect()
+        let mut pairs = Vec::new();
+        while let Some((name, value)) = map.next_entry::<&RawValue, _>()? {
+            pairs.push((unquoted(name.get()).map_err(serde::de::Error::custom)?, value));
+        }
+        Ok(pairs)
     }
 }

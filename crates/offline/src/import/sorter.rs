@@ -1,96 +1,137 @@
 //! Sorts more rows than memory holds: sorted runs in one unnamed scratch file, then one merge.
 
-use crate::Error;
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::{Error, parallel::Packed};
 use rayon::prelude::*;
 use std::{
     cmp::Reverse,
-    collections::BinaryHeap,
+    collections::{BinaryHeap, binary_heap::PeekMut},
     fs::File,
-    io::{self, BufReader, BufWriter, Read, Seek, Write},
+    io::{self, BufRead, BufReader, Read},
+    ops::Range as Span,
     os::unix::fs::FileExt,
     path::Path,
     sync::Arc,
+    thread::{self, JoinHandle},
 };
-use stepwise_types::Hash;
 
-/// A row and its place. The order is that of the store, and of the file among duplicates.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Placed {
-    /// The hash of the account id.
-    pub key: Hash,
-    /// Nothing for the account's own row, which therefore comes first.
-    pub hold: Option<u64>,
-    pub line: u64,
-    pub account: String,
-    pub json: String,
-}
+/// Each row in the file follows its length.
+type Length = u32;
 
-impl Placed {
-    /// About the memory that it takes.
-    pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.account.capacity() + self.json.capacity()
-    }
-}
+/// The rows that one thread writes at once.
+const ROWS_PER_WRITE: usize = 4096;
 
-/// Takes rows in any order.
+/// Takes byte strings in any order.
 pub struct Sorter {
     memory: usize,
-    rows: Vec<Placed>,
+    parts: Vec<Packed>,
     bytes: usize,
-    scratch: File,
-    /// Each spilled run's offset and row count.
-    runs: Vec<(u64, usize)>,
+    scratch: Arc<File>,
+    runs: Vec<Span<u64>>,
+    /// The last run is sorted and written while the next is collected.
+    spilling: Option<JoinHandle<io::Result<()>>>,
 }
-
-type Run = Box<dyn Iterator<Item = io::Result<Placed>> + Send>;
 
 impl Sorter {
     /// Keeps about `memory` bytes of rows, and spills the rest into `dir`.
     pub fn new(dir: &Path, memory: usize) -> Result<Self, Error> {
-        let scratch = tempfile::tempfile_in(dir).map_err(failed)?;
-        Ok(Self { memory, rows: Vec::new(), bytes: 0, scratch, runs: Vec::new() })
+        let scratch = Arc::new(tempfile::tempfile_in(dir).map_err(failed)?);
+        Ok(Self { memory, parts: Vec::new(), bytes: 0, scratch, runs: Vec::new(), spilling: None })
     }
 
-    pub fn push(&mut self, row: Placed) -> Result<(), Error> {
-        self.bytes += row.bytes();
-        self.rows.push(row);
-        if self.bytes >= self.memory { self.spill().map_err(failed) } else { Ok(()) }
+    pub fn add(&mut self, rows: Packed) -> Result<(), Error> {
+        self.bytes += rows.bytes() + rows.len() * size_of::<Length>();
+        self.parts.push(rows);
+        if self.bytes >= self.memory / 2 { self.spill() } else { Ok(()) }
     }
 
-    fn spill(&mut self) -> io::Result<()> {
-        self.rows.par_sort_unstable();
-        self.runs.push((self.scratch.stream_position()?, self.rows.len()));
-        let mut out = BufWriter::with_capacity(1 << 20, &self.scratch);
-        for row in self.rows.drain(..) {
-            row.serialize(&mut out)?;
-        }
-        self.bytes = 0;
-        out.flush()
+    fn spill(&mut self) -> Result<(), Error> {
+        self.wait()?;
+        let start = self.runs.last().map_or(0, |run| run.end);
+        self.runs.push(start..start + std::mem::take(&mut self.bytes) as u64);
+        let (parts, scratch) = (std::mem::take(&mut self.parts), self.scratch.clone());
+        self.spilling = Some(thread::spawn(move || write_run(&parts, &scratch, start)));
+        Ok(())
     }
 
-    /// Every row, in order.
-    pub fn finish(mut self) -> Result<impl Iterator<Item = Result<Placed, Error>> + Send, Error> {
-        self.rows.par_sort_unstable();
-        let buffer = (self.memory / (self.runs.len() + 1)).clamp(4 << 10, 1 << 20);
-        let file = Arc::new(self.scratch);
-        let mut runs: Vec<Run> = vec![Box::new(self.rows.into_iter().map(Ok))];
-        for (offset, count) in self.runs {
-            let mut reader = BufReader::with_capacity(buffer, Cursor { file: file.clone(), offset });
-            runs.push(Box::new((0..count).map(move |_| Placed::deserialize_reader(&mut reader))));
-        }
-        let mut heads = BinaryHeap::new();
-        for (index, run) in runs.iter_mut().enumerate() {
-            heads.extend(run.next().transpose().map_err(failed)?.map(|row| Reverse((row, index))));
-        }
-        Ok(std::iter::from_fn(move || {
-            let Reverse((row, index)) = heads.pop()?;
-            Some(runs[index].next().transpose().map_err(failed).map(|next| {
-                heads.extend(next.map(|next| Reverse((next, index))));
-                row
-            }))
-        }))
+    fn wait(&mut self) -> Result<(), Error> {
+        let Some(spilling) = self.spilling.take() else { return Ok(()) };
+        spilling.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).map_err(failed)
     }
+
+    /// Ends the input.
+    pub fn finish(mut self) -> Result<Sorted, Error> {
+        self.spill()?;
+        self.wait()?;
+        let buffer = (self.memory / self.runs.len()).clamp(4 << 10, 256 << 10);
+        let reader = |left| BufReader::with_capacity(buffer, Run { file: self.scratch.clone(), left });
+        let mut sorted =
+            Sorted { runs: self.runs.iter().cloned().map(reader).collect(), heads: BinaryHeap::new() };
+        for (index, run) in sorted.runs.iter_mut().enumerate() {
+            let mut row = Vec::new();
+            if read_row(run, &mut row).map_err(failed)? {
+                sorted.heads.push(Reverse((prefix(&row), row, index)));
+            }
+        }
+        Ok(sorted)
+    }
+}
+
+/// Every row, in order.
+pub struct Sorted {
+    runs: Vec<BufReader<Run>>,
+    /// The next row of each run that has one.
+    heads: BinaryHeap<Reverse<(u64, Vec<u8>, usize)>>,
+}
+
+impl Sorted {
+    pub fn peek(&self) -> Option<&[u8]> {
+        self.heads.peek().map(|Reverse((_, row, _))| &row[..])
+    }
+
+    pub fn advance(&mut self) -> Result<(), Error> {
+        let Some(mut head) = self.heads.peek_mut() else { return Ok(()) };
+        let Reverse((start, row, index)) = &mut *head;
+        if read_row(&mut self.runs[*index], row).map_err(failed)? {
+            *start = prefix(row);
+        } else {
+            PeekMut::pop(head);
+        }
+        Ok(())
+    }
+}
+
+/// Decides most comparisons without a look at the row, which is seldom in the processor's cache.
+fn prefix(row: &[u8]) -> u64 {
+    u64::from_be_bytes(*row.first_chunk().expect("a row starts with a hash"))
+}
+
+fn write_run(parts: &[Packed], file: &File, mut offset: u64) -> io::Result<()> {
+    let mut rows: Vec<_> = parts.iter().flat_map(Packed::iter).map(|row| (prefix(row), row)).collect();
+    rows.par_sort_unstable();
+    let placed = rows.chunks(ROWS_PER_WRITE).map(|rows| {
+        let size: usize = rows.iter().map(|(_, row)| size_of::<Length>() + row.len()).sum();
+        offset += size as u64;
+        (offset - size as u64, rows)
+    });
+    placed.par_bridge().try_for_each_init(Vec::new, |buffer, (offset, rows)| {
+        buffer.clear();
+        for (_, row) in rows {
+            buffer.extend((row.len() as Length).to_le_bytes());
+            buffer.extend_from_slice(row);
+        }
+        file.write_all_at(buffer, offset)
+    })
+}
+
+/// Returns false at the end of the run.
+fn read_row(run: &mut BufReader<Run>, row: &mut Vec<u8>) -> io::Result<bool> {
+    if run.fill_buf()?.is_empty() {
+        return Ok(false);
+    }
+    let mut length = [0; size_of::<Length>()];
+    run.read_exact(&mut length)?;
+    row.resize(Length::from_le_bytes(length) as usize, 0);
+    run.read_exact(row).map(|()| true)
 }
 
 fn failed(error: io::Error) -> Error {
@@ -98,15 +139,16 @@ fn failed(error: io::Error) -> Error {
 }
 
 /// One of many readers of a file.
-struct Cursor {
+struct Run {
     file: Arc<File>,
-    offset: u64,
+    left: Span<u64>,
 }
 
-impl Read for Cursor {
+impl Read for Run {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.file.read_at(buffer, self.offset)?;
-        self.offset += count as u64;
-        Ok(count)
+        let count = (self.left.end - self.left.start).min(buffer.len() as u64);
+        self.file.read_exact_at(&mut buffer[..count as usize], self.left.start)?;
+        self.left.start += count;
+        Ok(count as usize)
     }
 }

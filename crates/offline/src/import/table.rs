@@ -11,6 +11,7 @@ use crate::{
     Error,
     export::sheet::{GUARD, GUARDED_COLUMN, OTHER_COLUMN},
 };
+use std::borrow::Cow;
 use stepwise_client::files::{Line, Lines};
 
 const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
@@ -36,16 +37,8 @@ pub struct Table {
     padded: bool,
 }
 
-/// The cells of one row.
-pub struct Record {
-    pub line: u64,
-    cells: Vec<Cell>,
-    /// Whether a line ending follows.
-    ended: bool,
-}
-
-struct Cell {
-    text: String,
+struct Cell<'a> {
+    text: Cow<'a, str>,
     quoted: bool,
 }
 
@@ -110,64 +103,83 @@ impl Table {
         line.text.split(self.delimiter).map(|name| name.trim().trim_matches('"').trim().to_owned()).collect()
     }
 
-    /// The next row, which may span lines inside quotes.
-    pub fn record(&self, lines: &mut Lines) -> Result<Option<Record>, Error> {
-        let Some(mut line) = lines.next_line()? else { return Ok(None) };
-        let first = line.number;
-        let mut size = line.text.len();
-        let (mut cells, mut at) = (Vec::new(), 0);
+    /// The next row, as one line that has the inner line endings in its text.
+    pub fn record(&self, lines: &mut Lines) -> Result<Option<Line>, Error> {
+        let Some(mut row) = lines.next_line()? else { return Ok(None) };
+        let mut is_open = self.ends_in_quotes(&row.text, false);
+        while is_open {
+            let unclosed = || Error::line(row.number, "a quote opens here and is never closed");
+            let line = lines.next_line()?.ok_or_else(unclosed)?;
+            row.text.extend([std::mem::replace(&mut row.ending, line.ending), &line.text]);
+            if row.text.len() > MAX_ROW_BYTES {
+                let cause = format!("a quote opens here and is not closed within {MAX_ROW_BYTES} bytes");
+                return Err(Error::line(row.number, cause));
+            }
+            is_open = self.ends_in_quotes(&line.text, true);
+        }
+        Ok(Some(row))
+    }
+
+    /// Looks at the quotes alone, since one thread does this for the whole file.
+    fn ends_in_quotes(&self, line: &str, mut is_inside: bool) -> bool {
+        let mut at = 0;
         loop {
-            let quoted = line.text[at..].starts_with('"');
-            let mut text = String::new();
-            if quoted {
-                at += 1;
-                while !read_quoted(&line.text, &mut at, &mut text) {
-                    text.push_str(line.ending);
-                    let unclosed = || Error::line(first, "a quote opens here and is never closed");
-                    line = lines.next_line()?.ok_or_else(unclosed)?;
-                    at = 0;
-                    size += line.text.len() + 1;
-                    if size > MAX_ROW_BYTES {
-                        let cause =
-                            format!("a quote opens here and is not closed within {MAX_ROW_BYTES} bytes");
-                        return Err(Error::line(first, cause));
-                    }
-                }
+            if is_inside {
+                let Some(end) = closing_quote(&line[at..]) else { return true };
+                at += end + 1;
             }
-            let rest = &line.text[at..];
-            let end = rest.find(self.delimiter);
-            let plain = &rest[..end.unwrap_or(rest.len())];
-            if !quoted {
-                text.push_str(plain);
-            } else if !plain.trim().is_empty() {
-                let cause = format!("{} follows a closing quote; double a quote inside a cell", shown(plain));
-                return Err(Error::line(first, cause));
-            }
-            cells.push(Cell { text, quoted });
-            match end {
-                Some(end) => at += end + 1,
-                None => return Ok(Some(Record { line: first, cells, ended: !line.ending.is_empty() })),
-            }
+            let Some(quote) = line[at..].find('"') else { return false };
+            at += quote + 1;
+            is_inside = at == 1 || line[..at - 1].ends_with(self.delimiter);
         }
     }
 
-    /// A row's values, or nothing for an empty row or a repeat of the header.
-    pub fn values(&self, record: Record) -> Result<Option<Values>, String> {
-        let texts = || record.cells.iter().map(|cell| cell.text.trim());
+    fn cells<'a>(&self, mut rest: &'a str) -> Result<Vec<Cell<'a>>, String> {
+        let mut cells = Vec::with_capacity(self.columns.len());
+        loop {
+            let mut quoted = None;
+            if let Some(inside) = rest.strip_prefix('"') {
+                let end = closing_quote(inside).ok_or("a quote opens here and is never closed")?;
+                (quoted, rest) = (Some(&inside[..end]), &inside[end + 1..]);
+            }
+            let end = rest.bytes().position(|byte| char::from(byte) == self.delimiter);
+            let plain = &rest[..end.unwrap_or(rest.len())];
+            let text = match quoted {
+                None => plain.into(),
+                Some(_) if !plain.trim().is_empty() => {
+                    return Err(format!(
+                        "{} follows a closing quote; double a quote inside a cell",
+                        shown(plain)
+                    ));
+                }
+                Some(text) if text.contains('"') => text.replace("\"\"", "\"").into(),
+                Some(text) => text.into(),
+            };
+            cells.push(Cell { text, quoted: quoted.is_some() });
+            let Some(end) = end else { return Ok(cells) };
+            rest = &rest[end + 1..];
+        }
+    }
+
+    /// A row's values, or nothing for an empty row or a repeat of the header. `ended` says whether a line
+    /// ending follows.
+    pub fn values<'a>(&self, row: &'a str, ended: bool) -> Result<Option<Values<'a>>, String> {
+        let cells = self.cells(row)?;
+        let texts = || cells.iter().map(|cell| cell.text.trim());
         let names = texts().map(|text| text.trim_start_matches('\u{feff}'));
         if texts().all(str::is_empty) || names.eq(self.names.iter().map(String::as_str)) {
             return Ok(None);
         }
         let named =
             self.columns.iter().rposition(|column| *column != Column::Blank).map_or(0, |last| last + 1);
-        if record.cells.len() < named && !record.ended {
+        if cells.len() < named && !ended {
             return Err(format!(
                 "the file stops after {} of {named} cells, as if cut short; if the row is whole, end its line",
-                record.cells.len()
+                cells.len()
             ));
         }
-        let (mut values, mut guarded) = (Values::default(), String::new());
-        for (index, cell) in record.cells.into_iter().enumerate() {
+        let (mut values, mut guarded) = (Values::default(), Cow::default());
+        for (index, cell) in cells.into_iter().enumerate() {
             match self.columns.get(index).copied().unwrap_or(Column::Blank) {
                 Column::Field(field) => values.0[field as usize] = self.value(field, cell)?,
                 Column::Guarded => guarded = cell.text,
@@ -190,12 +202,16 @@ impl Table {
                     shown(name)
                 )
             })?;
-            value.remove(0);
+            value.to_mut().remove(0);
         }
         Ok(Some(values))
     }
 
-    fn value(&self, field: Field, Cell { text, quoted }: Cell) -> Result<Option<String>, String> {
+    fn value<'a>(
+        &self,
+        field: Field,
+        Cell { text, quoted }: Cell<'a>,
+    ) -> Result<Option<Cow<'a, str>>, String> {
         if field.is_text() && self.padded && !quoted && text != text.trim() {
             if text.trim().is_empty() {
                 return Ok(None);
@@ -211,17 +227,14 @@ impl Table {
     }
 }
 
-/// Copies a quoted cell's text from `at` on. Returns whether its closing quote is on this line.
-fn read_quoted(line: &str, at: &mut usize, text: &mut String) -> bool {
-    while let Some(quote) = line[*at..].find('"') {
-        text.push_str(&line[*at..*at + quote]);
-        *at += quote + 1;
-        if !line[*at..].starts_with('"') {
-            return true;
+/// Where a quoted cell ends: at the first quote that is not doubled.
+fn closing_quote(inside: &str) -> Option<usize> {
+    let mut at = 0;
+    loop {
+        at += inside[at..].find('"')?;
+        if !inside[at + 1..].starts_with('"') {
+            return Some(at);
         }
-        text.push('"');
-        *at += 1;
+        at += 2;
     }
-    text.push_str(&line[*at..]);
-    false
 }

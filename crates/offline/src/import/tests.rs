@@ -7,6 +7,7 @@ use crate::{
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
+use stepwise_types::Hash;
 
 const HEADER: &str = "account,owner,balance,hold,amount,memo\n";
 
@@ -162,6 +163,20 @@ fn generated_state_survives_export_shuffle_and_an_import_that_spills() {
             assert_eq!((again.ledger_root, again.members), (founded.ledger_root, founded.members));
         }
     }
+}
+
+#[test]
+fn an_account_that_spans_several_parts_keeps_every_hold_and_shows_a_late_duplicate() {
+    let memo = "m".repeat(16_000);
+    let holds = (1..=400).map(|hold| format!("giant,,,{hold},{hold},{memo}\n"));
+    let others = (0..50).map(|number| format!("a{number},KEY,1,,,\n"));
+    let file = filled(&format!("{HEADER}{}giant,KEY,9,,,\n", holds.chain(others).collect::<String>()));
+    let rows = rows_of(&file);
+    let amounts = rows.iter().filter_map(|row| row["amount"].as_str()?.parse::<u64>().ok());
+    assert_eq!((rows.len(), amounts.sum::<u64>()), (451, 80_200));
+    assert!(rows.contains(&json!({"account": "giant", "owner": key(1).public(), "balance": "9"})));
+    let refusal = Ledger::import(file + "giant,,,399,1,\n").map(drop).unwrap_err().to_string();
+    assert!(refusal.contains("453") && refusal.contains("duplicate of line 400"), "{refusal}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use crate::{
     reader::{Logic, Reader},
     scan::{Stored, scan},
 };
+use rayon::prelude::*;
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use stepwise_engine::{
@@ -51,37 +52,40 @@ pub fn sample(
     usable: &(dyn Fn(&PublicKey) -> bool + Sync),
 ) -> Result<Vec<Account>, Error> {
     let (tree, logic) = (state.tree(), Logic::of(state)?);
-    let meter = Meter::new("choosing accounts", tree.totals(Range::Headers).items, "accounts");
-    let giant = most_entries(tree)?;
+    let (giant, total) = (most_entries(tree)?, tree.totals(Range::Headers).items);
+    let meter = Meter::new("choosing accounts", total, "accounts");
     // The end of a key is as random as its start, and independent of it.
-    let rank =
-        |key: &[u8]| if Some(key) == giant.as_deref() { None } else { key.last_chunk::<16>().copied() };
-    let mut chosen = BTreeMap::new();
-    let worst = parking_lot::Mutex::new(Some([u8::MAX; 16]));
-    let work = |items: Vec<Stored>| {
-        let (mut reader, worst, mut found) = (logic.reader(tree)?, *worst.lock(), Vec::new());
-        for (key, value) in items.iter().filter(|(key, _)| rank(key) <= worst) {
-            let account = parse_account(&reader.row(Range::Headers, key, value)?);
-            found
-                .extend(account.filter(|account| usable(&account.owner)).map(|account| (rank(key), account)));
-        }
-        meter.add(items.len() as u64);
-        Ok(found)
+    let rank = |key: &[u8]| {
+        key.last_chunk().filter(|_| Some(key) != giant.as_deref()).map(|end| u128::from_be_bytes(*end))
     };
-    scan(tree, Range::Headers, work, |found| {
-        chosen.extend(found);
-        while chosen.len() > limit
-            && let Some((rank, _)) = chosen.pop_last()
-        {
-            *worst.lock() = rank;
-        }
-        Ok(())
-    })?;
-    let mut accounts: Vec<Account> = chosen.into_values().collect();
-    let mut reader = logic.reader(tree)?;
-    for (index, account) in accounts.iter_mut().take(ACCOUNTS_WITH_HOLDS).enumerate() {
-        account.holds = some_holds(tree, &mut reader, &account.id, index + 1)?;
+    // So a span of ranks holds a known share of the accounts, and only those need be read. The span grows
+    // until enough of them are usable.
+    let (mut chosen, mut wanted, mut passed) = (Vec::new(), (limit as u128) * 17 / 16 + 64, None);
+    while chosen.len() < limit && passed != Some(u128::MAX) {
+        let worst = (u128::MAX / u128::from(total.max(1))).saturating_mul(wanted);
+        let is_in_span = |rank| rank <= Some(worst) && (passed.is_none() || rank > passed);
+        let work = |items: Vec<Stored>| {
+            let (mut reader, mut found) = (logic.reader(tree)?, Vec::new());
+            for (key, value) in items.iter().filter(|(key, _)| is_in_span(rank(key))) {
+                let account = parse_account(&reader.row(Range::Headers, key, value)?);
+                found.extend(account.filter(|it| usable(&it.owner)).map(|account| (rank(key), account)));
+            }
+            meter.add(items.len() as u64);
+            Ok(found)
+        };
+        meter.set(0);
+        scan(tree, Range::Headers, work, |found| {
+            chosen.extend(found);
+            Ok(())
+        })?;
+        let shortfall = (limit / chosen.len().max(1)) as u128 + 1;
+        (wanted, passed) = (wanted.saturating_mul(shortfall), Some(worst));
     }
+    chosen.par_sort_unstable_by_key(|(rank, _)| *rank);
+    let mut accounts: Vec<Account> = chosen.into_iter().take(limit).map(|(_, account)| account).collect();
+    accounts.par_iter_mut().take(ACCOUNTS_WITH_HOLDS).enumerate().try_for_each(|(index, account)| {
+        some_holds(tree, &mut logic.reader(tree)?, &account.id, index + 1).map(|holds| account.holds = holds)
+    })?;
     Ok(accounts)
 }
 
@@ -107,17 +111,17 @@ fn some_holds(tree: &Tree, reader: &mut Reader, account: &str, rank: usize) -> R
     let key = account_key(account).0;
     let header = tree.get(Range::Headers, &key)?.expect("the account was found in this tree");
     let prefix = Item::parse(Range::Headers, &key, &header)?.entry_prefix(0)?;
-    let mut chosen = BTreeMap::new();
-    for item in tree.items(Range::Entries, &prefix) {
-        let (key, value) = item?;
-        if !key.starts_with(&prefix) {
-            break;
+    let (mut chosen, most) = (BTreeMap::new(), HOLDS.div_ceil(rank as u64) as usize);
+    tree.scan(Range::Entries, &prefix, |key, value| {
+        let (is_own, hash) = (key.starts_with(&prefix), Hash::of(key));
+        if is_own && (chosen.len() < most || chosen.last_key_value().is_some_and(|(last, _)| hash < *last)) {
+            chosen.insert(hash, (key.to_vec(), value.len()));
+            if chosen.len() > most {
+                chosen.pop_last();
+            }
         }
-        chosen.insert(Hash::of(&key), (key, value.len()));
-        if chosen.len() as u64 > HOLDS.div_ceil(rank as u64) {
-            chosen.pop_last();
-        }
-    }
+        Ok::<_, Error>(is_own)
+    })?;
     let (mut holds, mut bytes) = (Vec::new(), 0);
     for (key, length) in chosen.into_values() {
         if bytes >= MEMO_BYTES / rank {
