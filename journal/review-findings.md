@@ -86,6 +86,12 @@ turn away a bank that places many large holds on an idle chain.
 
 Test: `node/tests/node/serving.rs`, `a_members_large_calls_hold_nobody_up`.
 
+### One peer could fill a link's inbox
+
+All peers shared one queue. It is now [shared fairly](thousand-validators.md#a-fair-inbox).
+
+Test: `consensus/src/inbox.rs`.
+
 ## Not fixed
 
 These come from reading. None has a test. The docs state each where an operator would meet it.
@@ -93,7 +99,6 @@ These come from reading. None has a test. The docs state each where an operator 
 | Weakness | Bound or cure |
 |---|---|
 | The only holder of the latest offer can serve its chunks slowly | It must be ahead of every honest peer when asked |
-| A link's inbox is shared by all peers, so one that outruns its reader crowds out the rest | A node's own messages go in when it leads. That is too rare with many validators |
 | A bug that makes state contradict itself counts as damage. If it strikes every validator, all wait for each other | Nothing is dropped. Delete `halted.json` after installing the fix |
 | Damage found while opening is recorded at height 0, so any quorum's answer lets the node drop its data | Data that does not open is lost only if more than f others are behind too |
 | One bad record in old history makes a node fetch its whole state again | Time only |

@@ -38,21 +38,32 @@ def scrape(url: str) -> Sample | None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("urls", nargs="+", help="the nodes' APIs, such as http://127.0.0.1:7700")
-    parser.add_argument("--seconds", type=float, default=60, help="use a multiple of the block time (default: 60)")
+    parser.add_argument(
+        "--seconds", type=float, default=60, help="use a multiple of the block time (default: 60)"
+    )
     options = parser.parse_args()
     with ThreadPoolExecutor(32) as pool:
         start = time.monotonic()
         before = list(pool.map(scrape, options.urls))
         time.sleep(max(0, start + options.seconds - time.monotonic()))
         after = list(pool.map(scrape, options.urls))
-    pairs = [(old, new, new["finalized_height"] - old["finalized_height"]) for old, new in zip(before, after) if old and new]
+    pairs = [
+        (old, new, new["finalized_height"] - old["finalized_height"])
+        for old, new in zip(before, after)
+        if old and new
+    ]
     pairs = [(old, new, blocks) for old, new, blocks in pairs if blocks > 0]
     if not pairs:
         sys.exit("no node was ready both times and had made a block")
-    print(f"{len(pairs)} of {len(options.urls)} nodes, {statistics.median(pair[2] for pair in pairs):.0f} blocks")
+    print(
+        f"{len(pairs)} of {len(options.urls)} nodes, {statistics.median(pair[2] for pair in pairs):.0f} blocks"
+    )
     print(f"{'':22}{'median':>10}{'highest':>10}")
     for label, name, unit, is_per_block in ROWS:
-        values = [((new[name] - old[name]) / blocks if is_per_block else new[name]) / unit for old, new, blocks in pairs]
+        values = [
+            ((new[name] - old[name]) / blocks if is_per_block else new[name]) / unit
+            for old, new, blocks in pairs
+        ]
         print(f"{label:22}{statistics.median(values):10.1f}{max(values):10.1f}")
 
 
