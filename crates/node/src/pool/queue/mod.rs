@@ -20,6 +20,9 @@ const BLOCKS_HELD: usize = 4;
 /// A transaction that has waited this many blocks shows that the network is behind.
 const PATIENCE: Height = 3;
 
+/// While blocks grow, as they do after a cold start, the door stays open up to this wait.
+const GROWING_PATIENCE: Height = 6;
+
 /// Under contention, this node's clients count on one in so many of a block's transactions.
 const CONTENDED_SHARE: usize = 16;
 
@@ -77,6 +80,10 @@ pub struct Queue {
     /// Whether the last block was over half full, or left this node's transactions waiting.
     contended: bool,
     congested: bool,
+    /// Whether only members that hold little are let in.
+    crowded: bool,
+    /// The transactions in the last few blocks, oldest first.
+    block_sizes: [usize; 3],
     /// Whether some items wait for a repair, so that leaders set aside every transaction on them.
     pub has_parked_items: bool,
 }
@@ -115,7 +122,7 @@ impl Queue {
         let share = if self.contended { capacity.div_ceil(CONTENDED_SHARE) } else { capacity };
         let blocks_ahead = self.local.count().saturating_sub(self.local_passed_over) / share;
         transaction.expires > self.height + blocks_ahead as u64
-            && self.local.has_room(&transaction.signer, size, room, self.congested)
+            && self.local.has_room(&transaction.signer, size, room, self.crowded)
     }
 
     /// Adds a transaction, and says whether it is now held.
@@ -185,6 +192,11 @@ impl Queue {
         let is_busy = 2 * receipts.len() >= block_capacity;
         let is_late = oldest.is_some_and(|entry| entry.arrived + PATIENCE <= height);
         (self.contended, self.congested) = (is_busy || is_late, is_busy && is_late);
+        let [earliest, middle, last] = self.block_sizes;
+        self.block_sizes = [middle, last, receipts.len()];
+        let is_growing = earliest > 0 && receipts.len() > earliest + earliest / 10;
+        let is_overdue = oldest.is_some_and(|entry| entry.arrived + GROWING_PATIENCE <= height);
+        self.crowded = self.congested && (is_overdue || !is_growing);
         self.local_passed_over = local().filter(|entry| entry.passed_over > 0).count();
         self.block_capacity = Some(block_capacity.max(1));
         expired

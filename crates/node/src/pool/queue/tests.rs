@@ -91,6 +91,22 @@ fn nothing_accepted_expires_when_this_node_gets_a_twentieth_of_each_full_block()
 }
 
 #[test]
+fn the_door_stays_open_on_a_backlog_only_while_blocks_grow() {
+    for (growth, is_open) in [(5, true), (0, false)] {
+        let mut queue = queue();
+        queue.insert(admitted(0, 0, 90));
+        for block in 0..4 {
+            finalize(&mut queue, vec![Hash::default(); 60 + growth * block]);
+        }
+        assert_eq!(queue.insert(admitted(0, 1, 90)), is_open);
+        for block in 4..6 {
+            finalize(&mut queue, vec![Hash::default(); 60 + growth * block]);
+        }
+        assert!(!queue.insert(admitted(0, 2, 90)));
+    }
+}
+
+#[test]
 fn refuses_what_would_expire_in_the_queue() {
     let mut queue = queue();
     for number in 0..2 * CAPACITY as u64 {
