@@ -64,7 +64,7 @@ impl State {
 
     fn sample_conversion(&self, conversion: &Conversion) -> Result<Option<String>, Fault> {
         let mut converter = conversion.converter()?;
-        let mut accounts = Accounts::new(&self.tree, self.params().step_weight);
+        let accounts = Accounts::new(&self.tree, self.params().step_weight);
         self.sample(|item| match (conversion.folds(), item.entry) {
             (false, _) => Ok(converter.convert(item, &mut Vec::new())?.failure),
             (true, Some(_)) => Ok(None),

@@ -2,15 +2,19 @@
 
 use super::{Folded, Stored, Unfolded};
 use crate::{Converter, Fault, item::Item, weight};
+use bytes::Bytes;
 use std::iter::Peekable;
-use stepwise_state::{Range, Tree};
+use stepwise_state::{Range, Totals, Tree};
 
 /// Passing more entries than this takes longer than looking for the next account's.
 const MAX_SKIPPED: usize = 256;
 
+/// From this many entries on, it is worth asking the tree how many there are.
+const MANY_ENTRIES: usize = 64;
+
 type Entries = Peekable<Box<dyn Iterator<Item = stepwise_state::Result<Stored>>>>;
 
-/// Reads old accounts' entries from one tree. It is fastest if they come in key order.
+/// Reads old accounts' entries from one tree.
 pub(crate) struct Accounts<'a> {
     tree: &'a Tree,
     /// The most that a small account weighs.
@@ -32,31 +36,33 @@ impl<'a> Accounts<'a> {
         Self { tree, limit: weight::SMALL_ACCOUNT.min(step_weight), ahead: None }
     }
 
-    /// Converts the account of an old header, in memory.
-    pub fn convert(&mut self, converter: &mut Converter, header: &Item<'_>) -> Result<Whole, Fault> {
-        let Some(entries) = self.entries(header.entry_prefix(0)?)? else {
-            return Ok(Whole { weight: self.limit, old_keys: Vec::new(), result: Err(Unfolded::Large) });
-        };
-        let (weight, result) = converter.fold(header, &entries, self.limit)?;
-        Ok(Whole { weight, old_keys: entries.into_iter().map(|(key, _)| key).collect(), result })
+    /// Converts the account of an old header, in memory, as one of many in key order.
+    pub fn convert_next(&mut self, converter: &mut Converter, header: &Item<'_>) -> Result<Whole, Fault> {
+        let (prefix, mut read) = (header.entry_prefix(0)?, Read::new(self.limit));
+        let stored = self.seek(prefix.clone());
+        while let Some(entry) = stored.next_if(|it| it.as_ref().map_or(true, |it| it.0.starts_with(&prefix)))
+            && read.add(entry?)
+        {}
+        read.convert(converter, header)
     }
 
-    /// The entries under `prefix`, unless their size alone makes the account large.
-    fn entries(&mut self, prefix: Vec<u8>) -> Result<Option<Vec<Stored>>, Fault> {
-        let limit = self.limit;
-        let stored = self.seek(prefix.clone());
-        let (mut entries, mut weight) = (Vec::new(), 0);
-        while let Some(entry) =
-            stored.next_if(|it| it.as_ref().map_or(true, |(key, _)| key.starts_with(&prefix)))
-        {
-            let (key, value) = entry?;
-            weight += weight::TYPICAL_ENTRY + 2 * weight::of_bytes(value.len());
-            if weight > limit {
-                return Ok(None);
+    /// The same for an account on its own. A giant is refused without reading much, since every query on it
+    /// comes here.
+    pub fn convert(&self, converter: &mut Converter, header: &Item<'_>) -> Result<Whole, Fault> {
+        let (prefix, mut read) = (header.entry_prefix(0)?, Read::new(self.limit));
+        let mut totals = Ok(Totals::default());
+        self.tree.scan_under(Range::Entries, &prefix, |key, value| {
+            if read.entries.len() == MANY_ENTRIES {
+                totals = self.tree.totals_under(Range::Entries, &prefix);
+                if totals.as_ref().map_or(true, |it| it.items * weight::TYPICAL_ENTRY > self.limit) {
+                    read.weight = u64::MAX;
+                    return false;
+                }
             }
-            entries.push((key, value));
-        }
-        Ok(Some(entries))
+            read.add((key.to_vec(), Bytes::copy_from_slice(value)))
+        })?;
+        totals?;
+        read.convert(converter, header)
     }
 
     fn seek(&mut self, prefix: Vec<u8>) -> &mut Entries {
@@ -69,5 +75,33 @@ impl<'a> Accounts<'a> {
             entries.peekable()
         });
         &mut self.ahead.insert((prefix, entries)).1
+    }
+}
+
+/// An account's entries so far, and what their size alone makes it weigh.
+struct Read {
+    entries: Vec<Stored>,
+    weight: u64,
+    limit: u64,
+}
+
+impl Read {
+    fn new(limit: u64) -> Self {
+        Self { entries: Vec::new(), weight: 0, limit }
+    }
+
+    /// Says whether the account may still be small.
+    fn add(&mut self, entry: Stored) -> bool {
+        self.weight += weight::TYPICAL_ENTRY + 2 * weight::of_bytes(entry.1.len());
+        self.entries.push(entry);
+        self.weight <= self.limit
+    }
+
+    fn convert(self, converter: &mut Converter, header: &Item<'_>) -> Result<Whole, Fault> {
+        if self.weight > self.limit {
+            return Ok(Whole { weight: self.limit, old_keys: Vec::new(), result: Err(Unfolded::Large) });
+        }
+        let (weight, result) = converter.fold(header, &self.entries, self.limit)?;
+        Ok(Whole { weight, old_keys: self.entries.into_iter().map(|(key, _)| key).collect(), result })
     }
 }

@@ -3,13 +3,17 @@
 //! The new entries are stored under the account's next generation, which nothing reads. The last turn
 //! writes the header that names that generation, and drops the old one.
 
-use super::{Broken, Fold, Output, SAME_KEY};
+use super::{Broken, Fold, Output, SAME_KEY, Stored, call_step};
 use crate::{Converter, Fault, item::Item, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::{Limit, Range, Tree};
+use stepwise_vm::{Instance, Metered, NewEntries};
 
 /// How many new entries are looked at together, to find the pages that they land in.
 const PLACED_ENTRIES: usize = 512;
+
+/// The gas of one batch of steps weighs this part of a turn, which bounds the work that is thrown away.
+const BATCHES: u64 = 64;
 
 /// A job between two turns.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -31,6 +35,8 @@ pub(crate) struct Turn {
     /// About how many bytes it adds to the commit.
     pub bytes: u64,
     pub end: End,
+    /// The new entries that [`Self::place`] has seen.
+    placed: usize,
 }
 
 /// How a turn ended.
@@ -51,7 +57,8 @@ impl Converter {
         limit: Limit,
     ) -> Result<Turn, Fault> {
         let (converter, mut output) = (bookmark.converter, Output::new(header)?);
-        let mut turn = Turn { tree: tree.clone(), weight: 0, visited: 0, bytes: 0, end: End::Converted };
+        let mut turn =
+            Turn { tree: tree.clone(), weight: 0, visited: 0, bytes: 0, end: End::Converted, placed: 0 };
         match self.try_turn(header, bookmark, limit, &mut output, &mut turn) {
             Ok(()) => {}
             Err(Broken::Fault(fault)) => return Err(fault),
@@ -80,41 +87,92 @@ impl Converter {
             Some(begun) => begun,
             None => (self.begin(bookmark.converter, header, output)?, old_prefix.clone()),
         };
-        let (mut next, mut placed) = (None, 0);
-        for entry in turn.tree.items(Range::Entries, &from) {
-            let entry = entry?;
-            if !entry.0.starts_with(&old_prefix) {
-                break;
-            }
-            if turn.visited > 0 && (output.weight >= limit.weight || turn.visited >= limit.items) {
-                next = Some(entry.0);
-                break;
-            }
-            turn.visited += 1;
-            self.step(&mut fold, &entry, output)?;
-            if output.entries.len() >= placed + PLACED_ENTRIES {
-                turn.place(output, placed)?;
-                placed = output.entries.len();
-            }
+        let entries = turn.tree.items(Range::Entries, &from);
+        let mut ahead = RunAhead {
+            instance: self.attempts[fold.converter as usize].instance.runtime().instance()?,
+            accumulator: fold.accumulator.clone(),
+            entries: entries.take_while(|it| it.as_ref().map_or(true, |it| it.0.starts_with(&old_prefix))),
+        };
+        let (mut next, mut batch) = (None, ahead.batch(limit)?);
+        while next.is_none() && !batch.is_empty() {
+            let (later, cut) =
+                rayon::join(|| ahead.batch(limit), || self.take(&mut fold, batch, limit, output, turn));
+            (next, batch) = (cut?, later?);
         }
         if let Some(next) = next {
-            let entries = turn.store(output, placed, bookmark.entries)?;
+            let entries = turn.store(output, bookmark.entries)?;
             turn.end = End::Unfinished(Bookmark { begun: Some((fold, next)), entries, ..bookmark });
         } else {
             let new_header = (header.account_key.to_vec(), Some(self.finish(fold, header, output)?));
-            turn.store(output, placed, bookmark.entries)?;
+            turn.store(output, bookmark.entries)?;
             turn.tree =
                 turn.tree.without(Range::Entries, &old_prefix)?.apply(Range::Headers, vec![new_header])?;
         }
         Ok(())
+    }
+
+    /// Checks and weighs steps in order. Gives the key of the first that is past the limit, if one is.
+    fn take(
+        &mut self,
+        fold: &mut Fold,
+        batch: Vec<Stepped>,
+        limit: Limit,
+        output: &mut Output,
+        turn: &mut Turn,
+    ) -> Result<Option<Vec<u8>>, Broken> {
+        for Stepped { entry, call, accumulator, made } in batch {
+            if turn.visited > 0 && (output.weight >= limit.weight || turn.visited >= limit.items) {
+                return Ok(Some(entry.0));
+            }
+            turn.visited += 1;
+            (fold.accumulator, self.made) = (accumulator, made);
+            self.after_step(fold, &entry, call, output)?;
+            if output.entries.len() >= turn.placed + PLACED_ENTRIES {
+                turn.place(output)?;
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Calls the fold's steps, which must follow each other, while another core checks the earlier ones. No
+/// result depends on how far it gets.
+struct RunAhead<I> {
+    instance: Instance,
+    accumulator: Vec<u8>,
+    entries: I,
+}
+
+/// One step's input and results.
+struct Stepped {
+    entry: Stored,
+    call: Metered<()>,
+    accumulator: Vec<u8>,
+    made: NewEntries,
+}
+
+impl<I: Iterator<Item = stepwise_state::Result<Stored>>> RunAhead<I> {
+    /// Empty only after the last entry.
+    fn batch(&mut self, limit: Limit) -> Result<Vec<Stepped>, Fault> {
+        let (mut batch, mut gas) = (Vec::new(), 0);
+        while weight::of_gas(gas) <= limit.weight / BATCHES
+            && let Some(entry) = self.entries.next().transpose()?
+        {
+            let mut made = NewEntries::default();
+            let call = call_step(&mut self.instance, &mut self.accumulator, &entry, &mut made)?;
+            gas += call.gas;
+            batch.push(Stepped { entry, call, accumulator: self.accumulator.clone(), made });
+        }
+        Ok(batch)
     }
 }
 
 impl Turn {
     /// Charges for each place among the stored entries at which new ones land. Keys that keep their order
     /// land in one, and scattered keys rewrite a page each.
-    fn place(&mut self, output: &mut Output, from: usize) -> Result<(), Fault> {
-        let mut entries = &mut output.entries[from..];
+    fn place(&mut self, output: &mut Output) -> Result<(), Fault> {
+        let mut entries = &mut output.entries[self.placed..];
+        self.placed += entries.len();
         entries.sort_unstable();
         while let Some((key, _)) = entries.first() {
             let stored = self.tree.items(Range::Entries, key).next().transpose()?;
@@ -131,8 +189,8 @@ impl Turn {
 
     /// Stores the new entries beside the `earlier` ones, and counts all. If one replaced another, too few
     /// are stored.
-    fn store(&mut self, output: &mut Output, placed: usize, earlier: u64) -> Result<u64, Broken> {
-        self.place(output, placed)?;
+    fn store(&mut self, output: &mut Output, earlier: u64) -> Result<u64, Broken> {
+        self.place(output)?;
         let mut entries = std::mem::take(&mut output.entries);
         let made = earlier + entries.len() as u64;
         self.bytes += entries.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum::<u64>();

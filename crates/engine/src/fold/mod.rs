@@ -25,7 +25,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use stepwise_state::Range;
-use stepwise_vm::{Holding, Metered, decode_holdings};
+use stepwise_vm::{Holding, Instance, Metered, NewEntries, decode_holdings};
 
 /// The holdings that may differ between the old and the new entries before the fold ends.
 const MAX_UNSETTLED: usize = 1024;
@@ -132,18 +132,23 @@ impl Converter {
         Ok(Fold { converter, accumulator, unsettled: BTreeMap::new() })
     }
 
-    fn step(&mut self, fold: &mut Fold, (key, value): &Stored, output: &mut Output) -> Result<(), Broken> {
+    fn step(&mut self, fold: &mut Fold, entry: &Stored, output: &mut Output) -> Result<(), Broken> {
+        let instance = &mut self.attempts[fold.converter as usize].instance;
+        self.made.clear();
+        let call = call_step(instance, &mut fold.accumulator, entry, &mut self.made)?;
+        self.after_step(fold, entry, call, output)
+    }
+
+    fn after_step(
+        &mut self,
+        fold: &mut Fold,
+        (key, value): &Stored,
+        call: Metered<()>,
+        output: &mut Output,
+    ) -> Result<(), Broken> {
         let entry = Item::parse(Range::Entries, key, value)?;
         self.check_layout(&entry)?;
         output.weight += weight::of_scan(key, value);
-        let instance = &mut self.attempts[fold.converter as usize].instance;
-        self.made.clear();
-        let call = instance.fold_step(
-            &mut fold.accumulator,
-            &key[ENTRY_PREFIX_BYTES..],
-            entry.body,
-            &mut self.made,
-        )?;
         output.paid("step", call)?;
         self.replace(fold, &entry, None, output)
     }
@@ -195,6 +200,16 @@ impl Converter {
         }
         Ok(())
     }
+}
+
+fn call_step(
+    instance: &mut Instance,
+    accumulator: &mut Vec<u8>,
+    (key, value): &Stored,
+    made: &mut NewEntries,
+) -> Result<Metered<()>, Fault> {
+    let body = Item::parse(Range::Entries, key, value)?.body;
+    Ok(instance.fold_step(accumulator, &key[ENTRY_PREFIX_BYTES..], body, made)?)
 }
 
 /// Why a fold fails whose outputs collide.

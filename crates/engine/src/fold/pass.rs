@@ -58,7 +58,7 @@ impl Rewriter for Worker<'_> {
         if header.layout == self.converter.to {
             return Ok((scan.min(self.step_weight), Verdict::Keep));
         }
-        let Whole { weight, old_keys, result } = self.accounts.convert(&mut self.converter, &header)?;
+        let Whole { weight, old_keys, result } = self.accounts.convert_next(&mut self.converter, &header)?;
         let verdict = match result {
             Err(why) => Verdict::Flag(Note::Left(why)),
             Ok(folded) => {

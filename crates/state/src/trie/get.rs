@@ -8,8 +8,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use super::{Trie, link::Link};
-use crate::{Fault, Range, Result, Tree, format::page};
+use super::{
+    Trie,
+    link::{Heat, Link},
+};
+use crate::{Fault, MAX_KEY_BYTES, Range, Result, Tree, format::page};
 
 /// Fewer keys than this are not worth handing to another thread.
 const PARALLEL_KEYS: usize = 64;
@@ -45,9 +48,51 @@ impl Tree {
         drop(searches);
         Ok(values)
     }
+
+    /// Shows `visit` the items whose keys start with `prefix`, until it returns false. For a few items it
+    /// is cheaper than a walk, since it uses the cached branches that lookups do.
+    pub fn scan_under(
+        &self,
+        range: Range,
+        prefix: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<()> {
+        let mut highest = prefix.to_vec();
+        highest.resize(MAX_KEY_BYTES.max(prefix.len()), u8::MAX);
+        let scan = |top| Trie::hot(range).scan_under(top, prefix, &highest, &mut visit).map(drop);
+        self.top(range).as_ref().map_or(Ok(()), scan)
+    }
 }
 
 impl Trie {
+    /// Says whether the scan goes on.
+    fn scan_under(
+        self,
+        link: &Link,
+        prefix: &[u8],
+        highest: &[u8],
+        visit: &mut impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<bool> {
+        if self.is_page(link) {
+            let page = link.page(Heat::Cold)?;
+            let mut reader = page::Reader::new(&page);
+            while let Some((key, value)) = reader.next_item() {
+                if key >= prefix && !(key.starts_with(prefix) && visit(key, value)) {
+                    return Ok(false);
+                }
+            }
+            return Ok(true);
+        }
+        let branch = link.branch(self.heat)?;
+        for child in branch.children().take_while(|child| !child.encoded.is_above(highest)) {
+            let is_due = child.encoded.covers(prefix) || child.encoded.is_above(prefix);
+            if is_due && !self.scan_under(&child.link(), prefix, highest, visit)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Fills in the values, or leaves searches for them in `later`.
     fn get<'a>(self, search: Search<'a>, later: &Mutex<Vec<Search<'a>>>) -> Result<()> {
         let Search { link, mut keys, mut values } = search;

@@ -108,6 +108,14 @@ proptest! {
                 assert_eq!(scanned, expected);
                 let under = items.keys().filter(|key| key.starts_with(&probe)).count();
                 assert_eq!(tree.totals_under(range, &probe).unwrap().items, under as u64);
+                let prefix = &probe[..random.random_range(0..=probe.len().min(130))];
+                let mut scanned = Vec::new();
+                let visit = |key: &[u8], _: &[u8]| {
+                    scanned.push(key.to_vec());
+                    scanned.len() < 50
+                };
+                tree.scan_under(range, prefix, visit).unwrap();
+                assert!(scanned.iter().eq(items.keys().filter(|key| key.starts_with(prefix)).take(50)));
             }
             let cuts = tree.cuts(range, 4 * range.page_bytes()).unwrap();
             assert!(cuts[0].is_empty() && cuts.is_sorted_by(|a, b| a < b));
