@@ -1,0 +1,113 @@
+"""What nodes answer. Fields that a later node adds are ignored."""
+
+import json
+from dataclasses import dataclass
+from typing import Any, Generic, Self, TypeVar
+
+Json = Any
+T = TypeVar("T")
+
+ORIGINAL_CURRENCY = "MRW"
+
+
+@dataclass(frozen=True)
+class Read(Generic[T]):
+    """The state at `height`. A `value` of None means that the item was absent there."""
+
+    height: int
+    value: T | None
+
+
+@dataclass(frozen=True)
+class Status:
+    """The chain's state. `body` is the whole answer."""
+
+    height: int
+    block_time_ms: int
+    layout: int
+    migration_phase: str
+    body: Json
+
+    @classmethod
+    def parse(cls, body: Json) -> Self:
+        """Reads `/v1/status`."""
+        return cls(body["height"], body["block_time_ms"], body["layout"], body["migration"]["phase"], body)
+
+
+@dataclass(frozen=True)
+class Funds:
+    """An account's money in an added currency."""
+
+    available: int
+    held: int
+
+
+@dataclass(frozen=True)
+class Account:
+    """`balance` is the cents of the original currency that the owner can spend."""
+
+    account: str
+    owner: str
+    balance: int
+    currencies: dict[str, Funds]
+
+    @classmethod
+    def parse(cls, row: Json) -> Self:
+        """Reads an account's row."""
+        currencies = {
+            funds["currency"]: Funds(int(funds["available"]), int(funds["held"]))
+            for funds in row.get("currencies", [])
+        }
+        return cls(row["account"], row["owner"], int(row["balance"]), currencies)
+
+
+@dataclass(frozen=True)
+class Hold:
+    """`amount` counts the smallest unit of `currency`."""
+
+    account: str
+    hold: int
+    amount: int
+    currency: str
+    memo: str
+
+    @classmethod
+    def parse(cls, row: Json) -> Self:
+        """Reads a hold's row."""
+        amount = int(row.get("units", row["amount"]))
+        currency = row.get("currency", ORIGINAL_CURRENCY)
+        return cls(row["account"], int(row["hold"]), amount, currency, row["memo"])
+
+
+@dataclass(frozen=True)
+class FeedCall:
+    """A call that a finalized block ran. `signer` is None for the operators' calls."""
+
+    height: int
+    index: int
+    time_ms: int
+    id: str
+    signer: str | None
+    call: Json
+    succeeded: bool
+    error: str | None
+
+    @classmethod
+    def parse(cls, body: Json) -> Self:
+        """Reads an element of the feed."""
+        place = body["height"], body["index"], body["time_ms"]
+        succeeded = {"succeeded": True, "failed": False}[body["status"]]
+        return cls(*place, body["id"], body["signer"], json.loads(body["call"]), succeeded, body["error"])
+
+
+@dataclass(frozen=True)
+class FeedPage:
+    """Store `next` together with the effects of `calls`.
+
+    `caught_up` says that the feed has now given every block that this client has heard of.
+    """
+
+    calls: list[FeedCall]
+    next: str
+    complete_height: int
+    caught_up: bool

@@ -1,0 +1,193 @@
+"""Payments, reads and the feed."""
+
+import json
+import time
+from collections.abc import Callable, Iterator, Sequence
+
+import urllib3
+
+from .answers import Account, FeedCall, FeedPage, Hold, Json, Read, Status, T
+from .calls import digits
+from .nodes import Behind, Nodes, Pruned, Refused, Request, Unavailable
+from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
+from .signing import Key, Transaction
+
+LIFETIME_BLOCKS = 50
+# A transaction can run no earlier than this many blocks before it expires.
+WINDOW_BLOCKS = 100
+RESEND_BLOCKS = 3
+
+
+class Client:
+    """Talks to the nodes of one chain. Threads may share it.
+
+    A read raises Unavailable after `timeout` seconds. A node that is silent for `patience` seconds is
+    left for the next. No read is older than `min_height`. `http` can carry certificates.
+    """
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        chain_id: str,
+        *,
+        timeout: float = 60,
+        patience: float = 5,
+        min_height: int = 0,
+        http: urllib3.PoolManager | None = None,
+    ) -> None:
+        self.chain_id = bytes.fromhex(chain_id).hex()
+        self._timeout = timeout
+        self._nodes = Nodes(
+            urls, self.chain_id, patience, min_height, http or urllib3.PoolManager(maxsize=32)
+        )
+
+    @property
+    def height(self) -> int:
+        """The highest block that this client has heard of. Pass it to a successor as `min_height`."""
+        return self._nodes.height
+
+    def status(self) -> Status:
+        """Gives the chain's state."""
+        return self._status(self._deadline())
+
+    def sign(self, key: Key, call: str) -> Transaction:
+        """Makes a new payment, and sends nothing. Store it, then `settle` it."""
+        return key.sign(call, self.chain_id, self.status().height + LIFETIME_BLOCKS)
+
+    def settle(self, transaction: Transaction, *, never_sent: bool = False, timeout: float = 600) -> Outcome:
+        """Sends a transaction until its outcome is final, or gives Unknown. It is safe to repeat.
+
+        Pass `never_sent` only if no process has tried to send it before. A refusal can then be Rejected
+        at once. Otherwise an earlier copy may run, so a refused transaction is watched until it expires.
+        """
+        if transaction.chain_id != self.chain_id:
+            raise ValueError("the transaction was signed for another chain")
+        deadline = time.monotonic() + timeout
+        send = Request("/v1/transactions", body=transaction.to_json())
+        refused = ""
+        try:
+            while True:
+                try:
+                    self._nodes.ask(send, lambda body: body["id"], deadline)
+                except Refused as refusal:
+                    if never_sent and not refusal.repeated:
+                        return Rejected(refusal.type, refusal.detail)
+                    refused = f"; a copy was refused with {refusal}"
+                never_sent = False
+                if outcome := self._await_outcome(transaction, deadline):
+                    return outcome
+                self._nodes.move_on()  # The node that holds it may be cut off.
+        except (Unavailable, Pruned, Refused) as error:
+            return Unknown(f"no final status ({error}){refused}")
+
+    def query(self, query: Json) -> Read[Json]:
+        """Runs any query of the runtime."""
+        return self._read(query, lambda result: result)
+
+    def account(self, account: str) -> Read[Account]:
+        """Reads an account."""
+        return self._read({"account": {"account": account}}, Account.parse)
+
+    def hold(self, account: str, hold: int) -> Read[Hold]:
+        """Reads one hold."""
+        return self._read({"hold": {"account": account, "hold": digits(hold)}}, Hold.parse)
+
+    def holds(self, account: str, page_size: int = 100) -> Iterator[Hold]:
+        """Lists an account's holds in order of id. Raises KeyError if the account is absent.
+
+        Each page is read at its own height, so a hold that comes or goes meanwhile may be left out.
+        """
+
+        def parse(page: Json) -> tuple[list[Hold], str | None]:
+            return [Hold.parse(row) for row in page["holds"]], page["next"]
+
+        fields = {"account": account, "limit": page_size}
+        while page := self._read({"holds": fields}, parse).value:
+            holds, after = page
+            yield from holds
+            if after is None:
+                return
+            fields["after"] = after
+        raise KeyError(account)
+
+    def feed(self, cursor: int | str, limit: int = 1000, wait: float = 0) -> FeedPage:
+        """Gives the finalized calls from a height, or from the `next` of an earlier page.
+
+        If there is no such block yet, it waits up to `wait` seconds. Raises Pruned sooner than skip one.
+        """
+
+        def parse(body: Json) -> FeedPage:
+            calls = [FeedCall.parse(call) for call in body["calls"]]
+            self._nodes.saw(body["height"])
+            complete = body["complete_height"]
+            return FeedPage(calls, body["next"], complete, caught_up=complete >= self.height)
+
+        request = Request("/v1/feed", {"from": cursor, "limit": limit}, wait=wait)
+        return self._nodes.ask(request, parse, self._deadline() + wait)
+
+    def _deadline(self) -> float:
+        return time.monotonic() + self._timeout
+
+    def _ask_current(self, request: Request, parse: Callable[[Json], T], deadline: float) -> T:
+        """Takes only an answer that is as new as every one that came before the request."""
+        floor = self.height
+
+        def parse_current(body: Json) -> T:
+            if body["height"] < floor:
+                raise Behind(f"it is at height {body['height']}, short of {floor}")
+            answer = parse(body)
+            self._nodes.saw(body["height"])
+            return answer
+
+        return self._nodes.ask(request, parse_current, deadline)
+
+    def _status(self, deadline: float) -> Status:
+        return self._ask_current(Request("/v1/status"), Status.parse, deadline)
+
+    def _read(self, query: Json, parse: Callable[[Json], T]) -> Read[T]:
+        def parse_read(body: Json) -> Read[T]:
+            return Read(body["height"], None if body["result"] is None else parse(body["result"]))
+
+        request = Request("/v1/query", {"min_height": self.height}, json.dumps(query))
+        return self._ask_current(request, parse_read, self._deadline())
+
+    def _await_outcome(self, transaction: Transaction, deadline: float) -> Outcome | None:
+        """Waits a few blocks for a final status. Once it is too late to run, the blocks decide."""
+        status = self._status(deadline)
+        too_late = status.height >= transaction.expires
+        wait = 0 if too_late else RESEND_BLOCKS * status.block_time_ms / 1000
+        request = Request(f"/v1/transactions/{transaction.id}", wait=wait)
+        outcome = self._nodes.ask(request, self._outcome, deadline)
+        if outcome is None and too_late:
+            return self._search(transaction, deadline)
+        return outcome
+
+    def _search(self, transaction: Transaction, deadline: float) -> Outcome:
+        """Looks in every block that could have run it. A block that is gone leaves the others to tell."""
+        wanted = transaction.id
+        gone = None
+
+        def find(block: Json) -> Outcome | None:
+            return next(
+                (self._outcome(result) for result in block["results"] if result["id"] == wanted), None
+            )
+
+        for height in range(max(transaction.expires - WINDOW_BLOCKS, 1), transaction.expires + 1):
+            try:
+                if outcome := self._nodes.ask(Request(f"/v1/blocks/{height}/results"), find, deadline):
+                    return outcome
+            except Pruned:
+                gone = height
+        return Expired() if gone is None else Unknown(f"it may have run in block {gone}, which no node has")
+
+    def _outcome(self, body: Json) -> Outcome | None:
+        if body["status"] == "expired":
+            return Expired()
+        if body["status"] not in ("succeeded", "failed"):
+            return None
+        self._nodes.saw(body["height"])
+        return (
+            Succeeded(body["height"])
+            if body["status"] == "succeeded"
+            else Failed(body["height"], body["error"])
+        )

@@ -1,0 +1,78 @@
+"""Members' keys and signed transactions."""
+
+import hashlib
+import json
+import os
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Self
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+
+@dataclass(frozen=True)
+class Transaction:
+    """One payment. However often it is sent, it runs at most once. Bytes are in hex."""
+
+    chain_id: str
+    signer: str
+    expires: int
+    nonce: str
+    call: str
+    signature: str
+
+    @property
+    def id(self) -> str:
+        """The name under which nodes and the feed report it."""
+        return hashlib.sha256(self._signed_bytes()).hexdigest()
+
+    def to_json(self) -> str:
+        """Gives the body that is sent. Store it before sending."""
+        fields = ("signer", "expires", "nonce", "call", "signature")
+        return json.dumps({name: getattr(self, name) for name in fields})
+
+    @classmethod
+    def from_json(cls, text: str, chain_id: str) -> Self:
+        """Reads what `to_json` or `stepwise tx sign` wrote.
+
+        Raises ValueError unless it was signed for this chain: it would get the wrong id.
+        """
+        transaction = cls(chain_id=bytes.fromhex(chain_id).hex(), **json.loads(text))
+        signer = Ed25519PublicKey.from_public_bytes(bytes.fromhex(transaction.signer))
+        try:
+            signer.verify(bytes.fromhex(transaction.signature), transaction._signed_bytes())
+        except InvalidSignature:
+            raise ValueError("the transaction is damaged, or was signed for another chain") from None
+        return transaction
+
+    def _signed_bytes(self) -> bytes:
+        return (
+            b"stepwise-tx-v1"
+            + bytes.fromhex(self.chain_id + self.signer)
+            + self.expires.to_bytes(8, "big")
+            + bytes.fromhex(self.nonce)
+            + self.call.encode()
+        )
+
+
+class Key:
+    """A member's private key. `public` is its public half in hex."""
+
+    def __init__(self, seed: bytes) -> None:
+        self._private = Ed25519PrivateKey.from_private_bytes(seed)
+        self.public = self._private.public_key().public_bytes_raw().hex()
+
+    @classmethod
+    def load(cls, path: str | Path) -> Self:
+        """Reads a file that `stepwise keys new` wrote."""
+        return cls(bytes.fromhex(Path(path).read_text(encoding="utf-8-sig")))
+
+    def sign(self, call: str, chain_id: str, expires: int, nonce: bytes | None = None) -> Transaction:
+        """Signs a call's JSON text, with no network. The nonce is random unless it is given."""
+        nonce = os.urandom(16) if nonce is None else nonce
+        chain = bytes.fromhex(chain_id)
+        if len(chain) != 32 or len(nonce) != 16:
+            raise ValueError("a chain id has 32 bytes, and a nonce 16")
+        draft = Transaction(chain.hex(), self.public, expires, nonce.hex(), call, signature="")
+        return replace(draft, signature=self._private.sign(draft._signed_bytes()).hex())

@@ -1,0 +1,240 @@
+"""The client against the documented vectors, and against mock nodes that lose and garble answers."""
+
+import json
+import re
+from decimal import Decimal
+
+import pytest
+from harness import ROOT
+from mock_chain import CHAIN_ID, LOST, SILENT, MockNode, problem
+from stepwise_client import (
+    Client,
+    Expired,
+    Hold,
+    Key,
+    Pruned,
+    Refused,
+    Rejected,
+    Succeeded,
+    Transaction,
+    Unavailable,
+    Unknown,
+    calls,
+)
+
+KEY = Key(bytes(range(32)))
+SEND, QUERY = "POST /v1/transactions", "POST /v1/query"
+
+
+@pytest.fixture
+def nodes():
+    ran = {}
+    nodes = [MockNode(ran), MockNode(ran)]
+    yield nodes
+    for node in nodes:
+        node.close()
+
+
+def connect(nodes, **options):
+    return Client([node.url for node in nodes], CHAIN_ID, **options)
+
+
+def payment(expires=250):
+    return KEY.sign(calls.transfer("ann", "bob", 5), CHAIN_ID, expires)
+
+
+def test_signatures_match_the_documented_vectors():
+    text = (ROOT / "docs/api.md").read_text().split("### Test vectors")[1].split("```")[1]
+    given = dict(re.findall(r"^(\w+) +(.*)$", text, re.MULTILINE))
+    vectors = re.findall(r"call +(.*)\nid +(.*)\nsignature +(.*)", text)
+    assert len(vectors) >= 2
+    key = Key(bytes.fromhex(given["seed"]))
+    for call, id, signature in vectors:
+        signed = key.sign(call, given["chain_id"], int(given["expires"]), bytes.fromhex(given["nonce"]))
+        assert (signed.signer, signed.id, signed.signature) == (given["signer"], id, signature)
+
+
+def test_equal_payments_are_distinct_and_survive_storage():
+    first, second = payment(), payment()
+    assert first.id != second.id
+    assert Transaction.from_json(first.to_json(), CHAIN_ID) == first
+    with pytest.raises(ValueError, match="another chain"):
+        Transaction.from_json(first.to_json(), "33" * 32)
+
+
+def test_amounts_are_exact(nodes):
+    assert json.loads(calls.transfer("a", "b", 2**127 + 1, "USD"))["transfer"]["amount"] == str(2**127 + 1)
+    assert connect(nodes).account("ann").value.balance == 2**64 + 1
+    row = {"account": "ann", "hold": "8", "amount": "0", "memo": "", "currency": "USD", "units": "2000"}
+    assert Hold.parse(row) == Hold("ann", 8, 2000, "USD", "")
+    for amount in (1.0, True, "1", Decimal(1), -1):
+        with pytest.raises((TypeError, ValueError)):
+            calls.transfer("a", "b", amount)
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        LOST,
+        SILENT,
+        (502, b"<html>Bad Gateway</html>", {}),
+        (403, b"<html>Forbidden</html>", {}),
+        (202, b'{"id', {"Content-Length": "70"}),
+        problem(429, "pool-full", 1),
+        problem(408, "slow-request"),
+    ],
+    ids=["lost", "silent", "gateway", "proxy", "cut", "full", "slow"],
+)
+def test_the_same_bytes_go_to_the_next_node(nodes, fault):
+    nodes[0].faults[SEND] = fault
+    sent = payment()
+    assert connect(nodes, patience=1).settle(sent, never_sent=True) == Succeeded(200)
+    assert {body for node in nodes for _, body in node.asked(SEND)} == {sent.to_json()}
+    assert list(nodes[0].ran) == [sent.id]
+
+
+def test_a_payment_leaves_a_node_that_is_cut_off(nodes):
+    nodes[0].cut_off = True
+    assert connect(nodes).settle(payment(), timeout=4) == Succeeded(200)
+
+
+def test_no_answer_is_unknown_and_can_be_settled_later(nodes):
+    sent = payment()
+    for node in nodes:
+        node.faults[SEND] = LOST
+    assert isinstance(connect(nodes).settle(sent, never_sent=True, timeout=0.5), Unknown)
+    for node in nodes:
+        node.faults.clear()
+    assert connect(nodes).settle(Transaction.from_json(sent.to_json(), CHAIN_ID)) == Succeeded(200)
+    assert list(nodes[0].ran) == [sent.id]
+
+
+def test_the_refusal_of_the_only_copy_settles_it(nodes):
+    nodes[0].faults[SEND] = problem(403, "not-member")
+    assert connect(nodes).settle(payment(), never_sent=True) == Rejected(
+        "urn:stepwise:not-member", "not-member"
+    )
+
+
+def test_a_refusal_after_a_lost_answer_settles_nothing(nodes):
+    nodes[0].faults[SEND] = LOST
+    nodes[1].height = 300
+    assert connect(nodes).settle(payment(), never_sent=True) == Succeeded(200)
+
+
+def test_a_refusal_after_an_acceptance_settles_nothing(nodes):
+    nodes[0].faults["GET /v1/transactions"] = [(200, {"status": "pending"}, {})]
+    nodes[1].height = 300
+    assert connect(nodes).settle(payment(), never_sent=True) == Succeeded(200)
+
+
+@pytest.mark.parametrize(
+    ("ran_at", "first_blocks", "outcome"),
+    [
+        (50, (1, 1), Succeeded(50)),
+        (150, (1, 1), Succeeded(150)),
+        (60, (100, 1), Succeeded(60)),
+        (120, (100, 100), Succeeded(120)),
+        (None, (50, 50), Expired()),
+        (50, (51, 51), Unknown("it may have run in block 50, which no node has")),
+    ],
+)
+def test_the_blocks_decide_a_forgotten_payment(nodes, ran_at, first_blocks, outcome):
+    sent = payment(expires=150)
+    nodes[0].ran[sent.id] = ran_at
+    for node, first_block in zip(nodes, first_blocks):
+        node.forgetful, node.first_block = True, first_block
+    assert connect(nodes).settle(sent) == outcome
+
+
+def test_a_payment_that_may_still_run_is_not_expired(nodes):
+    for node in nodes:
+        node.cut_off = True
+    assert isinstance(connect(nodes).settle(payment(expires=201), timeout=2), Unknown)
+
+
+@pytest.mark.parametrize("name", ["busy", "converting"])
+def test_retry_after_is_obeyed(nodes, name):
+    nodes[0].faults[QUERY] = [problem(503, name, 2)]
+    assert connect(nodes[:1]).account("ann").value
+    (first, _), (second, _) = nodes[0].asked(QUERY)
+    assert second - first >= 2
+
+
+def test_one_parked_account_holds_up_no_other(nodes):
+    nodes[0].faults[QUERY] = [problem(503, "parked", 3600)]
+    client = connect(nodes[:1], timeout=2)
+    with pytest.raises(Unavailable, match="parked"):
+        client.account("parked")
+    assert client.account("ann").value
+
+
+@pytest.mark.parametrize(
+    "fault", [problem(503, "converting", 1), problem(404, "not-found"), (200, {"height": 200}, {}), LOST]
+)
+def test_only_a_null_result_is_absent(nodes, fault):
+    nodes[0].row = None
+    assert connect(nodes[:1]).account("ann").value is None
+    nodes[0].faults[QUERY] = fault
+    with pytest.raises(Unavailable):
+        connect(nodes[:1], timeout=0.3).account("ann")
+
+
+def test_a_bad_query_is_not_retried(nodes):
+    nodes[0].faults[QUERY] = problem(400, "bad-query")
+    with pytest.raises(Refused, match="bad-query"):
+        connect(nodes).query({"nonsense": {}})
+
+
+@pytest.mark.parametrize(
+    "learn",
+    [Client.status, lambda c: c.account("ann"), lambda c: c.feed(1), lambda c: c.settle(payment())],
+    ids=["status", "read", "feed", "payment"],
+)
+def test_reads_never_go_back(nodes, learn):
+    client = connect(nodes, timeout=1)
+    learn(client)
+    nodes[0].height = nodes[1].height = 199
+    for read in (client.status, lambda: client.account("ann")):
+        with pytest.raises(Unavailable):
+            read()
+
+
+def test_a_client_reads_its_own_writes(nodes):
+    sent = payment()
+    nodes[0].ran[sent.id] = nodes[1].height = 201
+    client = connect(nodes)
+    assert client.settle(sent) == Succeeded(201)
+    assert client.account("ann").height == 201
+
+
+def test_a_node_of_another_chain_is_never_used(nodes):
+    nodes[0].chain_id, nodes[0].height = "33" * 32, 9000
+    client = connect(nodes)
+    assert client.account("ann").height == client.height == 200
+    assert not nodes[0].asked(QUERY)
+
+
+def test_the_feed_skips_nothing(nodes):
+    nodes[0].first_block, nodes[1].first_block = 100, 50
+    assert connect(nodes).feed(50).caught_up
+    with pytest.raises(Pruned):
+        connect(nodes).feed(49)
+
+
+def test_a_lagging_node_does_not_end_the_feed(nodes):
+    assert not connect(nodes, min_height=210).feed("205.0").caught_up
+
+
+def test_holds_are_paged_to_the_end(nodes):
+    def page(ids, after):
+        holds = [{"account": "ann", "hold": str(id), "amount": "1", "memo": ""} for id in ids]
+        return 200, {"height": 200, "result": {"holds": holds, "next": after}}, {}
+
+    nodes[0].faults[QUERY] = [page([0], "0"), LOST]
+    nodes[1].faults[QUERY] = [page([7, 9], None)]
+    assert [hold.hold for hold in connect(nodes).holds("ann")] == [0, 7, 9]
+    assert json.loads(nodes[1].asked(QUERY)[0][1])["holds"]["after"] == "0"
+    nodes[0].row = None
+    with pytest.raises(KeyError):
+        list(connect(nodes).holds("nobody"))

@@ -1,0 +1,46 @@
+"""Plants one bug at a time in a copy of the client, and expects a named test to catch it."""
+
+import shutil
+import subprocess
+import sys
+
+import pytest
+from harness import HANG_SECONDS, ROOT
+
+CLIENT = ROOT / "clients/python"
+
+# The file, the right text, the wrong text, and part of the name of the test that must fail.
+BUGS = {
+    "byte order": ("signing.py", '"big"', '"little"', "vectors"),
+    "fixed nonce": ("signing.py", "os.urandom(16)", "bytes(16)", "distinct"),
+    "takes floats": ("calls.py", "type(number) is not int", "False", "amounts"),
+    "rounds": ("answers.py", 'int(row["balance"])', 'int(float(row["balance"]))', "amounts"),
+    "forgets a lost copy": ("nodes.py", "sent > 1", "False", "after_a_lost_answer"),
+    "forgets an accepted copy": ("client.py", "never_sent = False", "pass", "after_an_acceptance"),
+    "gives up as expired": ("client.py", 'Unknown(f"no final', 'Expired() or (f"no final', "no_answer"),
+    "expires early": ("client.py", ">= transaction.expires", ">= transaction.expires - 1", "may_still_run"),
+    "misses the first block": ("client.py", "WINDOW_BLOCKS = 100", "WINDOW_BLOCKS = 99", "forgotten"),
+    "misses the last block": ("client.py", "transaction.expires + 1", "transaction.expires", "forgotten"),
+    "skips a pruned block": ("client.py", "gone = height", "pass", "forgotten"),
+    "stays with one node": ("client.py", "self._nodes.move_on()", "pass", "cut_off"),
+    "ignores Retry-After": ("nodes.py", "max(rest, REST_SECONDS)", "REST_SECONDS", "retry_after"),
+    "stalls on a parked item": ("nodes.py", "setback.type in ABOUT_THE_REQUEST", "False", "parked"),
+    "absent by default": ("client.py", 'body["result"] is None', 'body.get("result") is None', "absent"),
+    "goes back": ("client.py", 'body["height"] < floor', "False", "never_go_back"),
+    "any chain": ("nodes.py", "chain_id != self._chain_id", "False", "another_chain"),
+    "one node's end": ("client.py", "complete >= self.height", 'complete >= body["height"]', "lagging"),
+    "one page": ("client.py", "if after is None", "if True", "paged"),
+}
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_caught(tmp_path, bug):
+    name, right, wrong, test = BUGS[bug]
+    shutil.copytree(CLIENT / "src", tmp_path / "src", ignore=shutil.ignore_patterns("__pycache__"))
+    file = tmp_path / "src/stepwise_client" / name
+    assert file.read_text().count(right) == 1
+    file.write_text(file.read_text().replace(right, wrong))
+    command = [sys.executable, "-m", "pytest", "-x", "--disable-plugin-autoload", "-k", test]
+    command += ["-o", f"pythonpath=tests {tmp_path / 'src'}", CLIENT / "tests/test_client.py"]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=HANG_SECONDS, check=False)
+    assert "1 failed" in ended.stdout, ended.stdout + ended.stderr
