@@ -26,6 +26,20 @@ touches a hold that nobody releases.
 Conversion on access converted 2.5% of the items, and did not shorten the migration by one block, since the cursor
 still passes them. Its whole value is that nobody waits.
 
+### On real processes
+
+[experiments/pace-alternatives](../experiments/pace-alternatives) puts the same three in the node. `scripts/stress steady` ran each
+once at 4403a39: four validators with a core each, 4 million items, 1,000 transfers a second and the same seed.
+
+| Option | Finished after | Finality p99 during | Reads refused | Accepted payments that expired |
+|---|---|---|---|---|
+| Sweep only | 222 s | 210 s | 30,307 | 107 |
+| On access only | Never: 2.5% done after 21 blocks, and slowing | 6.3 to 6.6 s by block | 0 | 0 |
+| **Both** | 48 s | 6.5 s | 0 | 0 |
+
+The first row is worse than it need be. Its leaders kept time for calls that then could not run, and so swept little, and a waiting
+call rests for up to 8 blocks. With both cured, payments would still wait for the cursor, for up to 48 s here and hours at Marrow.
+
 ## What we chose, and what follows from it
 
 Both, with the host doing the conversion. A version on every item costs 2 bytes. In return:

@@ -23,7 +23,7 @@ one rule covers lost messages, dead leaders and abandoned proposals, with no ack
 
 A count alone cannot work. One node must be able to take the whole load, so it needs room for a few blocks. Sixty nodes with three blocks
 each hold 180, which is past any expiry. So the door also closes by age: when blocks are at least half full, and this node's oldest
-transaction has waited three. Members that hold under a quarter of the average are still let in.
+transaction has waited three, or six while blocks are growing. Members that hold under a quarter of the average are still let in.
 
 ## Parked transactions
 

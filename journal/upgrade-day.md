@@ -33,6 +33,7 @@ take T on the others, it spends 1,500 ms + T, and overruns once T passes 500 ms.
 
 The bound is now what a half-speed machine could take: half the steps that fit beside twice the transactions. The price is that one
 liar can hold the sweep at its floor once transactions take 750 ms. We prefer a slow migration to a missed budget.
+[pace.md](pace.md) has the later rule, under which liars leave a quarter.
 
 ## Full blocks had a fixed margin
 
@@ -80,11 +81,29 @@ No block overran with slow gas or with a validator half as fast, where 18 and 20
 
 We did not multiply the times by a fitted constant. It would be right for one machine and one kind of client.
 
+Large items were still rehearsed 28 to 34% short. We suspected a second copy of the pace, but the policy was the node's own. Four live
+validators commit to their one disk at the same instant, in 560 to 870 ms, while four rehearsals drift apart and often took 150.
+`rehearse --real-time` keeps to the slots, and the error fell to 10%.
+
+## A flood made followers slow
+
+In a tenfold flood, eight blocks overran on one run of 0.1.0. Followers spent 1,000 to 1,450 ms on execution where leaders spent 550.
+We had blamed the API's threads, and lowering their priority gained little. The cause was signature checks. Peers turn to the next leader
+as soon as a view ends, so it checked their whole backlog just while it ran the block before its own.
+
+Forwarded transactions now wait while a node works on a block, and so does the door once there is a backlog. With that, and full
+blocks held to 80% of the budget, the slowest took 1,707 ms and the flood cleared sooner. Lowering those threads' priority instead would
+have stretched their wall time, which counts against a leader's budget.
+
+## Short blocks
+
+Default `chaos` has a budget of 333 ms, and four validators on two cores. Its overruns were blocks of backlog, at four times the usual
+size. The pace took a block's fixed costs to equal 500 transactions, so a block of 330 understated the cost of one by over half. They
+now count as one transaction for each 10 ms of the budget. On idle two-core machines, 0.1.0 failed one run of six, and the new pace
+none of 16. Those counts prove little, and the slowest block still took 330 ms.
+
 ## What remains
 
-- A follower's execution took two to three times the leader's when clients were busy on the same core. Running blocks on threads of
-  higher priority than the API's should cure that, and would make rehearsals closer. [first-version.md](first-version.md) has
-  what that gained once it was built.
 - A rehearsal serves no clients, and has no slower peer. It errs on the short side, and most where traffic takes much of the budget.
 - A conversion that scrambles an owner passes the holdings check, and a repair never sees an item that converted. Only the rehearsal
   catches it.
