@@ -106,6 +106,8 @@ impl Limit {
 /// The result for one subtree.
 struct Part<N> {
     subtree: Option<Link>,
+    /// How many of its pages are to be written.
+    pages: u64,
     next: Option<Vec<u8>>,
     weight: u64,
     visited: u64,
@@ -190,7 +192,7 @@ impl Tree {
             sum.bytes += part.bytes;
             sum.flagged.append(&mut part.flagged);
             sum.next = part.next;
-            if part.replaced > 0 {
+            if part.pages > 0 {
                 grafts.push(Graft { prefix: link.summary.prefix, subtree: part.subtree });
             }
             if sum.next.is_some() {
@@ -240,6 +242,7 @@ impl<R: Rewriter> Worker<'_, R> {
     fn run(&mut self, subtree: &Link, limit: Limit) -> Result<Part<R::Note>, R::Error> {
         let mut part = Part {
             subtree: None,
+            pages: 0,
             next: None,
             weight: 0,
             visited: 0,
@@ -251,14 +254,14 @@ impl<R: Rewriter> Worker<'_, R> {
         Ok(part)
     }
 
-    /// What `subtree` becomes. A record with no new value below it stays, however the parts were cut.
+    /// What `subtree` becomes. A record with no new page below it stays, however the parts were cut.
     fn rewrite(
         &mut self,
         subtree: &Link,
         limit: Limit,
         part: &mut Part<R::Note>,
     ) -> Result<Option<Link>, R::Error> {
-        let (mut pieces, before) = (Vec::new(), part.replaced);
+        let (mut pieces, before) = (Vec::new(), part.pages);
         let mut walk = Walk::new(self.trie.range, Some(subtree.clone()), &[]);
         walk.descend()?;
         while let Some(child) = walk.skip() {
@@ -272,14 +275,16 @@ impl<R: Rewriter> Worker<'_, R> {
                 if let (Range::Entries, Place::Stored(stored)) = (self.trie.range, &child.place) {
                     stored.files.sweep_past(stored.location)?;
                 }
-                if part.replaced == replaced {
+                // One patched page would keep a whole file of the old layout on the disk.
+                if part.replaced == replaced && child.stored().is_none_or(|stored| stored.patch.is_none()) {
                     pieces.push(child);
                 } else {
+                    part.pages += 1;
                     self.trie.paginate(&self.batch, 0..self.batch.len(), &mut pieces);
                 }
             }
         }
-        Ok(if part.replaced == before { Some(subtree.clone()) } else { self.trie.join(&pieces)? })
+        Ok(if part.pages == before { Some(subtree.clone()) } else { self.trie.join(&pieces)? })
     }
 
     /// Visits the items of one page, and leaves all of them in the batch as they should be.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stepwise_state::{Disk, Fault, MemDisk, Range, Store};
+use stepwise_state::{Disk, Fault, Limit, MemDisk, Range, Rewriter, Store, Verdict};
 
 use crate::model::{Version, new_store, random};
 
@@ -97,4 +97,35 @@ fn a_patched_fork_can_follow_a_sibling_that_wrote_the_page() {
     store.commit(&fork.tree, b"").unwrap();
     store.audit().unwrap();
     fork.check();
+}
+
+/// Replaces the values that do not start with a zero.
+struct Convert;
+
+impl Rewriter for Convert {
+    type Note = ();
+    type Error = Fault;
+
+    fn item(&mut self, _: &[u8], value: &[u8], out: &mut Vec<u8>) -> Result<(u64, Verdict<()>), Fault> {
+        out.extend([0; 900]);
+        Ok((1, if value[0] == 0 { Verdict::Keep } else { Verdict::Replace }))
+    }
+}
+
+#[test]
+fn a_page_that_a_patch_has_converted_keeps_no_old_file_after_a_sweep() {
+    let (disk, store) = new_store();
+    let mut builder = store.builder();
+    (1..=255).for_each(|key| builder.push(Range::Headers, &[key], &[key; 900]).unwrap());
+    store.commit(&builder.finish().unwrap(), b"").unwrap();
+    let (old_file, _) = place_of(&disk, 7);
+    let change = (vec![7], Some([&[0][..], &[7; 899]].concat()));
+    store.commit(&store.latest().0.apply(Range::Headers, vec![change]).unwrap(), b"").unwrap();
+
+    let everything = Limit { weight: u64::MAX, items: u64::MAX };
+    let swept = store.latest().0.rewrite(Range::Headers, &[], everything, || Ok(Convert)).unwrap();
+    assert_eq!(swept.replaced, 254);
+    store.commit(&swept.tree, b"").unwrap();
+    assert!(!disk.list().unwrap().contains(&old_file));
+    store.audit().unwrap();
 }
