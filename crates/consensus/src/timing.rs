@@ -37,26 +37,33 @@ pub struct Timeouts {
     pub silence: Duration,
     /// For how long a peer that sent something invalid is refused.
     pub ban: Duration,
-    /// Between roll calls.
+    /// Between the first two roll calls. The pause then doubles.
     pub roll_call: Duration,
+    /// The longest pause. Among many, calls that all repeat would crowd out the votes that end them.
+    pub last_roll_call: Duration,
 }
 
 impl Timeouts {
     pub fn new(committee: &Committee) -> Self {
         let (block_time, build) = (committee.params().block_time(), committee.params().budget());
         // Each validator handles a few messages from every other in each step.
-        let crowd = Duration::from_millis(committee.members().len() as u64);
+        let validators = committee.members().len() as u32;
+        let crowd = Duration::from_millis(validators.into());
+        // A network that needs longer blocks has less room for repeated messages too.
+        let repeat = crowd.max(block_time * validators / 6000);
+        let roll_call = (4 * repeat).max(Duration::from_millis(100));
         let grace = (block_time / 10).max(Duration::from_millis(500)).max(crowd);
         Self {
             block_time,
             build,
             grace,
             certify: 2 * (build + grace) + 2 * crowd,
-            retry: (5 * crowd).max(Duration::from_secs(1)),
+            retry: (5 * repeat).max(Duration::from_secs(1)),
             fetch: Duration::from_secs(5),
-            silence: (30 * crowd).max(Duration::from_secs(6)),
+            silence: (30 * repeat).max(Duration::from_secs(6)),
             ban: (5 * block_time).max(Duration::from_secs(10)),
-            roll_call: (4 * crowd).max(Duration::from_millis(100)),
+            roll_call,
+            last_roll_call: roll_call * (validators / 125).max(1),
         }
     }
 

@@ -175,7 +175,7 @@ impl Peers {
 
     /// Puts a request for a few kilobytes to one peer.
     pub(super) async fn ask(&self, peer: Peer, request: Request) -> Attempt<Response> {
-        let patience = self.0.standing.lock().timing.small_patience();
+        let patience = self.0.standing.lock().timing.small_patience(self.0.sources.len());
         self.ask_within(peer, request, patience).await.unwrap_or_else(|| Err(Miss::silent(patience)))
     }
 

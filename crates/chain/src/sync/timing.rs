@@ -12,6 +12,10 @@ const TIMED_ANSWERS: usize = 15;
 /// The least time that a peer has for a small answer.
 const SMALL_PATIENCE: Duration = Duration::from_secs(5);
 
+/// Many may be asking each other at once. If their answers came too late to count, all would ask again
+/// and never clear the queues.
+const SMALL_PATIENCE_PER_PEER: Duration = Duration::from_millis(60);
+
 /// The time that a peer has for a large answer. It doubles with each timeout, up to the second value.
 const LARGE_PATIENCE: Duration = Duration::from_secs(8);
 const MAX_PATIENCE: Duration = Duration::from_secs(128);
@@ -36,8 +40,8 @@ impl Timing {
     }
 
     /// A small answer may have to queue behind large ones.
-    pub fn small_patience(&self) -> Duration {
-        SMALL_PATIENCE.max(self.hedge_delay())
+    pub fn small_patience(&self, peers: usize) -> Duration {
+        SMALL_PATIENCE.max(SMALL_PATIENCE_PER_PEER * peers as u32).max(self.hedge_delay())
     }
 
     pub fn large_patience(&self, now: Duration) -> Duration {

@@ -55,13 +55,14 @@ pub async fn run(shared: Arc<Shared>, mut record: Record) {
         permit: Permit::default(),
         shared: shared.clone(),
     };
-    let mut tick = host.sleep(Duration::ZERO);
+    let (mut tick, mut pause) = (host.sleep(Duration::ZERO), shared.timeouts.roll_call);
     while !shared.gate.is_settled() {
         tokio::select! {
             biased;
             () = &mut tick => {
                 call.ask();
-                tick = host.sleep(shared.timeouts.roll_call);
+                tick = host.sleep(pause);
+                pause = shared.timeouts.last_roll_call.min(2 * pause);
             }
             () = shared.changed.notified() => {}
             (peer, message) = shared.roll_call.recv() => call.receive(peer, &message),
