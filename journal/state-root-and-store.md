@@ -124,9 +124,8 @@ Each was put into the store, and `cargo test --release -p stepwise-state` caught
 | A proof's branches are not checked | `a_proof_shows_the_truth_or_is_refused` |
 | An unchanged range keeps old files open | `only_a_held_tree_keeps_removed_files_open` |
 
-## Open
+## Since then
 
-- Nothing was measured with a cold page cache, or above 4 GB. At 900 GB an entry costs about two disk reads.
-- Cleaning takes traffic from 56 MB written a block to between 85 and 118 MB. Small patch records in place of
-  whole pages and branches would cut both, without changing a root.
-- The builder hashes and writes on all cores, but one thread feeds it and waits for each 16 MiB batch.
+The figures above are format 1's. [patches.md](patches.md) has format 2, which took the same benchmark from 79, 145 and 91 MB
+a block to 22, 94 and 21, and its peak disk from 1.67 to 1.30 GB. A database could hold patches too: the first round's best
+design did. It would still compact every swept page, which is where it lost.

@@ -83,13 +83,7 @@ Those runs came before the last two changes below. The store's own benchmark, wi
 | Equal bytes count as the same child, though one has a slot | `any_fork_can_be_committed_at_any_time_and_all_stay_readable` |
 | A branch reads all its children from the first child's commit | None at first. Now `a_branch_can_gather_pages_that_only_different_commits_can_read` |
 
-## What is left
+## What was left
 
-With calls alone, SHA-256 is 12% of the profile, reading from the page cache 9% and the record cache 8%. Decoding
-and joining links in `apply` is about 14%.
-
-- A branch record holds no inner hashes, so one changed child costs 13 hashes where 4 would do.
-- Whole pages and branch records are rewritten: 56 MB a block for under 3 MB of changed items, and 30 to 60 MB more
-  for the cleaner. Patch records would cut both without changing a root. They and inner hashes need format 2.
-- Editing encoded branches in place might save 60 ms a block. It would state the rules for joining a second
-  time, so it was not built.
+Whole pages and branch records were still rewritten: 56 MB a block for under 3 MB of changed items, and 30 to 60 MB more for
+the cleaner. [patches.md](patches.md) goes on from there.
