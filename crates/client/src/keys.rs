@@ -9,6 +9,7 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::Path,
+    thread,
 };
 use stepwise_types::SecretKey;
 
@@ -20,6 +21,9 @@ pub const MEMBERS_FOLDER: &str = "keys";
 
 /// More than a key and its line ending in UTF-16, so that a wrong file is refused unread.
 const MAX_KEY_FILE_BYTES: usize = 256;
+
+/// Each sync waits for the device, which serves those that wait together with one flush.
+const PARALLEL_SYNCS: usize = 32;
 
 /// A new key from the system's randomness.
 pub fn generate() -> SecretKey {
@@ -37,7 +41,13 @@ pub fn write_folder(dir: &Path, keys: &[SecretKey]) -> io::Result<()> {
         create(&path(index), 0o600, &seed_line(key))?;
     }
     // Syncing only after all are written lets the file system commit them together.
-    (0..keys.len()).try_for_each(|index| sync(&path(index)))?;
+    let sync_share =
+        |first| (first..keys.len()).step_by(PARALLEL_SYNCS).try_for_each(|index| sync(&path(index)));
+    thread::scope(|scope| {
+        let shares = 0..PARALLEL_SYNCS.min(keys.len());
+        let threads: Vec<_> = shares.map(|first| scope.spawn(move || sync_share(first))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a sync does not panic"))
+    })?;
     let public: String = keys.iter().map(|key| format!("{}\n", key.public())).collect();
     create(&dir.join(PUBLIC_FILE), 0o644, &public)?;
     sync(&dir.join(PUBLIC_FILE))?;

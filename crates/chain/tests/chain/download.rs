@@ -2,7 +2,7 @@
 
 use crate::fixture::{
     CHAIN, LAST, MIGRATING, Machine, RUNTIMES, Target, advance, assert_state, garbling, honest, peer, peers,
-    silent, simulate,
+    silent, simulate, unadopted_with,
 };
 use std::{
     sync::{
@@ -11,11 +11,11 @@ use std::{
     },
     time::{Duration, SystemTime},
 };
-use stepwise_chain::{Data, Error, Part, Peers, Request, Response, Server, Source};
+use stepwise_chain::{Data, Error, Part, Peers, Request, Response, Server, Snapshot, Source};
 use stepwise_consensus::Host;
 use stepwise_engine::{State, item};
 use stepwise_state::{Disk, Range};
-use stepwise_types::{Height, encode};
+use stepwise_types::{Genesis, Height, encode};
 use tempfile::TempDir;
 
 const STATE_BYTES: u64 = 4_800_000;
@@ -167,6 +167,36 @@ fn after_a_lost_lease_and_a_power_cut_a_sync_goes_on_at_a_later_height() {
         assert_state(&sync(&peers(host, [steady]), &data).await.unwrap(), 100);
         assert!(sent.load(Relaxed) < STATE_BYTES * 2 / 3);
     });
+}
+
+/// On real threads, so that chunks come in while a checkpoint is written.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_state_of_several_checkpoints_keeps_them_through_a_power_cut() {
+    const BYTES: u64 = 7000 * 16_000;
+    let dir = TempDir::new().unwrap();
+    let writer = Snapshot::create(dir.path()).unwrap();
+    let founder = unadopted_with(writer.store(), 7000);
+    writer.finish(&founder).unwrap();
+    let genesis = Genesis { ledger_root: founder.header().ledger_root, ..CHAIN.genesis.clone() };
+    let open =
+        |machine: &Machine| Data::open(machine.disks(), &genesis, RUNTIMES.clone(), Default::default());
+    let (host, source, machine) = (Host::current(), open(&Machine::default()).unwrap(), Machine::default());
+    source.found(&Snapshot::open(dir.path(), RUNTIMES.clone()).unwrap()).unwrap();
+    let through = |peer| Peers::new(host.clone(), &genesis, vec![peer]).unwrap();
+
+    // The disk fails in the third checkpoint.
+    machine.state.set_capacity(Some(BYTES * 3 / 4));
+    assert!(sync(&through(honest(&host, &source)), &open(&machine).unwrap()).await.is_err());
+    let survivor = machine.copy();
+    survivor.state.set_capacity(None);
+    survivor.state.crash(1);
+    survivor.history.crash(1);
+
+    let ((steady, sent), data) = (metered(&host, &source, u64::MAX), open(&survivor).unwrap());
+    let state = sync(&through(steady), &data).await.unwrap();
+    assert_eq!(state.header(), source.state().unwrap().header());
+    assert!(sent.load(Relaxed) < BYTES * 3 / 4);
+    data.store().unwrap().audit().unwrap();
 }
 
 #[test]

@@ -51,14 +51,14 @@ pub fn validators() -> [Keys; 4] {
     [4, 5, 6, 7].map(|seed| Keys::from_seed([seed; 32]))
 }
 
-/// Accounts "a0" to "a299". Each has one hold with a 16 KB memo, so the state takes several chunks.
-fn accounts(empty: &Tree) -> Tree {
+/// Accounts "a0" and so on. Each has one hold with a 16 KB memo, so the state takes several chunks.
+fn accounts(empty: &Tree, count: usize) -> Tree {
     let mut instance = RUNTIMES.compile(V1).unwrap().instance().unwrap();
     let mut import = |header: Option<&[u8]>, row: Value| {
         instance.import(header, &row.to_string()).unwrap().result.unwrap()
     };
     let (mut headers, mut entries) = (BTreeMap::new(), BTreeMap::new());
-    for id in (0..300).map(|index| format!("a{index}")) {
+    for id in (0..count).map(|index| format!("a{index}")) {
         let key = item::account_key(&id);
         let header =
             import(None, json!({"account": id, "owner": member().public(), "balance": 100_000})).header;
@@ -74,7 +74,11 @@ fn accounts(empty: &Tree) -> Tree {
 
 /// Height 0 of a chain that no network has adopted.
 pub fn unadopted(store: &Store) -> State {
-    let tree = accounts(&store.empty());
+    unadopted_with(store, 300)
+}
+
+pub fn unadopted_with(store: &Store, count: usize) -> State {
+    let tree = accounts(&store.empty(), count);
     let genesis = Genesis {
         ledger_root: tree.ledger_root(),
         code_hash: Hash::of(V1),

@@ -127,7 +127,9 @@ impl Devnet {
         let mut started = Processes::start(&mut self.nodes, program, lifetime)?;
         self.save()?;
         let deadline = Instant::now() + START_PATIENCE + self.params.block_time() * 5;
+        let meter = stepwise_offline::Meter::new("starting", self.nodes.len() as u64, "nodes ready");
         for (index, client) in self.clients()?.iter().enumerate() {
+            meter.set(index as u64);
             while let Err(error) = self.check_ready(client).await {
                 self.check_alive(&mut started)?;
                 let log = self.nodes[index].log();
