@@ -83,7 +83,7 @@ pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Conve
     Ok((builder.finish()?, report))
 }
 
-fn convert_batch(tree: &Tree, logic: &Logic, mut units: Vec<Unit>) -> Result<(Items, Converted), Error> {
+fn convert_batch(tree: &Tree, logic: &Logic, units: Vec<Unit>) -> Result<(Items, Converted), Error> {
     let (mut names, mut report) = (Names::new(tree), Converted::default());
     let (layout, mut current) = (logic.current.manifest().layout, logic.current.instance()?);
     let instances = |(old, conversion): &(Runtime, Conversion)| {
@@ -91,13 +91,16 @@ fn convert_batch(tree: &Tree, logic: &Logic, mut units: Vec<Unit>) -> Result<(It
     };
     let mut migration = logic.migration.as_ref().map(instances).transpose()?;
     let (mut before, mut after) = (Vec::new(), Vec::new());
-    for unit in &mut units {
+    let mut out = Items::default();
+    let mut keep = |unit: &Unit| unit.stored().for_each(|(range, (key, value))| out.push(range, key, value));
+    for unit in &units {
         let (first, items) =
             (Item::parse(unit.range, &unit.first.0, &unit.first.1)?, items_in(from_ref(unit)));
         report.items += items;
         let Some((old, converter)) = migration.as_mut().filter(|_| first.layout != layout) else {
             holdings(&mut current, unit, &mut before)?;
             report.totals.add(&before, &before);
+            keep(unit);
             continue;
         };
         holdings(old, unit, &mut before)?;
@@ -116,23 +119,22 @@ fn convert_batch(tree: &Tree, logic: &Logic, mut units: Vec<Unit>) -> Result<(It
                     reason,
                 });
                 report.totals.add(&before, &before);
+                keep(unit);
             }
             Ok(new) if new.entries.is_none() => {
                 report.converted += 1;
                 report.totals.add(&before, converter.holdings());
-                *unit = new;
+                keep(&new);
             }
             Ok(new) => {
                 report.converted += items;
                 holdings(&mut current, &new, &mut after)?;
                 report.totals.add(&before, &after);
-                *unit = new;
+                keep(&new);
             }
         }
     }
-    let mut items = Items::default();
-    units.iter().flat_map(Unit::stored).for_each(|(range, (key, value))| items.push(range, key, value));
-    Ok((items, report))
+    Ok((out, report))
 }
 
 /// The totals come from calls of their own, not from the conversion's check. If such a call fails, so does

@@ -41,10 +41,16 @@ pub fn in_order<P: Send, T: Send>(
 }
 
 /// Byte strings in one buffer.
-#[derive(Default)]
 pub struct Packed {
     bytes: Vec<u8>,
     ends: Vec<usize>,
+}
+
+impl Default for Packed {
+    /// With room for most parts, since growing would copy them.
+    fn default() -> Self {
+        Self { bytes: Vec::with_capacity(PART_BYTES + PART_BYTES / 8), ends: Vec::new() }
+    }
 }
 
 impl Packed {
@@ -71,16 +77,16 @@ impl Packed {
 /// Keys and values on their way into a trie.
 #[derive(Default)]
 pub struct Items {
-    keys: Packed,
-    values: Packed,
-    ranges: Vec<Range>,
+    /// Each key with its value.
+    pairs: Packed,
+    /// The range and length of each key.
+    keys: Vec<(Range, u32)>,
 }
 
 impl Items {
     pub fn push(&mut self, range: Range, key: &[u8], value: &[u8]) {
-        self.keys.push(&[key]);
-        self.values.push(&[value]);
-        self.ranges.push(range);
+        self.pairs.push(&[key, value]);
+        self.keys.push((range, key.len() as u32));
     }
 
     /// Hands each to a builder.
@@ -88,8 +94,11 @@ impl Items {
         &self,
         mut push: impl FnMut(Range, &[u8], &[u8]) -> stepwise_state::Result<()>,
     ) -> Result<(), Error> {
-        let mut items = self.ranges.iter().zip(self.keys.iter().zip(self.values.iter()));
-        Ok(items.try_for_each(|(range, (key, value))| push(*range, key, value))?)
+        for (&(range, length), pair) in self.keys.iter().zip(self.pairs.iter()) {
+            let (key, value) = pair.split_at(length as usize);
+            push(range, key, value)?;
+        }
+        Ok(())
     }
 }
 

@@ -1,6 +1,9 @@
 //! Sorts more rows than memory holds: sorted runs in one unnamed scratch file, then one merge.
 
-use crate::{Error, parallel::Packed};
+use crate::{
+    Error,
+    parallel::{PART_BYTES, Packed},
+};
 use rayon::prelude::*;
 use std::{
     cmp::Reverse,
@@ -41,7 +44,9 @@ impl Sorter {
     pub fn add(&mut self, rows: Packed) -> Result<(), Error> {
         self.bytes += rows.bytes() + rows.len() * size_of::<Length>();
         self.parts.push(rows);
-        if self.bytes >= self.memory / 2 { self.spill() } else { Ok(()) }
+        // A part of empty rows still has its buffer.
+        let held = self.bytes.max(self.parts.len() * PART_BYTES);
+        if held >= self.memory / 2 { self.spill() } else { Ok(()) }
     }
 
     fn spill(&mut self) -> Result<(), Error> {
