@@ -20,7 +20,7 @@ pub const MAX_STEPS: usize = 1000;
 const FLOOR_PERCENT: u32 = 5;
 
 /// The floor for steps that payments wait for.
-const AWAITED_PERCENT: u32 = 25;
+const AWAITED_PERCENT: u32 = 35;
 
 /// The percent of the budget that a block aims at. The rest absorbs noise.
 const TARGET_PERCENT: u32 = 72;
