@@ -53,7 +53,7 @@ by changing one thing in a true record.
 | `sweep-differs` | The sweep changes a byte of a few items | 9 | `offline`, `answers` |
 | `never-resume` | A restarted validator never helps a stalled chain | 18 | `progress` |
 
-The weak spots are `never-stale`, `any-chunk` and `forget-votes`. The ten seeds that CI runs could miss such a bug.
+The weak spots are `never-stale`, `any-chunk` and `forget-votes`. The few seeds that CI runs could miss such a bug.
 
 ## Choices
 

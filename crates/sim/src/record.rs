@@ -24,6 +24,8 @@ pub struct Record {
     pub books: Books,
     /// The state before the first block of the last layout.
     pub before_migration: Option<State>,
+    /// In a run that goes on to v3, the state before the first block of v2.
+    pub before_earlier_migration: Option<State>,
     /// The finalized blocks from height 1, as consensus first delivered them.
     pub chain: Vec<Final>,
     /// Why a finalized block could not be added to `chain`.
@@ -122,6 +124,7 @@ impl Record {
             first,
             books,
             before_migration: None,
+            before_earlier_migration: None,
             chain: Vec::new(),
             invalid: Vec::new(),
             held: Vec::new(),

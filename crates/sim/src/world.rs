@@ -110,7 +110,7 @@ impl World {
         match parent.draft().map_err(Into::into).and_then(|mut draft| draft.apply(block)) {
             Ok(applied) => {
                 if parent.system().layout != applied.state.system().layout {
-                    record.before_migration = Some(parent);
+                    record.before_earlier_migration = record.before_migration.replace(parent);
                 }
                 for _ in block.body.governance.iter().filter(|it| matches!(it, Message::Demand(_))) {
                     *record.counts.entry("demands").or_default() += 1;

@@ -160,3 +160,10 @@ fn a_fold_that_goes_wrong_or_keeps_the_wrong_account_waiting() {
         record.chain.last_mut().unwrap().block.header.ledger_root = Hash::default();
     });
 }
+
+#[test]
+fn a_wrong_root_after_the_migration_that_comes_before_a_fold() {
+    catches_in(&FOLDED, "offline", |record| {
+        near_enactment(record, -1).block.header.ledger_root = Hash::default();
+    });
+}

@@ -4,7 +4,8 @@ use stepwise_sim::{run_seeds, simulate};
 
 #[test]
 fn a_few_seeds_keep_every_promise() {
-    let summary = run_seeds(0..10, 2, |seed, failure| eprintln!("seed {seed}: {failure}"));
+    // Ten of them give v2 the ceiling, the faulty code and the pause. The others give those to v3.
+    let summary = run_seeds(0..16, 2, |seed, failure| eprintln!("seed {seed}: {failure}"));
     assert!(summary.failures.is_empty(), "{summary}");
     // A lie that no longer fits the node's messages would otherwise vanish unseen.
     let lies = ["false sync answers", "false pace reports", "wrong roots"];

@@ -1,7 +1,10 @@
-//! From the migration's last block on, the ledger equals the offline reference: the state before H,
+//! From each migration's last block on, the ledger equals the offline reference: the state before H,
 //! converted in one pass into a new trie, with every later call run on it.
 
-use crate::{Final, Record, modules};
+use crate::{
+    Final, Record,
+    modules::{self, Release},
+};
 use anyhow::{Context, Result, anyhow, ensure};
 use std::sync::Arc;
 use stepwise_engine::{Conversion, Replay, State, item::Item};
@@ -9,6 +12,9 @@ use stepwise_state::{MemDisk, Range, Store, Tree};
 use stepwise_types::{Hash, Phase};
 
 pub fn check(record: &Record) -> Result<()> {
+    if let Some(before) = &record.before_earlier_migration {
+        check_migration(record, before, modules::V2, modules::V2.sound)?;
+    }
     let release = record.scenario.release();
     let is_finished = |entry: &Final| {
         entry.layout == release.layout && entry.block.header.migration.phase == Phase::Finished
@@ -18,15 +24,20 @@ pub fn check(record: &Record) -> Result<()> {
         ensure!(record.stall.is_some(), "the run ended without a finished migration");
         return Ok(());
     };
+    check_migration(record, before, release, record.scenario.enacted())
+}
+
+fn check_migration(record: &Record, before: &State, release: Release, enacted: &[u8]) -> Result<()> {
     let compile = |code| modules::runtimes().compile(code);
-    let (new, repair) = (compile(record.scenario.enacted())?, compile(release.repair)?);
+    let (new, repair) = (compile(enacted)?, compile(release.repair)?);
     // Converting with the sound code shows that a faulty runtime and its repair left no trace.
     let store = Store::create(Arc::new(MemDisk::new()))?;
     let converted =
         convert(before, &Conversion::new(compile(release.old)?, compile(release.sound)?), &store)?;
 
     let mut replay = Replay::new(before, converted, None);
-    for block in record.chain[before.height() as usize..].iter().map(|entry| &entry.block) {
+    let entries = record.chain[before.height() as usize..].iter();
+    for Final { block, .. } in entries.take_while(|entry| entry.layout == release.layout) {
         let header = &block.header;
         let runtime = [&new, &repair].into_iter().find(|runtime| runtime.hash() == header.code_hash);
         replay.apply(block, runtime.context("a block names unknown code")?)?;
