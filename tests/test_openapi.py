@@ -3,8 +3,12 @@
 import json
 import os
 import subprocess
+from contextlib import closing
 
+import urllib3
 from harness import HANG_SECONDS, ROOT, fetch
+from mock_chain import MockNode
+from stepwise_client import Client, Key, calls
 
 CHECKS = [
     "not_a_server_error",
@@ -14,6 +18,7 @@ CHECKS = [
     "response_schema_conformance",
     "negative_data_rejection",
     "unsupported_method",
+    "no_generated_transaction_is_taken",
 ]
 
 
@@ -28,7 +33,8 @@ def schemathesis(document, api, folder, *more):
     return subprocess.run(
         [*command, f"--checks={','.join(CHECKS)}", *more],
         cwd=folder,
-        env=os.environ | {"NO_PROXY": "127.0.0.1"},
+        env=os.environ
+        | {"NO_PROXY": "127.0.0.1", "SCHEMATHESIS_HOOKS": f"{ROOT}/tests/schemathesis_checks.py"},
         capture_output=True,
         text=True,
         timeout=HANG_SECONDS,
@@ -53,3 +59,41 @@ def test_a_wrong_document_is_caught(shared_devnet, tmp_path):
     ended = schemathesis("wrong.json", shared_devnet.apis[0], tmp_path, "--include-path=/v1/feed")
     assert ended.returncode == 1
     assert "Response violates schema" in ended.stdout
+
+
+def test_a_signed_transaction_that_breaks_the_document_is_refused_alone_and_in_an_array(shared_devnet):
+    """Generated ones would be refused for their signatures, however lax the parser."""
+    api = shared_devnet.apis[0]
+    client = Client([api], shared_devnet.run("status")["chain_id"], timeout=HANG_SECONDS)
+    signed = client.sign(Key.load(shared_devnet.folder / "net/keys/0.key"), calls.open_account("ann"))
+    good = json.loads(signed.to_json())
+    changes = [{"more": 1}, {"expires": str(good["expires"])}, {"call": json.loads(good["call"])}]
+    changes += [{name: good[name] + "00"} for name in ("signer", "nonce", "signature")]
+    spoiled = [good | change for change in changes] + [None, signed.to_json()]
+    spoiled += [{name: good[name] for name in good if name != missing} for missing in good]
+
+    def send(body):
+        answer = urllib3.request(
+            "POST", f"{api}/v1/transactions", body=json.dumps(body), timeout=HANG_SECONDS
+        )
+        return answer.status, answer.json()
+
+    malformed = "urn:stepwise:malformed"
+    for bad in spoiled:
+        status, problem = send(bad)
+        assert (status, problem.get("type")) == (400, malformed), bad
+    status, answers = send([*spoiled, good])
+    assert status == 202
+    assert [answer.get("type") or answer["id"] for answer in answers] == [malformed] * len(spoiled) + [
+        signed.id
+    ]
+
+
+def test_a_node_that_takes_a_bad_transaction_is_caught(tmp_path):
+    with closing(MockNode({})) as node:
+        node.faults["POST /v1/transactions"] = 202, {"id": "00" * 32}, {}
+        ended = schemathesis(
+            ROOT / "docs/openapi.json", node.url, tmp_path, "--include-path=/v1/transactions"
+        )
+    assert ended.returncode == 1
+    assert "only an array may get 202" in ended.stdout
