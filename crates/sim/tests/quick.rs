@@ -14,15 +14,6 @@ fn a_few_seeds_keep_every_promise() {
     }
 }
 
-/// In these, a commit overtakes a validator that is running a proposal's ancestors, and the quorum needs it.
-#[test]
-fn a_validator_that_catches_up_while_it_verifies_still_gives_a_verdict() {
-    for seed in [15_457, 19_239] {
-        let summary = run_seeds(seed..seed + 1, 1, |seed, failure| eprintln!("seed {seed}: {failure}"));
-        assert!(summary.failures.is_empty(), "{summary}");
-    }
-}
-
 #[test]
 fn a_seed_replays_its_run() {
     let [first, again, other] = [12, 12, 13].map(|seed| {

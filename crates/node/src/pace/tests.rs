@@ -260,6 +260,21 @@ fn a_validator_half_as_fast_stays_in_budget_when_transactions_take_most_of_its_t
     }
 }
 
+/// The quarter of the steps that liars must leave comes on top of a block that is full for this machine.
+#[test]
+fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
+    for (step, waiting) in [step(10, 0), step(30, 1), step(100, 1), Step { is_awaited: true, ..step(30, 1) }]
+        .into_iter()
+        .flat_map(|step| (0..4 * USUAL).step_by(3000).map(move |waiting| (step, waiting)))
+    {
+        let mut machines = warm(Machine::new(2, 400));
+        for _ in 0..10 {
+            let (plan, time) = block(&mut machines, waiting, &|_| step);
+            assert!(plan.steps > 0 && time < BUDGET * 96 / 100, "{plan:?} took {time:?}");
+        }
+    }
+}
+
 #[test]
 fn liars_count_only_as_a_machine_half_as_fast() {
     let honest = Capacity { transactions: 1000, floor: 1, beside_step: vec![1000; 40] };

@@ -7,7 +7,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 use stepwise_chain::{Request, Response, Source, SourceError};
-use stepwise_consensus::{App, Host};
+use stepwise_consensus::{Ancestors, App, Host};
 use stepwise_node::{Node, Role, Upstream};
 use stepwise_types::{Transaction, governance::Message};
 
@@ -72,4 +72,31 @@ fn a_state_is_kept_when_the_pruned_blocks_have_come_another_way() {
         }
         cluster.until("served", || node.serving().is_ok_and(|state| state.height() == tip)).await;
     });
+}
+
+#[test]
+fn commits_that_overtake_a_verification_at_any_point_leave_its_verdict() {
+    for polls in 0..8 {
+        simulate(13, async |cluster| {
+            let machines: Vec<_> = cluster.sites.iter().map(|site| site.machine.clone()).collect();
+            cluster.sim.partition(&machines[..3], &machines[3..]);
+            cluster.pass(BLOCK_TIME).await;
+            let (node, ahead, held) = (cluster.node(3), cluster.node(0), cluster.height(3).unwrap());
+            cluster.reach(held + 5, &[0, 1, 2]).await;
+            let history = ahead.history().unwrap();
+            let block = |distance: u64| Arc::new(history.block(held + distance).unwrap().unwrap());
+
+            let ancestors = Ancestors::from_blocks([4, 3, 2, 1].map(block).into());
+            let verdict = node.verify(block(5), ancestors).shared();
+            for _ in 0..polls {
+                verdict.clone().now_or_never();
+                cluster.pass(BLOCK_TIME / 20).await;
+            }
+            for distance in 1..=3 {
+                node.finalized(block(distance), history.seal(held + distance).unwrap()).await;
+            }
+            let what = format!("a verdict after {polls} polls");
+            cluster.until(&what, || verdict.clone().now_or_never() == Some(true)).await;
+        });
+    }
 }
