@@ -3,8 +3,12 @@
 //! This is all that the sweep, conversion on access and the offline migration have in common.
 
 use crate::{Fault, error::clipped, item::Item, weight};
+use std::collections::BTreeMap;
 use stepwise_types::Layout;
-use stepwise_vm::{Instance, Manifest, Metered, NewEntries, Runtime};
+use stepwise_vm::{Instance, Manifest, Metered, NewEntries, Runtime, decode_holdings};
+
+/// A parked item's reason is in the state, so these words are fixed.
+const CHANGED_HOLDINGS: &str = "the conversion changes the item's holdings";
 
 /// The modules that take items from one layout to the next.
 #[derive(Clone)]
@@ -120,6 +124,25 @@ impl Converter {
         &self.after
     }
 
+    /// The last conversion's `failure` for a report, with the first bucket that differs if that was the cause.
+    pub fn explain(&self, failure: String) -> String {
+        if failure != CHANGED_HOLDINGS {
+            return failure;
+        }
+        let mut buckets = BTreeMap::<_, [u128; 2]>::new();
+        for (side, holdings) in [&self.before, &self.after].into_iter().enumerate() {
+            for holding in decode_holdings(holdings) {
+                buckets.entry((holding.asset, holding.bucket)).or_default()[side] = holding.amount;
+            }
+        }
+        match buckets.into_iter().find(|(_, [was, is])| was != is) {
+            Some(((asset, bucket), [was, is])) => {
+                format!("{failure}: {asset} {bucket} was {was}, and is {is}")
+            }
+            None => failure,
+        }
+    }
+
     pub(crate) fn check_layout(&self, item: &Item<'_>) -> Result<(), Fault> {
         if item.layout != self.from {
             let reason = format!("an item has layout {}, not {} or {}", item.layout, self.from, self.to);
@@ -162,6 +185,6 @@ impl Converter {
         if let Some(reason) = failure("new holdings", call) {
             return Ok(Some(reason));
         }
-        Ok((self.before != self.after).then(|| "the conversion changes the item's holdings".to_owned()))
+        Ok((self.before != self.after).then(|| CHANGED_HOLDINGS.to_owned()))
     }
 }

@@ -36,8 +36,8 @@ pub use meter::Meter;
 pub use migrate::{Migrated, migrate};
 pub use one_shot::{Converted, Heavy};
 pub use rehearse::{
-    BlockCost, CalibrateOptions, Calibration, MAX_RATE, Reads, Rehearsal, RehearseOptions, Speed, Spread,
-    Wait, Writes, calibrate, rehearse,
+    BlockCost, CalibrateOptions, Calibration, Change, MAX_RATE, Reads, Rehearsal, RehearseOptions, Speed,
+    Spread, Wait, Writes, calibrate, rehearse,
 };
 pub use totals::{Total, Totals};
 pub use verify::{Audit, Enactment, EnactmentKind, MigrationAudit, VerifyOptions, verify};

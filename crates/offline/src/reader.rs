@@ -85,7 +85,7 @@ pub fn convert(converter: &mut Converter, unit: &Unit) -> Result<(u64, Result<Un
         let mut out = Vec::with_capacity(value.len() + 64);
         let converted = converter.convert(&first, &mut out)?;
         let new = || Ok(Unit::item(*range, (key.clone(), out.into())));
-        return Ok((converted.weight, converted.failure.map_or_else(new, Err)));
+        return Ok((converted.weight, converted.failure.map_or_else(new, |it| Err(converter.explain(it)))));
     };
     let (weight, result) = converter.fold(&first, entries, u64::MAX)?;
     let result = match result {

@@ -57,6 +57,9 @@ pub struct Rehearse {
     /// The most items that the sweep passes in a block
     #[arg(long, value_name = "N")]
     items_per_block: Option<u64>,
+    /// A kind of change that the upgrade is meant to bring, as the report names it. Repeat it for each
+    #[arg(long, value_name = "KIND")]
+    accept: Vec<String>,
     #[command(flatten)]
     scratch: Scratch,
 }
@@ -97,6 +100,7 @@ pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
         block_time: command.block_time,
         real_time: command.real_time,
         ceiling: Ceiling { steps: command.steps_per_block, items: command.items_per_block },
+        accepted: command.accept,
         scratch: command.scratch.scratch.unwrap_or_else(|| scratch_beside(&command.snapshot)),
     };
     let report = stepwise_offline::rehearse(&command.snapshot, &read_code(&command.code)?, &options)?;

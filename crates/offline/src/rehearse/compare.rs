@@ -2,7 +2,11 @@
 //!
 //! The holdings check sees only money. A conversion that swaps two other fields passes it, and so does
 //! a new rule that misplaces a cent. Both show in what clients are told.
+//!
+//! Each difference has a kind, such as `hold.memo`. An author accepts the kinds that the upgrade means to
+//! bring, since nobody can look for the one mistake among millions of intended differences.
 
+use super::Change;
 use crate::{
     Error, Finding, Findings,
     meter::Meter,
@@ -10,7 +14,7 @@ use crate::{
     scan::{Unit, items_in, ledger_items, scan_units},
 };
 use serde_json::{Map, Value};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use stepwise_engine::{Proposal, QueryError, State};
 use stepwise_types::{Outcome, Transaction};
 
@@ -19,40 +23,72 @@ const SHOWN_CHARACTERS: usize = 120;
 
 /// What the comparison found so far.
 #[derive(Default)]
-pub struct Comparison {
+pub struct Comparison<'a> {
+    accepted: &'a [String],
     pub checked: u64,
     pub refused: u64,
     pub answers: Findings,
+    pub rows: Findings,
     pub outcomes: Findings,
+    pub changes: BTreeMap<String, Change>,
 }
 
-impl Comparison {
+impl<'a> Comparison<'a> {
     fn merge(&mut self, other: Self) {
         self.checked += other.checked;
         self.refused += other.refused;
         self.answers.merge(other.answers);
+        self.rows.merge(other.rows);
         self.outcomes.merge(other.outcomes);
+        other.changes.into_iter().for_each(|(kind, change)| _ = self.count(kind, change.count));
+    }
+
+    /// Counts differences of one kind, and says whether that kind is accepted.
+    fn count(&mut self, kind: String, count: u64) -> bool {
+        let accepted = self.accepted.contains(&kind);
+        self.changes.entry(kind).or_insert(Change { count: 0, accepted }).count += count;
+        accepted
+    }
+
+    /// Counts every difference in one answer or row, and describes the first that is not accepted.
+    fn unaccepted(&mut self, subject: &str, differences: Vec<Difference>) -> Option<String> {
+        let mut first = None;
+        for Difference { suffix, reason } in differences {
+            if !self.count(format!("{subject}{suffix}"), 1) {
+                first.get_or_insert(reason);
+            }
+        }
+        first
     }
 
     /// Compares `old` with `start`, whose next block enacts the new code. Neither is changed.
-    pub fn of(old: &State, start: &State, calls: Vec<Transaction>) -> Result<Self, Error> {
-        let mut comparison = Self::default();
+    pub fn of(
+        old: &State,
+        start: &State,
+        calls: Vec<Transaction>,
+        accepted: &'a [String],
+    ) -> Result<Self, Error> {
+        let mut comparison = Self { accepted, ..Self::default() };
         comparison.every_item(old, &run(start, Vec::new())?.applied.state)?;
         comparison.same_calls(old, start, calls)?;
         Ok(comparison)
     }
 
-    /// Asks for every account and every hold. The two states store the same items.
+    /// Asks for every account and every hold, and exports them. The two states store the same items.
     fn every_item(&mut self, old: &State, new: &State) -> Result<(), Error> {
         let (tree, old_logic, new_logic) = (old.tree(), Logic::of(old)?, Logic::of(new)?);
         let meter = Meter::new("comparing answers", ledger_items(tree), "items");
+        let accepted = self.accepted;
         let work = |units: Vec<Unit>| {
             let (mut old_reader, mut new_reader) = (old_logic.reader(tree)?, new_logic.reader(tree)?);
-            let mut found = Self::default();
+            let mut found = Self { accepted, ..Self::default() };
             for unit in &units {
                 let (mut was, mut is) = (old_reader.open(unit)?, new_reader.open(unit)?);
-                for address in was.rows()?.iter().filter_map(|row| serde_json::from_str::<Address>(row).ok())
-                {
+                let rows = was.rows()?;
+                if !is.is_parked {
+                    found.same_rows(&rows, &is.rows()?);
+                }
+                for (address, _) in addressed(&rows) {
                     let request = address.request();
                     let ask = |opened: &mut Opened, state| {
                         opened.answer(&request)?.map_or_else(|| answer(state, &request), |it| Ok(Some(it)))
@@ -60,7 +96,7 @@ impl Comparison {
                     // Before a repair, the code of the old layout speaks for a parked item.
                     let was = ask(&mut was, old)?;
                     let is = if is.is_parked { None } else { ask(&mut is, new)? };
-                    found.judge(address, was, is, "");
+                    found.judge(address, was, is, false);
                 }
             }
             meter.add(items_in(&units));
@@ -72,16 +108,39 @@ impl Comparison {
         })
     }
 
+    /// Compares what one unit exports. A fold can move a field to an entry that queries read and rows do not.
+    fn same_rows(&mut self, old: &[String], new: &[String]) {
+        if old == new {
+            return;
+        }
+        let new: BTreeMap<_, _> = addressed(new).map(|(address, row)| (address.request(), row)).collect();
+        for (address, was) in addressed(old) {
+            let differences = differences(was, new.get(&address.request()).unwrap_or(&"null"));
+            if let Some(reason) = self.unaccepted(&format!("exported-{}", address.subject()), differences) {
+                self.rows.push(Finding { item: address.named("row"), account: address.account, reason });
+            }
+        }
+    }
+
     /// Runs the same calls on forks of both states. Compares their outcomes, and then the accounts that
     /// they named.
     fn same_calls(&mut self, old: &State, new: &State, calls: Vec<Transaction>) -> Result<(), Error> {
-        // Either side may leave some out, for a parked item or for lack of room.
+        // Either side may leave some out, for a parked item or for lack of room. A call whose new outcome
+        // is accepted is left out too, so that it hides no other change in the accounts that it names.
         let (mut before, mut after): (Proposal, Proposal);
         let mut calls = calls;
         loop {
             before = run(old, calls)?;
             after = run(new, before.block.body.transactions.clone())?;
             calls = std::mem::take(&mut after.block.body.transactions);
+            if calls.len() < before.block.body.transactions.len() {
+                continue;
+            }
+            let mut receipts = before.applied.receipts.iter().zip(&after.applied.receipts);
+            calls.retain(|_| {
+                let changed = receipts.next().and_then(|(was, is)| new_outcome(&was.outcome, &is.outcome));
+                !changed.is_some_and(|(kind, _)| self.accepted.contains(&kind) && self.count(kind, 1))
+            });
             if calls.len() == before.block.body.transactions.len() {
                 break;
             }
@@ -93,16 +152,8 @@ impl Comparison {
             let places = instance.prepare(&call.call)?.result.unwrap_or_default();
             let named = places.into_iter().map(|place| place.account).filter(|account| !account.is_empty());
             let named: Vec<String> = named.collect();
-            let reason = match (&was.outcome, &is.outcome) {
-                (Outcome::Succeeded, Outcome::Failed(reason)) => {
-                    Some(format!("succeeded, and now fails: {reason}"))
-                }
-                (Outcome::Failed(reason), Outcome::Succeeded) => {
-                    Some(format!("now succeeds, and failed: {reason}"))
-                }
-                _ => None,
-            };
-            if let Some(reason) = reason {
+            if let Some((kind, reason)) = new_outcome(&was.outcome, &is.outcome) {
+                self.count(kind, 1);
                 let account = named.first().cloned().unwrap_or_default();
                 self.outcomes.push(Finding { account, item: shortened(&call.call), reason });
             }
@@ -111,26 +162,54 @@ impl Comparison {
         for account in accounts {
             let address = Address { account, hold: None };
             let [was, is] = [&before, &after].map(|side| answer(&side.applied.state, &address.request()));
-            self.judge(address, was?, is?, " after one block of calls");
+            self.judge(address, was?, is?, true);
         }
         Ok(())
     }
 
-    fn judge(&mut self, Address { account, hold }: Address, was: Answer, is: Answer, when: &str) {
+    fn judge(&mut self, address: Address, was: Answer, is: Answer, after_calls: bool) {
         self.refused += u64::from(is.is_none());
         let (Some(was), Some(is)) = (was, is) else { return };
         self.checked += 1;
-        let reason = match (was, is) {
-            (Ok(was), Ok(is)) => difference(&was, &is),
-            (Err(_), Err(_)) => None,
-            (Ok(_), Err(reason)) => Some(format!("was answered, and is now rejected: {reason}")),
-            (Err(reason), Ok(_)) => Some(format!("is now answered, and was rejected: {reason}")),
+        let whole = |suffix: &str, reason| vec![Difference { suffix: suffix.to_owned(), reason }];
+        let differences = match (was, is) {
+            (Ok(was), Ok(is)) => differences(&was, &is),
+            (Err(_), Err(_)) => Vec::new(),
+            (Ok(_), Err(reason)) => {
+                whole("-rejected", format!("was answered, and is now rejected: {reason}"))
+            }
+            (Err(reason), Ok(_)) => {
+                whole("-answered", format!("is now answered, and was rejected: {reason}"))
+            }
         };
-        if let Some(reason) = reason {
-            let item = hold.map_or("query".to_owned(), |hold| format!("query of hold {hold}")) + when;
-            self.answers.push(Finding { account, item, reason });
+        let (subject, when) =
+            if after_calls { ("after-calls", " after one block of calls") } else { (address.subject(), "") };
+        if let Some(reason) = self.unaccepted(subject, differences) {
+            self.answers.push(Finding {
+                item: address.named("query") + when,
+                account: address.account,
+                reason,
+            });
         }
     }
+}
+
+/// The kind and the description of a change from success to failure, or back.
+fn new_outcome(was: &Outcome, is: &Outcome) -> Option<(String, String)> {
+    match (was, is) {
+        (Outcome::Succeeded, Outcome::Failed(reason)) => {
+            Some((format!("fails: {reason}"), format!("succeeded, and now fails: {reason}")))
+        }
+        (Outcome::Failed(reason), Outcome::Succeeded) => {
+            Some((format!("no longer fails: {reason}"), format!("now succeeds, and failed: {reason}")))
+        }
+        _ => None,
+    }
+}
+
+/// The rows of accounts and holds.
+fn addressed(rows: &[String]) -> impl Iterator<Item = (Address, &str)> {
+    rows.iter().filter_map(|row| Some((serde_json::from_str(row).ok()?, row.as_str())))
 }
 
 /// The fields of a row that say how to ask for it.
@@ -141,6 +220,14 @@ struct Address {
 }
 
 impl Address {
+    fn subject(&self) -> &'static str {
+        if self.hold.is_some() { "hold" } else { "account" }
+    }
+
+    fn named(&self, what: &str) -> String {
+        self.hold.as_ref().map_or(what.to_owned(), |hold| format!("{what} of hold {hold}"))
+    }
+
     fn request(&self) -> String {
         let account = Value::from(self.account.as_str());
         match &self.hold {
@@ -167,18 +254,32 @@ fn answer(state: &State, request: &str) -> Result<Answer, Error> {
     }
 }
 
-/// The first old field that the new answer drops or changes. Added fields do not break an old client.
-fn difference(was: &str, is: &str) -> Option<String> {
+/// One way in which two answers or rows differ.
+struct Difference {
+    /// The end of its kind.
+    suffix: String,
+    reason: String,
+}
+
+/// The old fields that the new answer drops or changes. Added fields do not break an old client.
+fn differences(was: &str, is: &str) -> Vec<Difference> {
     if was == is {
-        return None;
+        return Vec::new();
     }
     let object = |text| serde_json::from_str::<Map<String, Value>>(text).ok();
     let (Some(old), Some(new)) = (object(was), object(is)) else {
-        return Some(format!("was {}, and is {}", shortened(was), shortened(is)));
+        let suffix = if is == "null" { "-gone" } else { "-replaced" }.to_owned();
+        return vec![Difference {
+            suffix,
+            reason: format!("was {}, and is {}", shortened(was), shortened(is)),
+        }];
     };
-    let (name, value) = old.iter().find(|(name, value)| !keeps(value, new.get(*name)))?;
-    let now = new.get(name).map_or("missing".to_owned(), |value| shortened(&value.to_string()));
-    Some(format!("`{name}` was {}, and is {now}", shortened(&value.to_string())))
+    let describe = |(name, value): (&String, &Value)| {
+        let now = new.get(name).map_or("missing".to_owned(), |value| shortened(&value.to_string()));
+        let reason = format!("`{name}` was {}, and is {now}", shortened(&value.to_string()));
+        Difference { suffix: format!(".{name}"), reason }
+    };
+    old.iter().filter(|(name, value)| !keeps(value, new.get(*name))).map(describe).collect()
 }
 
 fn keeps(old: &Value, new: Option<&Value>) -> bool {

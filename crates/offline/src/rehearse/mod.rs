@@ -10,7 +10,7 @@ mod tests;
 mod waits;
 
 pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
-pub use report::{BlockCost, Reads, Rehearsal, Spread, Writes};
+pub use report::{BlockCost, Change, Reads, Rehearsal, Spread, Writes};
 pub use waits::Wait;
 
 use crate::{
@@ -69,6 +69,8 @@ pub struct RehearseOptions {
     pub real_time: bool,
     /// Bounds each block's sweep.
     pub ceiling: Ceiling,
+    /// The kinds of [`Change`] that the upgrade is meant to bring.
+    pub accepted: Vec<String>,
     /// Where it makes and removes a folder of about twice the snapshot's size.
     pub scratch: PathBuf,
 }
@@ -88,7 +90,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let Live { last, costs, first_calls, tally } =
         run_live(&snapshot, enacting, options, &scratch, &history)?;
     scratch.remove("live")?;
-    let comparison = Comparison::of(old, &enacting(old)?, first_calls)?;
+    let comparison = Comparison::of(old, &enacting(old)?, first_calls, &options.accepted)?;
     let (conversion, disagreement) = run_offline(old, &logic, &last, &history, &scratch)?;
 
     let (is_finished, budget_ms) = (!last.migration.phase.is_open(), params.budget_ms as f64);
@@ -123,7 +125,9 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
             refused: comparison.refused,
         },
         different_answers: comparison.answers,
+        different_rows: comparison.rows,
         different_outcomes: comparison.outcomes,
+        changes: comparison.changes,
         traps: tally.traps,
         conversion,
         offline_root_matches: is_finished && disagreement.is_none(),
@@ -151,6 +155,7 @@ fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String> {
             .is_open()
             .then(|| format!("the migration does not finish: it ends in {phase}, with {parked} parked")),
         report.different_answers.problem("answers that differ"),
+        report.different_rows.problem("exported rows that differ"),
         report.different_outcomes.problem("calls that end differently"),
         report.traps.problem("calls that trap"),
         disagreement,

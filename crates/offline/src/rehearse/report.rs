@@ -7,7 +7,7 @@ use crate::{
 };
 use indicatif::{DecimalBytes, HumanCount};
 use serde::Serialize;
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 use stepwise_types::{Hash, Height, Progress, governance::Ceiling};
 
 /// The report of [`rehearse`](super::rehearse).
@@ -53,8 +53,12 @@ pub struct Rehearsal {
     pub reads: Reads,
     /// The queries that the two answer differently.
     pub different_answers: Findings,
+    /// The rows that the two export differently.
+    pub different_rows: Findings,
     /// The first block's calls that succeed under only one of the two.
     pub different_outcomes: Findings,
+    /// Every difference by its kind. Accepted ones are in none of the three lists above.
+    pub changes: BTreeMap<String, Change>,
     /// The calls on which the new logic trapped or ran out of gas.
     pub traps: Findings,
     /// The one-shot conversion: totals, and the heaviest and failing items.
@@ -72,6 +76,15 @@ pub struct Rehearsal {
     pub peak_disk_bytes: u64,
     /// Every block, in order.
     pub costs: Vec<BlockCost>,
+}
+
+/// The differences of one kind between the old and the new logic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Change {
+    /// How many there are.
+    pub count: u64,
+    /// Whether the caller said that they are intended.
+    pub accepted: bool,
 }
 
 /// Percentiles, in milliseconds.
@@ -196,8 +209,16 @@ impl fmt::Display for Rehearsal {
         write!(f, "{}", self.conversion.totals)?;
         self.conversion.failing.show(f, "items that do not convert")?;
         self.different_answers.show(f, "answers that differ")?;
+        self.different_rows.show(f, "exported rows that differ")?;
         self.different_outcomes.show(f, "calls that end differently")?;
         self.traps.show(f, "calls that trap")?;
+        if !self.changes.is_empty() {
+            writeln!(f, "changes by kind; if you intend one, give --accept KIND")?;
+        }
+        for (kind, Change { count, accepted }) in &self.changes {
+            let verdict = if *accepted { "accepted" } else { "NOT accepted" };
+            writeln!(f, "  {kind:?}: {}, {verdict}", HumanCount(*count))?;
+        }
         show_verdict(f, &self.problems)
     }
 }

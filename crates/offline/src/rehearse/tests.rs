@@ -19,6 +19,7 @@ fn options(ledger: &Ledger) -> RehearseOptions {
         block_time: Some(Duration::from_secs(60)),
         real_time: false,
         ceiling: Ceiling { steps: None, items: Some(150) },
+        accepted: Vec::new(),
         scratch: ledger.root.path().to_owned(),
     }
 }
@@ -72,9 +73,11 @@ fn without_traffic_the_root_is_that_of_migrate() {
 
 #[test]
 fn a_bug_on_one_item_is_named_by_rehearse_and_by_migrate() {
-    for (name, reason) in
-        [("trap-one", "cannot convert 424242 cents"), ("loop-one", "out of gas"), ("lose-cent", "holdings")]
-    {
+    for (name, reason) in [
+        ("trap-one", "cannot convert 424242 cents"),
+        ("loop-one", "out of gas"),
+        ("lose-cent", "holdings: MRW available was 424242, and is 424241"),
+    ] {
         let report = rehearse_faulty(name);
         let [finding] = &report.conversion.failing.listed[..] else { panic!("{report}") };
         assert!(finding.account == MARKED && finding.reason.contains(reason), "{finding}");
@@ -103,6 +106,31 @@ fn a_bug_that_keeps_the_money_shows_in_the_answers() {
     assert_eq!(report.conversion.failing.count, 0);
     assert!(report.different_answers.count >= 202 && report.different_outcomes.count > 0, "{report}");
     assert!(report.different_answers.listed[0].reason.starts_with("`owner` was"), "{report}");
+}
+
+#[test]
+fn intended_changes_pass_only_if_every_kind_is_accepted() {
+    let ledger = ledger();
+    let accepting = |kinds: &[&str]| {
+        let accepted = kinds.iter().map(|kind| kind.to_string()).collect();
+        rehearse(&ledger.path, &faulty("swap-owner"), &RehearseOptions { accepted, ..options(&ledger) })
+            .unwrap()
+    };
+    let mut kinds = [
+        "account.owner",
+        "after-calls.owner",
+        "exported-account.owner",
+        "fails: the signer does not own the account",
+    ];
+    let report = accepting(&kinds);
+    assert!(report.passed, "{report}");
+    assert_eq!(report.changes["exported-account.owner"], Change { count: 202, accepted: true });
+    assert_eq!(report.changes[kinds[3]].count, 132);
+    for _ in 0..kinds.len() {
+        kinds.rotate_left(1);
+        // With every call left out, no account is asked for after them.
+        assert_eq!(accepting(&kinds[1..]).passed, kinds[0] == "after-calls.owner", "without {}", kinds[0]);
+    }
 }
 
 #[test]
