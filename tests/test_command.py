@@ -70,6 +70,26 @@ def test_a_bad_setting_is_refused_by_name(shared_devnet, tmp_path, line):
     assert ended.returncode == 1 and "config.toml" in ended.stderr and line in ended.stderr
 
 
+def test_a_setting_under_the_peers_and_an_unknown_log_level_are_explained(shared_devnet, tmp_path):
+    follower(shared_devnet, tmp_path)
+    ended = attempt("node", "--home", tmp_path, env=os.environ | {"STEPWISE_LOG": "verbose"})
+    assert ended.returncode == 1 and "STEPWISE_LOG" in ended.stderr
+    config = tmp_path / "config.toml"
+    config.write_text(f"{config.read_text()}log_json = true\n")
+    assert "Put other settings above it" in attempt("node", "--home", tmp_path).stderr
+
+
+def test_a_module_that_cannot_follow_the_chain_is_not_proposed(shared_devnet):
+    code = RUNTIMES / "marrow-v3.wasm"
+    for command in [
+        ["devnet", "upgrade", "--dir=net"],
+        ["upgrade", "propose", "--height=+100", "--key=net/operators", "--node", shared_devnet.apis[0]],
+    ]:
+        ended = attempt(*command, "--code", code, cwd=shared_devnet.folder)
+        assert ended.returncode == 1 and "it converts from layout 2" in ended.stderr
+    assert shared_devnet.run("upgrade", "status")["pending"] is None
+
+
 def test_the_log_is_json_on_request_and_the_rate_is_limited_by_kind(shared_devnet, tmp_path):
     api, log = follower(shared_devnet, tmp_path / "home"), tmp_path / "log"
     with running(
@@ -83,7 +103,9 @@ def test_the_log_is_json_on_request_and_the_rate_is_limited_by_kind(shared_devne
         events = [json.loads(line) for line in log.read_text().split("\n")[:-1]]
     assert all({"timestamp", "level", "target", "message"} <= event.keys() for event in events)
     assert events[0]["message"] == "started" and events[0]["api"] == api
-    assert any(isinstance(event.get("height"), int) and "total_ms" in event for event in events)
+    assert any(
+        isinstance(event.get("height"), int) and isinstance(event.get("total_ms"), int) for event in events
+    )
 
 
 def test_each_exit_code_has_its_meaning(shared_devnet):

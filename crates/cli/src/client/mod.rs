@@ -9,6 +9,8 @@ pub mod text;
 mod transaction;
 mod upgrade;
 
+pub use motion::check_follows;
+
 use crate::output::{Exit, Output};
 use anyhow::Context;
 use serde::de::DeserializeOwned;

@@ -7,14 +7,16 @@ use std::{
     io::{self, IsTerminal},
     path::{Path, PathBuf},
 };
+use stepwise_author::Chain;
 use stepwise_client::{governance, keys};
 use stepwise_types::{
-    Hash, Layout,
+    Hash,
     api::Governance,
     encode,
     governance::{Action, Approval, Motion},
     limits::MAX_MOTION_BYTES,
 };
+use stepwise_vm::Manifest;
 
 /// What to do with a new motion.
 #[derive(clap::Args)]
@@ -90,7 +92,7 @@ impl Approve {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let motion: Motion = read_json(&self.proposal, "a proposal")?;
         if let Some(path) = &self.code {
-            let (hash, layout) = inspect_module(path)?;
+            let (hash, Manifest { layout, .. }) = inspect_module(path)?;
             let Action::Upgrade(terms) = motion.action else { bail!("the proposal names no code") };
             ensure!(
                 terms.code_hash == hash,
@@ -113,12 +115,18 @@ impl Approve {
     }
 }
 
-/// The hash and layout of a module that the chain would accept.
-pub fn inspect_module(path: &Path) -> anyhow::Result<(Hash, Layout)> {
+/// The hash and manifest of a module that nodes can run.
+pub fn inspect_module(path: &Path) -> anyhow::Result<(Hash, Manifest)> {
     let code = read_file(path)?;
     let manifest =
         stepwise_vm::check(&code).with_context(|| format!("{} is not a runtime", path.display()))?;
-    Ok((Hash::of(&code), manifest.layout))
+    Ok((Hash::of(&code), manifest))
+}
+
+/// Fails if the chain could never store the module. Once authorized, it would block others until it lapsed.
+pub fn check_follows(chain: &Governance, manifest: &Manifest) -> anyhow::Result<()> {
+    // An open migration may have finished by the time that the approvals are in.
+    Chain { layout: chain.layout, is_migrating: false }.effect(manifest).map(drop).map_err(anyhow::Error::msg)
 }
 
 /// Shows what is being signed and, at a terminal, asks first.

@@ -181,8 +181,9 @@ fn parse_height(text: &str) -> Result<Target, std::num::ParseIntError> {
 
 impl Propose {
     async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (code_hash, layout) = motion::inspect_module(&self.code)?;
+        let (code_hash, manifest) = motion::inspect_module(&self.code)?;
         let choose = |chain: &Governance| {
+            motion::check_follows(chain, &manifest)?;
             let height = match self.height {
                 Target::At(height) => height,
                 Target::Ahead(blocks) => chain.height.saturating_add(blocks),
@@ -193,7 +194,7 @@ impl Propose {
                 "height {height} leaves too little notice: the earliest is {earliest}"
             );
             let (ceiling, skip_trial) = (self.pace.ceiling(), self.unsafe_skip_trial);
-            Ok(Action::Upgrade(Upgrade { code_hash, height, layout, ceiling, skip_trial }))
+            Ok(Action::Upgrade(Upgrade { code_hash, height, layout: manifest.layout, ceiling, skip_trial }))
         };
         self.draft.run(output, choose).await
     }

@@ -116,7 +116,11 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::Upgrade { folder, code, ceiling, skip_trial } => {
             let code = code.as_deref().map_or(Ok(MARROW_V2.to_vec()), read_code)?;
-            let terms = Devnet::open(&folder.dir)?.upgrade(&code, ceiling.into(), skip_trial).await?;
+            let manifest = stepwise_vm::check(&code).context("this is not a usable runtime")?;
+            let devnet = Devnet::open(&folder.dir)?;
+            let chain = devnet.connect()?.retry(|client| async move { client.governance().await }).await?;
+            crate::client::check_follows(&chain, &manifest)?;
+            let terms = devnet.upgrade(&code, ceiling.into(), skip_trial).await?;
             let text =
                 format!("Authorized and uploaded {}. It starts at height {}.", terms.code_hash, terms.height);
             return output.print(&terms, text);

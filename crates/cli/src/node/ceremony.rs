@@ -99,9 +99,10 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Join(join) => join.run()?,
     };
     let Genesis { ledger_root, code_hash, params, members, .. } = &genesis;
-    let cards = charter.cards.iter();
-    let mut lines: Vec<_> =
-        cards.map(|it| format!("{}  {} at {}", it.operator, it.name, it.address)).collect();
+    let describe = |Card { name, address, operator, validator, .. }: &Card| {
+        format!("{name} at {address}\n  operator   {operator}\n  validator  {}", validator.identity)
+    };
+    let mut lines: Vec<_> = charter.cards.iter().map(describe).collect();
     lines.extend([
         format!("operators    {}", charter.cards.len()),
         format!("members      {}", members.len()),

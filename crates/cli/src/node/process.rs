@@ -25,14 +25,14 @@ use tokio::{
     signal::unix::{SignalKind, signal},
     sync::oneshot,
 };
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 /// The most threads for sockets, votes and erasure coding.
 const ASYNC_THREADS: usize = 8;
 
 pub fn run(home: Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
     let _lock = home.lock()?;
-    start_log(home.config());
+    start_log(home.config())?;
     if let Err(error) = home.check_keys_are_private() {
         tracing::warn!("{error}");
     }
@@ -79,8 +79,17 @@ pub fn run(home: Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<
     })
 }
 
-fn start_log(config: &Config) {
-    let filter = EnvFilter::try_from_env("STEPWISE_LOG").unwrap_or_else(|_| "error,stepwise=info".into());
+/// A word that is no level would be read as a target's name, and silence the rest.
+fn log_filter(setting: &str) -> anyhow::Result<EnvFilter> {
+    let setting = if setting.is_empty() { "stepwise=info" } else { setting };
+    let is_known = setting.split(',').all(|part| part.contains('=') || part.parse::<LevelFilter>().is_ok());
+    EnvFilter::try_new(format!("error,{setting}")).ok().filter(|_| is_known).with_context(|| {
+        format!("STEPWISE_LOG is {setting:?}; give a level such as `warn`, or a part and its level such as `stepwise=debug`")
+    })
+}
+
+fn start_log(config: &Config) -> anyhow::Result<()> {
+    let filter = log_filter(&std::env::var("STEPWISE_LOG").unwrap_or_default())?;
     // A log on a full disk must not stop the node.
     let log =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
@@ -89,6 +98,7 @@ fn start_log(config: &Config) {
     } else {
         log.with_ansi(io::stderr().is_terminal()).init();
     }
+    Ok(())
 }
 
 /// The service counts as started once its API listens, since catching up may take hours. Its status

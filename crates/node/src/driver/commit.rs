@@ -149,12 +149,12 @@ fn log(state: &State, transactions: usize, work: &Work) {
         height = state.height(),
         transactions,
         steps = state.header().sweep_steps,
-        total_ms = work.total().as_millis(),
-        sweep_ms = work.sweep.as_millis(),
-        signatures_ms = work.signatures.as_millis(),
-        execution_ms = work.execution.as_millis(),
-        commit_ms = work.commit.as_millis(),
-        discarded_ms = work.discarded.as_millis(),
+        total_ms = work.total().as_millis() as u64,
+        sweep_ms = work.sweep.as_millis() as u64,
+        signatures_ms = work.signatures.as_millis() as u64,
+        execution_ms = work.execution.as_millis() as u64,
+        commit_ms = work.commit.as_millis() as u64,
+        discarded_ms = work.discarded.as_millis() as u64,
         led = work.led,
         "committed"
     );

@@ -32,6 +32,15 @@ pub struct Config {
 impl Config {
     /// Twice the highest load that a node is built for, sent singly through one proxy.
     pub const REQUESTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(30_000).expect("it is above zero");
+
+    /// Reads `config.toml`. A line added at its end lands in the table of peers, so the error explains that.
+    pub(super) fn parse(text: &str) -> Result<Self, String> {
+        toml::from_str(text).map_err(|error: toml::de::Error| {
+            let above = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            let hint = "Every line under [peers] is IDENTITY = \"host:port\". Put other settings above it";
+            format!("{error}{}", if above.contains("[peers]") { hint } else { "" }).trim_end().to_owned()
+        })
+    }
 }
 
 impl Default for Config {

@@ -108,7 +108,7 @@ impl Home {
         let read = |path: &Path| fs::read_to_string(path).map_err(at(path));
         let home = Self {
             dir: dir.to_owned(),
-            config: adjust(toml::from_str(&read(&config)?).map_err(at(&config))?),
+            config: adjust(Config::parse(&read(&config)?).map_err(at(&config))?),
             genesis: serde_json::from_str(&read(&genesis)?).map_err(at(&genesis))?,
             keys: keys.exists().then(|| read_keys(dir)).transpose()?,
         };
