@@ -98,6 +98,8 @@ first, because operators can lower a ceiling and cannot raise the pace.
 The starting design lets liars halve the steps at most. An honest machine half as fast then spends 1,440 ms plus the others' time
 for transactions, and overruns once that passes 560 ms. The first release protected it fully, so one liar could hold the sweep at its
 floor. No rule can tell the two apart. Liars now leave half the steps on a light chain and a quarter on a busy one.
+In the model that takes a half-speed machine to 92% of its budget just short of a full block. A review by another model found 95% throughout
+an overload, so a full block does not get the quarter. A liar that can make blocks full, by halving their transactions, can still hold the floor.
 
 ## Cold starts
 

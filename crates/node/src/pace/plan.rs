@@ -57,10 +57,11 @@ impl Capacity {
         // machine half as fast as the next could take.
         let most = |rank| ranked(rank, &|it| it.transactions);
         let transactions = waiting.min(most(0).max(most(faults) / 2)).min(self.transactions);
-        // Its transactions take twice as long too, which may leave it no time. Liars still leave a quarter.
+        // Its transactions take twice as long too, which may leave it no time. Liars still leave a quarter,
+        // unless the block is full: that would keep a slow machine near its budget for a whole overload.
         let beside = |rank, transactions| ranked(rank, &|it| it.steps(transactions));
-        let least =
-            (beside(faults, transactions.saturating_mul(2)) / 2).max(beside(faults, transactions) / 4);
+        let quarter = if transactions < waiting { 0 } else { beside(faults, transactions) / 4 };
+        let least = (beside(faults, transactions.saturating_mul(2)) / 2).max(quarter);
         let steps = beside(0, transactions).max(least).min(self.steps(transactions));
         // One unfinalized ancestor is usual when blocks are short. Each further one halves the sweep.
         Plan { steps: (steps >> lag.saturating_sub(1)).max(1), transactions }
