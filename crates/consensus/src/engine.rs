@@ -303,7 +303,7 @@ impl Observer {
 
 impl Shared {
     /// How many more validators are connected than a quorum needs.
-    fn spare(&self) -> Option<usize> {
+    pub fn spare(&self) -> Option<usize> {
         (self.roll_call.connected.lock().len() + 1).checked_sub(self.committee.quorum())
     }
 

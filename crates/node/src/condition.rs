@@ -137,7 +137,7 @@ pub fn may_be_in_reach(expires: Height, height: Height, block_time: Duration) ->
     expires.saturating_sub(height) <= PROMISED_EXPIRY + unnoticed
 }
 
-fn stale_after(block_time: Duration) -> Duration {
+pub fn stale_after(block_time: Duration) -> Duration {
     (block_time * STALE_BLOCKS).max(STALE_AFTER)
 }
 

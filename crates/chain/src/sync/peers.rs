@@ -254,17 +254,23 @@ impl Peers {
         let mut running = FuturesUnordered::new();
         let mut asked = Vec::new();
         let (mut behind, mut pruned, mut reason) = (0, Vec::new(), String::from("there is no peer to ask"));
+        let mut is_slow = false;
         let searched = self.witnesses().max(ARCHIVE_SEARCH_PEERS);
         while behind < self.witnesses() && pruned.len() < searched {
             let needed = (self.witnesses() - behind).min(searched - pruned.len());
             let width = (WIDENING * (behind + pruned.len())).min(needed + needed / 2);
             let hedge = usize::from(running.len() < HEDGED_PEERS);
-            for peer in waiting.by_ref().take(width.saturating_sub(running.len()).max(hedge)) {
+            // Silent peers must not use up the width.
+            let counted = if std::mem::take(&mut is_slow) { 0 } else { running.len() };
+            for peer in waiting.by_ref().take(width.saturating_sub(counted).max(hedge)) {
                 running.push(attempt(peer).map(move |result| (peer, result)));
                 asked.push((peer, self.0.host.elapsed()));
             }
             let delay = self.0.standing.lock().timing.hedge_delay();
-            let Some(finished) = self.0.host.timeout(delay, running.next()).await else { continue };
+            let Some(finished) = self.0.host.timeout(delay, running.next()).await else {
+                is_slow = true;
+                continue;
+            };
             let Some((peer, result)) = finished else { break };
             reason = self.judge(peer, &result);
             let position = asked.iter().position(|&(asked, _)| asked == peer).unwrap_or(0);

@@ -4,16 +4,16 @@ use crate::fixture::{
     CHAIN, LARGE, LAST, Machine, advance, delayed, garbling, honest, peer, peers, silent, simulate,
     validators,
 };
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use std::{
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
-use stepwise_chain::{Error, Options, Peers, Request, Response, Retention, Sealed};
-use stepwise_consensus::{Committee, Keys};
+use stepwise_chain::{Error, Options, Peers, Request, Response, Retention, Sealed, Source, SourceError};
+use stepwise_consensus::{Committee, Host, Keys};
 use stepwise_types::{Genesis, Height, receipts_hash};
 
 /// Fetches the blocks after `height`, checks each against the chain, and gives the last height.
@@ -204,5 +204,45 @@ fn a_thousand_peers_say_that_nothing_follows_in_a_few_round_trips() {
         assert!((334..500).contains(&asked.swap(0, Relaxed)));
         assert_eq!(many.headers(CHAIN.header(9)).await.unwrap().len(), 1);
         assert_eq!(asked.load(Relaxed), 1);
+    });
+}
+
+#[test]
+fn a_silent_quarter_of_a_thousand_peers_costs_a_short_wait() {
+    let data = Machine::at(10).open().unwrap();
+    simulate(0, async |host| {
+        let sources =
+            (0..999).map(|index| if index % 4 == 0 { silent(host, &data) } else { honest(host, &data) });
+        let (many, start) = (peers(host, sources), host.elapsed());
+        assert_eq!(many.headers(CHAIN.header(10)).await, Ok(Vec::new()));
+        assert!(host.elapsed() - start < Duration::from_secs(5), "{:?}", host.elapsed() - start);
+    });
+}
+
+/// A peer behind a line that all peers share. It carries 30 answers a second, wanted or not.
+struct Crowded {
+    host: Host,
+    free_at: Arc<Mutex<Duration>>,
+}
+
+impl Source for Crowded {
+    fn ask(&self, _: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        let (mut free_at, now) = (self.free_at.lock().unwrap(), self.host.elapsed());
+        *free_at = now.max(*free_at) + Duration::from_secs(1) / 30;
+        self.host.sleep(*free_at - now).map(|()| Ok(Response::Tip(None))).boxed()
+    }
+
+    fn name(&self) -> String {
+        "crowded".into()
+    }
+}
+
+#[test]
+fn a_quorum_of_a_thousand_is_heard_over_a_crowded_line() {
+    simulate(0, async |host| {
+        let free_at = Arc::<Mutex<Duration>>::default();
+        let crowded =
+            |_| Arc::new(Crowded { host: host.clone(), free_at: free_at.clone() }) as Arc<dyn Source>;
+        assert_eq!(peers(host, (0..999).map(crowded)).tip(666).await.unwrap().answers, 666);
     });
 }

@@ -30,6 +30,9 @@ use std::{
 use stepwise_types::{PublicKey, encode};
 use witness::{Testimony, ballot_in_certificate, ballot_in_vote};
 
+/// How soon a call that was put off is considered again.
+const LEAST_PAUSE: Duration = Duration::from_millis(100);
+
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Message {
     Call { nonce: [u8; 32] },
@@ -60,9 +63,12 @@ pub async fn run(shared: Arc<Shared>, mut record: Record) {
         tokio::select! {
             biased;
             () = &mut tick => {
-                call.ask();
-                tick = host.sleep(pause);
-                pause = shared.timeouts.last_roll_call.min(2 * pause);
+                tick = host.sleep(LEAST_PAUSE);
+                if call.is_worth_asking() {
+                    call.ask();
+                    tick = host.sleep(pause);
+                    pause = shared.timeouts.last_roll_call.min(2 * pause);
+                }
             }
             () = shared.changed.notified() => {}
             (peer, message) = shared.roll_call.recv() => call.receive(peer, &message),
@@ -90,6 +96,13 @@ impl RollCall {
             certified: certified.unwrap_or(0),
             caught_up: self.shared.caught_up.load(Ordering::SeqCst),
         }
+    }
+
+    /// Each call costs two messages a peer, and all may be calling. Without a quorum it can settle
+    /// nothing, and with the bound known nothing more is needed until the node has caught up.
+    fn is_worth_asking(&self) -> bool {
+        self.shared.spare().is_some()
+            && (!self.rules.has_bound() || self.shared.caught_up.load(Ordering::SeqCst))
     }
 
     fn ask(&self) {

@@ -102,6 +102,11 @@ impl Rules {
         self.replies.len() + 1 >= self.quorum()
     }
 
+    /// Whether the last view in which an earlier run may have voted is known.
+    pub fn has_bound(&self) -> bool {
+        self.through.is_some()
+    }
+
     /// Whether the record covers `view`, so that a chain that stalls there can go on with this validator.
     pub fn covers(&self, view: u64) -> bool {
         self.is_answered() && self.memory.complete_from.is_some_and(|from| from <= view.max(MARGIN + 1))

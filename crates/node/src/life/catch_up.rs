@@ -2,7 +2,7 @@
 
 use crate::{
     Halt, Node, Storage,
-    condition::Anchor,
+    condition::{Anchor, stale_after},
     driver::Head,
     pool::{self, Outcomes},
 };
@@ -43,7 +43,7 @@ impl Node {
 
     /// Drops damaged data, once the peers have shown that they hold as much as it did.
     pub(super) async fn drop_damaged(&self, peers: &Peers, height: Height) -> Result<()> {
-        while self.fresh_tip(peers).await < height {
+        while self.fresh_tip(peers).await.0 < height {
             self.host.sleep(self.retry_pause()).await;
         }
         tracing::warn!("dropping damaged data, to fetch it again from peers");
@@ -98,15 +98,17 @@ impl Node {
     }
 
     /// The highest sealed height that enough peers show now. For a validator that is a quorum with
-    /// itself. A follower has to trust an upstream node that says it is up to date.
-    pub(super) async fn fresh_tip(&self, peers: &Peers) -> Height {
+    /// itself. A follower has to trust an upstream node that says it is up to date. It comes with the time
+    /// at which they were asked.
+    pub(super) async fn fresh_tip(&self, peers: &Peers) -> (Height, Duration) {
         let enough = if self.identity.is_some() { quorum(self.genesis.validators.len()) - 1 } else { 1 };
         loop {
+            let asked = self.host.elapsed();
             if let Ok(tip) = peers.tip(enough).await {
                 let height = tip.sealed.map_or(0, |sealed| sealed.header.height);
                 self.hear(height);
                 if tip.answers >= enough {
-                    return height;
+                    return (height, asked);
                 }
             }
             self.host.sleep(self.retry_pause()).await;
@@ -210,10 +212,10 @@ impl Node {
     /// Catches up to a fresh tip, and then lets clients in. It does the same whenever the node falls
     /// far behind, and fetches blocks whenever none has come for `patience`.
     pub(super) async fn keep_up(&self, data: &Data, peers: &Peers, patience: Duration) -> Result<Infallible> {
-        loop {
+        'asking: loop {
             // Fetching may take long, so the tip that counts is one asked for after it.
             self.fetch(data, peers).await?;
-            let tip = self.fresh_tip(peers).await;
+            let (tip, asked) = self.fresh_tip(peers).await;
             let is_behind = || {
                 let condition = self.condition.lock();
                 condition.height() < tip || condition.is_far_behind(self.block_time())
@@ -221,8 +223,12 @@ impl Node {
             while is_behind() {
                 self.fetch(data, peers).await?;
                 self.host.sleep(self.tick()).await;
+                if self.host.elapsed() - asked > stale_after(self.block_time()) {
+                    continue 'asking;
+                }
             }
-            self.condition.lock().catch_up(self.host.elapsed());
+            // The chain may have moved on since, so the answers age from the question.
+            self.condition.lock().catch_up(asked);
             self.heights.send_modify(|_| ());
             tracing::info!(height = *self.heights.borrow(), "caught up");
 
