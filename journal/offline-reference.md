@@ -82,9 +82,9 @@ in one run at a load of 60 to 140. It needed 17 blocks, the worst of 1,838 ms, a
 
 ## Generating and importing
 
-The builder wants keys in order, and keys are hashes. Import sorts runs of 256 MiB and merges them. Generation
-needs no disk: each pass hashes all ids again and keeps a span of 4 million keys. That is quadratic, but for 120
-million accounts it is 29 passes and 3.5 billion short hashes, beside 900 GB of writing.
+The builder wants keys in order, and keys are hashes. Import sorts runs on disk and merges them. Generation needs no
+disk: each pass keeps one span of keys. At first each pass hashed all ids again, which is quadratic;
+[tool-times.md](tool-times.md) has what replaced that.
 
 Every value is a hash of the seed and the item's number, and the Pareto law uses an integer square root. A shared
 random stream would depend on thread order, and `powf` on the platform.
