@@ -1,0 +1,32 @@
+# The stand-in on 60 small machines
+
+**Finding.** Once a transfer was cheap enough, the limit was the pace's caution, and not the sweep. Four validators could
+not have shown it: among 60 noisy machines, somebody's estimate is always high.
+
+Both runs had 20 million accounts, 3,000 transfers a second, 2-core machines and four regions. Each is one run.
+
+| | e00c5c8, 52 validators | 8d8adf4, 60 validators |
+|---|---|---|
+| Enactment to finish | 624 s | 360 s |
+| Headers, holds a block once steady | 350,000, 750,000 | 550,000, 880,000 |
+| Block work p99, slowest, over the whole run | 1,348, 1,614 ms | 1,572, 1,881 ms |
+| Refused writes | 187,426 | 0 |
+| Worst 10-block finality p99 | 47.7 s | 17.8 s, before the enactment |
+
+## What the first run showed
+
+Its first blocks were held to 8,000 to 15,000 calls of the 20,000 offered, though the slowest machine took only 1,100 ms. The
+backlog grew for 15 blocks and took 20 more to clear. Payments go first, so the sweep stayed at its floor for 22 blocks.
+
+Our first guess, from the slow machines' 50 µs a call, was that execution had to halve. A profile of one of them was flat, with
+the machine idle 77% of the time. When the backlog had cleared, the steps rose from 1 or 2 to 12 with no change to the code.
+[pace.md](pace.md) has the changes that followed.
+
+Three things differ between the runs, so the gain is not all the pace's. The store reuses swept pages' cache. The state moved
+from a loop device to the root disk. And the enactment came 23 blocks after the first traffic and not 14.
+
+## What is left
+
+The goal of 5 minutes needs 800,000 items a block. The median validator used half its budget, and threw away 254 ms of sweep a block,
+because the slowest of 60 sets the pace. Taking more would break the 2 s limit there: it was already at 1,881 ms. So the goals of
+5 minutes and of a p99 under 1.5 s both need cheaper calls on the slowest machines, where execution takes up to 810 ms.
