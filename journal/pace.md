@@ -123,6 +123,9 @@ accounts, which is useful work. But the same run showed a fault. Block H took a 
 weight or time for half its payments, so finality p99 reached 11.7 s. H now reserves two conversions a call, at the speed that its own
 steps show. The old code's costs are then forgotten, and the weight kept for calls follows what they have weighed.
 
+Block H was still short after that. Its leader began to build at the old code's speed, missed the slot and lost the view, and the next
+leader had only part of the payments. It now begins earlier by one conversion a call. In one run each, H came 794 ms late, and then on time.
+
 ## Payments waited for the sweep's writes
 
 Clients heard of a block only after its commit, which grows with the sweep: finality p99 rose by 7% in a migration.

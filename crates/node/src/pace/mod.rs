@@ -119,6 +119,8 @@ pub struct Measured {
 pub struct Pace {
     budget: Duration,
     warming_blocks: u32,
+    /// What the next block's last step showed, if it is an enactment's.
+    conversion_ns: u64,
     transactions: Estimate,
     transaction_weight: Estimate,
     signature_ns: Estimate,
@@ -142,6 +144,7 @@ impl Pace {
 
     /// Learns from a committed block.
     pub fn observe(&mut self, block: Measured) {
+        self.conversion_ns = 0;
         if block.is_enactment {
             (self.execution_ns, self.transaction_weight) = Default::default();
         }
@@ -162,6 +165,11 @@ impl Pace {
                 .into_iter()
                 .for_each(Estimate::forget_earlier);
         }
+    }
+
+    /// Learns from the steps that have run ahead of the next block.
+    pub fn expect(&mut self, done: &[Step]) {
+        self.conversion_ns = done.last().map_or(0, |step| step.conversion_ns);
     }
 
     /// The model for a block that this node leads, whose transactions took `checking` to admit.
@@ -208,7 +216,8 @@ impl Pace {
 
     /// How long a leader needs to run this many transactions.
     pub fn building_time(&self, transactions: u64) -> Duration {
-        let needed = self.execution_ns.usual().saturating_mul(self.fixed_transactions() + transactions);
+        let each = self.execution_ns.usual() + self.conversion_ns;
+        let needed = each.saturating_mul(self.fixed_transactions() + transactions);
         Duration::from_nanos(needed).min(self.budget)
     }
 
