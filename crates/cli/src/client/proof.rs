@@ -66,7 +66,11 @@ impl Trust {
     async fn genesis(&self, connection: &Connection) -> anyhow::Result<Genesis> {
         match &self.genesis {
             Some(path) => read_genesis(path),
-            None => served_genesis(&connection.nodes.sources(), self.chain_id).await,
+            None => {
+                // Waits for a node as a read would, and fails in the same way.
+                connection.for_reading()?.retry(|client| async move { client.node().await }).await?;
+                served_genesis(&connection.nodes.sources(), self.chain_id).await
+            }
         }
     }
 }

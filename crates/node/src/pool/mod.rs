@@ -22,11 +22,17 @@ use stepwise_types::{Hash, PublicKey, Receipt};
 pub struct Pool {
     pub queue: Queue,
     outcomes: Outcomes,
+    /// The code of the last block.
+    code_hash: Hash,
 }
 
 impl Pool {
     pub fn new(salt: [u8; 16]) -> Self {
-        Self { queue: Queue::default(), outcomes: Outcomes::new(salt, OUTCOME_BYTES) }
+        Self {
+            queue: Queue::default(),
+            outcomes: Outcomes::new(salt, OUTCOME_BYTES),
+            code_hash: Hash::default(),
+        }
     }
 
     pub fn status(&self, id: &Hash) -> TransactionStatus {
@@ -48,6 +54,9 @@ impl Pool {
         let by_weight = state.system().block_weight / TYPICAL_TRANSACTION;
         let expired =
             self.queue.finalized(state.height(), receipts, by_weight.min(block_capacity.into()) as usize);
+        if std::mem::replace(&mut self.code_hash, state.header().code_hash) != self.code_hash {
+            self.queue.wake();
+        }
         self.follow_jobs(state);
         self.outcomes.add(state.height(), self.outcomes.digest(receipts, &expired));
         // What a removed member has sent would stay at the front, and keep all behind it out of blocks.

@@ -172,6 +172,14 @@ impl Queue {
         }
     }
 
+    /// Ends every rest, since new code may have repaired what they were waiting for.
+    pub fn wake(&mut self) {
+        for entry in self.entries.values_mut().filter(|it| it.passed_over > 0 && it.awaits.is_none()) {
+            entry.resumes = entry.resumes.min(self.height);
+            entry.admitted.since = entry.admitted.since.min(self.height);
+        }
+    }
+
     /// Takes out what a finalized block ran, and gives the ids that it left expired.
     pub fn finalized(&mut self, height: Height, receipts: &[Receipt], block_capacity: usize) -> Vec<Hash> {
         let ran = receipts.iter().filter_map(|receipt| self.remove(&receipt.id));

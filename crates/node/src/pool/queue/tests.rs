@@ -183,6 +183,17 @@ fn a_resend_that_runs_through_another_node_does_not_put_the_backlog_to_rest() {
 }
 
 #[test]
+fn new_code_ends_a_rest() {
+    let mut queue = queue();
+    queue.insert(admitted(0, 1, 50));
+    (0..4).for_each(|_| queue.set_aside(&[id(1)]));
+    finalize(&mut queue, []);
+    assert_eq!(offered(&queue), []);
+    queue.wake();
+    assert_eq!(offered(&queue), [id(1)]);
+}
+
+#[test]
 fn any_number_may_be_passed_over_while_items_are_parked() {
     for (has_parked_items, passed_over) in [(false, 0), (true, 20)] {
         let mut queue = Queue { has_parked_items, ..queue() };
