@@ -16,7 +16,10 @@ pub use gate::Gate;
 pub use record::{Record, discard_blocks, is_vote_record, journal_partition};
 pub use witness::Witness;
 
-use crate::{envelope::Vote, voter::Shared};
+use crate::{
+    envelope::{Certificate, Vote},
+    voter::Shared,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
@@ -185,7 +188,8 @@ impl RollCall {
         if let Some((header, seal)) =
             testimony.tip.filter(|(header, _)| header.height > witness.lock().height())
         {
-            committee.open(&header, &seal)?;
+            // We now wait for this block, and its sender may be the only one that knows it to be final.
+            self.shared.introduce(&Certificate::Finalization(committee.open(&header, &seal)?));
             witness.lock().sealed(&header, &seal);
         }
         Some(())

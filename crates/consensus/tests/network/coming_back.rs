@@ -286,3 +286,32 @@ fn a_vote_that_nobody_saw_can_be_contradicted_from_a_restored_disk_without_a_for
         cluster.excused = Some(0);
     });
 }
+
+/// The validator may not sign before it holds that block, and the chain cannot move until it signs.
+#[test]
+fn a_block_that_only_a_lost_peer_knew_as_final_is_still_fetched() {
+    for seed in 0..4 {
+        run_started(seed, 4, async |cluster| {
+            cluster.crash([0]).await;
+            cluster.nodes[3].behaviour.lock().checking = SECOND;
+            cluster.turn_of(1).await;
+            next_vote(cluster, 3, |choice| matches!(choice, Choice::Notarize(_))).await;
+            cluster.sleep(SECOND / 2).await;
+            for peer in [1, 2] {
+                cluster.sim.cut(&cluster.nodes[3].machine, &cluster.nodes[peer].machine);
+            }
+            cluster.advance(1).await;
+            let height = cluster.nodes[3].height();
+            assert_eq!([1, 2].map(|peer| cluster.nodes[peer].height()), [height - 1; 2]);
+
+            cluster.start([0]);
+            let has_heard = || cluster.nodes[0].status().is_some_and(|status| status.tip == Some(height));
+            while !has_heard() {
+                cluster.sleep(Duration::from_millis(2)).await;
+            }
+            cluster.sleep(Duration::from_millis(20)).await;
+            cluster.crash([3]).await;
+            cluster.advance(3).await;
+        });
+    }
+}
