@@ -67,11 +67,20 @@ a stream of 2 GB a block would otherwise compete with the headers for memory. Th
 Writing pages while the sweep goes on was not built. It would hide about 350 ms in each block of holds, which is some 8% of Marrow's
 migration. But the steps that a leader leaves out would lie dead among cold pages, where the cleaner is at its dearest.
 
+## Marrow's density, live
+
+750,000 accounts had taken 37 blocks. Now 700,000 took 22 and 26, and 1.4 million took 39 and 61. [docs/performance.md](../docs/performance.md#marrows-size)
+has the runs. The gain is not the store's alone: execution and the pace changed too.
+
+The run of 61 blocks came half an hour after that of 39, on the same machines and a later commit. One validator then took 17 to 29 ms for a
+step of headers, and another 12 to 16. The faster one threw away up to 800 ms of steps in a block. We put
+the difference down to that machine's host, but did not run the two commits alternately.
+
 ## Wrong guesses
 
 - **That fewer bytes would halve the time.** Writes fell by half and the commit with them, but editing hardly moved.
 - **That a sweep frees every old file.** A page whose only old item had been converted by a patch was passed over, and kept its whole file. A live run
-  on 10 GB peaked at 13.1 GB, and stood at 12.1 GB at its end. The sweep now writes every patched page that it passes.
+  on 10 GB peaked at 13.1 GB, and stood at 12.1 GB at its end. The sweep now writes every patched page that it passes, and the same run peaked at 11.0 and ended at 10.5.
 - **That a page's hash covers its base.** It says nothing of the bytes that the patch drops, and an older tree reads those from the same cached
   record. So a patch starts with the base's checksum.
 - **That waiting for each written run is cheap.** On two threads the device idled, and a commit took 1 ms a MB. Twelve runs are now under way.
