@@ -87,7 +87,8 @@ In each, the validator is one more faulty validator. A fork needs f + 1 of them,
 
 ## Liveness
 
-Assumptions: q honest validators with true records are running, connected and caught up, and delays are bounded.
+Assumptions: q honest validators with true records are running, connected and caught up, and delays are bounded. A seal that
+an answer shows goes to simplex at once, so catching up to it does not depend on its sender.
 
 Each gets q - 1 answers from the others. If views advance, it passes its T, which is fixed. If they do not, its own
 timer declares the stall, whatever peers say. It then gives up each doubtful view at once, and the others follow by

@@ -5,6 +5,8 @@ wrong answers, lost data, stalls, panics and unbounded memory. It did not read `
 places where those crates meet a peer's bytes. Findings 1 to 5 each have a test that failed before the fix. Test paths are
 under `crates/`.
 
+A [second review](#the-second-review), by another model, read what changed after version 0.1.0.
+
 ## Fixed
 
 ### 1. A follower served old state on the word of a node that was behind
@@ -119,3 +121,43 @@ These come from reading. None has a test. The docs state each where an operator 
 | Does a crash leave a node stuck? | History is written before state, and a marker covers each install |
 | Can locks deadlock? | Every path that was read takes them in the order of `Shared`'s fields |
 | Does `verify` work from an archive? | Yes, after the migration has been pruned (`offline/src/verify/tests.rs`), and in one run over HTTP against a real archive follower |
+
+## The second review
+
+It read the changes since 0.1.0 to `state`, `chain`, `node` and `consensus`, and the engine's signatures, execution and calls.
+It did not read the fold's jobs and steps, the founding ceremony or the HTTP server.
+
+### Fixed: a returning validator could stall the chain for good
+
+A validator does not sign until it holds the highest sealed block that its roll call showed. If one peer alone had that block's
+finalization and then failed, the others could not finalize it without the validator, which waited for it. Four validators
+stayed in one view for the test's 600 simulated seconds, with only one of them down.
+
+In 0.1.0 each repeat of the roll call also fed the answers' certificates to simplex, which hid this. A later change stopped
+the repeats until the node had caught up. Restoring them passes the test too, but would not help if a liar showed a seal
+and left its certificate out. So the seal itself now goes to simplex as soon as it is checked.
+
+Test: `consensus/tests/network/coming_back.rs`, `a_block_that_only_a_lost_peer_knew_as_final_is_still_fetched`.
+
+### Replaced tests
+
+| Test | Judgement |
+|---|---|
+| The forced race in `node/tests/node/races.rs` | Stricter than the two seeds. With the fix taken out it fails, after 5 polls |
+| A half-speed validator at every load, in `node/src/pace/tests.rs` | Its limit of 96% of the budget allowed the 95% overload that was fixed afterwards. It is now 81% for a full block and 93% otherwise, and fails without that fix. That is still weaker than 0.1.0's 80% at 30,000 calls, by [choice](pace.md) |
+| The author's guide, in `tests/test_authoring.py` | It excuses only the budget. A report lists problems for each check separately, so those cannot hide another |
+
+### Examined and found sound
+
+Only the first row was tested. The others come from reading.
+
+| Question | Why it holds |
+|---|---|
+| Do batches accept exactly the ZIP-215 set? | The library takes unreduced points, refuses unreduced scalars, and multiplies by the cofactor. It agreed with single checks on keys and nonces with all 64 pairs of torsion parts, and calls of up to 17,000 bytes. That was 79 batch sizes from 1 to 4,096, each also with one bad signature, with AVX-512 and on an emulated processor without it. NEON was not run |
+| Does the pipeline equal serial execution? | It reads only the parent's headers, never replaces a loaded account, and charges nothing |
+| Can a patch meet the wrong page? | A patch is always made against the base, is checked by its parent's checksum, and travels with the location. A top is never patched |
+| Can a patched page's file be removed? | Live bytes are counted by location, and an old fork's pages are patched and written again |
+| Can a client see a block that a crash loses? | The history is synced first and opening replays it. Snapshots over HTTP wait for the state's commit |
+| Can a checkpoint race an import? | Checkpoints are written one at a time and in order, and each tree descends from the last |
+| Can reported clocks move a stamp or hold a leader? | The median needs 2f + 1 clocks, and never goes below the time that the last final stamp proves |
+| Can skipping leaders stop the chain? | It only ends timers early, and at most 8 times between final blocks |

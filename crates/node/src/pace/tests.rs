@@ -260,7 +260,8 @@ fn a_validator_half_as_fast_stays_in_budget_when_transactions_take_most_of_its_t
     }
 }
 
-/// The quarter of the steps that liars must leave comes on top of a block that is full for this machine.
+/// The quarter of the steps that liars must leave comes on top of a block that is nearly full for this machine,
+/// but not of a full one.
 #[test]
 fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
     for (step, waiting) in [step(10, 0), step(30, 1), step(100, 1), Step { is_awaited: true, ..step(30, 1) }]
@@ -270,7 +271,8 @@ fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
         let mut machines = warm(Machine::new(2, 400));
         for _ in 0..10 {
             let (plan, time) = block(&mut machines, waiting, &|_| step);
-            assert!(plan.steps > 0 && time < BUDGET * 96 / 100, "{plan:?} took {time:?}");
+            let percent = if plan.transactions < waiting { 81 } else { 93 };
+            assert!(plan.steps > 0 && time < BUDGET * percent / 100, "{plan:?} took {time:?}");
         }
     }
 }
