@@ -44,8 +44,11 @@ It has three costs.
   unreduced coordinates and unreduced scalars, and change each field of a transaction in batches of seven sizes.
 - **It verifies only framed messages:** a length, a namespace and the rest. Our signed bytes are fixed, and start with `s`, which
   read as a length is 115. So we hand it the next 115 bytes as the namespace. A call under 14 bytes is too short for that, and
-  is checked alone.
-- **We measured it only with AVX-512.** It has portable and NEON code too, whose speed we do not know.
+  goes to the old library.
+- **It needs AVX-512.** We first used it everywhere. Then the comparison with the first version ran on another machine, and a
+  follower's signatures took 194 to 226 ms where the old code took 149 to 170. We did not record that processor's flags, but the library's
+  portable code is the only cause we can see. So a processor without AVX-512 IFMA now gets the old batches, and the tests run both
+  libraries on every case. We have not timed that machine again.
 
 ## Calls stay serial
 
@@ -78,6 +81,17 @@ parallel checks. Hex went to a vectorized library, since it was a tenth of the l
 | One call into the runtime for a run of conversions | Of a sweep, the runtime's code is 35% and calling it about 20%. Batching could save half of the latter, and would need a second way to reset memory |
 | Syncing history's three logs at once | An empty block commits in 7 ms on the cloud machines, with every sync |
 | Building the signature library without overflow checks | 2.53 µs against 2.55 |
+
+## 15,000 transfers a second
+
+No fixed limit is in the way: a block's 28 MiB hold about 130,000 transfers, its weight on 8 cores 290,000, and a node forwards
+5 MB a second. In one run without a migration, a block of 108,000 took 1,224 ms on 6 threads. But we had no idle 8-core machines.
+
+On a machine that other work kept at a load average of 30 to 70, with 6 cores for each validator, 6,000 a second held and 15,000
+**collapsed**. Blocks carried 12,000 to 60,000 transactions of the 99,000 that arrived, and the sweep stayed at its floor for 12
+minutes. Eight of about 160 blocks passed the budget, by up to 388 ms. Most transactions were refused at least once, and 46 of 4.9
+million were accepted and then expired. The roots agreed and no answer was wrong. We do not know how much of that was the
+machine, and how much the cost of refusing the retries.
 
 ## Traffic had flattered us too
 

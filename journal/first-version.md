@@ -18,9 +18,24 @@ signs, and there cold caches had cut the first busy block short, and a later one
 
 ## Against later commits
 
+We alternated the tag with 2f7e48f three times on an idle 32-core machine, with `scripts/bench upgrade --accounts 4000000 --cores 2`
+and `--binary`. All six runs passed every check. Times of parts are a follower's medians in ms.
+
+| Run | Enactment to finish | Slowest block | Sweep | Signatures | Execution | Commit | Finality p99 before / during |
+|---|---|---|---|---|---|---|---|
+| Tag | 204 s | 1,800 ms | 258 | 170 | 374 | 234 | 15.5 / 7.4 s |
+| Later | 60 s | 1,573 ms | 599 | 204 | 241 | 128 | 6.8 / 6.9 s |
+| Tag | 96 s | 1,518 ms | 415 | 149 | 320 | 239 | 7.1 / 7.2 s |
+| Later | 66 s | 1,620 ms | 583 | 194 | 249 | 106 | 6.9 / 6.8 s |
+| Tag | 132 s | 1,598 ms | 339 | 153 | 355 | 228 | 7.1 / 7.3 s |
+| Later | 96 s | 1,719 ms | 398 | 226 | 308 | 139 | 7.3 / 7.1 s |
+
+The median halved, but the later commit's worst run only equals the tag's best. Each ran its own traffic, and the later one's is
+harder, since it draws on all accounts. **Signatures got slower on this machine**; [execution-speed.md](execution-speed.md) has what followed.
+
 At 94e7bdf the 20-million run took 120 s. That is one run, on another machine of the same kind, and not alternated.
 
-We alternated the tag with 52247c9 three times at 8 million accounts, and learnt little. The tag took 90 and 72 s, and the later
+Earlier we alternated the tag with 52247c9 three times at 8 million accounts, and learnt little. The tag took 90 and 72 s, and the later
 commit 66 s, which is inside the tag's range. The last three runs, of both commits, hit our limit of 380 s while the host made
 the machine wait 584 to 1,381 CPU-seconds, against 2 to 35 before. We kept no logs of those, so a stall of our own is not ruled out.
 
