@@ -1,12 +1,13 @@
 //! Checks many transactions' signatures at once.
 //!
-//! Single checks and batches come from two libraries. Both follow ZIP-215, which leaves no signature
+//! There are two libraries, and the wide one works on eight points at once. Both follow ZIP-215, which leaves no signature
 //! open to interpretation, so they agree. `journal/execution-speed.md` has the reasons.
 
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use commonware_parallel::Sequential;
+use ed25519_zebra::{VerificationKeyBytes, batch::Verifier};
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
 use stepwise_types::{Hash, Transaction};
@@ -14,54 +15,60 @@ use stepwise_types::{Hash, Transaction};
 /// The signatures checked together: each core gets an equal share, within these bounds.
 const BATCH: RangeInclusive<usize> = 256..=4096;
 
-/// Fewer signatures than this are checked faster one by one.
-const SMALLEST_BATCH: usize = 4;
+/// Fewer signatures than this gain nothing from the wide library.
+const SMALLEST_WIDE_BATCH: usize = 4;
 
 /// Whether every signature holds, checked in parallel batches.
 pub fn all_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
-    if transactions.len() < SMALLEST_BATCH {
-        return transactions.iter().all(|transaction| transaction.is_signed(chain_id));
-    }
     // A batch pays once for each distinct key, so one signer's transactions go together.
     let mut by_signer = Vec::from_iter(transactions);
     by_signer.sort_by_cached_key(|transaction| {
         transaction.signer.0.first_chunk().map(|start| u64::from_be_bytes(*start))
     });
     let share = transactions.len().div_ceil(2 * rayon::current_num_threads());
-    by_signer.par_chunks(share.clamp(*BATCH.start(), *BATCH.end())).all(|batch| is_signed(chain_id, batch))
+    let batches = by_signer.par_chunks(share.clamp(*BATCH.start(), *BATCH.end()));
+    batches.all(|batch| is_signed(chain_id, batch, batch.len() >= SMALLEST_WIDE_BATCH && has_wide_lanes()))
 }
 
-fn is_signed(chain_id: &Hash, batch: &[&Transaction]) -> bool {
+/// With these instructions the wide library is four times as fast as the other. Without them it is slower.
+fn has_wide_lanes() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => { is_x86_feature_detected!("avx512ifma") }
+        _ => { false }
+    }
+}
+
+fn is_signed(chain_id: &Hash, batch: &[&Transaction], is_wide: bool) -> bool {
     let signed = Vec::from_iter(batch.iter().map(|transaction| transaction.signed_bytes(chain_id)));
-    let mut entries = Vec::with_capacity(batch.len());
-    for (transaction, bytes) in batch.iter().zip(&signed) {
-        match framed(bytes) {
-            Some(parts) => {
-                let key = VerifyingKey::decode(transaction.signer.0.to_vec());
-                let signature = Signature::decode(transaction.signature.0.to_vec());
-                let (Ok(key), Ok(signature)) = (key, signature) else { return false };
-                entries.push((key, signature, parts));
-            }
-            None if transaction.is_signed(chain_id) => {}
-            None => return false,
+    let (mut wide, mut narrow) = (Vec::new(), None::<Verifier>);
+    for (Transaction { signer, signature, .. }, bytes) in batch.iter().zip(&signed) {
+        let Some(parts) = framed(bytes).filter(|_| is_wide) else {
+            let key = VerificationKeyBytes::from(signer.0);
+            narrow.get_or_insert_default().queue((key, signature.0.into(), bytes));
+            continue;
+        };
+        match (VerifyingKey::decode(signer.0.to_vec()), Signature::decode(signature.0.to_vec())) {
+            (Ok(key), Ok(signature)) => wide.push((key, signature, parts)),
+            _ => return false,
         }
     }
-    // The randomness only blinds the batch; it cannot change the verdict.
-    entries.is_empty()
-        || VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            &entries,
-            |_, (public_key, signature, (namespace, message))| BatchEntry {
-                namespace,
-                message,
-                public_key,
-                signature,
-            },
-            &Sequential,
-        )
+    // The randomness only blinds a batch; it cannot change the verdict.
+    narrow.is_none_or(|narrow| narrow.verify(rand::rng()).is_ok())
+        && (wide.is_empty()
+            || VerifyingKey::verify_batch(
+                &mut rand::rng(),
+                &wide,
+                |_, (public_key, signature, (namespace, message))| BatchEntry {
+                    namespace,
+                    message,
+                    public_key,
+                    signature,
+                },
+                &Sequential,
+            ))
 }
 
-/// The library checks a signature over a length byte, a namespace of that length, and a message. Signed
+/// The wide library checks a signature over a length byte, a namespace of that length, and a message. Signed
 /// bytes start with an `s`, which is 115, so they have that form unless the call is under 14 bytes.
 fn framed(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (&length, rest) = bytes.split_first().filter(|(length, _)| length.is_ascii())?;
@@ -74,6 +81,15 @@ mod tests {
     use stepwise_types::{Nonce, PublicKey, SecretKey};
 
     const CHAIN: Hash = Hash([1; 32]);
+
+    /// The verdict, which must be the same whichever library this processor would choose.
+    fn all_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
+        let verdict = super::all_signed(chain_id, transactions);
+        for is_wide in [false, true] {
+            assert_eq!(is_signed(chain_id, &Vec::from_iter(transactions), is_wide), verdict);
+        }
+        verdict
+    }
 
     /// Calls of 0 to 299 bytes, by 7 signers.
     fn transactions(count: usize) -> Vec<Transaction> {
