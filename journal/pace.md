@@ -89,8 +89,9 @@ transactions, while a quarter of every budget went unused. The fault was in each
 safety. Now the sweep may take up to 40% wherever the block would stay within 97% at the worst recent costs, which are taken as
 at least a third above the median. Full blocks, bursts and block H keep the old margin.
 
-Replayed on that run's logs, with step times inferred from them, this takes 20 to 31 steps where the run took 11 to 26, and the
-slowest validator 1,520 to 1,850 ms. That is a projection. The price is a p99 near 1.6 s on such machines. We put the duration
+A replay of that run's logs promised 20 to 31 steps, and the slowest validator at 1,850 ms. The next run, on 60 such machines and
+with cheaper transfers, took a median of 21. Its migrating blocks had a p99 of 1,600 ms, and the slowest took 1,881.
+It also reached its traffic in the fourth loaded block. We put the duration
 first, because operators can lower a ceiling and cannot raise the pace.
 
 ## Liars against slow machines

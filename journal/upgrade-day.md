@@ -83,7 +83,7 @@ We did not multiply the times by a fitted constant. It would be right for one ma
 
 Large items were still rehearsed 28 to 34% short. We suspected a second copy of the pace, but the policy was the node's own. Four live
 validators commit to their one disk at the same instant, in 560 to 870 ms, while four rehearsals drift apart and often took 150.
-`rehearse --real-time` keeps to the slots, and the error fell to 10%.
+`rehearse --real-time` keeps to the slots, and the error was then 10% and 18% in two runs.
 
 ## A flood made followers slow
 
@@ -92,7 +92,7 @@ We had blamed the API's threads, and lowering their priority gained little. The 
 as soon as a view ends, so it checked their whole backlog just while it ran the block before its own.
 
 Forwarded transactions now wait while a node works on a block, and so does the door once there is a backlog. With that, and full
-blocks held to 80% of the budget, the slowest took 1,707 ms and the flood cleared sooner. Lowering those threads' priority instead would
+blocks held to 80% of the budget, the slowest took 1,707 ms in one run and 1,982 in a later one. Lowering those threads' priority instead would
 have stretched their wall time, which counts against a leader's budget.
 
 ## Short blocks
