@@ -61,7 +61,7 @@ The test of a straggler shows that it recovers, but not which of the two rules r
 
 We did not aggregate votes. A tree of aggregators would remove two of the remaining three messages, but it adds two wide-area hops,
 needs a fallback for dead aggregators, and hides the single votes that [coming back](coming-back.md) uses as evidence. The mesh
-measured 0.3 s of a core a block at 500, so at 1,000 it should take a tenth of a core.
+measured under 0.4 s of a core a block at 1,000, light traffic included, which is 6% of a core at 6 s blocks.
 
 ### A fair inbox
 
@@ -72,6 +72,23 @@ the front and trimmed from the back.
 A leader also made one blocking call for each forwarded batch, one after another. A thousand nodes send up to 10,000 a second, and a
 change of thread takes milliseconds on a busy core. One call now takes up to 256. We did not measure the old limit.
 
+## The first run at 1,000 made no block
+
+With all of the above (`e00c5c8`), 1,000 validators on 52 two-core machines made no block in 5 minutes. 95% stayed "syncing" with
+997 peers. A node needed 666 tips, each within 5 s, and asked everyone again 2 s after falling short. Roll calls repeated every 4 s.
+The machines' links were saturated, so answers came too late to count, and the repeats kept them so. Our arithmetic had compared
+each of those loops with a block's traffic on machines that keep up. It had not asked what happens once they do not.
+
+| Change | Commit |
+|---|---|
+| A peer has 60 ms for each peer to answer, so 60 s. Roll calls back off. Repeats and pings slow down with the block time | `2324024` |
+| No roll call before a quorum is connected, nor while a node that knows its bound is still catching up | `22b3eb0` |
+| Silent peers no longer count towards how many are asked at once, or the longer patience would have stalled that question | `22b3eb0` |
+
+The second run had both commits, and 55 machines. Its first block came after 75 s, and [it went through the upgrade](../docs/scale.md#1000-validators).
+We did not try them apart. `crates/chain/tests/chain/blocks.rs` asks 999 peers over a line of 30 answers a second: with the old
+patience it hears 150 of the 666. No test covers the roll call's back-off, which begins at 250 validators.
+
 ## What held
 
 | Part | At 1,000 |
@@ -79,7 +96,7 @@ change of thread takes milliseconds on a busy core. One call now takes up to 256
 | Readiness reports | About 110 kB and 1,000 signature checks, in a block's share of 3 MiB and 2,048 messages |
 | The `System` record | 33 kB, or 237 kB if every validator names an obstacle, of 4 MiB allowed. It stays so after the upgrade |
 | Pace reports | Three from each node a block. They now go to the next three leaders that are connected |
-| The roll call | 2 kB from each peer every 4 s, for about three views. Only a certificate that is news is verified |
+| Checking a roll call's answers | 2 kB from each peer. Only a certificate that is news is verified |
 | Proofs of possession | 2 s of a core. They were checked twice, the second time on the node's main task |
 | Dialling | 500 dials 20 ms apart, but the other 500 dial in, so a quorum is connected after about 4 s |
 | A state sync | 8 peers, whatever n is |
@@ -90,7 +107,8 @@ the new code in 10.
 
 ## Wrong guesses
 
-- We expected readiness and the roll call to break, since they are visibly all-to-all. The fatal cost was linear, and sequential.
+- We expected readiness to break, since every validator reports. It did not. We passed the roll call as cheap, and it was part of a storm.
+- 500 validators over loopback on one machine showed neither fatal fault. One needs distance, and the other saturated links.
 - 150 validators seemed to fit in 32 GB, from the 33 MiB of an idle one's consensus. Each took 200 MB, and the kernel ended the run.
   Without huge pages in the allocator, each held 64 MB of its own at a similar point.
 - With 19 validators to a core, the machine was half idle and blocks still shrank to their floor of 500 transfers. All validators
