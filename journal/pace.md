@@ -91,8 +91,9 @@ at least a third above the median. Full blocks, bursts and block H keep the old 
 
 A replay of that run's logs promised 20 to 31 steps, and the slowest validator at 1,850 ms. The next run, on 60 such machines and
 with cheaper transfers, took a median of 21. Its migrating blocks had a p99 of 1,600 ms, and the slowest took 1,881.
-It also reached its traffic in the fourth loaded block. We put the duration
-first, because operators can lower a ceiling and cannot raise the pace.
+It also reached its traffic in the fourth loaded block.
+
+That p99 misses the goal of 1.5 s, where the old rule gave 1,344 ms. We put the duration first, because operators can lower a ceiling and cannot raise the pace.
 
 ## Liars against slow machines
 
