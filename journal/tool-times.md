@@ -16,8 +16,8 @@ At commit c00360a, with a million `standin` accounts and 26 cores allowed:
 | `snapshot save`, state sync, restart | 0.6, 1.3, 0.9 s | | |
 | A query over HTTP | 0.5 ms | | |
 
-Every figure on this page is from a shared 32-core virtual machine at a load of 20 to 100, so wall times only rank the
-commands. [docs/tool-times.md](../docs/tool-times.md) has figures from an idle one. Queries and restarts needed nothing.
+Unless it says otherwise, a figure here is from a shared 32-core virtual machine at a load of 20 to 100, so wall times only rank the
+commands. [docs/tool-times.md](../docs/tool-times.md) has the current ones. Queries and restarts needed nothing.
 
 ## Rows crossed threads one at a time
 
@@ -66,6 +66,9 @@ Two million accounts, one run each, c00360a against ce54b93. Both gave the same 
 - I took the silent start of `generate` for the first sort. It was the key files.
 
 ## What is left
+
+The gain is mostly in using many cores. On two idle ones, generating 20 million accounts still takes 68 s, and the profile is flat
+outside the runtime.
 
 An account's holds are imported in order, since each changes its header. So the giant account runs on one core. Splitting it
 would need an entry point that joins two headers, which released runtimes lack.
