@@ -6,24 +6,35 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | File | Decision |
 |---|---|
 | [lazy-or-scheduled.md](lazy-or-scheduled.md) | Convert items both on access and by a sweep |
+| [fold.md](fold.md) | Convert a small account at once, and a large one by a job that only its own requests wait for |
 | [pace.md](pace.md) | Every validator sweeps ahead and reports its times, and the leader chooses the steps from those |
 | [metering.md](metering.md) | Inject our own gas and stack counters, and leave wasmtime only to compile and run |
 | [instance-reset.md](instance-reset.md) | Make an instance fresh by restoring only the memory that a call wrote |
+| [authoring.md](authoring.md) | Embed the SDK in the program, and copy it into an author's project |
+| [execution-speed.md](execution-speed.md) | Check signatures in wide batches, keep calls serial, and prepare the next ones meanwhile |
 | [state-root-and-store.md](state-root-and-store.md) | A binary Merkle trie with fat leaves, in our own append-only files |
 | [store-speed.md](store-speed.md) | Speed up the store without changing its roots or files |
+| [patches.md](patches.md) | Keep a page's small changes in its parent's record, and keep the device busy when the state outgrows memory |
 | [state-sync.md](state-sync.md) | Keep history in checksummed logs, and move state as subtrees that are checked one by one |
 | [consensus-library.md](consensus-library.md) | Use commonware's Simplex, and execute a block before the vote that finalizes it |
 | [coming-back.md](coming-back.md) | A restarted validator asks its peers before it trusts its own vote record |
+| [thousand-validators.md](thousand-validators.md) | Send certificates to a few peers, skip dead leaders at once, and repeat less as the network grows |
 | [pool-and-forwarding.md](pool-and-forwarding.md) | Forward transactions to leaders, and refuse an overload at the door |
 | [http-api.md](http-api.md) | A node that is behind refuses, and each kind of request has room of its own |
+| [proofs-and-feed.md](proofs-and-feed.md) | Prove a read by running the query on proven pages, and give the feed a cursor that holds on every node |
+| [operating.md](operating.md) | Found a network from signed cards, and count each address's requests by the second |
 | [offline-reference.md](offline-reference.md) | The reference converts the state of H-1 in one pass, and replays the calls up to F |
+| [tool-times.md](tool-times.md) | Pass rows between the offline tools' threads in packed buffers |
 | [checking-answers.md](checking-answers.md) | Record every answer, and judge it afterwards against a second implementation |
 
 | File | Findings of |
 |---|---|
 | [first-version.md](first-version.md) | Timing the first version, which later ones are measured against |
 | [upgrade-day.md](upgrade-day.md) | Staging an upgrade on real processes, with timed scenarios |
+| [sixty-validators.md](sixty-validators.md) | Migrating 20 million accounts on 60 two-core machines |
 | [bugs-found-by-simulation.md](bugs-found-by-simulation.md) | Simulating whole clusters from a seed |
 | [bugs-found-by-chaos.md](bugs-found-by-chaos.md) | Injecting faults into real processes |
 | [wide-area-faults.md](wide-area-faults.md) | Injecting faults on separate machines in four regions |
+| [fuzzing.md](fuzzing.md) | Fuzzing the parsers and the rewriter, and testing the fuzzer with planted bugs |
 | [review-findings.md](review-findings.md) | A model's reading of code that it had not written |
+| [newcomer-trials.md](newcomer-trials.md) | A model's trials as an author and an operator, from the docs alone |

@@ -16,6 +16,8 @@ simulation models least: it has no CPU time, and its clients do not time out and
 
 The run had 6 s blocks and 3,000 transfers a second, on a machine that other work had slowed to about half of that. So
 the backlog from the first stalls never cleared. The pool should have refused what it could not run in time.
+It had 300,000 accounts. Finality returned in 0.5 to 0.8 block times, and nodes caught up at 3.6 to 5.1 times the chain's speed.
+But a dead leader delayed a block by 12 to 44 s, against 0.6 to 0.7 s at 300 transfers a second.
 
 A node cannot see why a block left a transaction out. It reasoned that leaders keep its order, so whatever arrived before
 the newest one that ran must have been set aside. Such a transaction rests for up to 8 blocks, and no longer counts as
@@ -54,6 +56,7 @@ operators set the pace before each fault, to the distance to the next target ove
 
 ## Left as it is
 
-- A leader whose clock is ahead loses every turn. At 1 s blocks, one of four 30 s ahead halved the chain's speed.
+- A leader whose clock is ahead loses every turn. At 1 s blocks, one of four 30 s ahead halved the chain's speed. It was
+  [cured later](pace.md#a-clock-that-is-ahead).
 - A bit flipped in each consensus file kept a node out for 25 to 50 s, while it restarted and then dropped its votes.
 - The consensus library flushes the whole filesystem at a start. On a shared disk, that can slow the others' commits.
