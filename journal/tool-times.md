@@ -72,3 +72,5 @@ outside the runtime.
 
 An account's holds are imported in order, since each changes its header. So the giant account runs on one core. Splitting it
 would need an entry point that joins two headers, which released runtimes lack.
+
+The waits that need a network have no figures at 20 million accounts. That run was stopped at 330 s, and its output was lost.
