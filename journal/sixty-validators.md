@@ -25,6 +25,12 @@ the machine idle 77% of the time. When the backlog had cleared, the steps rose f
 Three things differ between the runs, so the gain is not all the pace's. The store reuses swept pages' cache. The state moved
 from a loop device to the root disk. And the enactment came 23 blocks after the first traffic and not 14.
 
+## The rehearsal was wrong by half
+
+On a spare machine of the same kind, `rehearse` predicted 30 blocks, and the run took 60. From the live logs, a median validator
+alone would have needed about 35. So most of the gap is the slowest peer, which one machine cannot know. We did not try it on
+the slowest machine. Feeding it the chain's own reported block times is the next thing to try.
+
 ## What is left
 
 The goal of 5 minutes needs 800,000 items a block. The median validator used half its budget, and threw away 254 ms of sweep a block,

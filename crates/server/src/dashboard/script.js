@@ -60,12 +60,12 @@ function diagnose(node, status, blocks) {
   if (node.condition === "stale") return ["stale", "Stale", "No recent block: the node is cut off, or the network has no quorum."];
   if (!status) return ["away", "Syncing", `It has block ${count(node.applied_height)} and knows of ${count(node.lag_blocks)} more.`];
 
-  const { phase, parked, paused_because, ceiling, items_per_block } = status.migration;
+  const { phase, parked, paused_because, ceiling, items_per_block, converting } = status.migration;
   if (phase === "paused") return ["paused", "Paused", `The sweep stands still because ${paused_because}. Payments go on.`];
   if (phase === "needs-repair") return ["stuck", "Needs repair", `Items left in the old layout: ${count(parked)}. All others are served.`];
   const latest = blocks.slice(-PACE_BLOCKS);
   const isStill = latest.length === PACE_BLOCKS && latest.every((block) => block.migration.phase === "migrating");
-  if (isStill && items_per_block === 0) return ["stuck", "Stuck", `No item was converted in ${PACE_BLOCKS} blocks, and nobody paused the sweep.`];
+  if (isStill && items_per_block === 0 && !converting.length) return ["stuck", "Stuck", `No item was converted in ${PACE_BLOCKS} blocks, and nobody paused the sweep.`];
   const late = latest.filter(({ work }) => work && !work.catching_up && work.total_ms > status.budget_ms).length;
   if (late) return ["slow", "Slow", `${late} of the last ${latest.length} blocks took this node longer than the budget.`];
   if (node.since_last_block_ms > 3 * status.block_time_ms + REFRESH_MS) return ["slow", "Slow", `The last block came ${duration(node.since_last_block_ms / 1000)} ago.`];

@@ -86,7 +86,7 @@ pub struct NodeStatus {
     pub reason: Option<String>,
     /// A validator's identity. Null for a follower.
     pub identity: Option<PublicKey>,
-    /// Whether it signs votes now.
+    /// Whether it signs votes, hears a quorum and keeps up.
     pub voting: bool,
     /// The last block on its disk, which may be old.
     pub applied_height: Height,
