@@ -1,15 +1,41 @@
 //! Orders of events that the seeded simulation came upon, set up on purpose.
 
-use crate::cluster::{BLOCK_TIME, simulate};
+use crate::cluster::{BLOCK_TIME, Cluster, Folders, simulate};
 use futures::{FutureExt, future::BoxFuture};
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
 };
 use stepwise_chain::{Request, Response, Source, SourceError};
 use stepwise_consensus::{Ancestors, App, Host};
 use stepwise_node::{Node, Role, Upstream};
-use stepwise_types::{Transaction, governance::Message};
+use stepwise_types::{Height, Transaction, governance::Message};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// For how long a node may answer without news, at this block time.
+const STALE_AFTER: Duration = Duration::from_secs(15);
+
+/// Starts a follower on `folders`, with one upstream node.
+fn follow(cluster: &Cluster, folders: &Folders, peer: Arc<dyn Source>) -> Node {
+    let host = cluster.sim.machine().boot();
+    let node = Node::new(host.clone(), cluster.genesis.clone(), None, folders.storage());
+    let running = node.clone();
+    host.spawn("node", async move { running.run(Role::Follower(vec![Arc::new(Ready(peer))])).await });
+    node
+}
+
+/// Hands `node` the blocks after `from`, as consensus would.
+async fn deliver(cluster: &Cluster, node: &Node, from: Height, tip: Height) {
+    let history = cluster.node(0).history().unwrap();
+    for height in from + 1..=tip {
+        let (block, seal) = (history.block(height).unwrap().unwrap(), history.seal(height).unwrap());
+        node.finalized(Arc::new(block), seal).await;
+    }
+}
 
 /// A peer whose first answer is a slow "pruned".
 struct Late {
@@ -35,7 +61,59 @@ impl Source for Late {
     }
 }
 
-impl Upstream for Late {
+/// A peer on a bad line. It gives its tip once, and the blocks up to that tip only after `hang`.
+/// Nothing else gets through until the line is mended.
+struct Fading {
+    host: Host,
+    node: Node,
+    hang: Duration,
+    /// The tip that it gave, and when.
+    told: OnceLock<(Height, Duration)>,
+    is_mended: AtomicBool,
+}
+
+impl Source for Fading {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        async move {
+            match (self.node.answer(request).await, self.told.get()) {
+                (answer, _) if self.is_mended.load(Ordering::Relaxed) => Ok(answer),
+                (Response::Tip(Some(tip)), None) => {
+                    self.told.set((tip.header.height, self.host.elapsed())).unwrap();
+                    Ok(Response::Tip(Some(tip)))
+                }
+                (Response::Headers(mut headers), Some(&(tip, _))) if headers[0].0.height <= tip => {
+                    headers.retain(|(header, _)| header.height <= tip);
+                    Ok(Response::Headers(headers))
+                }
+                (piece @ Response::Piece(_), Some(&(_, told))) => {
+                    self.host.sleep((told + self.hang).saturating_sub(self.host.elapsed())).await;
+                    Ok(piece)
+                }
+                _ => Err(SourceError("the line is down".to_owned())),
+            }
+        }
+        .boxed()
+    }
+
+    fn name(&self) -> String {
+        "fading".to_owned()
+    }
+}
+
+/// A source that always says that it is up to date.
+struct Ready(Arc<dyn Source>);
+
+impl Source for Ready {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        self.0.ask(request)
+    }
+
+    fn name(&self) -> String {
+        self.0.name()
+    }
+}
+
+impl Upstream for Ready {
     fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>> {
         async { Ok(()) }.boxed()
     }
@@ -59,19 +137,54 @@ fn a_state_is_kept_when_the_pruned_blocks_have_come_another_way() {
         cluster.crash(3).await;
         cluster.pass(BLOCK_TIME).await;
 
-        let (host, tip) = (cluster.sim.machine().boot(), cluster.height(0).unwrap());
-        let node = Node::new(host.clone(), cluster.genesis.clone(), None, old.storage());
-        let peer = Late { host: host.clone(), node: cluster.node(0), has_answered: AtomicBool::new(false) };
-        let running = node.clone();
-        host.spawn("node", async move { running.run(Role::Follower(vec![Arc::new(peer)])).await });
+        let (host, tip) = (cluster.host().clone(), cluster.height(0).unwrap());
+        let peer = Late { host, node: cluster.node(0), has_answered: AtomicBool::new(false) };
+        let node = follow(cluster, &old, Arc::new(peer));
         cluster.pass(BLOCK_TIME / 2).await;
-        let history = cluster.node(0).history().unwrap();
-        for height in from + 1..=tip {
-            let (block, seal) = (history.block(height).unwrap().unwrap(), history.seal(height).unwrap());
-            node.finalized(Arc::new(block), seal).await;
-        }
+        deliver(cluster, &node, from, tip).await;
         cluster.until("served", || node.serving().is_ok_and(|state| state.height() == tip)).await;
     });
+}
+
+/// A node hears of a tip, and its fetch of those blocks hangs while the chain moves on. Gives the last
+/// moment at which it answered, counted from that tip. With `is_overtaken`, consensus brings the blocks at once.
+fn last_answer_after_a_hung_fetch(hang: Duration, is_overtaken: bool) -> Option<Duration> {
+    let mut last = None;
+    simulate(1, async |cluster| {
+        let (old, from) = (cluster.sites[0].folders.copy(), cluster.height(0).unwrap());
+        cluster.traffic(3, &[0, 1, 2, 3]).await;
+        let (host, (told, is_mended)) = (cluster.host().clone(), Default::default());
+        let peer = Arc::new(Fading { host, node: cluster.node(0), hang, told, is_mended });
+        let node = follow(cluster, &old, peer.clone());
+        cluster.until("asked for the tip", || peer.told.get().is_some()).await;
+        let (tip, told) = *peer.told.get().unwrap();
+        if is_overtaken {
+            cluster.pass(BLOCK_TIME / 10).await;
+            deliver(cluster, &node, from, tip).await;
+        }
+        while cluster.host().elapsed() < told + hang + 2 * STALE_AFTER {
+            cluster.pass(BLOCK_TIME / 20).await;
+            last = node.serving().ok().map(|_| cluster.host().elapsed() - told).or(last);
+        }
+        assert_eq!(*node.heights().borrow(), tip);
+
+        peer.is_mended.store(true, Ordering::Relaxed);
+        let now = cluster.height(0).unwrap();
+        cluster.until("served", || node.serving().is_ok()).await;
+        assert!(node.serving().unwrap().height() >= now && now > tip + 10);
+    });
+    last
+}
+
+#[test]
+fn a_node_does_not_answer_from_a_tip_that_grew_old_while_its_fetch_hung() {
+    assert_eq!(last_answer_after_a_hung_fetch(35 * SECOND, false), None);
+}
+
+#[test]
+fn a_shorter_hang_does_not_lengthen_the_time_for_which_a_node_answers() {
+    let last = last_answer_after_a_hung_fetch(7 * SECOND, true).expect("the tip is fresh enough");
+    assert!(last < STALE_AFTER + SECOND, "it answered {last:?} after its last news");
 }
 
 #[test]
