@@ -87,7 +87,8 @@ each of those loops with a block's traffic on machines that keep up. It had not 
 
 The second run had both commits, and 55 machines. Its first block came after 75 s, and [it went through the upgrade](../docs/scale.md#1000-validators).
 We did not try them apart. `crates/chain/tests/chain/blocks.rs` asks 999 peers over a line of 30 answers a second: with the old
-patience it hears 150 of the 666. No test covers the roll call's back-off, which begins at 250 validators.
+patience it hears 150 of the 666. `crates/consensus/src/comeback/tests.rs` times the calls of one validator of 500 that
+nobody answers, and sees none before a quorum is connected. No test covers the silence of a validator that is still catching up.
 
 ## What held
 

@@ -195,3 +195,6 @@ impl RollCall {
         Some(())
     }
 }
+
+#[cfg(test)]
+mod tests;
