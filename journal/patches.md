@@ -100,4 +100,6 @@ the difference down to that machine's host, but did not run the two commits alte
 | A search that was put off is dropped | `reads_agree_with_the_model` |
 | The round for branches never runs | `the_cleaner_keeps_up_with_steady_traffic` |
 
-That last test has twice its former traffic. With patches, the old traffic fell short of the test's own check that it needs a cleaner.
+With patches, that last test's 60 updates a block fell short of its own check that it needs a cleaner: 281% without one, where it asked for 300%.
+So it also runs 120, under the old limits, and holds 60 to 140%. The disk peaks at 137% and 147%. Both catch a round that never runs.
+Only the 140% catches a round for pages at a quarter of its pace.

@@ -238,7 +238,8 @@ fn steps_that_payments_wait_for_get_a_third_of_a_full_block() {
     let mut machines = warm(Machine::new(1, 400));
     for _ in 0..10 {
         let (plan, time) = block(&mut machines, 50 * USUAL, &|_| Step { is_awaited: true, ..step(30, 0) });
-        assert!(plan.steps == 23 && plan.transactions > USUAL && time < BUDGET, "{plan:?} took {time:?}");
+        assert!(plan.steps == 23 && plan.transactions > USUAL * 5 / 3, "{plan:?}");
+        assert!(time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
     }
 }
 

@@ -17,15 +17,15 @@ fn fill(store: &Store, random: &mut Random) -> Vec<Vec<u8>> {
 }
 
 /// Updates of evenly spread keys: the worst case for a cleaner.
-fn traffic(tree: &Tree, keys: &[Vec<u8>], random: &mut Random) -> Tree {
-    let touched: BTreeSet<_> = keys.sample(random, 120).cloned().collect();
+fn traffic(tree: &Tree, keys: &[Vec<u8>], updates: usize, random: &mut Random) -> Tree {
+    let touched: BTreeSet<_> = keys.sample(random, updates).cloned().collect();
     tree.apply(Range::Headers, touched.into_iter().map(|key| (key, Some(bytes(random, 75)))).collect())
         .unwrap()
 }
 
 /// The worst ratio of disk to live bytes over 400 blocks, in percent. Each block is drafted before
 /// its parent is committed.
-fn worst_percent(tidy: bool) -> u64 {
+fn worst_percent(updates: usize, tidy: bool) -> u64 {
     let random = &mut random(0);
     let (disk, store) = new_store();
     let keys = fill(&store, random);
@@ -33,7 +33,7 @@ fn worst_percent(tidy: bool) -> u64 {
     for _ in 0..400 {
         let drafted = if tidy { parent.tidy().unwrap() } else { parent.clone() };
         assert_eq!(drafted.roots(), parent.roots());
-        let child = traffic(&drafted, &keys, random);
+        let child = traffic(&drafted, &keys, updates, random);
         store.commit(&parent, b"").unwrap();
         worst = worst.max(disk.used_bytes() * 100 / store.live_bytes());
         parent = child;
@@ -44,9 +44,11 @@ fn worst_percent(tidy: bool) -> u64 {
 
 #[test]
 fn the_cleaner_keeps_up_with_steady_traffic() {
-    let (with, without) = (worst_percent(true), worst_percent(false));
-    assert!(with <= 150, "the disk reached {with}% of the live bytes");
-    assert!(without > 300, "the traffic is too light to test the cleaner: {without}%");
+    for (updates, most, uncleaned) in [(60, 140, 250), (120, 150, 300)] {
+        let (with, without) = (worst_percent(updates, true), worst_percent(updates, false));
+        assert!(with <= most, "at {updates} updates a block, the disk reached {with}% of the live bytes");
+        assert!(without > uncleaned, "{updates} updates are too few to test the cleaner: {without}%");
+    }
 }
 
 #[test]
@@ -78,7 +80,7 @@ fn the_files_do_not_depend_on_the_number_of_threads() {
                 let tree = store.latest().0.tidy().unwrap();
                 let from = keys.choose(random).unwrap();
                 let step = tree.rewrite(Range::Headers, from, limit, || Ok(Resize { percent: 100 })).unwrap();
-                store.commit(&traffic(&step.tree, &keys, random), b"").unwrap();
+                store.commit(&traffic(&step.tree, &keys, 120, random), b"").unwrap();
             }
         });
         disk.list().unwrap().into_iter().map(|name| (disk.read(&name).unwrap(), name)).collect()
