@@ -1,7 +1,7 @@
 //! Runs a block's calls in order, and weighs them.
 
 use crate::{
-    Fault,
+    Conversion, Fault,
     error::clipped,
     fold::Obstacle,
     item::account_key,
@@ -62,21 +62,39 @@ pub(crate) enum Deferred {
     TooHeavy(u64),
 }
 
+impl Batch<'_> {
+    pub fn len(&self) -> usize {
+        self.calls.len()
+    }
+}
+
 impl<'a> Preparer<'a> {
     pub fn new(runtime: &'a Runtime, stored: Stored<'a>) -> Self {
         Self { runtime, stored, fetched: HashSet::default() }
     }
 
-    /// Asks the runtime what each call will touch, and reads those headers, on all cores.
-    pub fn prepare<'c>(&mut self, calls: &[&'c str]) -> Result<Batch<'c>, Fault> {
-        let calls = for_each_call(self.runtime, calls, |instance, call| {
+    /// Asks the runtime what each call will touch, and reads those headers, on all cores. In a fold, the
+    /// batch ends early once they weigh more than `most`, but never before its first call.
+    pub fn prepare<'c>(&mut self, calls: &[&'c str], most: u64) -> Result<Batch<'c>, Fault> {
+        let mut calls = for_each_call(self.runtime, calls, |instance, call| {
             let hint = instance.prepare(call)?;
             // A call that fails here fails again when it runs, and that is its outcome.
             Ok(Prepared { call, gas: hint.gas, places: hint.result.unwrap_or_default() })
         })?;
         let ids = calls.iter().flat_map(|call| &call.places).map(|place| place.account.as_str());
         let new = ids.map(|id| (account_key(id), id)).filter(|(key, _)| self.fetched.insert(*key));
-        let headers = self.stored.headers(new)?;
+        if !self.stored.conversion.is_some_and(Conversion::folds) {
+            return Ok(Batch { headers: self.stored.headers(new)?, calls });
+        }
+        let new = Vec::from_iter(new);
+        let headers = self.stored.first_headers(&new, most)?;
+        let unread = &new[headers.len()..];
+        for (key, _) in unread {
+            self.fetched.remove(key);
+        }
+        let names = |call: &Prepared<'_>, id| call.places.iter().any(|place| place.account == id);
+        let end = unread.first().and_then(|(_, id)| calls.iter().position(|call| names(call, *id)));
+        calls.truncate(end.unwrap_or(calls.len()));
         Ok(Batch { calls, headers })
     }
 }

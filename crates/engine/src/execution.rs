@@ -12,7 +12,7 @@ use crate::{
 };
 use foldhash::fast::RandomState;
 use rayon::prelude::*;
-use std::collections::HashSet;
+use std::{collections::HashSet, iter};
 use stepwise_state::Range;
 use stepwise_types::{
     Body, Hash, Header, Outcome, Receipt, Transaction, encode,
@@ -21,6 +21,10 @@ use stepwise_types::{
     receipts_hash,
 };
 use stepwise_vm::{Runtime, Signer};
+
+/// In a fold, a batch ends once its accounts weigh this many steps. They are converted before any call is
+/// weighed, so nothing else bounds that work and its memory.
+const BATCH_STEPS: u64 = 16;
 
 /// Why a transaction is not in the block.
 #[derive(Debug, thiserror::Error)]
@@ -62,8 +66,14 @@ struct Checked<'t> {
 }
 
 impl<'t> Checked<'t> {
-    fn new(parent: &State, preparer: &mut Preparer<'_>, batch: &'t [Transaction]) -> Result<Self, Fault> {
-        let fates: Vec<_> = (batch.par_iter().with_min_len(64))
+    /// Takes a batch off the front of `rest`.
+    fn take(
+        parent: &State,
+        preparer: &mut Preparer<'_>,
+        rest: &mut &'t [Transaction],
+    ) -> Result<Self, Fault> {
+        let batch = &rest[..rest.len().min(BATCH)];
+        let mut fates: Vec<_> = (batch.par_iter().with_min_len(64))
             .map(|transaction| {
                 let id = transaction.id(parent.chain_id());
                 let fate = match parent.check_envelope(transaction) {
@@ -75,7 +85,11 @@ impl<'t> Checked<'t> {
             .collect();
         let runnable = batch.iter().zip(&fates).filter(|(_, (_, fate))| fate.is_ok());
         let calls: Vec<_> = runnable.map(|(transaction, _)| transaction.call.as_str()).collect();
-        Ok(Self { batch, fates, runnable: preparer.prepare(&calls)? })
+        let runnable = preparer.prepare(&calls, parent.params().step_weight.saturating_mul(BATCH_STEPS))?;
+        let end = (0..fates.len()).filter(|index| fates[*index].1.is_ok()).nth(runnable.len());
+        fates.truncate(end.unwrap_or(batch.len()));
+        *rest = &rest[fates.len()..];
+        Ok(Self { batch: &batch[..fates.len()], fates, runnable })
     }
 }
 
@@ -149,7 +163,9 @@ impl<'a> Execution<'a> {
         in_time: &dyn Fn() -> bool,
     ) -> Result<Vec<(Hash, Fate)>, Fault> {
         let (parent, mut preparer) = (self.parent, Preparer::new(self.runtime, self.stored));
-        let mut batches = transactions.chunks(BATCH).map(|batch| Checked::new(parent, &mut preparer, batch));
+        let mut rest = transactions;
+        let mut batches =
+            iter::from_fn(|| (!rest.is_empty()).then(|| Checked::take(parent, &mut preparer, &mut rest)));
         let (mut fates, mut next) = (Vec::with_capacity(transactions.len()), batches.next());
         while let Some(batch) = next {
             let ran;

@@ -15,10 +15,11 @@ use rayon::prelude::*;
 use std::{
     collections::{BTreeSet, HashMap},
     ops::Bound,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 use stepwise_state::{Range, Tree};
 use stepwise_types::{Hash, Layout};
-use stepwise_vm::{Abort, Place};
+use stepwise_vm::{Abort, Place, limits::MAX_PLACES};
 
 /// Fewer items than this are not worth handing to another thread.
 const PARALLEL_ITEMS: usize = 64;
@@ -98,6 +99,12 @@ pub(crate) struct Replaced {
 /// Headers that are read and converted, each with its account's key and id.
 pub(crate) struct Headers(Vec<(Hash, String, Slot)>);
 
+impl Headers {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+}
+
 impl Stored<'_> {
     /// Reads and converts the headers of these accounts, on all cores.
     pub fn headers<'p>(&self, accounts: impl Iterator<Item = (Hash, &'p str)>) -> Result<Headers, Fault> {
@@ -106,13 +113,39 @@ impl Stored<'_> {
         Ok(Headers(headers.map(|((key, id), slot)| (Hash(*key), id.to_owned(), slot)).collect()))
     }
 
+    /// The same for distinct accounts in their order, until those read weigh more than `most`. It reads at
+    /// least as many as one call can name.
+    pub fn first_headers(&self, accounts: &[(Hash, &str)], most: u64) -> Result<Headers, Fault> {
+        let (keys, _) = in_key_order(accounts.iter().map(|(key, id)| (key.0, *id)));
+        let (values, spent) = (self.tree.get_many(Range::Headers, &keys)?, AtomicU64::new(0));
+        let is_due = |index: usize, spent: u64| index < MAX_PLACES || spent <= most;
+        let load = |converter: &mut _, index: usize| {
+            let key = &accounts[index].0.0;
+            let value = values[keys.partition_point(|other| other < key)].clone();
+            let slot = self.slot(Range::Headers, key, value, converter)?;
+            spent.fetch_add(slot.load_weight, Relaxed);
+            Ok((index, slot))
+        };
+        let due = (0..accounts.len()).take_while(|index| is_due(*index, spent.load(Relaxed))).fuse();
+        let mut slots = due.par_bridge().map_init(|| None, load).collect::<Result<Vec<_>, Fault>>()?;
+        slots.sort_unstable_by_key(|(index, _)| *index);
+        // Threads may have gone further, and the cut must not depend on them.
+        let (mut headers, mut weight) = (Vec::new(), 0);
+        for ((index, slot), (key, id)) in slots.into_iter().zip(accounts) {
+            if !is_due(index, weight) {
+                break;
+            }
+            weight += slot.load_weight;
+            headers.push((*key, (*id).to_owned(), slot));
+        }
+        Ok(Headers(headers))
+    }
+
     /// Reads and converts the items under sorted `keys`, on all cores.
     fn load(&self, range: Range, keys: &[impl AsRef<[u8]> + Sync]) -> Result<Vec<Slot>, Fault> {
         let items = keys.par_iter().zip(self.tree.get_many(range, keys)?).with_min_len(PARALLEL_ITEMS);
-        let load = |converter: &mut _, (key, value): (&_, _)| match value {
-            Some(value) => self.slot(range, AsRef::as_ref(key), value, converter),
-            None => Ok(Slot { load_weight: weight::RANDOM_READ, ..Slot::default() }),
-        };
+        let load =
+            |converter: &mut _, (key, value): (&_, _)| self.slot(range, AsRef::as_ref(key), value, converter);
         items.map_init(|| None, load).collect()
     }
 
@@ -120,9 +153,12 @@ impl Stored<'_> {
         &self,
         range: Range,
         key: &[u8],
-        value: Bytes,
+        value: Option<Bytes>,
         converter: &mut Option<Converter>,
     ) -> Result<Slot, Fault> {
+        let Some(value) = value else {
+            return Ok(Slot { load_weight: weight::RANDOM_READ, ..Slot::default() });
+        };
         let item = Item::parse(range, key, &value)?;
         let load_weight = weight::RANDOM_READ + weight::of_bytes(value.len());
         let generation = if item.entry.is_none() { item.account()?.1 } else { 0 };

@@ -237,3 +237,19 @@ fn the_records_of_a_job_are_pinned() {
     ];
     assert_eq!(record(&[b"bookmark-v1/", &Hash::of(b"a0").0[..]].concat()), bookmark.concat());
 }
+
+#[test]
+fn a_leader_that_is_out_of_time_converts_few_of_the_accounts_that_its_candidates_name() {
+    let heavy = Vec::from_iter((0..2000).map(|index| (format!("a{index}"), 9, vec![1; 15])));
+    let mut chain = before("marrow-v3", &heavy);
+    chain.decide(Action::BlockWeight(1_000_000_000));
+    let calls = (0..1000).map(|index| transfer(&format!("a{index}"), &format!("a{}", 1000 + index), 1));
+    let candidates = Vec::from_iter(calls.map(|call| chain.sign(&call)));
+    let late = chain.state.draft().unwrap().propose(0, 0, Vec::new(), candidates.clone(), &|| false).unwrap();
+    let taken = late.block.body.transactions.len();
+    assert!((1..=200).contains(&taken), "{taken}");
+
+    let outcomes = chain.finalize(chain.propose(0, Vec::new(), candidates).block);
+    assert_eq!(outcomes, vec![Outcome::Succeeded; 1000]);
+    finishes_as_offline(&mut chain);
+}
