@@ -5,7 +5,8 @@ wrong answers, lost data, stalls, panics and unbounded memory. It did not read `
 places where those crates meet a peer's bytes. Findings 1 to 5 each have a test that failed before the fix. Test paths are
 under `crates/`.
 
-A [second review](#the-second-review), by another model, read what changed after version 0.1.0.
+A [second review](#the-second-review), by another model, read what changed after version 0.1.0. A
+[third](#the-third-review) read the fold, the proofs, the feed and the ceremony.
 
 ## Fixed
 
@@ -161,3 +162,59 @@ Only the first row was tested. The others come from reading.
 | Can a checkpoint race an import? | Checkpoints are written one at a time and in order, and each tree descends from the last |
 | Can reported clocks move a stamp or hold a leader? | The median needs 2f + 1 clocks, and never goes below the time that the last final stamp proves |
 | Can skipping leaders stop the chain? | It only ends timers early, and at most 8 times between final blocks |
+
+## The third review
+
+It read `engine/src/fold` and where the fold meets the ledger, the sweep, governance, the pool and the offline reference. It
+also read the proofs, the feed and the ceremony. It found no wrong answer.
+
+### Fixed: payments to many mid-sized accounts stalled a fold's blocks
+
+A batch of 4,096 calls loads its headers before any call is weighed or the clock is read. In a fold, loading a header converts
+its account, which may weigh 4 million units and hold 2 MB. So one payout to a bank's largest customers cost the leader far more
+than a block, and the next leader would start the same work. Nothing expires and the pace learns nothing until a block
+commits. Only the growing deadlines of failed views would end it. That consequence comes from reading, not from a network run.
+
+A fold's batch now converts its accounts in the calls' order, and ends once they weigh 16 steps. Batches change no result.
+
+| Design | 2,000 transfers between accounts of 2,000 holds | 18,000 between accounts of up to 2 holds |
+|---|---|---|
+| Before | 13.8 s | 0.55 to 0.81 s |
+| Rounds of 256 accounts, weighed between rounds | 3.6 s | 0.88 to 0.90 s, beside 0.55 to 0.72 before |
+| One pass that stops itself (chosen) | 3.0 s | 0.86 to 0.87 s, beside 0.77 to 0.81 before |
+
+These time `Draft::propose` on two threads and a disk in memory, on a busy shared machine. The first column is one run with a
+deadline of 1.5 s. The second gives two medians of nine runs, alternating with the old code, and all had the same ledger root.
+
+Test: `engine/tests/engine/fold.rs`, `a_leader_that_is_out_of_time_converts_few_of_the_accounts_that_its_candidates_name`.
+
+### Not fixed
+
+Only the first was measured.
+
+| Weakness | Bound or cure |
+|---|---|
+| Such a block can still pass its budget, as the 3.0 s show. The deadline covers neither the batch under way nor storing the converted accounts | It is bounded by the block weight and two batches. The pace then learns from it |
+| Accounts that a call touches without naming them in `prepare` are converted one by one, with no look at the clock within a batch | Marrow's calls name theirs |
+| Checking an unsigned demand can convert an account of 4 million units. A flood of them can fill one node's lane for governance | Send approvals to another node |
+| Anybody can keep all 64 places for demands taken, and slow a payment's job to one step in 64 | Each demand converts an account for good, so they run out |
+| The operators' call on a large account raises no demand, so its last approval waits for the cursor | Query the account first |
+| While the operators have paused the sweep, a repair does not reach a large parked account | Resume |
+| The simulation's item ceiling for a fold subtracts items from accounts, and sees no job's entries, so it misses most overruns | `the_brakes_hold_the_sweep_but_not_an_account_in_demand` pins exact counts for a job |
+
+### Examined and found sound
+
+All come from reading.
+
+| Question | Why it holds |
+|---|---|
+| Can a job's entries show early? | Converters only get added at the end, so an account that was large once stays large, and every read of it is refused |
+| Do a job and a fold at once fail on the same accounts? | Both run the same checks after each step. A job finds a repeated key by counting what is stored |
+| Can an old item stay behind the cursor? | The cursor moves only while no job is open. No header can be deleted, and no entry lacks one |
+| Is an account parked or counted twice? | The cursor skips one that demand has parked, and a write moves the header and its entries together |
+| Does a leader's late demand give followers another root? | A demand depends only on the state after the sweep, which no call changes for a large account |
+| Can demands crowd out motions in a pool or a block? | They have their own 16 places in a pool, and at most 64 of a block's 2,048 messages |
+| Does `export` show a job's entries? | It reads only the generation that the header names |
+| Can a forged proof pass or panic? | The seal is checked first, nodes are found by their own tagged hashes, a missing node is an error, and prefixes are checked when decoded |
+| Can the feed skip or repeat a call? | A cursor names a place in a final block, and a missing block ends the page or is refused |
+| Can the assembler hold more than one seat? | There is one card for each name. Both its keys sign it, and its vote key's proof names its identity. It relies on every operator joining and comparing the chain id |
