@@ -68,7 +68,7 @@ impl Trust {
             Some(path) => read_genesis(path),
             None => {
                 // Waits for a node as a read would, and fails in the same way.
-                connection.for_reading()?.retry(|client| async move { client.node().await }).await?;
+                connection.for_reading()?.retry(|client| async move { client.ready().await }).await?;
                 served_genesis(&connection.nodes.sources(), self.chain_id).await
             }
         }

@@ -35,7 +35,7 @@ pub struct Session {
     pub ordered: watch::Sender<Height>,
     /// The highest block that any answer has named.
     pub named: AtomicU64,
-    /// Accounts that have had a parked item.
+    /// Accounts with a parked item, until no item is parked any more.
     pub parked: Mutex<BTreeSet<String>>,
     pub reads: AtomicU64,
     pub stopping: AtomicBool,

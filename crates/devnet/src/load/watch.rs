@@ -208,6 +208,9 @@ async fn record_governance(
         if !accounts.is_empty() {
             session.recorder.add(Event::Parked { accounts });
         }
+    } else {
+        // After a repair, the run waits for these accounts' payments like any others.
+        session.parked.lock().clear();
     }
     Ok(())
 }

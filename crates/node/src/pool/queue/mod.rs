@@ -175,6 +175,7 @@ impl Queue {
     /// Ends every rest, since new code may have repaired what they were waiting for.
     pub fn wake(&mut self) {
         for entry in self.entries.values_mut().filter(|it| it.passed_over > 0 && it.awaits.is_none()) {
+            (entry.passed_over, entry.arrived) = (0, self.height);
             entry.resumes = entry.resumes.min(self.height);
             entry.admitted.since = entry.admitted.since.min(self.height);
         }

@@ -194,6 +194,17 @@ fn new_code_ends_a_rest() {
 }
 
 #[test]
+fn missing_the_first_block_after_new_code_starts_no_long_rest() {
+    let mut queue = queue();
+    queue.insert(admitted(0, 1, 50));
+    (0..4).for_each(|_| queue.set_aside(&[id(1)]));
+    queue.wake();
+    queue.insert(admitted(0, 2, 50));
+    finalize(&mut queue, [id(2)]);
+    assert_eq!(offered(&queue), [id(1)]);
+}
+
+#[test]
 fn any_number_may_be_passed_over_while_items_are_parked() {
     for (has_parked_items, passed_over) in [(false, 0), (true, 20)] {
         let mut queue = Queue { has_parked_items, ..queue() };
