@@ -1,7 +1,4 @@
-//! Data that a release stored must open, whole, in every later version.
-//!
-//! `0.1.0.tar.xz` holds a devnet that was killed in mid-migration, its genesis folder, a snapshot with the
-//! rows that it exported, the last status that it gave and the record of its load. Never make it again.
+//! Data that a release stored must open, whole, in every later version. README.md says how to add a release.
 
 #[allow(dead_code, reason = "shared with the devnet tests")]
 #[path = "../devnet/harness.rs"]
@@ -9,12 +6,51 @@ mod harness;
 
 use harness::{Network, count, run, start};
 use serde_json::Value;
-use std::{collections::BTreeSet, fs, net::TcpListener, path::Path, process::Command, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fs,
+    net::TcpListener,
+    path::Path,
+    process::{self, Command},
+    sync::atomic::{AtomicU16, Ordering},
+    time::Duration,
+};
 use stepwise_types::Phase;
 
-fn unpack(dir: &Path) {
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released/0.1.0.tar.xz");
+macro_rules! release {
+    ($module:ident, $version:literal, recorded_writes: $writes:literal) => {
+        mod $module {
+            #[test]
+            fn a_network_killed_in_mid_migration_replays_and_goes_on_to_the_offline_root() {
+                super::check_network($version);
+            }
+
+            #[test]
+            fn a_snapshot_exports_the_same_rows_and_a_record_is_still_judged() {
+                super::check_files($version, $writes);
+            }
+        }
+    };
+}
+
+release!(v0_1_0, "0.1.0", recorded_writes: 188);
+release!(v0_2_0, "0.2.0", recorded_writes: 66);
+
+fn unpack(version: &str, dir: &Path) {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/released/{version}.tar.xz"));
     assert!(Command::new("tar").arg("xf").arg(archive).current_dir(dir).status().unwrap().success());
+}
+
+/// A port below those of new devnets, which no other test of this process gets.
+fn free_port() -> u16 {
+    static TRIED: AtomicU16 = AtomicU16::new(0);
+    let first = 2000 + (process::id() % 100) as u16 * 64;
+    loop {
+        let port = first + TRIED.fetch_add(1, Ordering::Relaxed);
+        if TcpListener::bind(("127.0.0.1", port)).is_ok() {
+            return port;
+        }
+    }
 }
 
 /// The devnet's old ports may be taken.
@@ -23,18 +59,16 @@ fn move_to_free_ports(dir: &Path) {
     files.extend((0..4).map(|node| dir.join(format!("net/node{node}/config.toml"))));
     let mut texts: Vec<String> = files.iter().map(|file| fs::read_to_string(file).unwrap()).collect();
     let old: BTreeSet<String> = texts.concat().split("127.0.0.1:").skip(1).map(|it| it[..5].into()).collect();
-    let mut free = (7000..10_000).filter(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
     for port in old {
-        let new = format!("127.0.0.1:{}", free.next().unwrap());
+        let new = format!("127.0.0.1:{}", free_port());
         texts.iter_mut().for_each(|text| *text = text.replace(&format!("127.0.0.1:{port}"), &new));
     }
     files.iter().zip(texts).for_each(|(file, text)| fs::write(file, text).unwrap());
 }
 
-#[test]
-fn a_network_that_was_killed_in_mid_migration_goes_on_to_the_offline_root() {
+fn check_network(version: &str) {
     let network = Network::with_genesis(|dir| {
-        unpack(dir);
+        unpack(version, dir);
         move_to_free_ports(dir);
     });
     let last: Value = serde_json::from_slice(&fs::read(network.path().join("status.json")).unwrap()).unwrap();
@@ -48,23 +82,24 @@ fn a_network_that_was_killed_in_mid_migration_goes_on_to_the_offline_root() {
     network.run("devnet pace --dir net");
     network.status_when(0, "the finish", |status| status.migration.progress.phase == Phase::Finished);
     load.finish();
+    // The audit runs every block from the genesis on, the release's too, and holds each to its header.
     let audit = network.run(&format!(
         "verify --snapshot genesis --node {} --chain-id {}",
         network.api(0),
         last["chain_id"].as_str().unwrap()
     ));
     assert_eq!(audit["offline_root_matches"], true);
+    assert!(count(&audit["blocks_replayed"]) > count(&last["height"]));
     for node in 0..4 {
         let log = fs::read_to_string(network.path().join(format!("net/node{node}/node.log"))).unwrap();
         assert!(!log.contains("halted"), "node {node} could not use its own data:\n{log}");
     }
 }
 
-#[test]
-fn a_snapshot_exports_the_same_rows_and_a_record_is_still_judged() {
+fn check_files(version: &str, writes: u64) {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
-    unpack(dir);
+    unpack(version, dir);
     run(dir, "snapshot status snapshot");
     let export = Command::new(env!("CARGO_BIN_EXE_stepwise"))
         .args(["export", "--snapshot", "snapshot"])
@@ -74,5 +109,5 @@ fn a_snapshot_exports_the_same_rows_and_a_record_is_still_judged() {
     let rows =
         |text: &[u8]| -> BTreeSet<String> { str::from_utf8(text).unwrap().lines().map(Into::into).collect() };
     assert_eq!(rows(&export.stdout), rows(&fs::read(dir.join("rows.jsonl")).unwrap()));
-    assert!(count(&start(dir, "load --judge record.jsonl").wait().sound_report()["writes"]["final"]) > 100);
+    assert_eq!(start(dir, "load --judge record.jsonl").wait().sound_report()["writes"]["final"], writes);
 }
