@@ -1,9 +1,9 @@
 //! One node's finalized chain, read from blocking code. [`Peers`] checks all that it sends.
 
 use crate::{Error, meter::note};
-use futures::{StreamExt, stream::BoxStream};
+use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
 use std::{sync::Arc, thread, time::Duration};
-use stepwise_chain::{Peers, Snapshot, Source, fetch_genesis};
+use stepwise_chain::{Peers, Request, Response, Snapshot, Source, SourceError, fetch_genesis};
 use stepwise_consensus::Host;
 use stepwise_types::{Block, Genesis, Header, Height, Seal};
 use tokio::runtime::Handle;
@@ -48,7 +48,7 @@ impl Remote {
     pub fn connect(node: Arc<dyn Source>) -> Result<Self, Error> {
         let runtime = Handle::current();
         let genesis = runtime.block_on(fetch_genesis(&*node))?;
-        let peers = Peers::new(Host::current(), &genesis, vec![node])?;
+        let peers = Peers::new(Host::current(), &genesis, vec![Arc::new(Background(node))])?;
         Ok(Self { runtime, peers, genesis: Arc::new(genesis) })
     }
 
@@ -124,6 +124,22 @@ impl Remote {
                 (other, _) => return Ok(other.map_err(Error::from)?),
             }
         }
+    }
+}
+
+/// Runs each request as a task. Blocks are fetched ahead, and nobody polls those requests while a block
+/// is replayed or a ledger is converted, so they would run into their time limits.
+struct Background(Arc<dyn Source>);
+
+impl Source for Background {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        let node = self.0.clone();
+        let task = tokio::spawn(async move { node.ask(request).await });
+        Box::pin(async { task.await.map_err(|error| SourceError(error.to_string()))? })
+    }
+
+    fn name(&self) -> String {
+        self.0.name()
     }
 }
 

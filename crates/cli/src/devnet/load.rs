@@ -2,7 +2,7 @@
 
 use super::{Interruptions, print_report, rate};
 use crate::output::Output;
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use std::{
     path::PathBuf,
     time::{Duration, SystemTime},
@@ -10,6 +10,7 @@ use std::{
 use stepwise_client::{Client, keys};
 use stepwise_devnet::{
     demo::STANDARD_RATE,
+    judge::Pause,
     load::{self, Job},
     network::Devnet,
 };
@@ -34,7 +35,7 @@ pub struct Arguments {
     /// How long to send [default: 1m, or the whole script]. Ctrl-C ends the run early, with its report
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
-    /// Send until a migration has finished
+    /// Send until a migration has finished. It fails after 100 blocks with no upgrade pending and no sweep
     #[arg(long, conflicts_with_all = ["duration", "script"])]
     until_finished: bool,
     /// Seeds the traffic [default: random]
@@ -50,11 +51,23 @@ pub struct Arguments {
     /// Send nothing, and judge this earlier record, or those of several machines as one
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["node", "dir", "script", "record"])]
     judge: Vec<PathBuf>,
+    /// You had this node paused, from block FIRST until it had caught up in LAST. That excuses its time on
+    /// those blocks, and nothing else. Repeat it, or use commas
+    #[arg(long, value_name = "URL=FIRST-LAST", value_delimiter = ',', value_parser = pause, requires = "judge")]
+    paused: Vec<Pause>,
+}
+
+fn pause(text: &str) -> Result<Pause> {
+    let parts = text.rsplit_once('=').and_then(|(url, blocks)| Some((url, blocks.split_once('-')?)));
+    let (url, (first, last)) = parts.context("write it as http://host:7700=44-52")?;
+    let pause = Pause { url: Client::new(url)?.url().to_owned(), first: first.parse()?, last: last.parse()? };
+    ensure!(pause.first <= pause.last, "the pause ends before it begins");
+    Ok(pause)
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
     if !arguments.judge.is_empty() {
-        return print_report(&load::judge_records(&arguments.judge)?, output);
+        return print_report(&load::judge_records(&arguments.judge, &arguments.paused)?, output);
     }
     let job = job(arguments)?;
     let mut interruptions = Interruptions::listen()?;

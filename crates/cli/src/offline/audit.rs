@@ -122,6 +122,9 @@ pub async fn verify(
     let options =
         VerifyOptions { scratch: scratch.scratch.unwrap_or_else(|| scratch_beside(&snapshot)), chain_id };
     let report = stepwise_offline::verify(&snapshot, source(&node)?, &options).await?;
+    if output.json && report.passed && !report.chain_id_pinned {
+        eprintln!("{}", report.verdict());
+    }
     conclude(output, &report, report.passed, &report.problems)
 }
 

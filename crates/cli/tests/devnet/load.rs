@@ -39,3 +39,53 @@ fn a_script_is_judged_beside_foreign_traffic_and_a_changed_record_fails() {
     let judged = network.start("load --judge changed").wait();
     assert_eq!((judged.code, count(&judged.json["reads"]["wrong"])), (Some(3), 1));
 }
+
+#[test]
+fn a_load_that_waits_for_a_migration_gives_up_when_no_upgrade_comes() {
+    let network = Network::up(200);
+    let ended = network.start("load --dir net --snapshot genesis --rate 10 --until-finished").wait();
+    assert_eq!(ended.code, Some(3), "{}", ended.stderr);
+    assert!(
+        ended.json["problems"].to_string().contains("no upgrade was pending"),
+        "{}",
+        ended.json["problems"]
+    );
+    assert!(count(&ended.json["writes"]["final"]) > 0);
+}
+
+#[test]
+fn a_pause_excuses_only_the_node_and_the_blocks_that_the_tester_names() {
+    let network = Network::up(200);
+    network
+        .start("load --dir net --snapshot genesis --rate 10 --duration 3s --record record")
+        .wait()
+        .sound_report();
+    let record = fs::read_to_string(network.path().join("record")).unwrap();
+    let mut events: Vec<Value> = record.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let slow = count(&events[0]["start"]["height"]) + 2;
+    for event in &mut events {
+        let is_slow = event["block"]["node"] == 1 && event["block"]["height"] == slow;
+        if let Some(work_ms) = event.pointer_mut("/block/answer/given/final/work_ms") {
+            *work_ms = if is_slow { 45_000 } else { 1 }.into();
+        }
+    }
+    fs::write(network.path().join("paused"), String::from_iter(events.iter().map(|it| format!("{it}\n"))))
+        .unwrap();
+
+    let judge = |url: &str, first: u64, last: u64| {
+        network.start(&format!("load --judge paused --paused {url}={first}-{last}")).wait()
+    };
+    assert_eq!(network.start("load --judge paused").wait().code, Some(3));
+    let excused = judge(network.api(1), slow - 1, slow);
+    assert_eq!(
+        (excused.code, count(&excused.json["over_budget_explained"])),
+        (Some(0), 1),
+        "{}",
+        excused.stderr
+    );
+    assert!(excused.json["notes"].to_string().contains("was paused"));
+    assert_eq!(judge(network.api(2), slow - 1, slow).code, Some(3));
+    assert_eq!(judge(network.api(1), slow + 1, slow + 9).code, Some(3));
+    assert_eq!(judge("http://127.0.0.1:1", slow, slow).code, Some(1));
+    assert_eq!(judge(network.api(1), slow, slow - 1).code, Some(2));
+}

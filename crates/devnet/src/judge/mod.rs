@@ -15,6 +15,7 @@ use crate::{
     record::{Answer, Event, Start},
     report::{Check, NodeCoverage, Report},
 };
+use anyhow::Context;
 use blocks::Blocks;
 use books::Books;
 use calls::Op;
@@ -35,6 +36,17 @@ pub struct Judge {
     reads: Reads,
     parked: HashSet<rows::Name>,
     report: Report,
+}
+
+/// A tester's word that it had a node paused or behind, which a record cannot show.
+#[derive(Clone, Debug)]
+pub struct Pause {
+    /// The node, as the record names it.
+    pub url: String,
+    /// The latest final block when the pause began.
+    pub first: Height,
+    /// The block that was under way when the node served the tip again.
+    pub last: Height,
 }
 
 impl Judge {
@@ -102,6 +114,17 @@ impl Judge {
             Event::Away { node, first, last } => blocks.away.push((node, first..=last)),
             Event::End { height, .. } => self.end = Some(height),
         }
+    }
+
+    /// Takes a pause as it would one of `chaos`'s own faults, and says so in the report.
+    pub fn excuse(&mut self, &Pause { ref url, first, last }: &Pause) -> anyhow::Result<()> {
+        let node = self.start.nodes.iter().position(|known| known == url);
+        let node = node.with_context(|| format!("the record has no node {url}"))?;
+        self.report.notes.push(format!(
+            "By the tester's word, node {node} ({url}) was paused or behind in blocks {first} to {last}."
+        ));
+        self.observe(Event::Away { node, first, last });
+        Ok(())
     }
 
     /// Counts a node's silence. False if the event names no node of this run.

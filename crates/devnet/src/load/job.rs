@@ -3,11 +3,11 @@
 use super::{ABSENCE_PATIENCE, Load, Setup, Standard, Step, script, source};
 use crate::{blocking, report::Report};
 use anyhow::{Context, Result};
-use std::{collections::HashSet, fs::File, future::pending, path::PathBuf, time::Duration};
+use std::{collections::HashSet, fs::File, path::PathBuf, time::Duration};
 use stepwise_chain::Snapshot;
 use stepwise_client::{Client, Nodes};
 use stepwise_engine::{Runtimes, State};
-use stepwise_types::{Phase, PublicKey, SecretKey};
+use stepwise_types::{PublicKey, SecretKey};
 
 /// What to send, where, and for how long.
 #[derive(Clone)]
@@ -68,22 +68,11 @@ impl Job {
         let line = load.show_progress();
         let duration = self.duration.unwrap_or(Duration::MAX);
         let player = load.play(steps.take_while(move |step| step.after < duration));
-        let mut tips = load.tip();
-        let before = tips.borrow().header.migration;
-        let finished = async {
-            if !self.until_finished {
-                pending::<()>().await;
-            }
-            let _ = tips
-                .wait_for(|tip| {
-                    tip.header.migration.phase == Phase::Finished && tip.header.migration != before
-                })
-                .await;
-        };
+        let finished = load.migration_finished();
         let sending = async {
             tokio::select! {
                 played = player => played?,
-                () = finished => Ok(()),
+                finished = finished, if self.until_finished => finished,
                 () = stop => Ok(()),
             }
         };

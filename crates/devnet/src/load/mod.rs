@@ -17,7 +17,7 @@ pub use standard::Standard;
 
 use crate::{
     blocking,
-    judge::Judge,
+    judge::{Judge, Pause},
     merge,
     record::{Event, FORMAT, Recorder, Recording, Start},
     report::{Check, Report},
@@ -35,7 +35,7 @@ use std::{
 };
 use stepwise_client::{Client, Nodes};
 use stepwise_engine::{QueryError, State};
-use stepwise_types::{Genesis, Header, Height, PublicKey, SecretKey};
+use stepwise_types::{Genesis, Header, Height, Phase, PublicKey, SecretKey};
 use tokio::{
     sync::watch::Receiver,
     task::{JoinHandle, JoinSet},
@@ -50,6 +50,9 @@ const ABSENCE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The blocks that each node is asked for again at the end.
 const RECHECKED_BLOCKS: u64 = 1000;
+
+/// The blocks for which a run that waits for a migration goes on with none in sight.
+const IDLE_BLOCKS: u64 = 100;
 
 /// One thing to do, and when.
 #[derive(Clone, Debug, PartialEq)]
@@ -180,6 +183,26 @@ impl Load {
         }
     }
 
+    /// Waits for the end of a migration that had not ended when the run began, while one is in sight.
+    fn migration_finished(&self) -> impl Future<Output = Result<()>> + use<> {
+        let (session, mut tips) = (self.session.clone(), self.tip());
+        let before = tips.borrow().header.migration;
+        async move {
+            loop {
+                let now = tips.borrow_and_update().header.migration;
+                if now.phase == Phase::Finished && now != before {
+                    return Ok(());
+                }
+                ensure!(
+                    *session.ordered.borrow() < session.upgrading_at.load(Relaxed) + IDLE_BLOCKS,
+                    "no upgrade was pending for {IDLE_BLOCKS} blocks, and the migration's phase is {}",
+                    now.phase
+                );
+                tips.changed().await?;
+            }
+        }
+    }
+
     async fn reach(&mut self, height: Height) -> Result<()> {
         let mut ordered = self.session.ordered.subscribe();
         self.during(async { drop(ordered.wait_for(|ordered| *ordered >= height).await) }).await
@@ -249,8 +272,10 @@ impl Drop for Load {
 }
 
 /// Judges the records of runs on one chain that have ended, as if one client had made them all.
-pub fn judge_records(paths: &[PathBuf]) -> Result<Report> {
-    Ok(read_records(paths)?.finish())
+pub fn judge_records(paths: &[PathBuf], pauses: &[Pause]) -> Result<Report> {
+    let mut judge = read_records(paths)?;
+    pauses.iter().try_for_each(|pause| judge.excuse(pause))?;
+    Ok(judge.finish())
 }
 
 fn read_records(paths: &[PathBuf]) -> Result<Judge> {

@@ -35,6 +35,8 @@ pub struct Session {
     pub ordered: watch::Sender<Height>,
     /// The highest block that any answer has named.
     pub named: AtomicU64,
+    /// The last block seen with an upgrade pending or a sweep to finish, or else the run's first.
+    pub upgrading_at: AtomicU64,
     /// Accounts with a parked item, until no item is parked any more.
     pub parked: Mutex<BTreeSet<String>>,
     pub reads: AtomicU64,
@@ -103,6 +105,7 @@ impl Session {
             players: TaskTracker::new(),
             requests: TaskTracker::new(),
             named: AtomicU64::new(tip.height),
+            upgrading_at: AtomicU64::new(tip.height),
             tip: watch::Sender::new(Tip { header: tip, work_ms: None, seen: Instant::now() }),
             ordered: watch::Sender::new(opening),
             parked: Mutex::default(),

@@ -17,7 +17,7 @@ use std::{
 };
 use stepwise_client::{Client, Error};
 use stepwise_types::{
-    Hash, Header, Height, Transaction,
+    Hash, Header, Height, Phase, Transaction,
     api::{Cause, Stage},
 };
 use tokio::time::sleep;
@@ -195,6 +195,9 @@ async fn record_governance(
     while *decisions < chain.sequence {
         session.recorder.add(Event::Decided(Box::new(client.decision(*decisions).await?)));
         *decisions += 1;
+    }
+    if chain.pending.is_some() || matches!(header.migration.phase, Phase::Migrating | Phase::Paused) {
+        session.upgrading_at.fetch_max(header.height, Relaxed);
     }
     if let Some(pending) = chain.pending.filter(|pending| pending.stage == Stage::LockedIn) {
         session.recorder.add(Event::LockedIn(pending.terms));

@@ -108,9 +108,6 @@ impl fmt::Display for Audit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (validators, operators) = (self.genesis.validators.len(), self.genesis.operators.len());
         writeln!(f, "chain {}, {validators} validators, {operators} operators", self.chain_id)?;
-        if !self.chain_id_pinned {
-            writeln!(f, "  that id came from the node: compare it with your records, or give --chain-id")?;
-        }
         let [seals, blocks, transactions] =
             [self.seals_checked, self.blocks_replayed, self.transactions_replayed].map(HumanCount);
         writeln!(f, "heights {} to {}: {seals} seals checked", self.snapshot_height, self.checked_height)?;
@@ -140,7 +137,15 @@ impl fmt::Display for Audit {
             writeln!(f, "{what} at height {height}, approved by {} operators{effect}", approvals.len())?;
         }
         self.migrations.iter().try_for_each(|migration| write!(f, "{migration}"))?;
-        show_verdict(f, &self.problems)
+        if self.passed { f.write_str(&self.verdict()) } else { show_verdict(f, &self.problems) }
+    }
+}
+
+impl Audit {
+    /// What a pass means. Anybody can found a chain on the same accounts, and it would pass too.
+    pub fn verdict(&self) -> String {
+        let caveat = ", but only the node vouches that this is your chain: compare the id with your records";
+        format!("PASSED for chain {}{}", self.chain_id, if self.chain_id_pinned { "" } else { caveat })
     }
 }
 

@@ -5,8 +5,10 @@ use crate::{
     reader::Logic,
     reference::Reference,
 };
-use stepwise_chain::{Part, Request, Response};
+use futures::future::BoxFuture;
+use stepwise_chain::{Part, Request, Response, SourceError};
 use stepwise_types::governance::Action;
+use tokio::sync::Semaphore;
 
 async fn audit_of(chain: &Chain, snapshot: &Path, node: Arc<dyn Source>) -> Audit {
     let scratch = tempfile::tempdir_in(chain.ledger.root.path()).unwrap();
@@ -51,6 +53,9 @@ async fn an_honest_migration_passes_from_any_snapshot_before_it() {
         assert!(audit.passed && audit.offline_root_matches, "{audit}");
         assert_eq!((audit.enactment_height, audit.finish_height), (Some(enactment), Some(finish)));
         assert_eq!(audit.chain_id_pinned, *snapshot != chain.ledger.path);
+        let verdict = audit.to_string().lines().last().unwrap().to_owned();
+        assert!(verdict.starts_with("PASSED") && verdict.contains(&audit.chain_id.to_string()), "{audit}");
+        assert_eq!(verdict.contains("only the node vouches"), !audit.chain_id_pinned);
         assert_eq!(audit.blocks_replayed, finish - audit.snapshot_height);
         assert_eq!(audit.upgrades[0].code_hash, Hash::of(MARROW_V2));
         assert_eq!(audit.upgrades[0].authorization.approvals.len(), 3);
@@ -233,4 +238,38 @@ fn a_cent_between_the_chain_and_the_reference_is_caught() {
     let finalized = chain.state.tree();
     assert_ne!(reference.root().unwrap(), finalized.ledger_root());
     assert_eq!(reference.root().unwrap(), lose_a_cent(finalized).ledger_root());
+}
+
+/// A request that nobody attends to runs into its time limit, and converting a ledger takes minutes.
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_keep_arriving_while_the_audit_is_busy() {
+    /// Holds back every block but the first, until it is given permits.
+    struct Slow(Arc<dyn Source>, Semaphore, Semaphore);
+    impl Source for Slow {
+        fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+            Box::pin(async move {
+                if let Request::Piece { height: 2.., .. } = request {
+                    drop(self.1.acquire().await);
+                    self.2.add_permits(1);
+                }
+                self.0.ask(request).await
+            })
+        }
+
+        fn name(&self) -> String {
+            self.0.name()
+        }
+    }
+    let mut chain = Chain::new();
+    let start = chain.state.header().clone();
+    (0..3).for_each(|_| chain.block(Vec::new()));
+    let node = Arc::new(Slow(chain.node(), Semaphore::new(0), Semaphore::new(0)));
+    let _blocks = tokio::task::block_in_place(|| {
+        let mut blocks = Remote::connect(node.clone()).unwrap().blocks(start);
+        assert!(blocks.next().unwrap().is_ok());
+        blocks
+    });
+    node.1.add_permits(1);
+    let answered = tokio::time::timeout(std::time::Duration::from_secs(60), node.2.acquire()).await;
+    assert!(answered.is_ok(), "the request for the next block was left unattended");
 }
