@@ -12,6 +12,11 @@ from typing import Any
 Json = dict[str, Any]
 Events = dict[str, list[Json]]
 Problems = Iterator[tuple[str, Any]]
+Codes = list[tuple[int, str]]
+
+GIANT = "DE77100000000000000000"
+# The first runtime that knows each newer call or query, counting v1, v2, v2.1 and v3 from 0.
+NEWER = {"currency": 1, "batch": 2, "hold_counts": 3}
 
 
 class Books:
@@ -22,11 +27,19 @@ class Books:
         self.holds: dict[str, dict[int, tuple[int, str]]] = defaultdict(dict)
         for row in map(json.loads, rows.open()):
             if "hold" in row:
-                self.holds[row["account"]][int(row["hold"])] = (int(row["amount"]), "")
+                self.holds[row["account"]][int(row["hold"])] = (int(row["amount"]), row["memo"])
             else:
                 self.accounts[row["account"]] = {"owner": row["owner"], "balance": int(row["balance"])}
 
     def allows(self, verb: str, terms: Json) -> bool:
+        if verb == "batch":
+            balances = {name: account["balance"] for name, account in self.accounts.items()}
+            for leg in terms["transfers"]:
+                balances[leg["from"]] -= int(leg["amount"])
+                if balances[leg["from"]] < 0:
+                    return False
+                balances[leg["to"]] += int(leg["amount"])
+            return True
         name = terms.get("from") or terms["account"]
         if verb == "open":
             return name not in self.accounts
@@ -39,6 +52,10 @@ class Books:
             self.accounts[name]["balance"] += amount
 
     def apply(self, verb: str, terms: Json, signer: str | None) -> None:
+        if verb == "batch":
+            for leg in terms["transfers"]:
+                self.apply("transfer", leg, signer)
+            return
         name, amount = terms.get("from") or terms["account"], int(terms.get("amount", 0))
         self.add(name, -amount)
         if verb == "open":
@@ -48,14 +65,18 @@ class Books:
         elif verb == "place_hold":
             self.holds[name][int(terms["hold"])] = (amount, terms.get("memo", ""))
         else:
-            self.add(name, self.holds[name].pop(int(terms["hold"]))[0])
+            self.add(name, self.holds[name].pop(int(terms["hold"]), (0, ""))[0])
 
-    def answer(self, query: Json) -> Json | None:
+    def answer(self, query: Json) -> Any:
         [(verb, terms)] = query.items()
+        if verb == "currency":
+            return {"currency": "MRW", "decimals": 2, "issuer": None, "supply": None}
         if not (account := self.accounts.get(name := terms["account"])):
             return None
         if verb == "account":
             return {"account": name, "owner": account["owner"], "balance": str(account["balance"])}
+        if verb == "hold_counts":
+            return [{"currency": "MRW", "count": str(len(self.holds[name]))}] if self.holds[name] else []
         rows = [
             {"account": name, "hold": str(hold), "amount": str(amount), "memo": memo}
             for hold, (amount, memo) in sorted(self.holds[name].items())
@@ -68,14 +89,20 @@ def finality(events: Events) -> Problems:
     ran = {call["id"]: call for call in events["call"]}
     yield from (("ran twice", event) for event in events["twice"])
     for event in events["outcome"] + events["again"]:
-        call = ran.get(event.get("asked", event["id"]), {})
+        never_ran = {"id": event["id"], "status": "expired"}
+        call = ran.get(event.get("asked", event["id"]), never_ran)
         if any(event[field] != call.get(field) for field in ("id", "height", "status")):
             yield "an outcome changed or was lost", event
     asked = {event["asked"] for event in events["again"]}
-    yield from (("not found after the faults", call) for call in events["signed"] if call["id"] not in asked)
+    rejected = {event["id"] for event in events["rejected"]}
+    for call in events["signed"]:
+        if call["id"] in ran and call["id"] not in asked:
+            yield "not found after the faults", call
+        if call["id"] not in ran and call["id"] not in rejected:
+            yield "a payment never ran", call
 
 
-def chain(events: Events, codes: list[tuple[int, str]]) -> Problems:
+def chain(events: Events, codes: Codes) -> Problems:
     """Promises 2, 3 and 5: one chain of headers, with the right code and counters that add up."""
     headers: dict[int, Json] = {}
     for block in events["block"]:
@@ -97,6 +124,10 @@ def chain(events: Events, codes: list[tuple[int, str]]) -> Problems:
         before = parent["migration"] if parent and parent["code_hash"] == header["code_hash"] else items
         if any(items[part] < before[part] for part in ("swept", "on_access", "deleted")):
             yield "progress went back", header
+        if items["total"] != before["total"]:
+            yield "the total of items changed", header
+        if (items["phase"] == "finished" or height == max(headers)) and items["remaining"] + items["parked"]:
+            yield "items were left", header
         if height <= complete and counts.get(height, 0) != header["transactions"]:
             yield "the feed lacks or adds calls", header
     for read in events["read"]:
@@ -104,8 +135,68 @@ def chain(events: Events, codes: list[tuple[int, str]]) -> Problems:
             yield "a proof has another root", read
 
 
+def quorum(events: Events, start: float, end: float) -> Problems:
+    """Promise 1: while no side of a split has a quorum, no new block becomes final."""
+    for block in events["block"]:
+        if start < block["time_ms"] / 1000 and block["at"] < end:
+            yield "final without a quorum", block
+
+
+def known_from(request: Json, codes: Codes) -> float:
+    """The first height whose runtime knows this call or query."""
+    [verb] = request
+    version = NEWER.get(verb, 0)
+    return codes[version][0] if version < len(codes) else float("inf")
+
+
+def behaviour(events: Events, codes: Codes) -> Problems:
+    """Promise 3, by what the code does and not by its hash: nothing new works before its height."""
+    for event in events["read"] + events["call"]:
+        if event["height"] < known_from(event.get("query") or json.loads(event["call"]), codes):
+            yield "new logic before its height", event
+
+
+def refusals(events: Events, codes: Codes) -> Problems:
+    """Promises 3 and 4: a refusal can be retried, unless the request is too early or too late for good."""
+    shown = first_shown(events)
+    for event in events["refusal"]:
+        body = event["body"]
+        if event["type"] in ("bad-query", "bad-call"):
+            if event["least"] >= known_from(json.loads(body["call"]) if "call" in body else body, codes):
+                yield "old logic after its height", event
+        elif event["type"] == "expired":
+            if bisect.bisect(shown, event["at"] + 1) <= body["expires"]:
+                yield "expired too early", event
+        elif event["type"] in ("converting", "parked") and GIANT not in json.dumps(body):
+            yield "a small account had to wait", event
+        elif not (event["status"] in (429, 503) and event["retry"]) and event["status"] != 410:
+            yield "a refusal that cannot be retried", event
+
+
+def waits(events: Events, codes: Codes) -> Iterator[Json]:
+    """For each upgrade, the blocks from H until the giant account was next read, and next paid."""
+    for kind, field in (("read", "query"), ("call", "call")):
+        heights = {event["height"] for event in events[kind] if GIANT in str(event[field])}
+        for start, _ in codes[1:]:
+            first = min((height for height in heights if height >= start), default=float("inf"))
+            yield {"enacted": start, "next": kind, "blocks": first - start}
+
+
+def exported(events: Events, rows: Path, height: int, export: Path) -> Problems:
+    """Promise 5: after the migrations, the watched accounts' rows are those of the books, and no others."""
+    books, stored = Books(rows), Books(export)
+    signers = {call["id"]: call["signer"] for call in events["signed"]}
+    for call in events["call"]:
+        if call["height"] <= height and call["status"] == "succeeded":
+            [(verb, terms)] = json.loads(call["call"]).items()
+            books.apply(verb, terms, signers.get(call["id"]))
+    for name in books.accounts | stored.accounts:
+        if (books.accounts.get(name), books.holds[name]) != (stored.accounts.get(name), stored.holds[name]):
+            yield "the export differs from the books", name
+
+
 def answers(events: Events, rows: Path) -> Problems:
-    """Promise 4: outcomes and reads are those of the books, and refusals can be retried."""
+    """Promise 4: outcomes and reads are those of the books."""
     books, signers = Books(rows), {call["id"]: call["signer"] for call in events["signed"]}
     complete = max(page["complete"] for page in events["page"])
     for event in sorted(
@@ -122,9 +213,6 @@ def answers(events: Events, rows: Path) -> Problems:
                 books.apply(verb, terms, signers.get(event["id"]))
         elif event["result"] != books.answer(event["query"]) or event["height"] < event["least"]:
             yield "a wrong read", event
-    for event in events["refusal"]:
-        if not (event["status"] in (429, 503) and event["retry"]) and event["status"] != 410:
-            yield "a refusal that cannot be retried", event
     for event in events["proof"]:
         if event["exit"] not in (0, 4):
             yield "a false proof" if event["exit"] == 3 else "proof get failed for good", event
@@ -138,22 +226,29 @@ def budget(events: Events, limit: float) -> Problems:
             yield "over budget", {"height": height, "node": node, **work}
 
 
-def coming_back(events: Events, stale: float) -> Problems:
-    """A restarted node neither answers nor votes below what was final while it was down. None lingers."""
-    shown = [0.0]  # When each height was first shown by any node.
+def first_shown(events: Events) -> list[float]:
+    """When each height was first shown by any node."""
+    shown = [0.0]
     for event in sorted(events["node"] + events["read"], key=lambda event: event["at"]):
         shown += [event["at"]] * (event["height"] + 1 - len(shown))
-    floor: dict[str, int] = defaultdict(int)
+    return shown
+
+
+def coming_back(events: Events, stale: float) -> Problems:
+    """A restarted node neither answers nor votes below what was final while it was down. None lingers."""
+    shown = first_shown(events)
+    floors: dict[str, list[tuple[float, int]]] = defaultdict(lambda: [(0.0, 0)])
     reached: dict[str, list[tuple[float, int]]] = defaultdict(lambda: [(0.0, -1)])
     for event in sorted(events["node"] + events["read"] + events["down"], key=lambda event: event["at"]):
         node, sent = event["node"], event["sent"]
         if event["kind"] == "down":
-            floor[node] = max(floor[node], bisect.bisect(shown, sent) - 1)
+            floors[node].append((event["at"], bisect.bisect(shown, sent) - 1))
             reached[node].append((event["at"], -1))
             continue
         height, history = event["height"], reached[node]
-        if height < floor[node] and (event["kind"] == "read" or event["voting"]):
-            yield "answered or voted before catching up", {**event, "floor": floor[node]}
+        floor = floors[node][bisect.bisect(floors[node], (sent + 0.001, 0)) - 1][1]
+        if height < floor and (event["kind"] == "read" or event["voting"]):
+            yield "answered or voted before catching up", {**event, "floor": floor}
         if event["kind"] == "read":
             since, before = history[bisect.bisect(history, (sent, 0)) - 1]
             if height < before:
@@ -174,11 +269,15 @@ def load(record: Path) -> Events:
 
 
 def judge(events: Events, options: argparse.Namespace) -> dict[str, list[Any]]:
-    codes = [(int(code.split(":")[0]), code.split(":")[1]) for code in options.code]
-    found = defaultdict(list)
+    codes, found = options.code, defaultdict(list)
     for rule, evidence in (
         *finality(events),
         *chain(events, codes),
+        *quorum(events, *options.no_quorum),
+        *behaviour(events, codes),
+        *refusals(events, codes),
+        *(("the giant waited too long", wait) for wait in waits(events, codes) if wait["blocks"] > 10),
+        *exported(events, options.rows, options.export_height, options.export),
         *answers(events, options.rows),
         *budget(events, options.budget_ms),
         *coming_back(events, options.stale_seconds),
@@ -187,12 +286,22 @@ def judge(events: Events, options: argparse.Namespace) -> dict[str, list[Any]]:
     return found
 
 
+def enactment(text: str) -> tuple[int, str]:
+    height, code = text.split(":")
+    return int(height), code
+
+
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
         "--rows", type=Path, required=True, help="the giant's rows, exported from the genesis"
     )
-    parser.add_argument("--code", action="append", required=True, help="HEIGHT:HASH, from height 0 on")
+    parser.add_argument(
+        "--code", type=enactment, action="append", required=True, help="HEIGHT:HASH, v1 first"
+    )
+    parser.add_argument("--export", type=Path, required=True, help="the watched rows of a late snapshot")
+    parser.add_argument("--export-height", type=int, required=True)
+    parser.add_argument("--no-quorum", type=float, nargs=2, default=(0, 0), help="a split's Unix times")
     parser.add_argument("--budget-ms", type=float, default=2000)
     parser.add_argument("--stale-seconds", type=float, default=31.5, help="the node's limit, and 1.5 s more")
     parser.add_argument("record", type=Path)
@@ -204,6 +313,7 @@ if __name__ == "__main__":
     events = load(options.record)
     print({kind: len(some) for kind, some in events.items()})
     print(dict(Counter(event["type"] for event in events["refusal"])))
+    print(*waits(events, options.code), sep="\n")
     found = judge(events, options)
     for rule, evidence in found.items():
         print(f"BROKEN, {len(evidence)} times: {rule}", *map(json.dumps, evidence[:3]), sep="\n  ")

@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Callable
 
-from judge import Events, Json, arguments, judge, load
+from judge import GIANT, Events, Json, arguments, judge, load
 
 
 def middle(events: Events, kind: str) -> Json:
@@ -39,7 +39,8 @@ def allow_a_failure(events: Events) -> None:
 
 def vote_early(events: Events) -> None:
     down = events["down"][-1]
-    events["node"].append({**down, "kind": "node", "at": down["at"] + 0.01, "height": 0, "voting": True})
+    later = {"at": down["at"] + 0.02, "sent": down["at"] + 0.01}
+    events["node"].append({**down, "kind": "node", **later, "height": 0, "voting": True})
 
 
 def linger(events: Events) -> None:
@@ -47,9 +48,46 @@ def linger(events: Events) -> None:
     events["read"].append({**read, "at": read["at"] + 40, "sent": read["sent"] + 40})
 
 
+def first(events: Events, kind: str, text: str) -> Json:
+    return next(event for event in events[kind] if text in str(event))
+
+
+def answer_early(events: Events) -> None:
+    first(events, "read", "hold_counts")["height"] = options.code[3][0] - 1
+
+
+def refuse_late(events: Events) -> None:
+    first(events, "refusal", "bad-call").update(least=options.code[2][0])
+
+
+def stall_giant(events: Events) -> None:
+    stalled = range(options.code[3][0], options.code[3][0] + 11)
+    events["call"] = [c for c in events["call"] if GIANT not in c["call"] or c["height"] not in stalled]
+
+
+def drop_a_hold(events: Events) -> None:
+    first(events, "call", '"place_hold": {"account": "outside-quiet')["status"] = "failed"
+
+
+def finalize_in_split(events: Events) -> None:
+    start, end = options.no_quorum
+    middle(events, "block").update(time_ms=(start + 1) * 1000, at=end - 1)
+
+
 BUGS: dict[str, Callable[[Events], None]] = {
     "an outcome changed or was lost": edit("again", height=1),
-    "not found after the faults": edit("signed", id="0"),
+    "not found after the faults": edit("again", asked="0"),
+    "a payment never ran": edit("signed", id="0"),
+    "ran twice": lambda events: events["twice"].append({}),
+    "final without a quorum": finalize_in_split,
+    "new logic before its height": answer_early,
+    "old logic after its height": refuse_late,
+    "expired too early": edit("refusal", type="expired", body={"expires": 10**6}),
+    "a small account had to wait": edit("refusal", type="converting", body={}),
+    "the giant waited too long": stall_giant,
+    "the export differs from the books": drop_a_hold,
+    "the total of items changed": edit_header(total=1),
+    "items were left": edit_header(phase="finished", parked=1),
     "two headers at one height": edit("block", state_root="0"),
     "a header does not follow its parent": edit_header(parent="0"),
     "unauthorized code": edit_header(code_hash="0"),
@@ -58,7 +96,7 @@ BUGS: dict[str, Callable[[Events], None]] = {
     "the feed lacks or adds calls": edit_header(transactions=-1),
     "a wrong read": lose_a_cent,
     "a wrong outcome": allow_a_failure,
-    "a refusal that cannot be retried": edit("refusal", status=500),
+    "a refusal that cannot be retried": edit("refusal", type="internal", status=500),
     "a false proof": edit("proof", exit=3),
     "over budget": lambda events: events["block"][-1].update(work={"total_ms": 2001}),
     "answered or voted before catching up": vote_early,

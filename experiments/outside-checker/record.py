@@ -8,6 +8,7 @@ import json
 import multiprocessing
 import os
 import random
+import signal
 import subprocess
 import threading
 import time
@@ -22,6 +23,9 @@ GIANT = "DE77100000000000000000"
 # Busy accounts are converted on access. Quiet ones are left to the sweep.
 BUSY = [f"outside-busy-{number}" for number in range(8)]
 QUIET = [f"outside-quiet-{number}" for number in range(8)]
+# Batches stay among accounts of their own, since `load` stops checking whatever a batch has touched.
+BATCHED = [f"outside-batched-{number}" for number in range(3)]
+OWN = BUSY + QUIET + BATCHED
 FINAL = ("succeeded", "failed", "expired")
 Json = dict[str, Any]
 
@@ -37,10 +41,11 @@ class Node:
     def __init__(self, url: str | None = None) -> None:
         self.url = url or random.choice(URLS)
         self.connection = http.client.HTTPConnection(self.url.removeprefix("http://"), timeout=8)
+        self.refused = ""
 
-    def ask(self, path: str, body: Json | None = None) -> Any:
-        """Gives the answer, or notes why there was none and gives None."""
-        sent = time.time()
+    def ask(self, path: str, body: Json | None = None, least: int = 0) -> Any:
+        """Gives the answer, or notes why there was none. The node is known to have reached `least`."""
+        sent, self.refused = time.time(), ""
         try:
             self.connection.request("POST" if body else "GET", path, json.dumps(body) if body else None)
             response = self.connection.getresponse()
@@ -51,13 +56,14 @@ class Node:
             return None
         if response.status < 300:
             return answer
-        retry = response.getheader("Retry-After")
-        note("refusal", node=self.url, path=path, status=response.status, type=answer["type"], retry=retry)
+        self.refused, retry = answer["type"].removeprefix("urn:stepwise:"), response.getheader("Retry-After")
+        request = {"node": self.url, "path": path, "body": body, "least": least}
+        note("refusal", status=response.status, type=self.refused, retry=retry, **request)
         return None
 
     def read(self, query: Json, least: int = 0) -> None:
         sent = time.time()
-        if answer := self.ask(f"/v1/query?min_height={least}", query):
+        if answer := self.ask(f"/v1/query?min_height={least}", query, least):
             note("read", node=self.url, sent=sent, query=query, least=least, **answer)
 
     def block(self, height: int) -> bool:
@@ -69,7 +75,14 @@ class Node:
 def any_query() -> Json:
     if random.random() < 0.25:
         return {"account": {"account": GIANT}}
-    return {random.choice(["account", "holds"]): {"account": random.choice(BUSY + QUIET)}}
+    return {random.choice(["account", "holds"]): {"account": random.choice(OWN)}}
+
+
+def newer_query() -> Json:
+    """One that only a later runtime knows."""
+    if random.random() < 0.5:
+        return {"currency": {"currency": "MRW"}}
+    return {"hold_counts": {"account": random.choice([GIANT] * 5 + OWN)}}
 
 
 def watch(url: str) -> None:
@@ -83,18 +96,19 @@ def watch(url: str) -> None:
             node.read(any_query())
             if height > seen:
                 node.block(seen := max(seen + 1, height - 30))
+                node.read(newer_query(), seen)
         time.sleep(max(0, sent + 0.25 - time.time()))
 
 
-def latest() -> Json:
-    while not (status := Node().ask("/v1/status")):
+def latest() -> tuple[Node, Json]:
+    while not (status := (node := Node()).ask("/v1/status")):
         time.sleep(0.5)
-    return status
+    return node, status
 
 
 def pay(key: Ed25519PrivateKey, call: Json) -> None:
     """Signs once, and sends the same bytes to one node after another until one gives a final outcome."""
-    status, text, nonce = latest(), json.dumps(call), os.urandom(16)
+    (node, status), text, nonce = latest(), json.dumps(call), os.urandom(16)
     signer, expires = key.public_key().public_bytes_raw(), status["height"] + 50
     head = b"stepwise-tx-v1" + bytes.fromhex(status["chain_id"]) + signer
     signed = head + expires.to_bytes(8, "big") + nonce + text.encode()
@@ -102,15 +116,18 @@ def pay(key: Ed25519PrivateKey, call: Json) -> None:
     body = {"signer": signer.hex(), "expires": expires, "nonce": nonce.hex(), "call": text}
     body["signature"] = key.sign(signed).hex()
     note("signed", id=name, call=call, signer=signer.hex())
+    least, accepted = status["height"], False
     while True:
-        if time.time() > END + 60:
+        if time.time() > END.value + 120:
             return  # The judge will miss it.
-        node = Node()
-        node.ask("/v1/transactions", body)
+        accepted |= bool(node.ask("/v1/transactions", body, least))
+        if node.refused == "bad-call" and not accepted:
+            return note("rejected", id=name)
         outcome = node.ask(f"/v1/transactions/{name}?wait=7")
         if outcome and outcome["status"] in FINAL:
             break
         time.sleep(0 if outcome else 0.5)
+        node, least = Node(), 0
     note("outcome", node=node.url, **outcome)
     Node().ask("/v1/transactions", body)  # A repeat must not run again.
     Node().read(any_query(), outcome["height"] or 0)
@@ -119,10 +136,14 @@ def pay(key: Ed25519PrivateKey, call: Json) -> None:
 def any_call() -> Json:
     source, target = random.sample(BUSY, 2)
     amount, hold = str(random.randrange(60_000)), str(random.randrange(6))
+    pairs = itertools.pairwise(random.sample(BATCHED, 3))
+    legs = [{"from": payer, "to": payee, "amount": str(random.randrange(90_000))} for payer, payee in pairs]
     return random.choice(
         [
-            *[{"transfer": {"from": source, "to": target, "amount": amount}}] * 5,
+            *[{"transfer": {"from": source, "to": target, "amount": amount}}] * 4,
             {"transfer": {"from": source, "to": GIANT, "amount": "1"}},
+            {"transfer": {"from": GIANT, "to": target, "amount": "1"}},
+            {"batch": {"transfers": legs}},
             {"place_hold": {"account": source, "hold": hold, "amount": amount[:3], "memo": f"Zoë {amount}"}},
             {"release_hold": {"account": source, "hold": hold}},
         ]
@@ -134,8 +155,8 @@ def payments() -> None:
     key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(OPTIONS.key.read_text()))
     holds = itertools.product(QUIET, "123")
     stages: list[list[Json]] = [
-        [{"open": {"account": name}} for name in BUSY + QUIET],
-        [{"transfer": {"from": GIANT, "to": name, "amount": "100000"}} for name in BUSY + QUIET],
+        [{"open": {"account": name}} for name in OWN],
+        [{"transfer": {"from": GIANT, "to": name, "amount": "100000"}} for name in OWN],
         [
             {"place_hold": {"account": name, "hold": hold, "amount": hold, "memo": name}}
             for name, hold in holds
@@ -144,7 +165,7 @@ def payments() -> None:
     for calls in stages:
         with ThreadPoolExecutor(len(calls)) as pool:
             list(pool.map(lambda call: pay(key, call), calls))
-    while time.time() < END:
+    while time.time() < END.value:
         threading.Thread(target=pay, args=(key, any_call())).start()
         time.sleep(0.2)
 
@@ -172,12 +193,12 @@ def feed() -> None:
 
 def proofs() -> None:
     """Checking a proof takes Stepwise's own program. The proven answer is then judged as any read."""
-    chain = latest()["chain_id"]
+    chain = latest()[1]["chain_id"]
     while True:
         url, query, sent = random.choice(URLS), any_query(), time.time()
         command = [OPTIONS.stepwise, "--json", "proof", "get", json.dumps(query), "--chain-id", chain]
         ran = subprocess.run([*command, "--node", url, "--timeout", "3s"], capture_output=True, check=False)
-        note("proof", node=url, exit=ran.returncode)
+        note("proof", node=url, exit=ran.returncode, said=ran.stderr.decode()[-200:])
         if ran.returncode == 0:
             answer = json.loads(ran.stdout)
             fields = {field: answer[field] for field in ("height", "result", "state_root")}
@@ -190,26 +211,32 @@ def watch_all() -> None:
         list(pool.map(watch, URLS))
 
 
-def ask_again(url: str, calls: list[Json], tip: int) -> None:
-    """Asks one node for every block, and for its share of the outcomes, by id and by place in the feed."""
-    node = Node(url)
-    for height in range(1, tip + 1):
+def ask_again(url: str, calls: list[Json], heights: range) -> None:
+    """Asks one node for these blocks, and for these outcomes by id and by place in the feed."""
+    node, archive = Node(url), Node(OPTIONS.archive)
+    for height in heights:
         node.block(height)
     for call in calls:
         outcome = node.ask(f"/v1/transactions/{call['id']}")
         if outcome and outcome["status"] in FINAL:
             note("outcome", node=url, **outcome)
-        for source in (node, Node(), Node(), Node()):  # A node that fetched its state lacks old blocks.
+        for source in (node, archive):  # Validators prune old blocks.
             if page := source.ask(f"/v1/feed?from={call['height']}.{call['index']}&limit=1"):
-                note("again", asked=call["id"], **page["calls"][0])
+                note("again", node=source.url, asked=call["id"], **page["calls"][0])
                 break
 
 
 def recheck() -> None:
     events = [json.loads(line) for line in OPTIONS.record.open() if '"kind": "call"' in line]
-    calls, tip = [call for call in events if "outside-" in call["call"]], latest()["height"]
-    with ThreadPoolExecutor(len(URLS)) as pool:
-        list(pool.map(lambda at: ask_again(URLS[at], calls[at :: len(URLS)], tip), range(len(URLS))))
+    calls, tip = [call for call in events if "outside-" in call["call"]], latest()[1]["height"]
+    shares = list(itertools.product(URLS, (range(first, tip + 1, 4) for first in range(1, 5))))
+    with ThreadPoolExecutor(len(shares)) as pool:
+        jobs = [
+            pool.submit(ask_again, url, calls[at :: len(shares)], heights)
+            for at, (url, heights) in enumerate(shares)
+        ]
+        for job in jobs:
+            job.result()
 
 
 def start(job: Callable[[], None]) -> multiprocessing.Process:
@@ -222,18 +249,20 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--urls", type=Path, required=True, help="a file with every node's URL")
     parser.add_argument("--key", type=Path, required=True, help="the key that owns the giant account")
-    parser.add_argument("--seconds", type=float, required=True, help="how long to pay")
+    parser.add_argument("--seconds", type=float, required=True, help="how long to pay, unless SIGINT comes")
+    parser.add_argument("--archive", required=True, help="the URL of a node that keeps every block")
     parser.add_argument("--stepwise", default="stepwise", help="the program that checks proofs")
     parser.add_argument("record", type=Path)
     OPTIONS = parser.parse_args()
-    URLS, END = OPTIONS.urls.read_text().split(), time.time() + OPTIONS.seconds
+    URLS, END = OPTIONS.urls.read_text().split(), multiprocessing.Value("d", time.time() + OPTIONS.seconds)
+    signal.signal(signal.SIGINT, lambda *_: setattr(END, "value", time.time()))
     RECORD = os.open(OPTIONS.record, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND)
     LAST = multiprocessing.Value("q", 2**62)  # The last block that the feed is to cover.
     watchers, reader = [start(watch_all), start(proofs)], start(feed)
     start(payments).join()
     for watcher in watchers:
         watcher.terminate()
-    LAST.value = latest()["height"] + 1
+    LAST.value = latest()[1]["height"] + 1
     reader.join()
     recheck()
     note("end")
