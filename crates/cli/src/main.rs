@@ -1,10 +1,15 @@
 //! The `stepwise` command.
+//!
+//! [`arguments`], [`files`] and [`output`] serve every command. Each other folder is a family of commands,
+//! and those do not use each other, except that `node` lists the subcommands that write a home.
 
 mod allocator;
+mod arguments;
 mod client;
 mod devnet;
+mod files;
+mod founding;
 mod node;
-mod node_urls;
 mod offline;
 mod output;
 mod runtime;
@@ -33,13 +38,16 @@ struct Cli {
 enum Command {
     #[command(flatten)]
     Devnet(devnet::Command),
+    /// Run a validator or a follower, or set one up or check it
+    Node(Box<node::Node>),
     #[command(flatten)]
-    Node(node::Command),
+    Founding(founding::Command),
     #[command(flatten)]
     Client(client::Command),
     #[command(flatten)]
     Offline(offline::Command),
-    #[command(flatten)]
+    /// Save, check, restore and compare copies of finalized state
+    #[command(subcommand)]
     Snapshot(snapshot::Command),
     /// Write, build and check the next version of the ledger's logic
     #[command(subcommand)]
@@ -59,18 +67,27 @@ fn main() -> ExitCode {
     let _ = rlimit::increase_nofile_limit(u64::MAX);
     let output = Output { json: cli.json };
     let result = match cli.command {
-        Command::Devnet(command) => devnet::run(command, output),
-        Command::Node(command) => node::run(command, output),
-        Command::Client(command) => client::run(command, output),
+        Command::Devnet(command) => block_on(devnet::run(command, output)),
+        Command::Node(command) => node::run(*command, output),
+        Command::Founding(command) => block_on(founding::run(command, output)),
+        Command::Client(command) => block_on(client::run(command, output)),
         Command::Offline(command) => offline::run(command, output),
-        Command::Runtime(command) => runtime::run(command, output),
-        Command::Snapshot(command) => snapshot::run(command, output),
+        Command::Runtime(command) => block_on(runtime::run(command, output)),
+        Command::Snapshot(command) => block_on(snapshot::run(command, output)),
         Command::Completions { shell } => print_completions(shell),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => output.fail(&error),
     }
+}
+
+fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    // After an interruption, a blocking step may still be under way.
+    runtime.shutdown_background();
+    result
 }
 
 fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {

@@ -1,7 +1,9 @@
 //! `runtime`: an author's commands.
 
-use crate::offline::read_code;
-use crate::output::{Exit, Output};
+use crate::{
+    files::read_code,
+    output::{Exit, Output},
+};
 use anyhow::{Context, bail};
 use serde::Serialize;
 use std::{
@@ -43,7 +45,7 @@ pub struct Check {
     node: Option<Client>,
 }
 
-pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
+pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
         Command::New(project) => {
             let (name, dir) = (project.create()?, project.dir.display());
@@ -63,12 +65,12 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
             written.with_context(|| format!("cannot write {}", module.file.display()))?;
             output.print(&module, &module)
         }
-        Command::Check(check) => check.run(output),
+        Command::Check(check) => check.run(output).await,
     }
 }
 
 impl Check {
-    fn run(self, output: Output) -> anyhow::Result<()> {
+    async fn run(self, output: Output) -> anyhow::Result<()> {
         let code = read_code(&self.code)?;
         let mut module = Module::of(&code, &self.code)?;
         let effect = |chain: Chain| chain.effect(&module.manifest).map_err(Exit::CheckFailed);
@@ -84,8 +86,7 @@ impl Check {
             }
             Some(effect)
         } else if let Some(node) = &self.node {
-            let status = tokio::runtime::Runtime::new()?.block_on(node.status());
-            let status = status.map_err(|error| Exit::Retryable(error.to_string()))?;
+            let status = node.status().await?;
             Some(effect(Chain {
                 layout: status.layout,
                 is_migrating: status.migration.progress.phase.is_open(),

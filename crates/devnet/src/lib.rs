@@ -7,9 +7,7 @@ pub mod demo;
 pub mod digest;
 pub mod judge;
 pub mod load;
-mod merge;
 pub mod network;
-mod operators;
 pub mod record;
 pub mod report;
 

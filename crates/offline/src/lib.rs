@@ -5,43 +5,40 @@
 
 mod error;
 mod export;
-mod findings;
 #[cfg(test)]
 mod fixture;
 mod folder;
-mod founding;
-mod generate;
-mod import;
+mod genesis;
+mod ledger;
 mod meter;
 mod migrate;
-mod one_shot;
-mod parallel;
-mod reader;
-mod reference;
 mod rehearse;
 mod remote;
-mod scan;
-mod totals;
+pub mod report;
 pub mod traffic;
 mod verify;
 
 pub use error::Error;
-pub use export::{Format, export, rows, sheet::rows_as_csv};
-pub use findings::{Finding, Findings, MAX_LISTED};
+pub use export::{Format, export, sheet::rows_as_csv};
 pub use folder::{discard_and_exit, scratch_beside};
-pub use founding::{Founded, Frozen};
-pub use generate::{MAX_ACCOUNTS, Profile, Recipe, generate};
-pub use import::{MAX_MEMBERS, import, read_rows};
-pub use meter::Meter;
-pub use migrate::{Migrated, migrate};
-pub use one_shot::{Converted, Heavy};
-pub use rehearse::{
-    BlockCost, CalibrateOptions, Calibration, Change, MAX_RATE, Reads, Rehearsal, RehearseOptions, Speed,
-    Spread, Wait, Writes, calibrate, rehearse,
+pub use genesis::{
+    Founded, Frozen,
+    generate::{Profile, Recipe, generate},
+    import::{import, read_rows},
 };
-pub use totals::{Total, Totals};
+pub use meter::Meter;
+pub use migrate::{
+    Migrated, migrate,
+    one_shot::{Converted, Heavy},
+    totals::{Total, Totals},
+};
+pub use rehearse::{
+    BlockCost, CalibrateOptions, Calibration, Change, DEFAULT_BLOCK_TIME, Reads, Rehearsal, RehearseOptions,
+    Speed, Wait, Writes, calibrate, rehearse,
+};
 pub use verify::{Audit, Enactment, EnactmentKind, MigrationAudit, VerifyOptions, verify};
 
+use report::{Finding, Findings};
 use std::sync::LazyLock;
 use stepwise_engine::Runtimes;
 

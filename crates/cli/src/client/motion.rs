@@ -1,13 +1,15 @@
 //! Drafting, approving and submitting motions.
 
-use super::{connection::Connection, read_file, read_json, text, write_json};
-use crate::output::Output;
+use crate::{
+    arguments::{Connection, positive},
+    files::{read_code, read_json, write_json},
+    output::{Output, text},
+};
 use anyhow::{Context, bail, ensure};
 use std::{
     io::{self, IsTerminal},
     path::{Path, PathBuf},
 };
-use stepwise_author::Chain;
 use stepwise_client::{governance, keys};
 use stepwise_types::{
     Hash,
@@ -28,13 +30,13 @@ pub struct Draft {
     #[arg(long, visible_alias = "keys", value_name = "PATH")]
     key: Option<PathBuf>,
     /// Approvals count for at least this many blocks
-    #[arg(long, value_name = "BLOCKS", default_value_t = 14_400, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, value_name = "BLOCKS", default_value_t = 14_400, value_parser = positive())]
     valid_for: u64,
     /// Sign without asking
     #[arg(long, short)]
     yes: bool,
     #[command(flatten)]
-    pub connection: Connection,
+    connection: Connection,
 }
 
 impl Draft {
@@ -117,16 +119,10 @@ impl Approve {
 
 /// The hash and manifest of a module that nodes can run.
 pub fn inspect_module(path: &Path) -> anyhow::Result<(Hash, Manifest)> {
-    let code = read_file(path)?;
+    let code = read_code(path)?;
     let manifest =
         stepwise_vm::check(&code).with_context(|| format!("{} is not a runtime", path.display()))?;
     Ok((Hash::of(&code), manifest))
-}
-
-/// Fails if the chain could never store the module. Once authorized, it would block others until it lapsed.
-pub fn check_follows(chain: &Governance, manifest: &Manifest) -> anyhow::Result<()> {
-    // An open migration may have finished by the time that the approvals are in.
-    Chain { layout: chain.layout, is_migrating: false }.effect(manifest).map(drop).map_err(anyhow::Error::msg)
 }
 
 /// Shows what is being signed and, at a terminal, asks first.

@@ -1,9 +1,10 @@
 //! `proof`: reads that trust no node.
 
-use super::{connection::Connection, read_json, text, write_json};
+use super::read::Query;
 use crate::{
-    output::{Exit, Output},
-    snapshot::remote::{read_genesis, served_genesis},
+    arguments::{Connection, Trust, duration, served_genesis},
+    files::{read_genesis, read_json, write_json},
+    output::{Exit, Output, text},
 };
 use serde_json::value::RawValue;
 use std::{
@@ -19,8 +20,10 @@ use stepwise_types::{
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Read finalized state, and check the answer against the validators' keys
+    #[command(group = trust_is_required())]
     Get(Get),
     /// Check a saved proof. With --genesis it needs no node
+    #[command(group = trust_is_required())]
     Check {
         /// What `proof get --out` or POST /v1/proof gave
         file: PathBuf,
@@ -33,45 +36,28 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Get {
-    /// The query as JSON, such as '{"account": {"account": "DE02"}}'
-    request: String,
-    /// Read at this height or later, such as that of your last write
-    #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
-    min_height: Height,
+    #[command(flatten)]
+    query: Query,
     /// Refuse a block that is older than this by your clock, since an old answer has a true proof too
     /// [default: 2m or 10 block times, whichever is longer]
-    #[arg(long, value_name = "DURATION", value_parser = super::connection::duration)]
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
     max_age: Option<Duration>,
     /// Save the proof in a new file
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     #[command(flatten)]
     trust: Trust,
-    #[command(flatten)]
-    connection: Connection,
 }
 
-#[derive(clap::Args)]
-#[group(required = true, multiple = false)]
-pub struct Trust {
-    /// The chain's genesis.json, from a source that you trust
-    #[arg(long, value_name = "FILE")]
-    genesis: Option<PathBuf>,
-    /// The chain's id, from a source that you trust. It is the hash of the genesis document
-    #[arg(long, value_name = "HEX")]
-    chain_id: Option<Hash>,
+/// No proof is worth anything without one of the two.
+fn trust_is_required() -> clap::ArgGroup {
+    clap::ArgGroup::new("trusted").args(["genesis", "chain_id"]).required(true)
 }
 
-impl Trust {
-    async fn genesis(&self, connection: &Connection) -> anyhow::Result<Genesis> {
-        match &self.genesis {
-            Some(path) => read_genesis(path),
-            None => {
-                // Waits for a node as a read would, and fails in the same way.
-                connection.for_reading()?.retry(|client| async move { client.ready().await }).await?;
-                served_genesis(&connection.nodes.sources(), self.chain_id).await
-            }
-        }
+async fn trusted_genesis(trust: &Trust, connection: &Connection) -> anyhow::Result<Genesis> {
+    match &trust.genesis {
+        Some(path) => read_genesis(path),
+        None => served_genesis(&connection.for_reading()?, trust.chain_id).await,
     }
 }
 
@@ -79,7 +65,8 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let (proven, chain_id) = match command {
         Command::Get(get) => get.run().await?,
         Command::Check { file, trust, connection } => {
-            let (proven, genesis) = (read_json(&file, "a proof")?, trust.genesis(&connection).await?);
+            let (proven, genesis) =
+                (read_json(&file, "a proof")?, trusted_genesis(&trust, &connection).await?);
             let chain_id = genesis.chain_id();
             Verifier::new(genesis)?.check(&proven).map_err(|lie| Exit::CheckFailed(text::plain(&lie.0)))?;
             (proven, chain_id)
@@ -111,17 +98,17 @@ struct Verified<'a> {
 
 impl Get {
     async fn run(&self) -> anyhow::Result<(ProvenAnswer, Hash)> {
-        let genesis = self.trust.genesis(&self.connection).await?;
+        let Query { request, min_height, connection } = &self.query;
+        let genesis = trusted_genesis(&self.trust, connection).await?;
         let usual_age = Duration::from_secs(120).max(genesis.params.block_time().saturating_mul(10));
         let (chain_id, max_age) = (genesis.chain_id(), self.max_age.unwrap_or(usual_age));
         let verifier = &Verifier::new(genesis)?;
         let attempt = |client: Client| async move {
-            let proven =
-                client.proof(&self.request, self.min_height, verifier).await.inspect_err(|error| {
-                    if error.rules_out_node() {
-                        eprintln!("warning: {}", text::plain(&error.to_string()));
-                    }
-                })?;
+            let proven = client.proof(request, *min_height, verifier).await.inspect_err(|error| {
+                if error.rules_out_node() {
+                    eprintln!("warning: {}", text::plain(&error.to_string()));
+                }
+            })?;
             let age = age(&proven);
             if age > max_age {
                 let detail = format!("its block is {} s old by this clock; see --max-age", age.as_secs());
@@ -129,7 +116,7 @@ impl Get {
             }
             Ok(proven)
         };
-        let proven = self.connection.for_reading()?.retry(attempt).await?;
+        let proven = connection.for_reading()?.retry(attempt).await?;
         self.out.iter().try_for_each(|path| write_json(path, &proven))?;
         Ok((proven, chain_id))
     }

@@ -1,19 +1,21 @@
 //! `query`, `feed` and `status`.
 
-use super::{connection::Connection, text};
-use crate::output::Output;
+use crate::{
+    arguments::Connection,
+    output::{Output, text},
+};
 use std::time::Duration;
 use stepwise_types::{Height, api::Cursor};
 
 #[derive(clap::Args)]
 pub struct Query {
     /// The query as JSON, such as '{"account": {"account": "DE02"}}'
-    request: String,
+    pub request: String,
     /// Read at this height or later, such as that of your last write
     #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
-    min_height: Height,
+    pub min_height: Height,
     #[command(flatten)]
-    connection: Connection,
+    pub connection: Connection,
 }
 
 impl Query {

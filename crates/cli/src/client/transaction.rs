@@ -1,10 +1,10 @@
 //! `tx`: sign and send transactions, and ask what became of them.
 
-use super::{
-    connection::{self, Connection},
-    read_json, text,
+use crate::{
+    arguments::{Connection, duration},
+    files::read_json,
+    output::{Exit, Output, text},
 };
-use crate::output::{Exit, Output};
 use anyhow::{Context, bail};
 use serde_json::{Value, json};
 use std::{
@@ -164,7 +164,7 @@ pub struct Status {
     /// The transaction's id
     id: Hash,
     /// Wait this long for a final outcome
-    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = connection::duration)]
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = duration)]
     wait: Duration,
     #[command(flatten)]
     connection: Connection,

@@ -1,18 +1,19 @@
 //! `upgrade`: governance from the command line.
 
-use super::{
-    connection::Connection,
-    motion::{self, Approve, Draft},
-    read_file, read_json, text,
+use super::motion::{self, Approve, Draft};
+use crate::{
+    arguments::{Connection, Pace},
+    files::{read_code, read_json},
+    output::{Exit, Output, text},
 };
-use crate::output::{Exit, Output};
 use anyhow::{Context, bail, ensure};
 use std::path::PathBuf;
 use stepwise_client::governance::{self, nothing_pending};
+use stepwise_devnet::network::check_follows;
 use stepwise_types::{
     Height, PublicKey,
     api::Governance,
-    governance::{Action, Approval, Ceiling, Motion, Upgrade},
+    governance::{Action, Approval, Motion, Upgrade},
 };
 
 #[derive(clap::Subcommand)]
@@ -111,7 +112,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
                 .await;
         }
         Command::Upload { code, connection } => {
-            let pending = governance::upload(&connection.for_writing()?, &read_file(&code)?).await?;
+            let pending = governance::upload(&connection.for_writing()?, &read_code(&code)?).await?;
             return output.print(&pending, format!("the module is on chain\n{}", text::pending(&pending)));
         }
         Command::Status(connection) => {
@@ -134,22 +135,6 @@ pub struct Members {
     members: Vec<PublicKey>,
     #[command(flatten)]
     draft: Draft,
-}
-
-#[derive(clap::Args)]
-pub struct Pace {
-    /// The most items that the sweep may pass in one block
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
-    items_per_block: Option<u64>,
-    /// The most sweep steps in one block
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    steps_per_block: Option<u32>,
-}
-
-impl Pace {
-    fn ceiling(&self) -> Ceiling {
-        Ceiling { steps: self.steps_per_block, items: self.items_per_block }
-    }
 }
 
 #[derive(clap::Args)]
@@ -183,7 +168,7 @@ impl Propose {
     async fn run(self, output: Output) -> anyhow::Result<()> {
         let (code_hash, manifest) = motion::inspect_module(&self.code)?;
         let choose = |chain: &Governance| {
-            motion::check_follows(chain, &manifest)?;
+            check_follows(chain, &manifest)?;
             let height = match self.height {
                 Target::At(height) => height,
                 Target::Ahead(blocks) => chain.height.saturating_add(blocks),

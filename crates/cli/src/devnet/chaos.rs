@@ -1,9 +1,11 @@
 //! `stepwise chaos`.
 
-use super::{demo, exit_on_problem, positive};
-use crate::output::{Exit, Output};
+use super::{demo, exit_on_problem};
+use crate::{
+    arguments::positive,
+    output::{Exit, Output},
+};
 use anyhow::Result;
-use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use stepwise_devnet::chaos::{self, Kind, Options};
 
 #[derive(clap::Args)]
@@ -17,16 +19,11 @@ pub struct Arguments {
     #[command(flatten)]
     job: demo::JobArguments,
     /// The faults to inject, separated by commas [default: all; in a soak: kill,kill-f,leader]
-    #[arg(long, value_name = "LIST", value_delimiter = ',', value_parser = kinds())]
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
     faults: Vec<Kind>,
     /// Spread the migration over about this many blocks, repeat the faults throughout, and report trends
     #[arg(long, value_name = "BLOCKS", value_parser = positive(), conflicts_with = "items_per_block")]
     soak: Option<u64>,
-}
-
-fn kinds() -> impl TypedValueParser<Value = Kind> {
-    PossibleValuesParser::new(Kind::ALL.map(|kind| PossibleValue::new(kind.name()).help(kind.summary())))
-        .map(|name| Kind::ALL.into_iter().find(|kind| kind.name() == name).expect("it is a possible value"))
 }
 
 pub async fn run(Arguments { job, faults, soak }: Arguments, output: Output) -> Result<()> {

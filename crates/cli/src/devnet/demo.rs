@@ -1,8 +1,8 @@
 //! `stepwise demo`.
 
-use super::{Interruptions, network::PlanArguments, positive, print_report, rate};
-use crate::output::Output;
-use anyhow::{Context, Result};
+use super::{Interruptions, network::PlanArguments, print_report, rate};
+use crate::{arguments::positive, output::Output};
+use anyhow::{Context, Result, anyhow};
 use std::{
     env, fs,
     path::{Path, PathBuf},
@@ -28,7 +28,7 @@ pub struct JobArguments {
     /// Generate this many accounts
     #[arg(long, value_name = "N", value_parser = positive(), conflicts_with = "genesis")]
     accounts: Option<u64>,
-    /// The shape of the generated accounts: standin or marrow
+    /// The shape of the generated accounts
     #[arg(long, default_value = "standin", conflicts_with = "genesis")]
     profile: Profile,
     /// Transfers a second [default: 3000]
@@ -67,7 +67,10 @@ pub async fn in_scratch<T>(
         .and_then(|()| fs::create_dir(&dir))
         .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
 
-    let report = interruptions.cancel(job(options, &program, &dir)).await;
+    let report = tokio::select! {
+        report = job(options, &program, &dir) => report,
+        () = interruptions.next() => Err(anyhow!("interrupted")),
+    };
     if keep {
         eprintln!("Kept {0}. To start its nodes again: stepwise devnet up --dir {0}", dir.display());
     } else if !(0..100).any(|_| fs::remove_dir_all(&dir).is_ok() || !dir.exists()) {

@@ -1,7 +1,7 @@
 //! `stepwise digest`.
 
 use crate::{
-    node_urls::NodeUrls,
+    arguments::NodeUrls,
     output::{Exit, Output},
 };
 use anyhow::{Context, Result, ensure};

@@ -9,11 +9,11 @@ use std::{
 };
 use stepwise_client::{Client, keys};
 use stepwise_devnet::{
-    demo::STANDARD_RATE,
     judge::Pause,
     load::{self, Job},
     network::Devnet,
 };
+use stepwise_offline::traffic::STANDARD_RATE;
 
 #[derive(clap::Args)]
 pub struct Arguments {

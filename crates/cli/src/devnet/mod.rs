@@ -26,20 +26,14 @@ pub enum Command {
     Digest(digest::Arguments),
 }
 
-pub fn run(command: Command, output: Output) -> Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
-    let result = runtime.block_on(async {
-        match command {
-            Command::Demo(arguments) => demo::run(arguments, output).await,
-            Command::Chaos(arguments) => chaos::run(arguments, output).await,
-            Command::Devnet(command) => network::run(command, output).await,
-            Command::Digest(arguments) => digest::run(arguments, output).await,
-            Command::Load(arguments) => load::run(arguments, output).await,
-        }
-    });
-    // After an interruption, a blocking step may still be under way.
-    runtime.shutdown_background();
-    result
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::Demo(arguments) => demo::run(arguments, output).await,
+        Command::Chaos(arguments) => chaos::run(arguments, output).await,
+        Command::Devnet(command) => network::run(command, output).await,
+        Command::Digest(arguments) => digest::run(arguments, output).await,
+        Command::Load(arguments) => load::run(arguments, output).await,
+    }
 }
 
 /// Requests to end the command, from a terminal or another program.
@@ -57,14 +51,6 @@ impl Interruptions {
     async fn next(&mut self) {
         futures::future::select_all(self.0.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
     }
-
-    /// Runs `work`, or drops it when a request comes.
-    async fn cancel<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        tokio::select! {
-            result = work => result,
-            () = self.next() => anyhow::bail!("interrupted"),
-        }
-    }
 }
 
 fn print_report(report: &Report, output: Output) -> Result<()> {
@@ -75,16 +61,14 @@ fn print_report(report: &Report, output: Output) -> Result<()> {
 fn exit_on_problem(report: &Report) -> Result<()> {
     match report.problems.first() {
         None => Ok(()),
-        Some(problem) => {
-            Err(Exit::CheckFailed(format!("a check failed: {}", problem.detail.escape_debug())).into())
-        }
+        Some(problem) => Err(Exit::CheckFailed(format!(
+            "a check failed: {}",
+            problem.detail.replace(char::is_control, " ")
+        ))
+        .into()),
     }
 }
 
 fn rate() -> clap::builder::RangedU64ValueParser {
     clap::value_parser!(u64).range(1..=1_000_000)
-}
-
-fn positive() -> clap::builder::RangedU64ValueParser {
-    clap::value_parser!(u64).range(1..)
 }

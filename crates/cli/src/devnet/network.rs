@@ -1,22 +1,16 @@
 //! `stepwise devnet`.
 
-use super::positive;
-use crate::output::Output;
-use anyhow::{Context, Result, ensure};
+use crate::{arguments::Pace, files::read_code, output::Output};
+use anyhow::{Context, Result};
 use serde_json::json;
 use std::{
     env,
-    fs::File,
-    io::Read,
     path::{Path, PathBuf},
     time::Duration,
 };
 use stepwise_devnet::network::{Devnet, Lifetime, Plan};
 use stepwise_offline::MARROW_V2;
-use stepwise_types::{
-    governance::{Action, Ceiling},
-    limits::MAX_CODE_BYTES,
-};
+use stepwise_types::governance::Action;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,7 +31,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         code: Option<PathBuf>,
         #[command(flatten)]
-        ceiling: CeilingArguments,
+        pace: Pace,
         /// Have validators report ready even if the module fails their trial on real items
         #[arg(long)]
         skip_trial: bool,
@@ -58,7 +52,7 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
         #[command(flatten)]
-        ceiling: CeilingArguments,
+        pace: Pace,
     },
 }
 
@@ -85,25 +79,9 @@ pub struct PlanArguments {
     block_time: Option<Duration>,
 }
 
-#[derive(clap::Args)]
-pub struct CeilingArguments {
-    /// Sweep at most this many items a block
-    #[arg(long, value_name = "N", value_parser = positive())]
-    items_per_block: Option<u64>,
-    /// Run at most this many sweep steps a block
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    steps_per_block: Option<u32>,
-}
-
 impl From<PlanArguments> for Plan {
     fn from(PlanArguments { validators, genesis, keys, block_time }: PlanArguments) -> Self {
         Self { validators, genesis, keys, block_time, recipe: None }
-    }
-}
-
-impl From<CeilingArguments> for Ceiling {
-    fn from(arguments: CeilingArguments) -> Self {
-        Self { items: arguments.items_per_block, steps: arguments.steps_per_block }
     }
 }
 
@@ -114,13 +92,10 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let stopped = Devnet::open(&folder.dir)?.stop()?;
             return output.print(&json!({ "stopped": stopped }), format_args!("Stopped {stopped} nodes."));
         }
-        Command::Upgrade { folder, code, ceiling, skip_trial } => {
+        Command::Upgrade { folder, code, pace, skip_trial } => {
             let code = code.as_deref().map_or(Ok(MARROW_V2.to_vec()), read_code)?;
-            let manifest = stepwise_vm::check(&code).context("this is not a usable runtime")?;
             let devnet = Devnet::open(&folder.dir)?;
-            let chain = devnet.connect()?.retry(|client| async move { client.governance().await }).await?;
-            crate::client::check_follows(&chain, &manifest)?;
-            let terms = devnet.upgrade(&code, ceiling.into(), skip_trial).await?;
+            let terms = devnet.upgrade(&devnet.connect()?, &code, pace.ceiling(), skip_trial).await?;
             let text =
                 format!("Authorized and uploaded {}. It starts at height {}.", terms.code_hash, terms.height);
             return output.print(&terms, text);
@@ -131,7 +106,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::Pause(folder) => (folder, Action::Pause, "Paused"),
         Command::Resume(folder) => (folder, Action::Resume, "Resumed"),
-        Command::Pace { folder, ceiling } => (folder, Action::Pace(ceiling.into()), "The ceiling changed"),
+        Command::Pace { folder, pace } => (folder, Action::Pace(pace.ceiling()), "The ceiling changed"),
     };
     let height = Devnet::open(&folder.dir)?.decide(action).await?.height;
     output.print(&json!({ "height": height }), format_args!("{done} at height {height}."))
@@ -150,13 +125,4 @@ async fn up(dir: &Path, plan: Plan, output: Output) -> Result<()> {
          --items-per-block 1000\n  stepwise load --dir {dir} --rate 300 --duration 3m\n  stepwise devnet down --dir {dir}"
     );
     output.print(&devnet, text)
-}
-
-fn read_code(path: &Path) -> Result<Vec<u8>> {
-    let mut code = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(MAX_CODE_BYTES as u64 + 1).read_to_end(&mut code))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    ensure!(code.len() <= MAX_CODE_BYTES, "{} is over the limit of {MAX_CODE_BYTES} bytes", path.display());
-    Ok(code)
 }

@@ -1,30 +1,14 @@
-//! The commands that set up and run a node.
+//! `stepwise node`: the process around a validator or a follower.
 
-mod ceremony;
-mod deploy;
-mod founding;
 mod process;
 mod ready;
 mod restart;
 mod settings;
-mod setup;
 mod upstream;
 
-use crate::output::Output;
+use crate::{block_on, founding::homes, output::Output};
 use anyhow::Context;
 use std::path::PathBuf;
-
-#[derive(clap::Subcommand)]
-pub enum Command {
-    /// Run a validator or a follower, or set one up or check it
-    Node(Box<Node>),
-    /// Found a network whose operators each keep their own keys
-    #[command(subcommand)]
-    Ceremony(ceremony::Command),
-    /// Run a network on many machines
-    #[command(subcommand)]
-    Deploy(deploy::Command),
-}
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -46,18 +30,13 @@ enum Task {
     /// Say whether this machine's node is ready, for a pending upgrade too, and why not
     Ready(ready::Ready),
     #[command(flatten)]
-    Setup(setup::Command),
+    Setup(homes::Command),
 }
 
-pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
-    let node = match command {
-        Command::Node(node) => node,
-        Command::Ceremony(command) => return ceremony::run(command, output),
-        Command::Deploy(command) => return deploy::run(command, output),
-    };
+pub fn run(node: Node, output: Output) -> anyhow::Result<()> {
     match node.task {
-        Some(Task::Ready(ready)) => ready.run(output),
-        Some(Task::Setup(command)) => setup::run(command, output),
+        Some(Task::Ready(ready)) => block_on(ready.run(output)),
+        Some(Task::Setup(command)) => block_on(homes::run(command, output)),
         None => {
             let home = node.settings.open(&node.home.context("--home is required")?)?;
             process::run(home, node.stop_with_stdin, output)

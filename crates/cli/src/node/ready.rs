@@ -1,22 +1,14 @@
 //! `node ready`: whether the node on this machine is fit for its work and for a coming upgrade.
 
 use super::settings::Settings;
-use crate::{
-    client::text,
-    output::{Exit, Output},
-};
+use crate::output::{Exit, Output, text};
 use anyhow::{Context, bail};
 use indicatif::{HumanBytes, HumanDuration};
 use serde::Serialize;
 use serde_json::json;
-use std::{
-    fs,
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    num::NonZeroUsize,
-    path::PathBuf,
-    time::Duration,
-};
+use std::{fs, num::NonZeroUsize, path::PathBuf, time::Duration};
 use stepwise_client::{Client, governance::nothing_pending};
+use stepwise_devnet::network::local_url;
 use stepwise_node::{MIN_FREE_BYTES, home::Home};
 use stepwise_offline::CalibrateOptions;
 use stepwise_types::{
@@ -58,14 +50,14 @@ fn check(name: &'static str, holds: bool, detail: impl ToString) -> Check {
 }
 
 impl Ready {
-    pub fn run(self, output: Output) -> anyhow::Result<()> {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let home = self.settings.clone().open(&self.home)?;
         let mut checks = vec![match home.check_keys_are_private() {
             Ok(()) => check("keys", true, "no other user can read them"),
             Err(error) => check("keys", false, error),
         }];
-        let client = Client::new(&reachable(home.config().api).to_string())?;
-        let asked = tokio::runtime::Runtime::new()?.block_on(self.ask(&home, &client, &mut checks));
+        let client = Client::new(&local_url(&home))?;
+        let asked = self.ask(&home, &client, &mut checks).await;
         checks.extend(asked.as_ref().err().map(|error| check("node", false, format!("{error:#}"))));
 
         let failed: Vec<_> = checks.iter().filter(|check| !check.holds).map(|check| check.name).collect();
@@ -125,15 +117,6 @@ impl Ready {
             validators.len(),
         );
         check("upgrade", matches, detail)
-    }
-}
-
-/// A node that listens everywhere is asked on loopback.
-fn reachable(api: SocketAddr) -> SocketAddr {
-    match api {
-        _ if !api.ip().is_unspecified() => api,
-        SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, api.port()).into(),
-        SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, api.port()).into(),
     }
 }
 

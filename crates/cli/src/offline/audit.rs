@@ -1,16 +1,15 @@
 //! `migrate`, `rehearse` and `verify`.
 
-use super::read_code;
 use crate::{
+    arguments::Pace,
+    files::{read_code, read_genesis},
     output::{Exit, Output},
-    snapshot::remote::read_genesis,
 };
 use serde::Serialize;
 use std::{fmt::Display, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
-use stepwise_chain::Source;
 use stepwise_client::Client;
-use stepwise_offline::{RehearseOptions, VerifyOptions, scratch_beside};
-use stepwise_types::{Hash, governance::Ceiling};
+use stepwise_offline::{RehearseOptions, VerifyOptions, scratch_beside, traffic::STANDARD_RATE};
+use stepwise_types::Hash;
 
 #[derive(clap::Args)]
 pub struct Migrate {
@@ -34,14 +33,14 @@ pub struct Rehearse {
     #[arg(long, value_name = "FILE")]
     code: PathBuf,
     /// Transfers a second, with a tenth as many hold operations
-    #[arg(long, value_name = "R", default_value_t = 3000)]
+    #[arg(long, value_name = "R", default_value_t = STANDARD_RATE)]
     rate: u64,
     /// Seeds that traffic
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Use the calls that this node finalized after the snapshot, for as long as there are any
     #[arg(long, value_name = "URL")]
-    recorded: Option<String>,
+    recorded: Option<Client>,
     /// The cores of the validator to stand in for [default: all]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -51,12 +50,8 @@ pub struct Rehearse {
     /// Wait for each block's slot. It takes as long as the live migration, and loads the disk as that would
     #[arg(long)]
     real_time: bool,
-    /// The most sweep steps in a block
-    #[arg(long, value_name = "N")]
-    steps_per_block: Option<u32>,
-    /// The most items that the sweep passes in a block
-    #[arg(long, value_name = "N")]
-    items_per_block: Option<u64>,
+    #[command(flatten)]
+    pace: Pace,
     /// A kind of change that the upgrade is meant to bring, as the report names it. Repeat it for each
     #[arg(long, value_name = "KIND")]
     accept: Vec<String>,
@@ -71,7 +66,7 @@ pub struct Verify {
     snapshot: PathBuf,
     /// A node that still holds the blocks after the snapshot
     #[arg(long, value_name = "URL", env = "STEPWISE_NODE")]
-    node: String,
+    node: Client,
     /// Fail unless the node serves this chain. Needed for a genesis folder and a node on another machine
     #[arg(long, value_name = "HASH")]
     chain_id: Option<Hash>,
@@ -95,11 +90,11 @@ pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
     let options = RehearseOptions {
         rate: command.rate,
         seed: command.seed,
-        recorded: command.recorded.as_deref().map(source).transpose()?,
+        recorded: command.recorded.map(|node| Arc::new(node) as _),
         threads: command.threads.map_or_else(std::thread::available_parallelism, Ok)?,
         block_time: command.block_time,
         real_time: command.real_time,
-        ceiling: Ceiling { steps: command.steps_per_block, items: command.items_per_block },
+        ceiling: command.pace.ceiling(),
         accepted: command.accept,
         scratch: command.scratch.scratch.unwrap_or_else(|| scratch_beside(&command.snapshot)),
     };
@@ -115,21 +110,18 @@ pub async fn verify(
     let names_no_chain =
         read_genesis(&snapshot.join("genesis.json")).is_ok_and(|it| it.validators.is_empty());
     anyhow::ensure!(
-        !names_no_chain || chain_id.is_some() || Client::new(&node)?.is_local(),
-        "a genesis folder does not name its chain, and {node} is not on this machine; give --chain-id from \
-         your own records"
+        !names_no_chain || chain_id.is_some() || node.is_local(),
+        "a genesis folder does not name its chain, and {} is not on this machine; give --chain-id from \
+         your own records",
+        node.url()
     );
     let options =
         VerifyOptions { scratch: scratch.scratch.unwrap_or_else(|| scratch_beside(&snapshot)), chain_id };
-    let report = stepwise_offline::verify(&snapshot, source(&node)?, &options).await?;
+    let report = stepwise_offline::verify(&snapshot, Arc::new(node), &options).await?;
     if output.json && report.passed && !report.chain_id_pinned {
         eprintln!("{}", report.verdict());
     }
     conclude(output, &report, report.passed, &report.problems)
-}
-
-fn source(url: &str) -> anyhow::Result<Arc<dyn Source>> {
-    Ok(Arc::new(Client::new(url)?))
 }
 
 fn conclude(

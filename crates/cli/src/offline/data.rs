@@ -9,7 +9,7 @@ use stepwise_offline::{Format, Profile, Recipe};
 pub enum Genesis {
     /// Write synthetic v1 state, with its members' keys in keys/
     Generate {
-        /// standin: as many small holds as accounts. marrow: 7.5 KB an account, very uneven
+        /// The shape of the accounts
         #[arg(long, default_value = "standin")]
         profile: Profile,
         /// How many accounts
@@ -39,15 +39,7 @@ pub struct Export {
     snapshot: PathBuf,
     /// The default is jsonl; with --json, the rows form one array
     #[arg(long, conflicts_with = "json")]
-    format: Option<RowFormat>,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum RowFormat {
-    /// One JSON object on each line
-    Jsonl,
-    /// Safe to open in a spreadsheet
-    Csv,
+    format: Option<Format>,
 }
 
 pub fn genesis(command: Genesis, output: Output) -> anyhow::Result<()> {
@@ -61,11 +53,7 @@ pub fn genesis(command: Genesis, output: Output) -> anyhow::Result<()> {
 }
 
 pub fn export(Export { snapshot, format }: Export, output: Output) -> anyhow::Result<()> {
-    let format = match format {
-        None if output.json => Format::JsonArray,
-        None | Some(RowFormat::Jsonl) => Format::JsonLines,
-        Some(RowFormat::Csv) => Format::Csv,
-    };
+    let format = format.unwrap_or(if output.json { Format::JsonArray } else { Format::JsonLines });
     let snapshot = Snapshot::open(snapshot, Default::default())?;
     match stepwise_offline::export(snapshot.state(), format, &mut io::stdout().lock()) {
         Err(error) if !error.is_closed_pipe() => Err(error.into()),

@@ -4,11 +4,7 @@ mod audit;
 mod calibrate;
 mod data;
 
-use crate::output::{Exit, Output};
-use anyhow::Context;
-use std::{fs::File, io::Read, path::Path};
-use stepwise_offline::Error;
-use stepwise_types::limits::MAX_CODE_BYTES;
+use crate::output::Output;
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Subcommand)]
@@ -39,24 +35,12 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
             }
         });
     }
-    let result = match command {
+    match command {
         Command::Genesis(command) => data::genesis(command, output),
         Command::Export(command) => data::export(command, output),
         Command::Migrate(command) => audit::migrate(command, output),
         Command::Rehearse(command) => audit::rehearse(command, output),
         Command::Calibrate(command) => command.run(output),
         Command::Verify(command) => runtime.block_on(audit::verify(command, output)),
-    };
-    result.map_err(|error| match error.downcast_ref() {
-        Some(Error::Retry(reason)) => Exit::Retryable(reason.clone()).into(),
-        _ => error,
-    })
-}
-
-/// Reads a module, and no more of a wrong file than it takes to refuse it.
-pub fn read_code(path: &Path) -> anyhow::Result<Vec<u8>> {
-    let mut code = Vec::new();
-    let read = File::open(path).and_then(|file| file.take(MAX_CODE_BYTES as u64 + 1).read_to_end(&mut code));
-    read.with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(code)
+    }
 }

@@ -1,8 +1,11 @@
 //! `snapshot diff`.
 
-use super::remote::{persevere, read_genesis, served_genesis};
-use crate::node_urls::NodeUrls;
-use crate::output::{Exit, Output};
+use super::persevere;
+use crate::{
+    arguments::{NodeUrls, served_genesis},
+    files::read_genesis,
+    output::{Exit, Output},
+};
 use serde::Serialize;
 use std::{fmt, path::PathBuf};
 use stepwise_chain::{Difference, Differences, Disks, Peers};
@@ -11,7 +14,6 @@ use stepwise_engine::item::ENTRY_PREFIX_BYTES;
 use stepwise_node::recorded_differences;
 use stepwise_state::{OsDisk, Range};
 use stepwise_types::Height;
-use tokio::runtime::Runtime;
 
 #[derive(clap::Args)]
 pub struct Diff {
@@ -47,8 +49,8 @@ struct Line {
 }
 
 impl Diff {
-    pub fn run(self, output: Output) -> anyhow::Result<()> {
-        let report = Runtime::new()?.block_on(self.compare())?;
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let report = self.compare().await?;
         output.print(&report, &report)?;
         if report.recorded_at_halt || !report.complete || !report.differences.is_empty() {
             return Err(Exit::CheckFailed("the states differ".into()).into());
@@ -67,8 +69,8 @@ impl Diff {
         let genesis = read_genesis(&self.home.join("genesis.json"))?;
         // A genesis folder that no network has adopted can be compared with any chain.
         let chain_id = (!genesis.validators.is_empty()).then(|| genesis.chain_id());
-        let sources = self.nodes.sources();
-        let peers = Peers::new(Host::current(), &served_genesis(&sources, chain_id).await?, sources)?;
+        let genesis = served_genesis(&self.nodes.for_reading(None)?, chain_id).await?;
+        let peers = Peers::new(Host::current(), &genesis, self.nodes.sources())?;
         let attempt = async || peers.differences(&tree, header.height, self.limit as usize).await;
         Ok(Report::of(header.height, persevere(attempt).await?))
     }

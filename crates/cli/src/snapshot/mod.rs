@@ -1,23 +1,19 @@
 //! Commands that copy and compare finalized state.
 
 mod diff;
-pub mod remote;
 mod restore;
 mod save;
 mod status;
 
 use crate::output::{Exit, Output};
+use std::time::Duration;
 use stepwise_chain::Error;
+
+/// How often a download is tried. Each attempt goes on from the one before.
+const ATTEMPTS: u32 = 10;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Save, check, restore and compare copies of finalized state
-    #[command(subcommand)]
-    Snapshot(Verb),
-}
-
-#[derive(clap::Subcommand)]
-pub enum Verb {
     /// Download the latest finalized state, checking all of it against the validators' seal
     Save(save::Save),
     /// Check every page of a snapshot or genesis folder, and describe it
@@ -28,16 +24,28 @@ pub enum Verb {
     Diff(diff::Diff),
 }
 
-pub fn run(Command::Snapshot(verb): Command, output: Output) -> anyhow::Result<()> {
-    let result = match verb {
-        Verb::Save(save) => save.run(output),
-        Verb::Status(status) => status.run(output),
-        Verb::Restore(restore) => restore.run(output),
-        Verb::Diff(diff) => diff.run(output),
+pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
+    let result = match command {
+        Command::Save(save) => save.run(output).await,
+        Command::Status(status) => status.run(output),
+        Command::Restore(restore) => restore.run(output),
+        Command::Diff(diff) => diff.run(output).await,
     };
+    // Finding damage is what these commands check for.
     result.map_err(|error| match error.downcast_ref() {
         Some(Error::Damaged(_)) => Exit::CheckFailed(format!("{error:#}")).into(),
-        Some(Error::Retry(_) | Error::Pruned(_)) => Exit::Retryable(format!("{error:#}")).into(),
         _ => error,
     })
+}
+
+/// Repeats `attempt` a few times while it may still work.
+async fn persevere<T>(attempt: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    for _ in 1..ATTEMPTS {
+        match attempt().await {
+            Err(error @ (Error::Retry(_) | Error::Pruned(_))) => eprintln!("{error}; trying again"),
+            result => return result,
+        }
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+    attempt().await
 }

@@ -1,20 +1,21 @@
 //! `snapshot save`.
 
-use super::{
-    remote::{Anchor, Trusted, persevere},
-    status::Summary,
+use super::{persevere, status::Summary};
+use crate::{
+    arguments::{NodeUrls, Trust, Trusted, served_genesis},
+    output::Output,
 };
-use crate::node_urls::NodeUrls;
-use crate::output::Output;
 use serde::Serialize;
 use std::path::PathBuf;
 use stepwise_chain::Peers;
 use stepwise_consensus::Host;
 use stepwise_engine::Runtimes;
 use stepwise_offline::Meter;
-use tokio::runtime::Runtime;
 
 #[derive(clap::Args)]
+#[command(
+    after_help = "Without --genesis or --chain-id, the first node's word is taken for which chain this is."
+)]
 pub struct Save {
     #[command(flatten)]
     nodes: NodeUrls,
@@ -22,7 +23,7 @@ pub struct Save {
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     #[command(flatten)]
-    anchor: Anchor,
+    trust: Trust,
 }
 
 #[derive(Serialize)]
@@ -33,19 +34,15 @@ struct Saved {
 }
 
 impl Save {
-    pub fn run(self, output: Output) -> anyhow::Result<()> {
-        let saved = Runtime::new()?.block_on(self.download())?;
-        output.print(&saved, format_args!("{}\ntrusted      {}", saved.summary, saved.trusted.describe()))
-    }
-
-    async fn download(self) -> anyhow::Result<Saved> {
-        let sources = self.nodes.sources();
-        let (genesis, trusted) = self.anchor.genesis(&sources).await?;
-        let peers = Peers::new(Host::current(), &genesis, sources)?;
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let (chain_id, trusted) = self.trust.expected()?;
+        let genesis = served_genesis(&self.nodes.for_reading(None)?, chain_id).await?;
+        let peers = Peers::new(Host::current(), &genesis, self.nodes.sources())?;
         let meter = Meter::of_bytes("downloading", 0);
         let progress = |transfer| meter.follow(transfer);
         let attempt = async || peers.save(&self.out, Runtimes::default(), &progress).await;
-        let snapshot = persevere(attempt).await?;
-        Ok(Saved { summary: Summary::of(&snapshot), trusted })
+        let saved = Saved { summary: Summary::of(&persevere(attempt).await?), trusted };
+        drop(meter);
+        output.print(&saved, format_args!("{}\ntrusted      {}", saved.summary, trusted.describe()))
     }
 }

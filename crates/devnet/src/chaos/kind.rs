@@ -1,68 +1,38 @@
 //! The faults that a run can inject.
 
-use serde::{Serialize, Serializer};
+use clap::ValueEnum;
+use serde::Serialize;
+use std::fmt;
 
-/// One kind of fault. [`Kind::summary`] says what each does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "`describe` documents them for the command's help too")]
+/// One kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
 pub enum Kind {
+    /// Kill one validator, and restart it.
     Kill,
+    /// Kill as many as may fail, at once.
     KillF,
+    /// Kill every validator at once.
     KillAll,
+    /// Kill the coming leader.
     Leader,
+    /// Freeze one validator, and wake it.
     Pause,
+    /// Cut off as many as may fail.
     Isolate,
+    /// Cut them off in one direction only.
     OneWay,
+    /// Split the network in halves, so that neither has a quorum.
     Split,
+    /// Kill one validator, and restart it on an empty disk.
     Empty,
+    /// Kill one validator, and restart it on a backup from before the upgrade.
     Restore,
+    /// Kill one validator, and restart it with a damaged page.
     Damage,
 }
 
 impl Kind {
-    /// Every kind.
-    pub const ALL: [Self; 11] = [
-        Self::Kill,
-        Self::KillF,
-        Self::KillAll,
-        Self::Leader,
-        Self::Pause,
-        Self::Isolate,
-        Self::OneWay,
-        Self::Split,
-        Self::Empty,
-        Self::Restore,
-        Self::Damage,
-    ];
-
-    /// Its name in options and reports.
-    pub fn name(self) -> &'static str {
-        self.describe().0
-    }
-
-    /// What it does.
-    pub fn summary(self) -> &'static str {
-        self.describe().1
-    }
-
-    fn describe(self) -> (&'static str, &'static str) {
-        match self {
-            Self::Kill => ("kill", "Kill one validator, and restart it"),
-            Self::KillF => ("kill-f", "Kill as many as may fail, at once"),
-            Self::KillAll => ("kill-all", "Kill every validator at once"),
-            Self::Leader => ("leader", "Kill the coming leader"),
-            Self::Pause => ("pause", "Freeze one validator, and wake it"),
-            Self::Isolate => ("isolate", "Cut off as many as may fail"),
-            Self::OneWay => ("one-way", "Cut them off in one direction only"),
-            Self::Split => ("split", "Split the network in halves, so that neither has a quorum"),
-            Self::Empty => ("empty", "Kill one validator, and restart it on an empty disk"),
-            Self::Restore => {
-                ("restore", "Kill one validator, and restart it on a backup from before the upgrade")
-            }
-            Self::Damage => ("damage", "Kill one validator, and restart it with a damaged page"),
-        }
-    }
-
     pub(super) fn stops_chain(self) -> bool {
         matches!(self, Self::KillAll | Self::Split)
     }
@@ -82,8 +52,8 @@ impl Kind {
     }
 }
 
-impl Serialize for Kind {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(self.name())
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
     }
 }

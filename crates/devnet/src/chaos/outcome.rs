@@ -206,7 +206,8 @@ impl Findings {
         problems.into_iter().for_each(|(check, detail)| report.fail(check, detail));
         faults.iter_mut().for_each(|fault| fault.check_aim(&report));
         let late = faults.iter().filter(|fault| report.finish_height.is_some_and(|end| fault.height > end));
-        let late: Vec<&str> = late.map(|fault| fault.fault).chain(missed).map(Kind::name).collect();
+        let late: Vec<String> =
+            late.map(|fault| fault.fault).chain(missed).map(|it| it.to_string()).collect();
         let void = (!late.is_empty()).then(|| format!("the migration finished before {}", late.join(", ")));
         report.passed &= void.is_none();
 
@@ -224,7 +225,7 @@ impl Findings {
 
 impl Display for Landed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} on nodes {:?} in block {}", self.fault.name(), self.nodes, self.height)?;
+        write!(f, "{} on nodes {:?} in block {}", self.fault, self.nodes, self.height)?;
         f.write_str(match self.aim {
             Aim::BeforeEnactment => ", aimed at H-1",
             Aim::Enactment => ", aimed at H",

@@ -43,7 +43,7 @@ impl Cluster<'_> {
             }
             self.watch_return(node, if is_victim { floor } else { 0 }, healed).await
         }));
-        let what = format!("the nodes to recover from {}", kind.name());
+        let what = format!("the nodes to recover from {kind}");
         let (resumed_seconds, returns) = self.expect(&what, join(resumed, returns)).await?;
         self.record_absences(&returns);
 

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::demo::Stage;
 use anyhow::Result;
+use clap::ValueEnum;
 use rand::{
     SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -56,7 +57,7 @@ impl Route {
         let (map, params) =
             (Map::new(stage.opening.tree().clone(), stage.traffic.giant())?, stage.devnet.params);
         let kinds = match (options.faults.as_slice(), options.soak) {
-            ([], None) => &Kind::ALL[..],
+            ([], None) => Kind::value_variants(),
             ([], Some(_)) => &SOAK_KINDS,
             (kinds, _) => kinds,
         };

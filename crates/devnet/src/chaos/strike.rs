@@ -111,7 +111,7 @@ impl Cluster<'_> {
         let mut last = self.scene.tips.borrow().clone();
         while last.header.height < until {
             let next = self.reach(|tip| tip.height > last.header.height);
-            self.expect(format_args!("a block during {}", kind.name()), next).await?;
+            self.expect(format_args!("a block during {kind}"), next).await?;
             let tip = self.scene.tips.borrow().clone();
             let late = tip.seen.duration_since(last.seen).saturating_sub(self.block_time).as_secs_f64();
             self.findings

@@ -7,34 +7,32 @@ mod send;
 mod session;
 mod source;
 mod standard;
+mod verdict;
 mod watch;
 
 pub use job::Job;
 pub use progress::ProgressLine;
 pub use session::Tip;
-
 pub use standard::Standard;
+pub use verdict::judge_records;
 
 use crate::{
     blocking,
-    judge::{Judge, Pause},
-    merge,
     record::{Event, FORMAT, Recorder, Recording, Start},
     report::{Check, Report},
 };
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use rayon::prelude::*;
 use session::Session;
 use std::{
     collections::HashMap,
     fs::File,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, SystemTime},
 };
 use stepwise_client::{Client, Nodes};
-use stepwise_engine::{QueryError, State};
+use stepwise_engine::State;
 use stepwise_types::{Genesis, Header, Height, Phase, PublicKey, SecretKey};
 use tokio::{
     sync::watch::Receiver,
@@ -225,9 +223,7 @@ impl Load {
         drop(self);
         let mut report = blocking(move || {
             recording.close()?;
-            let mut judge = read_records(std::slice::from_ref(&record))?;
-            add_openings(&mut judge, &opening, &record)?;
-            Ok(judge.finish())
+            verdict::judge_run(&record, &opening)
         })
         .await?;
         if let Some(trouble) = trouble {
@@ -269,39 +265,6 @@ impl Drop for Load {
         // With nothing open, no retry goes on.
         self.session.open.lock().clear();
     }
-}
-
-/// Judges the records of runs on one chain that have ended, as if one client had made them all.
-pub fn judge_records(paths: &[PathBuf], pauses: &[Pause]) -> Result<Report> {
-    let mut judge = read_records(paths)?;
-    pauses.iter().try_for_each(|pause| judge.excuse(pause))?;
-    Ok(judge.finish())
-}
-
-fn read_records(paths: &[PathBuf]) -> Result<Judge> {
-    let (start, events) = merge::read(paths)?;
-    let mut judge = Judge::new(start);
-    for event in events {
-        judge.observe(event?);
-    }
-    Ok(judge)
-}
-
-/// Looks up the starting row of everything that the run touched, and adds it to the record too.
-fn add_openings(judge: &mut Judge, opening: &State, record: &Path) -> Result<()> {
-    let look_up = |request: &String| match opening.query(request) {
-        Ok(row) => Ok(Some(Event::Opening { request: request.clone(), row: serde_json::from_str(&row)? })),
-        Err(QueryError::Parked(_) | QueryError::Converting(_) | QueryError::Rejected(_)) => Ok(None),
-        Err(QueryError::Fault(fault)) => Err(anyhow!(fault).context("cannot read the snapshot")),
-    };
-    let (recorder, recording) = Recorder::start(File::options().append(true).open(record)?);
-    for requests in judge.missing_openings().chunks(1 << 14) {
-        for event in requests.par_iter().map(look_up).collect::<Result<Vec<_>>>()?.into_iter().flatten() {
-            recorder.add(event.clone());
-            judge.observe(event);
-        }
-    }
-    recording.close()
 }
 
 /// The chain's genesis, its header at the opening state, and its latest header.

@@ -13,14 +13,11 @@ use stepwise_chain::Snapshot;
 use stepwise_client::keys;
 use stepwise_engine::Runtimes;
 use stepwise_node::home::{self as homes, Config, Site};
-use stepwise_offline::{Profile, Recipe};
+use stepwise_offline::{DEFAULT_BLOCK_TIME, Profile, Recipe};
 use stepwise_types::{Genesis, Params, SecretKey};
 
 /// The fewest validators that survive a fault.
-pub const DEFAULT_VALIDATORS: usize = 4;
-
-/// The block time of a real network.
-pub const DEFAULT_BLOCK_TIME: Duration = Duration::from_secs(6);
+const DEFAULT_VALIDATORS: usize = 4;
 
 /// The accounts of a devnet that is given no genesis.
 const DEFAULT_ACCOUNTS: u64 = 10_000;
@@ -162,7 +159,8 @@ pub fn seed(homes: &[&homes::Home], snapshot: &Snapshot) -> Result<()> {
     Ok(homes.par_iter().try_for_each(|home| home.seed(snapshot))?)
 }
 
-fn open_genesis(dir: &Path) -> Result<Snapshot> {
+/// Opens a folder that a network can be founded on.
+pub fn open_genesis(dir: &Path) -> Result<Snapshot> {
     let snapshot = Snapshot::open(dir, Runtimes::default())?;
     let height = snapshot.state().height();
     ensure!(height == 0, "{} is a snapshot at height {height}, not a genesis folder", dir.display());

@@ -1,16 +1,13 @@
 //! One machine's share of a network that spans many: a folder of homes.
 
-use super::{
-    Lifetime, Processes, Validator,
-    processes::{self, POLL, START_PATIENCE},
-};
+use super::{Lifetime, Processes, Validator, processes};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use std::{
     fs,
-    net::Ipv4Addr,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
-    time::Instant,
+    time::Duration,
 };
 use stepwise_chain::Snapshot;
 use stepwise_client::Client;
@@ -37,15 +34,7 @@ impl Machine {
         ensure!(!paths.is_empty(), "{} holds no homes: `stepwise deploy init` writes them", dir.display());
         let homes = paths.par_iter().map(|path| Home::open(path)).collect::<Result<Vec<_>, _>>()?;
         let node = |home: &Home| {
-            let mut api = home.config().api;
-            if api.ip().is_unspecified() {
-                api.set_ip(Ipv4Addr::LOCALHOST.into());
-            }
-            Ok(Validator {
-                home: home.dir().into(),
-                api: format!("http://{api}"),
-                pid: running_pid(home.dir())?,
-            })
+            Ok(Validator { home: home.dir().into(), api: local_url(home), pid: running_pid(home.dir())? })
         };
         Ok(Self { nodes: homes.iter().map(node).collect::<Result<_>>()?, homes, dir })
     }
@@ -80,20 +69,14 @@ impl Machine {
     /// wait for them to be ready, which takes the other machines.
     pub async fn start(&mut self, program: &Path) -> Result<()> {
         let mut started = Processes::start(&mut self.nodes, program, Lifetime::Detached)?;
-        let deadline = Instant::now() + START_PATIENCE;
-        for (home, node) in self.homes.iter().zip(&self.nodes) {
-            let client = Client::new(&node.api)?;
-            while !client.node().await.is_ok_and(|status| status.identity == home.identity()) {
-                started.check_alive(&self.nodes)?;
-                ensure!(
-                    Instant::now() < deadline,
-                    "{} does not answer. See {}",
-                    node.api,
-                    node.log().display()
-                );
-                tokio::time::sleep(POLL).await;
-            }
-        }
+        let is_itself = async |index: usize, client: &Client| {
+            ensure!(
+                client.node().await?.identity == self.homes[index].identity(),
+                "another node has its port"
+            );
+            Ok(())
+        };
+        started.await_each(&self.nodes, Duration::ZERO, is_itself).await?;
         started.release();
         Ok(())
     }
@@ -101,5 +84,14 @@ impl Machine {
     /// Stops every running validator, and says how many there were.
     pub fn stop(&self) -> Result<usize> {
         processes::stop(&self.nodes)
+    }
+}
+
+/// Where this machine reaches a node's API. One that listens everywhere is asked on loopback.
+pub fn local_url(home: &Home) -> String {
+    match home.config().api {
+        api if !api.ip().is_unspecified() => format!("http://{api}"),
+        SocketAddr::V4(api) => format!("http://{}:{}", Ipv4Addr::LOCALHOST, api.port()),
+        SocketAddr::V6(api) => format!("http://[{}]:{}", Ipv6Addr::LOCALHOST, api.port()),
     }
 }

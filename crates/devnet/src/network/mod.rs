@@ -2,11 +2,13 @@
 
 mod founding;
 mod machine;
+mod operators;
 mod ports;
 mod processes;
 
-pub use founding::{DEFAULT_BLOCK_TIME, DEFAULT_VALIDATORS, Plan, seed};
-pub use machine::Machine;
+pub use founding::{Plan, open_genesis, seed};
+pub use machine::{Machine, local_url};
+pub use operators::check_follows;
 pub use processes::{Lifetime, Processes};
 
 use anyhow::{Context, Result, ensure};

@@ -14,13 +14,13 @@ use std::{
 use stepwise_client::Client;
 use stepwise_node::home::running_pid;
 
-pub(super) const POLL: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_millis(50);
 
 /// How long a node may take to end after each signal.
 const STOP_PATIENCE: Duration = Duration::from_secs(15);
 
 /// How long nodes may take to be ready, besides a few blocks.
-pub(super) const START_PATIENCE: Duration = Duration::from_secs(180);
+const START_PATIENCE: Duration = Duration::from_secs(180);
 
 /// How long started nodes live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +50,34 @@ impl Processes {
         Ok(started)
     }
 
-    pub(super) fn check_alive(&mut self, nodes: &[Validator]) -> Result<()> {
+    /// Waits until `check` passes for each of `nodes`, which may take them `extra` time after their start.
+    pub(super) async fn await_each(
+        &mut self,
+        nodes: &[Validator],
+        extra: Duration,
+        check: impl AsyncFn(usize, &Client) -> Result<()>,
+    ) -> Result<()> {
+        let deadline = Instant::now() + START_PATIENCE + extra;
+        let meter = stepwise_offline::Meter::new("starting", nodes.len() as u64, "nodes");
+        for (index, node) in nodes.iter().enumerate() {
+            let (client, log) = (Client::new(&node.api)?, node.log());
+            while let Err(error) = check(index, &client).await {
+                self.check_alive(nodes)?;
+                ensure!(
+                    Instant::now() < deadline,
+                    "{} is not ready: {error:#}. See {}",
+                    node.api,
+                    log.display()
+                );
+                tokio::time::sleep(POLL).await;
+            }
+            meter.add(1);
+        }
+        Ok(())
+    }
+
+    /// Fails if one of the processes has ended.
+    pub fn check_alive(&mut self, nodes: &[Validator]) -> Result<()> {
         for (index, child) in &mut self.0 {
             if let Some(status) = child.try_wait()? {
                 bail!("node {index} ended ({status}). Its log ends:\n{}", nodes[*index].last_words());
@@ -96,7 +123,7 @@ impl Validator {
     }
 
     /// The end of its log, for an error.
-    pub fn last_words(&self) -> String {
+    fn last_words(&self) -> String {
         let log = fs::read(self.log()).unwrap_or_default();
         let end = String::from_utf8_lossy(&log[log.len().saturating_sub(4096)..]).into_owned();
         let lines: Vec<&str> = end.lines().collect();
@@ -126,36 +153,16 @@ impl Devnet {
     pub async fn start(&mut self, program: &Path, lifetime: Lifetime) -> Result<Processes> {
         let mut started = Processes::start(&mut self.nodes, program, lifetime)?;
         self.save()?;
-        let deadline = Instant::now() + START_PATIENCE + self.params.block_time() * 5;
-        let meter = stepwise_offline::Meter::new("starting", self.nodes.len() as u64, "nodes ready");
-        for (index, client) in self.clients()?.iter().enumerate() {
-            meter.set(index as u64);
-            while let Err(error) = self.check_ready(client).await {
-                self.check_alive(&mut started)?;
-                let log = self.nodes[index].log();
-                ensure!(
-                    Instant::now() < deadline,
-                    "node {index} is not ready: {error:#}. See {}",
-                    log.display()
-                );
-                tokio::time::sleep(POLL).await;
-            }
-        }
+        let is_ready = async |_, client: &Client| {
+            client.ready().await?;
+            ensure!(client.status().await?.chain_id == self.chain_id, "another chain's node has its port");
+            Ok(())
+        };
+        started.await_each(&self.nodes, self.params.block_time() * 5, is_ready).await?;
         if lifetime == Lifetime::Detached {
             started.release();
         }
         Ok(started)
-    }
-
-    async fn check_ready(&self, client: &Client) -> Result<()> {
-        client.ready().await?;
-        ensure!(client.status().await?.chain_id == self.chain_id, "another chain's node has its port");
-        Ok(())
-    }
-
-    /// Fails if one of the processes has ended.
-    pub fn check_alive(&self, processes: &mut Processes) -> Result<()> {
-        processes.check_alive(&self.nodes)
     }
 
     /// The processes of the running nodes.

@@ -4,21 +4,25 @@ pub(crate) mod sheet;
 
 use crate::{
     Error,
+    ledger::{
+        reader::Logic,
+        scan::{Unit, items_in, ledger_items, scan_units},
+    },
     meter::Meter,
-    reader::Logic,
-    scan::{Unit, items_in, ledger_items, scan_units},
 };
 use std::io::Write;
 use stepwise_engine::State;
 
 /// The text form of rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
     /// One JSON object on each line.
+    #[value(name = "jsonl")]
     JsonLines,
     /// A header and one row for each item, safe to open in a spreadsheet.
     Csv,
     /// One JSON document: an array of the objects.
+    #[value(skip)]
     JsonArray,
 }
 
@@ -35,16 +39,26 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
     let failed = || Error::io("cannot write the rows");
     out.write_all(opening.as_bytes()).map_err(failed())?;
     let mut total = 0;
-    let append = |(text, count): &mut (Vec<u8>, u64), row: &str| {
-        *count += 1;
-        match format {
-            Format::JsonLines => append_line(text, row),
-            Format::JsonArray => text.extend([separator, "\n", row].iter().flat_map(|part| part.as_bytes())),
-            Format::Csv => sheet::append(text, row)?,
+    let (tree, logic) = (state.tree(), Logic::of(state)?);
+    let meter = Meter::new("exporting", ledger_items(tree), "items");
+    let work = |units: Vec<Unit>| {
+        let (mut reader, mut text, mut count) = (logic.reader(tree)?, Vec::new(), 0);
+        for unit in &units {
+            for row in reader.open(unit)?.rows()? {
+                count += 1;
+                match format {
+                    Format::JsonLines => append_line(&mut text, &row),
+                    Format::JsonArray => {
+                        text.extend([separator, "\n", &row].iter().flat_map(|it| it.as_bytes()))
+                    }
+                    Format::Csv => sheet::append(&mut text, &row)?,
+                }
+            }
         }
-        Ok(())
+        meter.add(items_in(&units));
+        Ok((text, count))
     };
-    fold_rows(state, "exporting", append, |(text, count)| {
+    scan_units(tree, logic.folds(), work, |(text, count)| {
         let skipped = if total == 0 && count > 0 { separator.len() } else { 0 };
         total += count;
         out.write_all(&text[skipped..]).map_err(failed())
@@ -67,33 +81,4 @@ fn append_line(text: &mut Vec<u8>, row: &str) {
     }
     text.extend(&row.as_bytes()[start..]);
     text.push(b'\n');
-}
-
-/// Calls `visit` with the JSON of each row that [`export`] would print, from many threads.
-pub fn rows(state: &State, visit: impl Fn(&str) + Sync) -> Result<(), Error> {
-    let append = |(): &mut (), row: &str| {
-        visit(row);
-        Ok(())
-    };
-    fold_rows(state, "reading rows", append, Ok)
-}
-
-/// Appends batches of rows to values of `T` in parallel, and collects those in order.
-fn fold_rows<T: Default + Send>(
-    state: &State,
-    stage: &str,
-    append: impl Fn(&mut T, &str) -> Result<(), Error> + Sync,
-    collect: impl FnMut(T) -> Result<(), Error>,
-) -> Result<(), Error> {
-    let (tree, logic) = (state.tree(), Logic::of(state)?);
-    let meter = Meter::new(stage, ledger_items(tree), "items");
-    let work = |units: Vec<Unit>| {
-        let (mut reader, mut batch) = (logic.reader(tree)?, T::default());
-        for unit in &units {
-            reader.open(unit)?.rows()?.iter().try_for_each(|row| append(&mut batch, row))?;
-        }
-        meter.add(items_in(&units));
-        Ok(batch)
-    };
-    scan_units(tree, logic.folds(), work, collect)
 }

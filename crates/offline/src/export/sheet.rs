@@ -5,7 +5,7 @@
 
 use crate::{
     Error,
-    import::row::{Field, members, unquoted},
+    genesis::import::row::{Field, members, unquoted},
 };
 use serde_json::Map;
 use std::borrow::Cow;

@@ -1,7 +1,7 @@
 //! Times this machine on each kind of work that the weight table prices.
 
 use super::{calls::Calls, leader::Leader};
-use crate::{Error, MARROW_V1, MARROW_V2, Profile, Recipe, folder::Folder, generate, reference};
+use crate::{Error, MARROW_V1, MARROW_V2, Profile, Recipe, folder::Folder, generate, migrate::reference};
 use indicatif::HumanCount;
 use serde::Serialize;
 use std::{fmt, num::NonZeroUsize, path::PathBuf, time::Duration};

@@ -9,9 +9,11 @@
 use super::Change;
 use crate::{
     Error, Finding, Findings,
+    ledger::{
+        reader::{Logic, Opened},
+        scan::{Unit, items_in, ledger_items, scan_units},
+    },
     meter::Meter,
-    reader::{Logic, Opened},
-    scan::{Unit, items_in, ledger_items, scan_units},
 };
 use serde_json::{Map, Value};
 use std::collections::{BTreeMap, BTreeSet};

@@ -6,7 +6,7 @@ use super::{
     compare::shortened,
     waits::{Waits, demands},
 };
-use crate::{Error, Finding, Findings, reader::Names};
+use crate::{Error, Finding, Findings, ledger::reader::Names};
 use rayon::prelude::*;
 use std::{
     collections::{BTreeSet, VecDeque},

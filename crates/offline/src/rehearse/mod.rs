@@ -10,17 +10,17 @@ mod tests;
 mod waits;
 
 pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
-pub use report::{BlockCost, Change, Reads, Rehearsal, Spread, Writes};
+pub use report::{BlockCost, Change, Reads, Rehearsal, Writes};
 pub use waits::Wait;
 
 use crate::{
     Converted, Error,
     folder::Folder,
+    ledger::{reader::Logic, scan::ledger_items},
     meter::Meter,
-    reader::Logic,
-    reference::{self, Reference},
+    migrate::reference::{self, Reference},
     remote::{Blocks, Remote, Unusable},
-    scan::ledger_items,
+    report::Spread,
 };
 use calls::Calls;
 use compare::Comparison;
@@ -37,7 +37,7 @@ use stepwise_state::{Store, TOLERATED_PERCENT};
 use stepwise_types::{Header, Params, Phase, Progress, Transaction, governance::Ceiling};
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
-pub const MAX_RATE: u64 = 100_000;
+const MAX_RATE: u64 = 100_000;
 
 /// Clients set an expiry up to 50 blocks ahead, and the live migration may be slower than its rehearsal.
 const MAX_WAIT_BLOCKS: u64 = 25;
@@ -48,8 +48,8 @@ const LOGIC_ONLY_BLOCKS: usize = 10;
 /// Consensus's folder was measured at 8 to 24 times the size of a block.
 const CONSENSUS_BLOCKS: u64 = 24;
 
-/// The block time for a genesis folder, which has none of its own.
-const DEFAULT_BLOCK_TIME: Duration = Duration::from_secs(6);
+/// The block time where nobody names one, as for a genesis folder.
+pub const DEFAULT_BLOCK_TIME: Duration = Duration::from_secs(6);
 
 /// The settings of [`rehearse`].
 #[derive(Clone)]
@@ -113,7 +113,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
             / 1000.0,
         work_seconds: costs.iter().map(|cost| cost.total_ms).sum::<f64>().round() / 1000.0,
         items: last.migration,
-        block_ms: spread(&costs),
+        block_ms: Spread::of(costs.iter().map(|cost| cost.total_ms).collect()).unwrap_or_default(),
         over_budget_blocks: costs.iter().filter(|cost| cost.total_ms > budget_ms).count() as u64,
         worst_block: worst.cloned().unwrap_or_default(),
         ceiling_to_propose: ceiling(&costs, budget_ms),
@@ -275,13 +275,6 @@ fn run_offline(
         converted,
         (root != last.ledger_root).then(|| format!("the offline root is {root}, not {}", last.ledger_root)),
     ))
-}
-
-fn spread(costs: &[BlockCost]) -> Spread {
-    let mut times: Vec<f64> = costs.iter().map(|cost| cost.total_ms).collect();
-    times.sort_by(f64::total_cmp);
-    let percentile = |percent: usize| times[(times.len() * percent).div_ceil(100) - 1];
-    Spread { p50: percentile(50), p99: percentile(99), max: percentile(100) }
 }
 
 /// The most steps of any block that kept the budget, and fewer than those of any that did not.

@@ -3,7 +3,7 @@
 use super::Wait;
 use crate::{
     Converted, Findings,
-    findings::{counters, show_verdict},
+    report::{Spread, counters, show_verdict},
 };
 use indicatif::{DecimalBytes, HumanCount};
 use serde::Serialize;
@@ -85,15 +85,6 @@ pub struct Change {
     pub count: u64,
     /// Whether the caller said that they are intended.
     pub accepted: bool,
-}
-
-/// Percentiles, in milliseconds.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-#[allow(missing_docs, reason = "the names say it all")]
-pub struct Spread {
-    pub p50: f64,
-    pub p99: f64,
-    pub max: f64,
 }
 
 /// What one block cost.

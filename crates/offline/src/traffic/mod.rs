@@ -17,6 +17,9 @@ use stepwise_engine::State;
 use stepwise_types::PublicKey;
 use tail::Tail;
 
+/// The transfers a second of standard traffic.
+pub const STANDARD_RATE: u64 = 3000;
+
 /// Standard traffic has one hold operation for this many transfers.
 pub const TRANSFERS_PER_HOLD_OPERATION: u64 = 10;
 

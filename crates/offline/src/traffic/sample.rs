@@ -3,9 +3,11 @@
 use super::{Account, Hold};
 use crate::{
     Error,
+    ledger::{
+        reader::{Logic, Reader},
+        scan::{Stored, scan},
+    },
     meter::Meter,
-    reader::{Logic, Reader},
-    scan::{Stored, scan},
 };
 use rayon::prelude::*;
 use serde::Deserialize;

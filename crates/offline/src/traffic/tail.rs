@@ -1,7 +1,7 @@
 //! The accounts that rank below the sample. They are too many to hold, so each is read when drawn.
 
 use super::{Account, Usable, sample::parse_account};
-use crate::{Error, reader::Logic};
+use crate::{Error, ledger::reader::Logic};
 use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;

@@ -3,12 +3,14 @@
 use super::{Audit, Enactment, EnactmentKind, MigrationAudit};
 use crate::{
     Error,
-    findings::counters,
     folder::Folder,
-    one_shot::root_from_scratch,
-    reader::Logic,
-    reference::{Reference, Spill},
+    ledger::reader::Logic,
+    migrate::{
+        one_shot::root_from_scratch,
+        reference::{Reference, Spill},
+    },
     remote::Unusable,
+    report::counters,
 };
 use stepwise_engine::{ApplyError, State};
 use stepwise_state::Store;

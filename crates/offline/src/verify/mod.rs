@@ -15,7 +15,7 @@ use crate::{
     Error,
     folder::Folder,
     meter::Meter,
-    reference,
+    migrate::reference,
     remote::{Remote, Unusable},
 };
 use auditor::Auditor;

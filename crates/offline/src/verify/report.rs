@@ -1,6 +1,6 @@
 //! What an audit found. The JSON form carries the signatures, so it can be checked again without a node.
 
-use crate::{Converted, findings::show_verdict};
+use crate::{Converted, report::show_verdict};
 use indicatif::HumanCount;
 use serde::Serialize;
 use std::fmt;
@@ -153,7 +153,7 @@ impl fmt::Display for MigrationAudit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let finish = self.finish_height.map_or("unfinished".to_owned(), |height| format!("F = {height}"));
         writeln!(f, "layout {} to {}: H = {}, {finish}", self.from, self.to, self.enactment_height)?;
-        writeln!(f, "  items           {}", crate::findings::counters(&self.items))?;
+        writeln!(f, "  items           {}", crate::report::counters(&self.items))?;
         writeln!(f, "  root at H-1     {}", self.ledger_root_before)?;
         if let (Some(offline), Some(finalized)) = (self.offline_root, self.ledger_root) {
             writeln!(f, "  offline root    {offline}\n  finalized root  {finalized}")?;

@@ -2,8 +2,8 @@ use super::*;
 use crate::{
     MARROW_V2,
     fixture::{Chain, ITEMS, Ledger, MARKED, faulty, key, lose_a_cent, module},
-    reader::Logic,
-    reference::Reference,
+    ledger::reader::Logic,
+    migrate::reference::Reference,
 };
 use futures::future::BoxFuture;
 use stepwise_chain::{Part, Request, Response, SourceError};

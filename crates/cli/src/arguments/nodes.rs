@@ -1,0 +1,54 @@
+//! The options that say which nodes to ask, and for how long.
+
+use super::duration;
+use std::{sync::Arc, time::Duration};
+use stepwise_chain::Source;
+use stepwise_client::{Client, Error, Nodes};
+
+/// Short enough that a read moves on from a frozen node well within its patience.
+const READ_ATTEMPT: Duration = Duration::from_secs(5);
+const READ_PATIENCE: Duration = Duration::from_secs(15);
+const WRITE_PATIENCE: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+pub struct NodeUrls {
+    /// A node's URL. Name several to fail over, or to download from all at once
+    #[arg(
+        long = "node",
+        value_name = "URL",
+        env = "STEPWISE_NODE",
+        value_delimiter = ',',
+        default_value = "http://127.0.0.1:7700"
+    )]
+    pub clients: Vec<Client>,
+}
+
+impl NodeUrls {
+    pub fn for_reading(&self, patience: Option<Duration>) -> Result<Nodes, Error> {
+        let clients = self.clients.iter().map(|client| client.clone().with_timeout(READ_ATTEMPT));
+        Nodes::new(clients.collect(), patience.unwrap_or(READ_PATIENCE))
+    }
+
+    pub fn sources(&self) -> Vec<Arc<dyn Source>> {
+        self.clients.iter().map(|client| Arc::new(client.clone()) as Arc<dyn Source>).collect()
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Connection {
+    #[command(flatten)]
+    nodes: NodeUrls,
+    /// How long to keep trying [default: 15s for a read, 2m to wait for a block]
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    timeout: Option<Duration>,
+}
+
+impl Connection {
+    pub fn for_reading(&self) -> Result<Nodes, Error> {
+        self.nodes.for_reading(self.timeout)
+    }
+
+    pub fn for_writing(&self) -> Result<Nodes, Error> {
+        Nodes::new(self.nodes.clients.clone(), self.timeout.unwrap_or(WRITE_PATIENCE))
+    }
+}

@@ -1,0 +1,95 @@
+//! `node init`, `node seed` and `node follow`.
+
+use super::terms::Founding;
+use crate::{
+    arguments::{NodeUrls, served_genesis},
+    output::Output,
+};
+use serde_json::json;
+use std::{net::SocketAddr, path::PathBuf};
+use stepwise_chain::Snapshot;
+use stepwise_client::Client;
+use stepwise_engine::Runtimes;
+use stepwise_node::home::{Config, Home};
+use stepwise_types::Hash;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Found a network: write a home for each host, with keys and settings but no state
+    Init(Init),
+    /// Fill a home with the accounts of a genesis folder, so that it need not fetch them
+    Seed {
+        /// The node's folder
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        /// The genesis folder that the network was founded on
+        #[arg(long, value_name = "DIR")]
+        genesis: PathBuf,
+    },
+    /// Write the home of a follower, which serves clients and does not vote
+    Follow(Follow),
+}
+
+#[derive(clap::Args)]
+pub struct Init {
+    /// Where each validator's peers reach it
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT")]
+    hosts: Vec<String>,
+    /// The folder for the homes, which are named node0, node1 and so on
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[command(flatten)]
+    founding: Founding,
+}
+
+#[derive(clap::Args)]
+pub struct Follow {
+    /// The folder to write
+    #[arg(long, value_name = "DIR")]
+    home: PathBuf,
+    /// The nodes to read from and relay to
+    #[arg(long, required = true, value_delimiter = ',', value_name = "URL")]
+    upstream: Vec<Client>,
+    /// The chain to follow, from a source that you trust
+    #[arg(long)]
+    chain_id: Hash,
+    /// Where the HTTP API listens
+    #[arg(long, default_value_t = Config::default().api, value_name = "IP:PORT")]
+    api: SocketAddr,
+    /// Keep the state before each migration, and its blocks, for an audit
+    #[arg(long)]
+    archive: bool,
+}
+
+pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
+    let homes = match command {
+        Command::Init(arguments) => init(arguments)?,
+        Command::Follow(arguments) => vec![follow(arguments).await?],
+        Command::Seed { home, genesis } => {
+            let home = Home::open(&home)?;
+            stepwise_devnet::network::seed(&[&home], &Snapshot::open(&genesis, Runtimes::default())?)?;
+            vec![home]
+        }
+    };
+    let chain_id = homes[0].genesis().chain_id();
+    let nodes: Vec<_> =
+        homes.iter().map(|home| json!({ "home": home.dir(), "api": home.config().api })).collect();
+    let lines: String = homes
+        .iter()
+        .map(|home| format!("\n{}  API on {}", home.dir().display(), home.config().api))
+        .collect();
+    output.print(&json!({ "chain_id": chain_id, "nodes": nodes }), format_args!("chain {chain_id}{lines}"))
+}
+
+fn init(Init { hosts, out, founding }: Init) -> anyhow::Result<Vec<Home>> {
+    let sites = founding.sites(&hosts, |index, _| out.join(format!("node{index}")))?;
+    founding.found(&sites, &Config::default())
+}
+
+async fn follow(arguments: Follow) -> anyhow::Result<Home> {
+    let nodes = NodeUrls { clients: arguments.upstream.clone() }.for_reading(None)?;
+    let genesis = served_genesis(&nodes, Some(arguments.chain_id)).await?;
+    let upstream = arguments.upstream.iter().map(|client| client.url().to_owned()).collect();
+    let config = Config { api: arguments.api, upstream, archive: arguments.archive, ..Config::default() };
+    Ok(Home::create(&arguments.home, &config, &genesis, None)?)
+}

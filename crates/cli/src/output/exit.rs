@@ -1,0 +1,48 @@
+//! The exit code that each error gets, in every command.
+
+use stepwise_client::governance::Failure;
+use stepwise_types::api::Cause;
+
+const FAILED: u8 = 1;
+const CHECK_FAILED: u8 = 3;
+const RETRYABLE: u8 = 4;
+const HALTED: u8 = 5;
+
+/// A command's own verdict, where no library's error implies one. Bad usage exits with 2.
+#[derive(Debug, thiserror::Error)]
+pub enum Exit {
+    /// The command ran, and what it checks did not hold.
+    #[error("{0}")]
+    CheckFailed(String),
+    /// The same command may work later.
+    #[error("{0}")]
+    Retryable(String),
+    /// A node stopped for safety. Restarting it will not help.
+    #[error("{0}")]
+    Halted(String),
+}
+
+pub fn code(error: &anyhow::Error) -> u8 {
+    use stepwise_chain::Error::{Pruned, Retry};
+    match (error.downcast_ref(), request(error)) {
+        (Some(Exit::CheckFailed(_)), _) | (_, Some(stepwise_client::Error::FalseProof { .. })) => {
+            CHECK_FAILED
+        }
+        (Some(Exit::Retryable(_)), _) => RETRYABLE,
+        (Some(Exit::Halted(_)), _) => HALTED,
+        (_, Some(request)) if request.is(Cause::Halted) => HALTED,
+        (_, Some(request)) if request.is_retryable() => RETRYABLE,
+        _ if matches!(error.downcast_ref(), Some(Failure::RuledOut(_))) => CHECK_FAILED,
+        _ if matches!(error.downcast_ref(), Some(Retry(_) | Pruned(_))) => RETRYABLE,
+        _ if matches!(error.downcast_ref(), Some(stepwise_offline::Error::Retry(_))) => RETRYABLE,
+        _ => FAILED,
+    }
+}
+
+/// The request to a node that failed, if that is what happened.
+pub fn request(error: &anyhow::Error) -> Option<&stepwise_client::Error> {
+    match error.downcast_ref() {
+        Some(Failure::Request(request)) => Some(request),
+        _ => error.downcast_ref(),
+    }
+}

@@ -1,0 +1,53 @@
+//! What a command prints, and the code with which it exits.
+
+mod exit;
+pub mod text;
+
+pub use exit::Exit;
+
+use serde::Serialize;
+use serde_json::json;
+use std::{
+    fmt::Display,
+    io::{self, Write},
+    process::ExitCode,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+/// With `--json`, stdout holds exactly one document, so an error after a report goes to stderr alone.
+static PRINTED: AtomicBool = AtomicBool::new(false);
+
+/// Where results go.
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub json: bool,
+}
+
+impl Output {
+    /// Prints a command's result: `value` as JSON, or `text` for a person.
+    pub fn print(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        PRINTED.store(true, Ordering::Relaxed);
+        let mut stdout = io::stdout().lock();
+        if self.json {
+            writeln!(stdout, "{}", serde_json::to_string_pretty(value)?)?;
+        } else {
+            writeln!(stdout, "{text}")?;
+        }
+        Ok(())
+    }
+
+    /// Reports an error and picks the exit code. With `--json`, a node's refusal keeps its fields.
+    pub fn fail(self, error: &anyhow::Error) -> ExitCode {
+        let (message, request) = (format!("{error:#}"), exit::request(error));
+        // A node's words get no lines of their own.
+        let lines = message.split(|it| it == '\n' && request.is_none()).map(text::plain);
+        eprintln!("error: {}", Vec::from_iter(lines).join("\n"));
+        if self.json && !PRINTED.load(Ordering::Relaxed) {
+            let mut document =
+                request.and_then(|it| it.problem()).map_or(json!({}), |problem| json!(problem));
+            document["error"] = message.into();
+            let _ = self.print(&document, "");
+        }
+        exit::code(error).into()
+    }
+}

@@ -1,0 +1,50 @@
+//! Takes a record to the judge.
+
+use crate::{
+    judge::{Judge, Pause},
+    record::{self, Event, Recorder},
+    report::Report,
+};
+use anyhow::{Result, anyhow};
+use rayon::prelude::*;
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
+use stepwise_engine::{QueryError, State};
+
+/// Judges the records of runs on one chain that have ended, as if one client had made them all.
+pub fn judge_records(paths: &[PathBuf], pauses: &[Pause]) -> Result<Report> {
+    let mut judge = read_records(paths)?;
+    pauses.iter().try_for_each(|pause| judge.excuse(pause))?;
+    Ok(judge.finish())
+}
+
+fn read_records(paths: &[PathBuf]) -> Result<Judge> {
+    let (start, events) = record::read(paths)?;
+    let mut judge = Judge::new(start);
+    for event in events {
+        judge.observe(event?);
+    }
+    Ok(judge)
+}
+
+/// Judges a run that has just ended. It looks up the starting row of everything that the run touched, and
+/// adds those to the record, which then stands alone.
+pub fn judge_run(record: &Path, opening: &State) -> Result<Report> {
+    let mut judge = read_records(&[record.to_owned()])?;
+    let look_up = |request: &String| match opening.query(request) {
+        Ok(row) => Ok(Some(Event::Opening { request: request.clone(), row: serde_json::from_str(&row)? })),
+        Err(QueryError::Parked(_) | QueryError::Converting(_) | QueryError::Rejected(_)) => Ok(None),
+        Err(QueryError::Fault(fault)) => Err(anyhow!(fault).context("cannot read the snapshot")),
+    };
+    let (recorder, recording) = Recorder::start(File::options().append(true).open(record)?);
+    for requests in judge.missing_openings().chunks(1 << 14) {
+        for event in requests.par_iter().map(look_up).collect::<Result<Vec<_>>>()?.into_iter().flatten() {
+            recorder.add(event.clone());
+            judge.observe(event);
+        }
+    }
+    recording.close()?;
+    Ok(judge.finish())
+}

@@ -1,0 +1,64 @@
+//! Governance with a devnet's own keys, all in one step.
+
+use super::Devnet;
+use anyhow::{Context, Result};
+use std::time::Duration;
+use stepwise_author::Chain;
+use stepwise_client::{Nodes, governance};
+use stepwise_types::{
+    Hash, Height,
+    api::Governance,
+    governance::{Action, Ceiling, Decision, Upgrade},
+};
+use stepwise_vm::Manifest;
+
+/// How far ahead an upgrade is proposed.
+const NOTICE_BLOCKS: u64 = 10;
+
+/// The blocks of the notice that go to the approvals, the upload, the reports and the lock-in.
+const BUSY_BLOCKS: u64 = 6;
+
+/// Enough for validators that share a few cores to compile a module and try it.
+const COMPILE_TIME: Duration = Duration::from_secs(8);
+
+impl Devnet {
+    /// Approves a motion with every operator's key, and waits until it has been carried out.
+    pub async fn decide(&self, action: Action) -> Result<Decision> {
+        Ok(governance::decide(&self.connect()?, action, &self.operator_keys()?).await?)
+    }
+
+    /// The blocks from a proposal to its enactment: ten, or more if they are too short to compile in.
+    fn notice_blocks(&self) -> Height {
+        let compiling = (COMPILE_TIME.as_millis() as u64).div_ceil(self.params.block_time_ms.max(1));
+        NOTICE_BLOCKS.max(BUSY_BLOCKS + compiling)
+    }
+
+    /// Authorizes `code` for a height a little ahead, and uploads it. Afterwards `nodes` pass over any node
+    /// that has not seen the upload.
+    pub async fn upgrade(
+        &self,
+        nodes: &Nodes,
+        code: &[u8],
+        ceiling: Ceiling,
+        skip_trial: bool,
+    ) -> Result<Upgrade> {
+        let manifest = stepwise_vm::check(code).context("this is not a usable runtime")?;
+        let chain = nodes.retry(|client| async move { client.governance().await }).await?;
+        check_follows(&chain, &manifest)?;
+        let code_hash = Hash::of(code);
+        anyhow::ensure!(chain.code_hash != code_hash, "the devnet runs this code already");
+        let height = chain.height + self.notice_blocks();
+        let upgrade = Upgrade { code_hash, height, layout: manifest.layout, ceiling, skip_trial };
+        governance::decide(nodes, Action::Upgrade(upgrade), &self.operator_keys()?)
+            .await
+            .context("the upgrade was not authorized")?;
+        governance::upload(nodes, code).await.context("the code was not stored")?;
+        Ok(upgrade)
+    }
+}
+
+/// Fails if the chain could never store the module. Once authorized, it would block others until it lapsed.
+pub fn check_follows(chain: &Governance, manifest: &Manifest) -> Result<()> {
+    // An open migration may have finished by the time that the approvals are in.
+    Chain { layout: chain.layout, is_migrating: false }.effect(manifest).map(drop).map_err(anyhow::Error::msg)
+}

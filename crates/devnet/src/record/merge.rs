@@ -1,0 +1,81 @@
+//! Reads the records of several load runs on one chain as one record.
+
+use super::{Event, Micros, Start, file};
+use anyhow::{Context, Result, ensure};
+use std::path::PathBuf;
+use stepwise_types::Height;
+
+/// Reads of different records must not share a number.
+const READS_PER_RECORD: u64 = 1 << 48;
+
+/// How one record's events are restated.
+struct Shift {
+    /// The merged index of each of its nodes.
+    nodes: Vec<usize>,
+    time: Micros,
+    reads: u64,
+}
+
+/// The merged first line, and all other events. Nodes with the same URL are one node, and times are
+/// aligned by the machines' clocks. The result has an end only if every record has.
+pub fn read(paths: &[PathBuf]) -> Result<(Start, impl Iterator<Item = Result<Event>> + use<>)> {
+    let records = paths.iter().map(|path| file::read(path)).collect::<Result<Vec<_>>>()?;
+    let first = records.iter().map(|(start, _)| start).min_by_key(|start| start.began);
+    let mut merged = Start { nodes: Vec::new(), ..first.context("no record was given")?.clone() };
+    let mut sources = Vec::new();
+    for (((start, events), path), number) in records.into_iter().zip(paths).zip(0..) {
+        let path = path.display().to_string();
+        ensure!(start.chain_id == merged.chain_id, "{path} is the record of another chain");
+        ensure!(
+            start.opening == merged.opening,
+            "{path} starts from another snapshot; give each run the same"
+        );
+        ensure!(start.began.is_some() || paths.len() == 1, "{path} does not say when it began");
+        let time = start.began.unwrap_or(0).saturating_sub(merged.began.unwrap_or(0));
+        merged.height = merged.height.min(start.height);
+        let nodes = start.nodes.iter().map(|url| index_of(url, &mut merged.nodes)).collect();
+        let shift = Shift { nodes, time, reads: number * READS_PER_RECORD };
+        sources.push(events.map(move |event| Ok(shift.apply(event.with_context(|| path.clone())?))));
+    }
+    let (mut running, mut last): (usize, Height) = (paths.len(), 0);
+    let events = sources.into_iter().flatten().filter_map(move |event| {
+        let Ok(Event::End { at, height }) = event else { return Some(event) };
+        (running, last) = (running.saturating_sub(1), last.max(height));
+        (running == 0).then_some(Ok(Event::End { at, height: last }))
+    });
+    Ok((merged, events))
+}
+
+fn index_of(url: &String, urls: &mut Vec<String>) -> usize {
+    urls.iter().position(|known| known == url).unwrap_or_else(|| {
+        urls.push(url.clone());
+        urls.len() - 1
+    })
+}
+
+impl Shift {
+    fn apply(&self, mut event: Event) -> Event {
+        if let Event::Read { number, .. } = &mut event {
+            *number = number.saturating_add(self.reads);
+        }
+        let (time, node) = match &mut event {
+            Event::Submitted { at, node, .. }
+            | Event::Read { at, node, .. }
+            | Event::Status { at, node, .. }
+            | Event::Block { at, node, .. } => (Some(at), Some(node)),
+            Event::Signed { due: at, .. } | Event::End { at, .. } => (Some(at), None),
+            Event::Order { node, .. } | Event::Usage { node, .. } | Event::Away { node, .. } => {
+                (None, Some(node))
+            }
+            _ => (None, None),
+        };
+        if let Some(time) = time {
+            *time = time.saturating_add(self.time);
+        }
+        if let Some(node) = node {
+            // The judge reports a node that the first line lacks.
+            *node = self.nodes.get(*node).copied().unwrap_or(usize::MAX);
+        }
+        event
+    }
+}

@@ -1,0 +1,139 @@
+//! What a load run sent and was told: one JSON event a line, and all that the judge sees.
+
+mod file;
+mod merge;
+
+pub use file::{Recorder, Recording};
+pub use merge::read;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use stepwise_types::{
+    Hash, Header, Height, Params, Transaction,
+    governance::{Decision, Upgrade},
+};
+
+/// The version of the format, in the first event.
+pub const FORMAT: u32 = 1;
+
+/// Microseconds since the run began.
+pub type Micros = u64;
+
+/// One line of a record. A `node` is an index into [`Start::nodes`]. A `floor` is the highest block
+/// that the node had shown before the request left.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Event {
+    /// The first line.
+    Start(Box<Start>),
+    /// A transaction of ours, and when the schedule wanted it sent.
+    Signed { due: Micros, transaction: Transaction },
+    /// One attempt to submit these transactions.
+    Submitted { at: Micros, node: usize, ids: Vec<Hash>, answer: Answer<()> },
+    /// One attempt at a read. Attempts at the same read share a `number`.
+    Read { number: u64, at: Micros, node: usize, floor: Height, request: String, answer: Answer<Reading> },
+    /// A node's word on one of our transactions.
+    Status { at: Micros, node: usize, floor: Height, id: Hash, answer: Answer<Status> },
+    /// A node's word on a block.
+    Block { at: Micros, node: usize, floor: Height, height: Height, answer: Answer<Shown> },
+    /// A finalized block's transactions in order, each with its error if it failed, and the text of
+    /// those that others sent.
+    Order {
+        node: usize,
+        header: Box<Header>,
+        results: Vec<(Hash, Option<String>)>,
+        foreign: Vec<Transaction>,
+    },
+    /// A motion that the operators decided.
+    Decided(Box<Decision>),
+    /// An upgrade that the chain said could no longer lapse or be cancelled.
+    LockedIn(Upgrade),
+    /// Accounts with an item that waited for a repair.
+    Parked { accounts: Vec<String> },
+    /// A node's peak memory so far, and its disk now.
+    Usage { node: usize, peak_rss_bytes: Option<u64>, disk_bytes: u64 },
+    /// The snapshot's answer to a query for an account or hold that the run touched.
+    Opening { request: String, row: Value },
+    /// A fault of the run's own making had this node stopped or behind, from the latest final block
+    /// when it landed to the block that was under way when the node had caught up.
+    Away { node: usize, first: Height, last: Height },
+    /// The run is over, and everything up to this height should have been seen.
+    End { at: Micros, height: Height },
+}
+
+/// What a run was pointed at.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Start {
+    /// See [`FORMAT`].
+    pub format: u32,
+    /// The chain.
+    pub chain_id: Hash,
+    /// Its block time and budget.
+    pub params: Params,
+    /// The nodes' URLs.
+    pub nodes: Vec<String>,
+    /// The block after which the starting rows were true.
+    pub opening: Header,
+    /// The latest block when the run began. Later ones are checked on every node.
+    pub height: Height,
+    /// The account with the most holds, whose latency is also reported alone.
+    pub giant: Option<String>,
+    /// When the run began, from 1970 by its machine's clock. Merging needs it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub began: Option<Micros>,
+}
+
+/// How one request ended.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer<T> {
+    /// The node did what was asked.
+    Given(T),
+    /// The node said to try again.
+    Refused(String),
+    /// The node said that the request can never work.
+    Rejected(String),
+    /// No answer arrived.
+    Silent(String),
+}
+
+/// The answer to a read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    /// The height at which the node says it is true.
+    pub height: Height,
+    /// The row, or null.
+    pub result: Value,
+}
+
+/// What a node says became of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    /// It ran and took effect at this height.
+    Succeeded(Height),
+    /// It ran and changed nothing at this height.
+    Failed(Height),
+    /// It never ran, and never can.
+    Expired,
+    /// It is pending or unknown.
+    Open,
+}
+
+/// What a serving node holds at a height.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shown {
+    /// The finalized block.
+    Final {
+        /// Its header.
+        header: Box<Header>,
+        /// The node's wall time on it, if the node knows.
+        work_ms: Option<f64>,
+    },
+    /// The node has not come this far.
+    NotYet,
+    /// The node has pruned the block, or synced past it.
+    Pruned,
+}

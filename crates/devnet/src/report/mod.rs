@@ -1,0 +1,203 @@
+//! The closing report of `load` and `demo`.
+
+mod text;
+
+pub use stepwise_offline::report::Spread;
+
+use serde::Serialize;
+use std::fmt::Display;
+use stepwise_types::{Hash, Height, Progress};
+
+/// The problems of each kind that a report spells out. The rest are only counted.
+const LISTED_PROBLEMS: usize = 10;
+
+/// What a run measured. A field is null if the run could not measure it.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// Whether every check held.
+    pub passed: bool,
+    /// The first block of the run with new code.
+    pub enactment_height: Option<Height>,
+    /// The first block after which no old item was stored.
+    pub finish_height: Option<Height>,
+    /// From the stamp of the block before the enactment to that of the finish.
+    pub migration_seconds: Option<f64>,
+    /// The migration's counters at the last block.
+    pub items: Progress,
+    /// Wall time for a block, over every node and block.
+    pub block_ms: Option<Spread>,
+    /// The most that a node may spend on a block.
+    pub budget_ms: u64,
+    /// Blocks on which some node passed the budget.
+    pub over_budget_blocks: u64,
+    /// Those of them on which at most f nodes were slow, each stopped or behind through an injected fault.
+    pub over_budget_explained: u64,
+    /// From a transaction's scheduled send until a node showed its block as final.
+    pub finality_ms: Finality,
+    /// The run's own transactions.
+    pub writes: Writes,
+    /// The run's reads.
+    pub reads: Reads,
+    /// Whether the nodes gave one header, and so one root, for each height.
+    pub roots_agree: bool,
+    /// Whether the offline migration reached the finalized ledger root.
+    pub offline_root_matches: Option<bool>,
+    /// The ledger root at the finish height.
+    pub ledger_root: Option<Hash>,
+    /// The most memory that any one node held.
+    pub peak_rss_bytes: Option<u64>,
+    /// The most disk that any one node held.
+    pub peak_disk_bytes: Option<u64>,
+    /// Transactions that others sent. The books follow them too.
+    pub foreign_transactions: u64,
+    /// Our transactions that took effect in a currency other than the original.
+    pub other_currency_writes: u64,
+    /// How far each node could be checked.
+    pub nodes: Vec<NodeCoverage>,
+    /// The checks that did not hold, up to a limit.
+    pub problems: Vec<Problem>,
+    /// How many there were in all.
+    pub problem_count: u64,
+    /// What a reader should know before quoting the figures.
+    pub notes: Vec<String>,
+    /// One point for each block, for plotting.
+    pub blocks: Vec<BlockPoint>,
+}
+
+/// The 99th percentile of the time to finality, by where the transaction's block fell.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Finality {
+    /// Before any migration.
+    pub before_p99: Option<f64>,
+    /// From the enactment to the finish.
+    pub during_p99: Option<f64>,
+    /// After the finish.
+    pub after_p99: Option<f64>,
+    /// In the worst 10 blocks in a row.
+    pub worst_window_p99: Option<f64>,
+    /// The giant account's transactions alone, before.
+    pub giant_before_p99: Option<f64>,
+    /// The giant account's transactions alone, during.
+    pub giant_during_p99: Option<f64>,
+}
+
+/// `submitted = final + lost + never_accepted + set_aside + unresolved`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Writes {
+    /// Distinct transactions sent.
+    pub submitted: u64,
+    /// Those that ran in a finalized block.
+    #[serde(rename = "final")]
+    pub finalized: u64,
+    /// Those that a node refused at least once. They were sent again.
+    pub refused: u64,
+    /// Accepted, and expired without running.
+    pub lost: u64,
+    /// Final ones that failed, such as overdrafts.
+    pub failed: u64,
+    /// Final ones whose outcome differs from the books.
+    pub wrong: u64,
+    /// Final ones whose outcome the books could not predict.
+    pub unchecked: u64,
+    /// Sent more than once, on purpose or as a retry.
+    pub resent: u64,
+    /// No node ever took them.
+    pub never_accepted: u64,
+    /// They touch an account with a parked item, and did not run.
+    pub set_aside: u64,
+    /// Accepted, and neither final nor expired when the run ended.
+    pub unresolved: u64,
+}
+
+/// What became of the reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Reads {
+    /// Answers compared with the books at the height that they name.
+    pub checked: u64,
+    /// Those that differed, or were older than a block that the node had shown.
+    pub wrong: u64,
+    /// Reads that a node refused at least once.
+    pub refused: u64,
+    /// Reads that no node answered.
+    pub unanswered: u64,
+    /// Answers that the books could not predict.
+    pub unchecked: u64,
+}
+
+/// How much of the run one node showed.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct NodeCoverage {
+    /// The node.
+    pub url: String,
+    /// Blocks whose header it showed.
+    pub checked_blocks: u64,
+    /// Blocks that it never showed.
+    pub unchecked_blocks: u64,
+    /// Blocks that it showed without its time on them.
+    pub untimed_blocks: u64,
+    /// Requests that it did not answer at all.
+    pub silent_requests: u64,
+}
+
+/// One block of the run.
+#[derive(Clone, Debug, Serialize)]
+pub struct BlockPoint {
+    /// Its height.
+    pub height: Height,
+    /// Its stamp, in Unix milliseconds.
+    pub time_ms: u64,
+    /// The transactions that it ran.
+    pub transactions: usize,
+    /// The sweep steps that it ran.
+    pub sweep_steps: u32,
+    /// The metered work of its sweep and transactions.
+    pub weight: u64,
+    /// The counters after it.
+    pub items: Progress,
+    /// Each node's time on it, in the order of `nodes`.
+    pub work_ms: Vec<Option<f64>>,
+    /// The time to finality of our transactions in it.
+    pub finality_ms: Option<Spread>,
+}
+
+/// What a problem breaks. The first five are the promises, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    /// A transaction is not lost, reverted or run twice.
+    Finality,
+    /// One root at each height.
+    Agreement,
+    /// Only authorized code runs, from exactly its height.
+    Enactment,
+    /// Each block keeps its budget.
+    Budget,
+    /// Each item is converted once, and the result is the offline one.
+    Migration,
+    /// A read or an outcome is right, or a retryable refusal. Part of the fourth promise.
+    Answers,
+    /// After a fault, the chain goes on and every node comes back by itself.
+    Recovery,
+    /// The run finished, and saw enough to judge.
+    Coverage,
+}
+
+/// A check that did not hold.
+#[derive(Clone, Debug, Serialize)]
+pub struct Problem {
+    /// Which.
+    pub check: Check,
+    /// What was seen.
+    pub detail: String,
+}
+
+impl Report {
+    /// Fails the run. A flood of one kind of problem never hides another kind.
+    pub fn fail(&mut self, check: Check, detail: impl Display) {
+        self.passed = false;
+        self.problem_count += 1;
+        if self.problems.iter().filter(|problem| problem.check == check).count() < LISTED_PROBLEMS {
+            self.problems.push(Problem { check, detail: detail.to_string() });
+        }
+    }
+}

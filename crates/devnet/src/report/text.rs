@@ -1,0 +1,119 @@
+//! The report as a person reads it.
+
+use super::{Problem, Reads, Report, Spread, Writes};
+use indicatif::{HumanBytes, HumanCount};
+use std::fmt::{self, Display};
+use stepwise_offline::report::counters;
+
+impl Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_findings(f)?;
+        self.write_result(f)
+    }
+}
+
+impl Report {
+    pub(crate) fn write_findings(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (label, text) in self.migration_lines().into_iter().chain(self.service_lines()) {
+            writeln!(f, "{label:<14}{text}")?;
+        }
+        for note in &self.notes {
+            writeln!(f, "{:<14}{note}", "Note")?;
+        }
+        for Problem { check, detail } in &self.problems {
+            // Details quote account ids, which may hold terminal escapes.
+            writeln!(f, "{:<14}{check:?}: {}", "PROBLEM", detail.replace(char::is_control, " "))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn write_result(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.problem_count {
+            0 => write!(f, "\nPASSED: every check held."),
+            count => write!(f, "\nFAILED: {count} problem(s)."),
+        }
+    }
+
+    fn migration_lines(&self) -> Vec<(&'static str, String)> {
+        let mut lines = Vec::new();
+        if let Some(start) = self.enactment_height {
+            let end = match (self.finish_height, self.migration_seconds) {
+                (Some(end), Some(seconds)) => {
+                    format!("finished at {end}: {} blocks, {seconds:.1} s", end - start + 1)
+                }
+                _ => format!("migration phase: {}", self.items.phase),
+            };
+            lines.push(("Upgrade", format!("enacted at height {start}, {end}")));
+        }
+        lines.extend((self.items.total > 0).then(|| ("Items", counters(&self.items))));
+        let agreement = if self.roots_agree { "one root at each height" } else { "NOT SHOWN TO AGREE" };
+        lines.push((
+            "Roots",
+            format!("{agreement} ({} blocks, {} nodes)", self.blocks.len(), self.nodes.len()),
+        ));
+        if let Some(matches) = self.offline_root_matches {
+            let root = self.ledger_root.map(|root| format!(" {root}")).unwrap_or_default();
+            let verdict = if matches { "matches" } else { "DOES NOT MATCH" };
+            lines.push(("Offline root", format!("{verdict}{root}")));
+        }
+        lines
+    }
+
+    fn service_lines(&self) -> Vec<(&'static str, String)> {
+        let mut lines = Vec::new();
+        if let Some(Spread { p50, p99, max }) = self.block_ms {
+            let mut budget =
+                format!("{} blocks over the {} ms budget", self.over_budget_blocks, self.budget_ms);
+            if self.over_budget_explained > 0 {
+                budget +=
+                    &format!(", {} of them only on a stopped or lagging node", self.over_budget_explained);
+            }
+            lines
+                .push(("Block time", format!("p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms; {budget}")));
+        }
+        let finality = &self.finality_ms;
+        let all = [
+            (finality.before_p99, "before"),
+            (finality.during_p99, "during"),
+            (finality.after_p99, "after"),
+            (finality.worst_window_p99, "in the worst 10 blocks"),
+        ];
+        let giant = [(finality.giant_before_p99, "before"), (finality.giant_during_p99, "during")];
+        lines.extend(latencies(&all).map(|text| ("Finality p99", text)));
+        lines.extend(latencies(&giant).map(|text| ("  giant alone", text)));
+
+        let Writes { submitted, finalized, refused, lost, failed, wrong, .. } = self.writes;
+        let always = [(submitted, "submitted"), (finalized, "final"), (refused, "refused"), (lost, "lost")];
+        let rare = [
+            (self.writes.never_accepted, "never accepted"),
+            (self.writes.set_aside, "waiting for a repair"),
+            (self.writes.unresolved, "unresolved"),
+        ];
+        lines.push(("Writes", counts(&always, &rare)));
+        let outcomes = [(finalized - failed, "succeeded"), (failed, "failed"), (wrong, "against the books")];
+        let rare =
+            [(self.writes.unchecked, "unchecked"), (self.other_currency_writes, "in a second currency")];
+        lines.push(("  outcomes", counts(&outcomes, &rare)));
+        let Reads { checked, wrong, refused, unanswered, unchecked } = self.reads;
+        let always = [(checked, "checked"), (wrong, "wrong"), (refused, "refused")];
+        lines.push(("Reads", counts(&always, &[(unanswered, "unanswered"), (unchecked, "unchecked")])));
+        if let (Some(memory), Some(disk)) = (self.peak_rss_bytes, self.peak_disk_bytes) {
+            lines.push((
+                "Peak per node",
+                format!("{} of memory, {} of disk", HumanBytes(memory), HumanBytes(disk)),
+            ));
+        }
+        lines
+    }
+}
+
+fn latencies(figures: &[(Option<f64>, &str)]) -> Option<String> {
+    let parts: Vec<String> =
+        figures.iter().filter_map(|(ms, when)| Some(format!("{:.2} s {when}", (*ms)? / 1000.0))).collect();
+    (!parts.is_empty()).then(|| parts.join(", "))
+}
+
+fn counts(always: &[(u64, &str)], unless_zero: &[(u64, &str)]) -> String {
+    let shown = always.iter().chain(unless_zero.iter().filter(|(count, _)| *count > 0));
+    shown.map(|(count, what)| format!("{} {what}", HumanCount(*count))).collect::<Vec<_>>().join(", ")
+}

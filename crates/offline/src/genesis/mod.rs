@@ -1,0 +1,182 @@
+//! Builds a genesis folder from sorted rows. The v1 runtime makes every stored byte.
+
+pub mod generate;
+pub mod import;
+
+use crate::{
+    Error, MARROW_V1,
+    folder::Folder,
+    genesis::import::row::Row,
+    ledger::{
+        parallel::{Items, PART_BYTES, in_order},
+        scan::ledger_bytes,
+    },
+};
+use indicatif::{DecimalBytes, HumanCount};
+use serde::Serialize;
+use std::{fmt, time::Duration};
+use stepwise_chain::{Snapshot, Writer};
+use stepwise_engine::{State, item};
+use stepwise_state::{Range, Tree};
+use stepwise_types::{Genesis, Hash, Params, PublicKey};
+use stepwise_vm::{Instance, Runtime};
+
+/// A part ends inside an account only at this size.
+const MAX_PART_BYTES: usize = 8 * PART_BYTES;
+
+/// Consecutive rows in the store's order: an account's own row, and then its holds by id.
+pub struct Part<R> {
+    /// Whether it starts with a hold of the account that the part before ended with.
+    pub continues: bool,
+    pub rows: R,
+}
+
+/// Whether a part of `bytes` should end before a row that starts an account, or does not.
+pub fn is_full(bytes: usize, starts_account: bool) -> bool {
+    bytes >= if starts_account { PART_BYTES } else { MAX_PART_BYTES }
+}
+
+/// What a new genesis folder holds.
+#[derive(Clone, Debug, Serialize)]
+pub struct Founded {
+    /// The accounts.
+    pub accounts: u64,
+    /// Their holds.
+    pub holds: u64,
+    /// The keys that own them.
+    pub members: u64,
+    /// The accounts that nobody can spend from, if there are any.
+    pub frozen: Option<Frozen>,
+    /// The size of all keys and values.
+    pub bytes: u64,
+    /// The root of the accounts.
+    pub ledger_root: Hash,
+    /// The runtime that reads them.
+    pub code_hash: Hash,
+}
+
+/// Imported accounts whose owner is not a usable Ed25519 key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Frozen {
+    /// How many there are.
+    pub accounts: u64,
+    /// The line of the first.
+    pub first_line: u64,
+}
+
+impl fmt::Display for Founded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [accounts, holds, members] = [self.accounts, self.holds, self.members].map(HumanCount);
+        writeln!(f, "{accounts} accounts, {holds} holds, {members} members, {}", DecimalBytes(self.bytes))?;
+        write!(f, "ledger root  {}\ncode hash    {}", self.ledger_root, self.code_hash)
+    }
+}
+
+/// An account whose header may still change.
+struct Open {
+    key: Hash,
+    account: String,
+    body: Vec<u8>,
+}
+
+/// Gives the rows of one part to the runtime.
+pub struct Batch {
+    instance: Instance,
+    json: Vec<u8>,
+    items: Items,
+    open: Option<Open>,
+}
+
+/// What a worker makes of a part. Each hold changes its account's header, so a part that continues an
+/// account has to wait for the one before.
+enum Worked<R> {
+    Done(Items, Option<Open>),
+    Waiting(R),
+}
+
+/// Turns parts, in key order, into a genesis folder. `add` puts a part's rows into a batch.
+pub fn found<R: Send>(
+    folder: &Folder,
+    members: Vec<PublicKey>,
+    parts: impl Iterator<Item = Result<Part<R>, Error>> + Send,
+    add: impl Fn(R, &mut Batch) -> Result<(), Error> + Sync,
+) -> Result<Founded, Error> {
+    let runtime = crate::runtimes().compile(MARROW_V1)?;
+    let writer = Snapshot::create(folder.path())?;
+    let (mut builder, mut open) = (writer.store().builder(), None::<Open>);
+    let run = |rows, open| {
+        let mut batch =
+            Batch { instance: runtime.instance()?, json: Vec::new(), items: Items::default(), open };
+        add(rows, &mut batch).map(|()| (batch.items, batch.open))
+    };
+    let work = |part: Result<Part<R>, Error>| match part? {
+        Part { continues: true, rows } => Ok(Worked::Waiting(rows)),
+        Part { continues: false, rows } => run(rows, None).map(|(items, last)| Worked::Done(items, last)),
+    };
+    let last = |open: Option<Open>| open.map(|open| (open.key, open.header(&runtime)));
+    in_order(parts, work, |worked| {
+        let (items, left) = match worked {
+            Worked::Done(items, left) => (items, left),
+            Worked::Waiting(rows) => run(rows, open.take())?,
+        };
+        if let Some((key, header)) = last(std::mem::replace(&mut open, left)) {
+            builder.push(Range::Headers, &key.0, &header)?;
+        }
+        items.feed(|range, key, value| builder.push(range, key, value))
+    })?;
+    if let Some((key, header)) = last(open) {
+        builder.push(Range::Headers, &key.0, &header)?;
+    }
+    let tree = builder.finish()?;
+    let founded = Founded {
+        accounts: tree.totals(Range::Headers).items,
+        holds: tree.totals(Range::Entries).items,
+        members: members.len() as u64,
+        frozen: None,
+        bytes: ledger_bytes(&tree),
+        ledger_root: tree.ledger_root(),
+        code_hash: runtime.hash(),
+    };
+    finish(writer, tree, members, MARROW_V1)?;
+    Ok(founded)
+}
+
+/// Makes `tree` height 0 of a chain that no network has adopted yet.
+pub fn finish(writer: Writer, tree: Tree, mut members: Vec<PublicKey>, code: &[u8]) -> Result<(), Error> {
+    members.sort_unstable();
+    let genesis = Genesis {
+        ledger_root: tree.ledger_root(),
+        code_hash: Hash::of(code),
+        members,
+        operators: Vec::new(),
+        validators: Vec::new(),
+        // The network that adopts the folder sets its own.
+        params: Params::for_devnet(Duration::from_secs(6), 1),
+    };
+    Ok(writer.finish(&State::genesis(crate::runtimes(), tree, &genesis, code)?)?)
+}
+
+impl Batch {
+    /// Adds the next row. `key` is its account's, and `line` is for an error.
+    pub fn add(&mut self, key: Hash, line: u64, row: &Row) -> Result<(), Error> {
+        if let Some(ended) = self.open.take_if(|open| open.key != key) {
+            self.items.push(Range::Headers, &ended.key.0, &ended.header(self.instance.runtime()));
+        }
+        let header = self.open.as_ref().map(|open| &open.body[..]);
+        let imported = self.instance.import(header, row.to_json(&mut self.json))?.result;
+        let imported = imported.map_err(|failure| Error::line(line, failure.to_string()))?;
+        if let Some((sub_key, body)) = imported.entry {
+            let value = item::entry_value(self.instance.runtime().manifest().layout, &body);
+            self.items.push(Range::Entries, &item::entry_key(&key, 0, &sub_key), &value);
+        }
+        let new = || Open { key, account: row.account.as_ref().to_owned(), body: Vec::new() };
+        self.open.get_or_insert_with(new).body = imported.header;
+        Ok(())
+    }
+}
+
+impl Open {
+    fn header(&self, runtime: &Runtime) -> Vec<u8> {
+        item::header_value(runtime.manifest().layout, 0, &self.account, &self.body)
+    }
+}

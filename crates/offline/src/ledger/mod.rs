@@ -1,0 +1,5 @@
+//! Reads a whole ledger on all cores, as stored items or as the rows that its runtime makes of them.
+
+pub mod parallel;
+pub mod reader;
+pub mod scan;

@@ -1,0 +1,242 @@
+//! Reads stored items as rows, in the meaning that the ledger gives them.
+
+use crate::{
+    Error,
+    ledger::scan::{Stored, Unit},
+};
+use bytes::Bytes;
+use stepwise_engine::{
+    Conversion, Converter, Folded, State, Unfolded,
+    item::{ENTRY_PREFIX_BYTES, Item},
+};
+use stepwise_state::{Range, Tree};
+use stepwise_types::Layout;
+use stepwise_vm::{Abort, Instance, Ledger, Manifest, Place, Runtime, Stop};
+
+/// The headers that [`Names`] passes before it looks one up from the root instead.
+const NEAR_HEADERS: usize = 128;
+
+/// The code that gives a state's items their meaning.
+pub struct Logic {
+    /// The code that runs.
+    pub current: Runtime,
+    /// While a migration is open: the code of the old layout, and the way out of it.
+    pub migration: Option<(Runtime, Conversion)>,
+}
+
+impl Logic {
+    pub fn of(state: &State) -> Result<Self, Error> {
+        let migration = match state.system().open_migration() {
+            Some(migration) => Some((state.compiled(&migration.old_code)?, state.conversion_of(migration)?)),
+            None => None,
+        };
+        Ok(Self { current: state.runtime()?, migration })
+    }
+
+    /// The logic once `next` is enacted: a new migration, a repair of the open one, or only new rules.
+    pub fn upgraded(self, next: Runtime) -> Result<Self, Error> {
+        let (layout, Manifest { layout: to, converts_from, .. }) =
+            (self.current.manifest().layout, next.manifest());
+        let migration = match self.migration {
+            None if *to == layout => None,
+            None if *to > layout && *converts_from == Some(layout) => {
+                Some((self.current.clone(), Conversion::new(self.current, next.clone())))
+            }
+            Some((old, conversion)) if *to == layout && *converts_from == Some(conversion.from()) => {
+                conversion.takes_repair(next.manifest()).map_err(Error::Refused)?;
+                Some((old, conversion.repaired_by(next.clone())))
+            }
+            Some(open) if *to == layout => Some(open),
+            Some(_) => {
+                let cause =
+                    format!("the module stores layout {to}, but a migration to layout {layout} is open");
+                return Err(Error::Refused(cause));
+            }
+            None => {
+                let cause =
+                    format!("the module stores layout {to}, and does not convert from layout {layout}");
+                return Err(Error::Refused(cause));
+            }
+        };
+        Ok(Self { current: next, migration })
+    }
+
+    /// Whether accounts convert whole.
+    pub fn folds(&self) -> bool {
+        self.migration.as_ref().is_some_and(|(_, conversion)| conversion.folds())
+    }
+
+    /// The instances that one thread needs to read `tree`.
+    pub fn reader<'a>(&self, tree: &'a Tree) -> Result<Reader<'a>, Error> {
+        let old = match &self.migration {
+            Some((old, conversion)) => Some((old.instance()?, conversion.converter()?)),
+            None => None,
+        };
+        let (layout, current) = (self.current.manifest().layout, self.current.instance()?);
+        Ok(Reader { names: Names::new(tree), layout, folds: self.folds(), current, old, converted: None })
+    }
+}
+
+/// Converts an old unit. Gives the work done, and the result or why the last converter failed.
+pub fn convert(converter: &mut Converter, unit: &Unit) -> Result<(u64, Result<Unit, String>), Error> {
+    let Unit { range, first: (key, value), entries } = unit;
+    let first = Item::parse(*range, key, value)?;
+    let Some(entries) = entries else {
+        let mut out = Vec::with_capacity(value.len() + 64);
+        let converted = converter.convert(&first, &mut out)?;
+        let new = || Ok(Unit::item(*range, (key.clone(), out.into())));
+        return Ok((converted.weight, converted.failure.map_or_else(new, |it| Err(converter.explain(it)))));
+    };
+    let (weight, result) = converter.fold(&first, entries, u64::MAX)?;
+    let result = match result {
+        Ok(Folded { header, entries }) => {
+            let entries = entries.into_iter().map(|(key, value)| (key, value.into())).collect();
+            Ok(Unit { range: *range, first: (key.clone(), header.into()), entries: Some(entries) })
+        }
+        Err(Unfolded::Failed(reason)) => Err(reason),
+        Err(Unfolded::Large) => unreachable!("there is no limit"),
+    };
+    Ok((weight, result))
+}
+
+/// Turns items into rows on one thread.
+pub struct Reader<'a> {
+    names: Names<'a>,
+    layout: Layout,
+    folds: bool,
+    current: Instance,
+    old: Option<(Instance, Converter)>,
+    converted: Option<Unit>,
+}
+
+/// A unit in the layout that gives it its meaning, with the code that reads that layout.
+pub struct Opened<'a> {
+    account: &'a str,
+    unit: &'a Unit,
+    instance: &'a mut Instance,
+    /// Whether it is old and was not converted.
+    pub is_parked: bool,
+}
+
+impl Reader<'_> {
+    /// Converts a unit if it is old and can be. In a fold, a single item cannot.
+    pub fn open<'a>(&'a mut self, unit: &'a Unit) -> Result<Opened<'a>, Error> {
+        let item = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
+        let account = self.names.of(&item)?;
+        let current = Opened { account, unit, instance: &mut self.current, is_parked: false };
+        if item.layout == self.layout {
+            return Ok(current);
+        }
+        let stray = || Error::Fault(format!("account {account:?} has an item of layout {}", item.layout));
+        let (old, converter) = self.old.as_mut().ok_or_else(stray)?;
+        let is_whole = self.folds == unit.entries.is_some();
+        self.converted = if is_whole { convert(converter, unit)?.1.ok() } else { None };
+        Ok(match &self.converted {
+            Some(unit) => Opened { unit, ..current },
+            None => Opened { instance: old, is_parked: true, ..current },
+        })
+    }
+
+    /// One item's row. Empty if the runtime has none for it.
+    pub fn row(&mut self, range: Range, key: &[u8], value: &Bytes) -> Result<String, Error> {
+        let unit = Unit::item(range, (key.to_vec(), value.clone()));
+        Ok(self.open(&unit)?.rows()?.pop().unwrap_or_default())
+    }
+}
+
+impl Opened<'_> {
+    /// The rows of those items for which the runtime has one.
+    pub fn rows(&mut self) -> Result<Vec<String>, Error> {
+        let (account, mut rows) = (self.account, Vec::new());
+        for item in self.unit.items() {
+            let item = item?;
+            let row = (self.instance.export(account, item.entry, item.body)?.result).map_err(|failure| {
+                Error::Fault(format!("the runtime cannot export an item of account {account:?}: {failure}"))
+            })?;
+            rows.extend(Some(row).filter(|row| !row.is_empty()));
+        }
+        Ok(rows)
+    }
+
+    /// The answer to a query that reads this unit alone, which saves looking it up again. Nothing if the
+    /// query needs more.
+    pub fn answer(&mut self, request: &str) -> Result<Option<Result<String, String>>, Error> {
+        match self.instance.query(request, &mut OneUnit { account: self.account, unit: self.unit }) {
+            Ok(answer) => Ok(Some(answer.result.map_err(|failure| failure.to_string()))),
+            Err(Stop::Aborted) => Ok(None),
+            Err(Stop::Fault(fault)) => Err(fault.into()),
+        }
+    }
+}
+
+struct OneUnit<'a> {
+    account: &'a str,
+    unit: &'a Unit,
+}
+
+impl OneUnit<'_> {
+    /// The account's first entry whose sub-key is not `skipped`, if the unit has all its entries.
+    fn entry(
+        &self,
+        account: &str,
+        skipped: impl Fn(&[u8]) -> bool,
+    ) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
+        let entries = self.unit.entries.as_ref().filter(|_| account == self.account).ok_or(Abort)?;
+        let index = entries.partition_point(|(key, _)| skipped(&key[ENTRY_PREFIX_BYTES..]));
+        let Some((key, value)) = entries.get(index) else { return Ok(None) };
+        let body = Item::parse(Range::Entries, key, value).map_err(|_| Abort)?.body;
+        Ok(Some((key[ENTRY_PREFIX_BYTES..].to_vec(), value.slice_ref(body))))
+    }
+}
+
+impl Ledger for OneUnit<'_> {
+    fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort> {
+        let first = self.unit.items().next().and_then(Result::ok).ok_or(Abort)?;
+        if place.account == self.account && place.entry.as_deref() == first.entry {
+            return Ok(Some(Bytes::copy_from_slice(first.body)));
+        }
+        let wanted = place.entry.as_deref().ok_or(Abort)?;
+        Ok(self.entry(&place.account, |key| key < wanted)?.filter(|(key, _)| key == wanted).map(|it| it.1))
+    }
+
+    fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
+        self.entry(account, |key| key <= after)
+    }
+}
+
+/// Finds the account id of an item. Only headers store it.
+pub struct Names<'a> {
+    tree: &'a Tree,
+    key: Option<[u8; 32]>,
+    id: String,
+    /// The headers after `key`. A scan of entries wants them in that order.
+    following: Box<dyn Iterator<Item = stepwise_state::Result<Stored>> + Send>,
+}
+
+impl<'a> Names<'a> {
+    pub fn new(tree: &'a Tree) -> Self {
+        Self { tree, key: None, id: String::new(), following: Box::new(std::iter::empty()) }
+    }
+
+    pub fn of(&mut self, item: &Item) -> Result<&str, Error> {
+        if item.entry.is_none() {
+            item.account()?.0.clone_into(&mut self.id);
+        } else if self.key != Some(*item.account_key) {
+            let header = self.header(item.account_key)?;
+            Item::parse(Range::Headers, item.account_key, &header)?.account()?.0.clone_into(&mut self.id);
+        }
+        self.key = Some(*item.account_key);
+        Ok(&self.id)
+    }
+
+    fn header(&mut self, wanted: &[u8]) -> Result<Bytes, Error> {
+        let mut near = self.following.by_ref().take(NEAR_HEADERS);
+        let near = near.find(|it| it.as_ref().map_or(true, |(key, _)| key[..] >= *wanted)).transpose()?;
+        if let Some((_, header)) = near.filter(|(key, _)| key == wanted) {
+            return Ok(header);
+        }
+        self.following = Box::new(self.tree.items(Range::Headers, wanted));
+        let found = self.following.next().transpose()?.filter(|(key, _)| key == wanted);
+        found.map(|(_, header)| header).ok_or_else(|| Error::Fault("an entry has no header".to_owned()))
+    }
+}

@@ -1,0 +1,138 @@
+//! Reads a whole range on all cores, in bounded memory, and hands over the results in key order.
+
+use crate::{
+    Error,
+    ledger::parallel::{PART_BYTES, in_order},
+};
+use bytes::Bytes;
+use stepwise_engine::{Fault, item::Item};
+use stepwise_state::{Range, Tree};
+use stepwise_types::Hash;
+
+/// Bounds the list of parts. Only a range of hundreds of gigabytes gets larger ones.
+const MAX_PARTS: u64 = 1 << 20;
+
+/// A key and its value.
+pub type Stored = (Vec<u8>, Bytes);
+
+/// The two ranges that hold accounts.
+pub const LEDGER: [Range; 2] = [Range::Headers, Range::Entries];
+
+/// The headers and entries in a tree.
+pub fn ledger_items(tree: &Tree) -> u64 {
+    LEDGER.iter().map(|range| tree.totals(*range).items).sum()
+}
+
+/// The bytes of a tree's headers and entries.
+pub fn ledger_bytes(tree: &Tree) -> u64 {
+    LEDGER.iter().map(|range| tree.totals(*range).bytes).sum()
+}
+
+/// What converts together: one item or, in a fold, an account.
+pub struct Unit {
+    /// The range of `first`.
+    pub range: Range,
+    /// The item, or the account's header.
+    pub first: Stored,
+    /// The account's live entries.
+    pub entries: Option<Vec<Stored>>,
+}
+
+impl Unit {
+    pub fn item(range: Range, first: Stored) -> Self {
+        Self { range, first, entries: None }
+    }
+
+    /// Its keys and values, the entries last.
+    pub fn stored(&self) -> impl Iterator<Item = (Range, &Stored)> {
+        let entries = self.entries.iter().flatten().map(|entry| (Range::Entries, entry));
+        [(self.range, &self.first)].into_iter().chain(entries)
+    }
+
+    /// The same, taken apart.
+    pub fn items(&self) -> impl Iterator<Item = Result<Item<'_>, Fault>> {
+        self.stored().map(|(range, (key, value))| Item::parse(range, key, value))
+    }
+}
+
+/// The items in some units.
+pub fn items_in(units: &[Unit]) -> u64 {
+    units.iter().map(|unit| 1 + unit.entries.as_ref().map_or(0, Vec::len) as u64).sum()
+}
+
+/// Calls `work` on batches of items in parallel, and `collect` on its results in order. A giant account is
+/// cut into batches like any other.
+pub fn scan<T: Send>(
+    tree: &Tree,
+    range: Range,
+    work: impl Fn(Vec<Stored>) -> Result<T, Error> + Sync,
+    collect: impl FnMut(T) -> Result<(), Error>,
+) -> Result<(), Error> {
+    in_parts(
+        &cuts(tree, range)?,
+        |start, end| work(between(tree, range, start, end).collect::<Result<_, _>>()?),
+        collect,
+    )
+}
+
+/// The same for the whole ledger: all headers and then all entries, or else account by account. A batch
+/// then holds an account whole, however large.
+pub fn scan_units<T: Send>(
+    tree: &Tree,
+    by_account: bool,
+    work: impl Fn(Vec<Unit>) -> Result<T, Error> + Sync,
+    mut collect: impl FnMut(T) -> Result<(), Error>,
+) -> Result<(), Error> {
+    if !by_account {
+        return LEDGER.into_iter().try_for_each(|range| {
+            let units = |items: Vec<Stored>| items.into_iter().map(|item| Unit::item(range, item)).collect();
+            scan(tree, range, |items| work(units(items)), &mut collect)
+        });
+    }
+    let mut cuts = [cuts(tree, Range::Headers)?, cuts(tree, Range::Entries)?].concat();
+    cuts.iter_mut().for_each(|cut| cut.truncate(size_of::<Hash>()));
+    cuts.sort_unstable();
+    cuts.dedup();
+    in_parts(&cuts, |start, end| work(accounts(tree, start, end)?), collect)
+}
+
+/// It leaves out the entries that an unfinished job has made.
+fn accounts(tree: &Tree, start: &[u8], end: Option<&[u8]>) -> Result<Vec<Unit>, Error> {
+    let mut stored = between(tree, Range::Entries, start, end).peekable();
+    let mut units = Vec::new();
+    for header in between(tree, Range::Headers, start, end) {
+        let (key, value) = header?;
+        let (prefix, mut entries) = (Item::parse(Range::Headers, &key, &value)?.entry_prefix(0)?, Vec::new());
+        while let Some(entry) = stored.next_if(|it| it.as_ref().map_or(true, |it| it.0.starts_with(&key))) {
+            entries.extend(Some(entry?).filter(|(key, _)| key.starts_with(&prefix)));
+        }
+        units.push(Unit { range: Range::Headers, first: (key, value), entries: Some(entries) });
+    }
+    match stored.next().transpose()? {
+        Some(_) => Err(Error::Fault("an entry has no header".to_owned())),
+        None => Ok(units),
+    }
+}
+
+fn cuts(tree: &Tree, range: Range) -> Result<Vec<Vec<u8>>, Error> {
+    Ok(tree.cuts(range, (PART_BYTES as u64).max(tree.totals(range).bytes / MAX_PARTS))?)
+}
+
+fn between(
+    tree: &Tree,
+    range: Range,
+    start: &[u8],
+    end: Option<&[u8]>,
+) -> impl Iterator<Item = stepwise_state::Result<Stored>> {
+    let is_inside = move |key: &[u8]| end.is_none_or(|end| key < end);
+    tree.items(range, start).take_while(move |item| item.as_ref().map_or(true, |(key, _)| is_inside(key)))
+}
+
+/// Calls `work` on the keys from each cut up to the next.
+fn in_parts<T: Send>(
+    cuts: &[Vec<u8>],
+    work: impl Fn(&[u8], Option<&[u8]>) -> Result<T, Error> + Sync,
+    collect: impl FnMut(T) -> Result<(), Error>,
+) -> Result<(), Error> {
+    in_order(0..cuts.len(), |index| work(&cuts[index], cuts.get(index + 1).map(Vec::as_slice)), collect)
+}

@@ -1,0 +1,96 @@
+//! The offline migration as a command: one snapshot in, one genesis folder out.
+
+pub mod one_shot;
+pub mod reference;
+pub mod totals;
+
+use crate::{
+    Converted, Error,
+    folder::Folder,
+    genesis,
+    ledger::{reader::Logic, scan::ledger_bytes},
+    report::show_verdict,
+};
+use indicatif::HumanCount;
+use serde::Serialize;
+use std::{fmt, path::Path};
+use stepwise_chain::Snapshot;
+use stepwise_types::{Hash, Height, Layout};
+
+/// The report of [`migrate`].
+#[derive(Clone, Debug, Serialize)]
+pub struct Migrated {
+    /// Whether every item converted and the totals close. Otherwise nothing was written.
+    pub passed: bool,
+    /// Why not.
+    pub problems: Vec<String>,
+    /// The snapshot's height.
+    pub height: Height,
+    /// The new code.
+    pub code_hash: Hash,
+    /// The new layout.
+    pub layout: Layout,
+    /// The root of the snapshot's accounts.
+    pub ledger_root_before: Hash,
+    /// The root of the converted accounts, if the migration passed.
+    pub ledger_root: Option<Hash>,
+    /// Counts, totals and failures.
+    #[serde(flatten)]
+    pub conversion: Converted,
+}
+
+/// Converts every item of a snapshot with `code`, and writes the result as a genesis folder.
+///
+/// If the snapshot is in mid-migration, `code` gets the items that the enacted converters fail on.
+pub fn migrate(snapshot: &Path, code: &[u8], out: &Path) -> Result<Migrated, Error> {
+    let source = Snapshot::open(snapshot, crate::runtimes())?;
+    let state = source.state();
+    let logic = Logic::of(state)?.upgraded(crate::compile(code)?)?;
+    if logic.migration.is_none() {
+        let layout = state.system().layout;
+        return Err(Error::Refused(format!(
+            "nothing to convert: the snapshot and the module both have layout {layout}"
+        )));
+    }
+    let folder = Folder::output(out)?;
+    folder.require_space(ledger_bytes(state.tree()))?;
+    let writer = Snapshot::create(folder.path())?;
+    let (tree, conversion) = one_shot::convert(state.tree(), &logic, writer.store())?;
+    let problems = conversion.problems();
+    let ledger_root = problems.is_empty().then(|| tree.ledger_root());
+    if problems.is_empty() {
+        genesis::finish(writer, tree, state.members().to_vec(), code)?;
+        folder.keep()?;
+    }
+    Ok(Migrated {
+        passed: problems.is_empty(),
+        problems,
+        height: state.height(),
+        code_hash: logic.current.hash(),
+        layout: logic.current.manifest().layout,
+        ledger_root_before: state.tree().ledger_root(),
+        ledger_root,
+        conversion,
+    })
+}
+
+impl fmt::Display for Migrated {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Converted { items, converted, failing, totals, .. } = &self.conversion;
+        let (items, converted) = (HumanCount(*items), HumanCount(*converted));
+        writeln!(
+            f,
+            "converted {converted} of {items} items at height {} to layout {}",
+            self.height, self.layout
+        )?;
+        writeln!(f, "  code hash           {}", self.code_hash)?;
+        writeln!(f, "  ledger root before  {}", self.ledger_root_before)?;
+        match self.ledger_root {
+            Some(root) => writeln!(f, "  ledger root after   {root}")?,
+            None => writeln!(f, "  nothing was written")?,
+        }
+        write!(f, "{totals}")?;
+        failing.show(f, "items that do not convert")?;
+        show_verdict(f, &self.problems)
+    }
+}
