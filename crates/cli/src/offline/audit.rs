@@ -41,10 +41,10 @@ pub struct Rehearse {
     /// Use the calls that this node finalized after the snapshot, for as long as there are any
     #[arg(long, value_name = "URL")]
     recorded: Option<Client>,
-    /// The cores of the validator to stand in for [default: all]
+    /// The cores of the validator to stand in for [default: the chain's --cores; all for a genesis folder]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// [default: the chain's, or 6s for a genesis folder]
+    /// The time between blocks [default: the chain's, or 6s for a genesis folder]
     #[arg(long, value_parser = humantime::parse_duration)]
     block_time: Option<Duration>,
     /// Wait for each block's slot. It takes as long as the live migration, and loads the disk as that would
@@ -91,7 +91,7 @@ pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
         rate: command.rate,
         seed: command.seed,
         recorded: command.recorded.map(|node| Arc::new(node) as _),
-        threads: command.threads.map_or_else(std::thread::available_parallelism, Ok)?,
+        threads: command.threads,
         block_time: command.block_time,
         real_time: command.real_time,
         ceiling: command.pace.ceiling(),

@@ -4,6 +4,7 @@ use super::{
     BlockCost, Writes,
     calls::{check_twins, twins},
     compare::shortened,
+    outlook::{Outlook, SLOWDOWN},
     waits::{Waits, demands},
 };
 use crate::{Error, Finding, Findings, ledger::reader::Names};
@@ -41,6 +42,8 @@ pub struct Leader {
     waiting: VecDeque<Vec<Transaction>>,
     twins: Vec<Transaction>,
     pub tally: Tally,
+    /// For a validator like this machine, and for a slower one.
+    pub outlooks: [Outlook; 2],
 }
 
 /// What the blocks so far add up to.
@@ -59,6 +62,7 @@ impl Leader {
     pub fn new(state: State, store: Store, history: History) -> Self {
         Self {
             pace: Pace::new(state.params().budget()),
+            outlooks: [1, SLOWDOWN].map(|slowdown| Outlook::new(state.params().budget(), slowdown)),
             state,
             store,
             history,
@@ -79,12 +83,13 @@ impl Leader {
         let (transactions, execution) = (applied.receipts.len() as u64, started.elapsed());
         self.store.commit(applied.state.tree(), &[])?;
         let commit = started.elapsed() - execution;
-        self.pace.observe(Measured { transactions, signatures, execution, commit, ..Measured::default() });
+        self.observe(Measured { transactions, signatures, execution, commit, ..Measured::default() });
         Ok(())
     }
 
     /// Makes and commits the next block.
     pub fn block(&mut self, arriving: Vec<Transaction>, waits_for_slot: bool) -> Result<BlockCost, Error> {
+        let offered = arriving.len() as u32;
         self.admit(arriving)?;
         let (draft, steps) = self.sweep()?;
 
@@ -101,12 +106,13 @@ impl Leader {
         let commit = self.commit(&proposal)?;
         drop(draft);
 
+        self.outlooks.iter_mut().for_each(|it| it.follow(&steps, block.header.sweep_steps, offered));
         let taken = &steps[..block.header.sweep_steps as usize];
         let sweep = taken.iter().map(|step| step.time).sum::<Duration>();
         let transactions = applied.receipts.len() as u64;
         let sweep_bytes = taken.iter().map(|step| step.bytes).sum();
         let weight = block.header.weight - applied.sweep_weight;
-        self.pace.observe(Measured {
+        self.observe(Measured {
             transactions,
             signatures: None,
             execution,
@@ -136,6 +142,11 @@ impl Leader {
         };
         self.settle(proposal)?;
         Ok(cost)
+    }
+
+    fn observe(&mut self, block: Measured) {
+        self.pace.observe(block);
+        self.outlooks.iter_mut().for_each(|outlook| outlook.observe(block));
     }
 
     /// Chooses the block's steps and calls, and gives the time that admitting those calls took.

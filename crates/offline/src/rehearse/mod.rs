@@ -4,6 +4,7 @@ mod calibrate;
 mod calls;
 mod compare;
 mod leader;
+mod outlook;
 mod report;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use crate::{
 use calls::Calls;
 use compare::Comparison;
 use leader::{Leader, Tally};
+use outlook::Outlook;
 use std::{
     num::NonZeroUsize,
     path::{Path, PathBuf},
@@ -34,7 +36,7 @@ use std::{
 use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
 use stepwise_state::{Store, TOLERATED_PERCENT};
-use stepwise_types::{Header, Params, Phase, Progress, Transaction, governance::Ceiling};
+use stepwise_types::{Genesis, Header, Params, Phase, Progress, Transaction, governance::Ceiling};
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
 const MAX_RATE: u64 = 100_000;
@@ -61,8 +63,9 @@ pub struct RehearseOptions {
     /// A node whose blocks after the snapshot's height are the traffic, until they run out. With one,
     /// the caller must be in a tokio runtime's context, on a thread that may block.
     pub recorded: Option<Arc<dyn Source>>,
-    /// The threads that run blocks, as on a validator with so many cores. The checks use all.
-    pub threads: NonZeroUsize,
+    /// The threads that run blocks, as on a validator with so many cores. The checks use all. By
+    /// default they are the cores for which the chain was founded, as far as this machine has them.
+    pub threads: Option<NonZeroUsize>,
     /// Replaces the chain's own timing and limits by a devnet's for this block time.
     pub block_time: Option<Duration>,
     /// Commits one block a slot, as a validator does.
@@ -80,37 +83,40 @@ pub struct RehearseOptions {
 pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Result<Rehearsal, Error> {
     let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
     let logic = Logic::of(snapshot.state())?.upgraded(crate::compile(code)?)?;
-    let params = params(snapshot.state(), options)?;
+    let threads = options.threads.unwrap_or_else(|| validator_cores(snapshot.genesis()));
+    let params = params(snapshot.state(), options, threads)?;
     let old = snapshot.state();
     let enacting = |state: &State| state.rehearsal(code, options.ceiling, params)?.map_err(Error::Refused);
     let scratch = Folder::scratch(&options.scratch, snapshot.store().disk_bytes() * 2)?;
     let history = History::open(scratch.disk("history")?, Retention::default())?;
 
     // The blocks run first, so that the checks' memory does not count as theirs.
-    let Live { last, costs, first_calls, tally } =
-        run_live(&snapshot, enacting, options, &scratch, &history)?;
+    let Live { last, costs, first_calls, tally, outlooks } =
+        run_live(&snapshot, enacting, options, threads, &scratch, &history)?;
     scratch.remove("live")?;
     let comparison = Comparison::of(old, &enacting(old)?, first_calls, &options.accepted)?;
     let (conversion, disagreement) = run_offline(old, &logic, &last, &history, &scratch)?;
 
     let (is_finished, budget_ms) = (!last.migration.phase.is_open(), params.budget_ms as f64);
     let peak_disk_bytes = tally.peak_disk_bytes + running_bytes(&snapshot, &tally);
+    let slots = costs.iter().map(|cost| cost.total_ms.max(params.block_time_ms as f64));
+    let migration_seconds = slots.sum::<f64>() / 1000.0;
+    let untried = (tally.writes.submitted == 0)
+        .then(|| "there was no traffic, so no call was tried on the new code".to_owned());
     let worst = costs.iter().max_by(|a, b| a.total_ms.total_cmp(&b.total_ms));
     let report = Rehearsal {
         passed: false,
         problems: Vec::new(),
+        warnings: outlooks.iter().find_map(Outlook::warning).into_iter().chain(untried).collect(),
         code_hash: logic.current.hash(),
-        threads: options.threads.get(),
+        threads: threads.get(),
         block_time_ms: params.block_time_ms,
         budget_ms: params.budget_ms,
         enactment_height: old.height() + 1,
         finish_height: is_finished.then_some(last.height),
         blocks: costs.len() as u64,
-        migration_seconds: costs
-            .iter()
-            .map(|cost| cost.total_ms.max(params.block_time_ms as f64))
-            .sum::<f64>()
-            / 1000.0,
+        migration_seconds,
+        planning_seconds: migration_seconds.max((outlooks[1].blocks * params.block_time_ms) as f64 / 1000.0),
         work_seconds: costs.iter().map(|cost| cost.total_ms).sum::<f64>().round() / 1000.0,
         items: last.migration,
         block_ms: Spread::of(costs.iter().map(|cost| cost.total_ms).collect()).unwrap_or_default(),
@@ -170,19 +176,24 @@ fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String> {
     report.conversion.problems().into_iter().chain(others.into_iter().flatten()).collect()
 }
 
+/// A block's first weight limit is the budget of each core of the smallest validator. A genesis folder has none.
+fn validator_cores(genesis: &Genesis) -> NonZeroUsize {
+    let here = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    let Params { block_weight, budget_ms, .. } = genesis.params;
+    let cores = NonZeroUsize::new(block_weight.div_ceil(budget_ms.saturating_mul(1_000_000).max(1)) as usize);
+    cores.filter(|_| !genesis.validators.is_empty()).map_or(here, |cores| cores.min(here))
+}
+
 /// The chain's own timing and limits, unless there is no chain yet or the caller sets others.
-fn params(state: &State, options: &RehearseOptions) -> Result<Params, Error> {
+fn params(state: &State, options: &RehearseOptions, threads: NonZeroUsize) -> Result<Params, Error> {
     if options.rate > MAX_RATE {
         return Err(Error::Refused(format!("the rate must be at most {MAX_RATE} transfers a second")));
-    }
-    if options.ceiling.steps == Some(0) || options.ceiling.items == Some(0) {
-        return Err(Error::Refused("a ceiling must be above zero".to_owned()));
     }
     let is_adopted = !state.genesis_document().validators.is_empty();
     match options.block_time.or((!is_adopted).then_some(DEFAULT_BLOCK_TIME)) {
         None => Ok(Params { block_weight: state.system().block_weight, ..*state.params() }),
         Some(time) if (Duration::from_millis(50)..=Duration::from_secs(60)).contains(&time) => {
-            Ok(Params::for_devnet(time, options.threads.get() as u64))
+            Ok(Params::for_devnet(time, threads.get() as u64))
         }
         Some(_) => Err(Error::Refused("the block time must be from 50ms to 60s".to_owned())),
     }
@@ -194,6 +205,7 @@ struct Live {
     costs: Vec<BlockCost>,
     first_calls: Vec<Transaction>,
     tally: Tally,
+    outlooks: [Outlook; 2],
 }
 
 /// Runs blocks on a copy until the sweep has nothing more to do.
@@ -201,6 +213,7 @@ fn run_live(
     snapshot: &Snapshot,
     enacting: impl Fn(&State) -> Result<State, Error>,
     options: &RehearseOptions,
+    threads: NonZeroUsize,
     scratch: &Folder,
     history: &History,
 ) -> Result<Live, Error> {
@@ -217,7 +230,7 @@ fn run_live(
     )?;
     let first_calls = calls.arriving(old.height() + 1)?;
 
-    let pool = thread_pool(options.threads)?;
+    let pool = thread_pool(threads)?;
     pool.install(|| leader.warm_up(&old, first_calls.clone()))?;
     let meter = Meter::new("migrating", ledger_items(old.tree()), "items");
     let earlier = old.system().progress();
@@ -230,7 +243,7 @@ fn run_live(
         meter.set(last.migration.done() + last.migration.parked);
         let is_over = last.migration != earlier || costs.len() >= LOGIC_ONLY_BLOCKS;
         if last.migration.phase != Phase::Migrating && is_over {
-            return Ok(Live { last, costs, first_calls, tally: leader.tally });
+            return Ok(Live { last, costs, first_calls, tally: leader.tally, outlooks: leader.outlooks });
         }
         arriving = calls.arriving(last.height + 1)?;
     }

@@ -17,6 +17,8 @@ pub struct Rehearsal {
     pub passed: bool,
     /// The checks that did not.
     pub problems: Vec<String>,
+    /// What may go wrong live, though it failed no check here.
+    pub warnings: Vec<String>,
     /// The rehearsed module.
     pub code_hash: Hash,
     /// The threads that ran the blocks.
@@ -31,8 +33,10 @@ pub struct Rehearsal {
     pub finish_height: Option<Height>,
     /// The blocks that ran.
     pub blocks: u64,
-    /// What they would take live, at one block in each slot. It is a projection.
+    /// A projection of their live time, at one block in each slot, if no validator is slower than this machine.
     pub migration_seconds: f64,
+    /// The same if one needs twice as long for everything. This is the figure to plan with.
+    pub planning_seconds: f64,
     /// What they took here, back to back.
     pub work_seconds: f64,
     /// The counters after the last block.
@@ -150,10 +154,11 @@ impl fmt::Display for Rehearsal {
         let finish = self.finish_height.map_or("no F".to_owned(), |height| format!("F = {height}"));
         writeln!(f, "rehearsed code {} on {threads} threads", self.code_hash)?;
         writeln!(f, "  blocks       {blocks}: H = {}, {finish}", self.enactment_height)?;
-        let (live, here) = (self.migration_seconds, self.work_seconds);
+        let (best, planned) = (self.migration_seconds, self.planning_seconds);
+        writeln!(f, "  time         plan for {planned:.0} s, with a validator half as fast as this machine")?;
         writeln!(
             f,
-            "  time         {live:.1} s projected at {block_time_ms} ms a block; {here:.1} s of work here"
+            "               {best:.0} s at best, with none slower; both projected at {block_time_ms} ms a block"
         )?;
         writeln!(f, "  items        {}", counters(&self.items))?;
         writeln!(
@@ -210,6 +215,7 @@ impl fmt::Display for Rehearsal {
             let verdict = if *accepted { "accepted" } else { "NOT accepted" };
             writeln!(f, "  {kind:?}: {}, {verdict}", HumanCount(*count))?;
         }
+        self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
         show_verdict(f, &self.problems)
     }
 }

@@ -15,7 +15,7 @@ fn options(ledger: &Ledger) -> RehearseOptions {
         rate: 2,
         seed: 1,
         recorded: None,
-        threads: NonZeroUsize::new(2).unwrap(),
+        threads: NonZeroUsize::new(2),
         block_time: Some(Duration::from_secs(60)),
         real_time: false,
         ceiling: Ceiling { steps: None, items: Some(150) },
@@ -57,6 +57,8 @@ fn good_code_passes_and_changes_no_file() {
         (report.writes.submitted, report.writes.finalized),
         (report.blocks * 132, report.blocks * 132)
     );
+    // The ceiling binds, so a slower validator needs no more blocks.
+    assert_eq!((report.planning_seconds, &report.warnings[..]), (report.migration_seconds, &[][..]));
     assert!(report.reads.checked > ITEMS && report.writes.failed == 0, "{report}");
 }
 
@@ -67,6 +69,7 @@ fn without_traffic_the_root_is_that_of_migrate() {
     let out = ledger.root.path().join("v2");
     let migrated = migrate(&ledger.path, MARROW_V2, &out).unwrap();
     assert!(report.passed && migrated.passed, "{report}\n{migrated}");
+    assert!(report.to_string().contains("WARNING: there was no traffic"), "{report}");
     assert_eq!(report.ledger_root, migrated.ledger_root);
     assert_eq!(Some(open(&out).tree().ledger_root()), migrated.ledger_root);
 }
@@ -228,4 +231,13 @@ fn the_ceiling_stays_below_any_block_that_overran() {
     assert_eq!(proposed(&[(4, 50.0), (9, 90.0), (2, 30.0)]), Some(9));
     assert_eq!(proposed(&[(4, 50.0), (9, 90.0), (7, 120.0)]), Some(6));
     assert_eq!(proposed(&[(0, 50.0)]), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn by_default_a_large_machine_stands_in_for_the_chains_validators() {
+    let mut chain = Chain::new();
+    chain.block(Vec::new());
+    let options = RehearseOptions { threads: None, block_time: None, ..options(&chain.ledger) };
+    let cores = std::thread::available_parallelism().unwrap().get();
+    assert_eq!(rehearse(&chain.save().await, MARROW_V2, &options).unwrap().threads, cores.min(2));
 }
