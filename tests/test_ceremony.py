@@ -61,7 +61,9 @@ def test_sixty_operators_get_one_chain_id(tmp_path):
     ceremony = Ceremony(tmp_path, 60)
     chain = ceremony.run(*ceremony.assemble(ceremony.cards))["chain_id"]
     assert ceremony.run(*ceremony.assemble(ceremony.cards[::-1], "again.json"))["chain_id"] == chain
-    assert {ceremony.run(*ceremony.join(index))["chain_id"] for index in range(60)} == {chain}
+    (tmp_path / "roster.txt").write_text("\r\n".join(ceremony.names), encoding="utf-16")
+    joined = [ceremony.run(*ceremony.join(index, "--chain-id", chain)) for index in range(60)]
+    assert {report["chain_id"] for report in joined} == {chain}
 
 
 def test_bad_cards_and_charters_are_refused_with_the_cause(tmp_path):
@@ -83,7 +85,8 @@ def test_bad_cards_and_charters_are_refused_with_the_cause(tmp_path):
     ceremony.run("ceremony", "card", "--name", ceremony.names[0], "--address=127.0.0.1:1", "--out=forged")
     ceremony.run(*assemble(["forged/card.json", *cards[1:]], "forged.json"))
     chain = ceremony.run(*assemble(cards))["chain_id"]
-    assert "does not hold the card" in refusal(*ceremony.join(0, charter="forged.json"))
+    assert attempt(*ceremony.join(1), cwd=tmp_path).returncode == 2, "nothing vouches for the accounts"
+    assert "does not hold the card" in refusal(*ceremony.join(0, "--genesis=genesis", charter="forged.json"))
     assert f"not {chain}" in refusal(*ceremony.join(1, "--chain-id", chain, charter="forged.json"))
     ceremony.run("genesis", "generate", "--profile=standin", "--accounts=201", "--seed=1", "--out=other")
     assert "other accounts" in refusal(*ceremony.join(1, "--genesis=other"))

@@ -4,7 +4,7 @@ use crate::{
     files::read_code,
     output::{Exit, Output},
 };
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use std::{
     fmt, fs,
@@ -56,6 +56,10 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             )
         }
         Command::Build { build, out } => {
+            if let Some(file) = out.as_deref().filter(|file| file.exists()) {
+                let is_module = read_code(file)?.iter().zip(b"\0asm").all(|(found, magic)| found == magic);
+                ensure!(is_module, "{} is not a module, so it is not overwritten", file.display());
+            }
             let code = build.run()?.map_err(Exit::CheckFailed)?;
             let mut module = Module::of(&code, Path::new(""))?;
             module.file =

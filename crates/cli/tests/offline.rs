@@ -3,7 +3,8 @@
 use serde_json::Value;
 use std::{
     fs,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
     path::Path,
     process::{Command, Output, Stdio},
     thread,
@@ -109,6 +110,68 @@ fn a_closed_pipe_is_not_an_error() {
     let first = BufReader::new(export.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     assert!(first.contains("\"balance\""));
     assert!(export.wait().unwrap().success());
+}
+
+#[test]
+fn an_export_that_fails_halfway_cannot_be_imported() {
+    let desk = Desk::new(20_000);
+    let rows = String::from_utf8(desk.run(0, "export --snapshot genesis").stdout).unwrap();
+    let last_account = rows.lines().rfind(|row| row.contains("balance")).unwrap();
+    let id = serde_json::from_str::<Value>(last_account).unwrap()["account"].take();
+    let id = id.as_str().unwrap().as_bytes();
+    for file in fs::read_dir(desk.path().join("genesis/state")).unwrap().map(|entry| entry.unwrap().path()) {
+        let mut bytes = fs::read(&file).unwrap();
+        if let Some(at) = bytes.windows(id.len()).position(|window| window == id) {
+            bytes[at] ^= 1;
+            fs::write(file, bytes).unwrap();
+        }
+    }
+    for format in ["jsonl", "csv"] {
+        let cut_short = desk.run(1, &format!("export --snapshot genesis --format {format}")).stdout;
+        assert!(cut_short.lines().count() > 1000);
+        fs::write(desk.path().join("rows"), cut_short).unwrap();
+        desk.run(1, "genesis import rows --out again");
+    }
+}
+
+#[test]
+fn a_build_does_not_overwrite_a_key() {
+    let refusal = Desk::new(1).json(1, "runtime build --out genesis/keys/0.key");
+    assert!(refusal["error"].as_str().unwrap().contains("not overwritten"), "{refusal}");
+}
+
+/// A node that has just started may say that it is ready, and then be busy.
+#[test]
+fn every_command_says_to_try_again_when_the_node_is_busy() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (node, chain) = (listener.local_addr().unwrap(), "ab".repeat(32));
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let head: Vec<_> = BufReader::new(&stream)
+                .lines()
+                .map_while(Result::ok)
+                .take_while(|it| !it.is_empty())
+                .collect();
+            let status = if head.concat().contains("/readyz") { 200 } else { 503 };
+            let _ = write!(
+                stream,
+                "HTTP/1.1 {status} -\r\nretry-after: 60\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"
+            );
+        }
+    });
+    let desk = Desk::new(1);
+    for line in [
+        format!("query {{}} --node {node}"),
+        format!("proof get {{}} --chain-id {chain} --node {node}"),
+        format!("snapshot save --out saved --node {node}"),
+        format!("verify --snapshot genesis --node {node}"),
+        format!("load --snapshot genesis --node {node}"),
+        format!("runtime check dist/marrow-v2.wasm --node {node}"),
+        format!("node follow --home follower --chain-id {chain} --upstream {node}"),
+    ] {
+        assert!(desk.json(4, &line)["error"].is_string(), "{line}");
+    }
+    desk.run(2, &format!("proof get {{}} --node {node}"));
 }
 
 #[test]

@@ -40,6 +40,9 @@ pub enum Command {
     /// Check a charter, and print its terms and chain id
     Check(Check),
     /// Check a charter, find your own card in it, and write your validator's home
+    ///
+    /// It needs --genesis, or --chain-id from an operator who has it. Else the assembler could choose the balances.
+    #[command(group = clap::ArgGroup::new("accounts").args(["genesis", "chain_id"]).required(true).multiple(true))]
     Join(Join),
 }
 

@@ -28,7 +28,7 @@ impl Devnet {
     }
 
     /// The blocks from a proposal to its enactment: ten, or more if they are too short to compile in.
-    fn notice_blocks(&self) -> Height {
+    pub fn notice_blocks(&self) -> Height {
         let compiling = (COMPILE_TIME.as_millis() as u64).div_ceil(self.params.block_time_ms.max(1));
         NOTICE_BLOCKS.max(BUSY_BLOCKS + compiling)
     }

@@ -13,6 +13,10 @@ use crate::{
 use std::io::Write;
 use stepwise_engine::State;
 
+/// Ends an export that failed. Whole rows alone would pass for the whole ledger, and an open quote is
+/// neither JSON nor CSV.
+const CUT_SHORT: &str = "\"the export failed here, and the rows above are incomplete\n";
+
 /// The text form of rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
@@ -58,11 +62,12 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
         meter.add(items_in(&units));
         Ok((text, count))
     };
-    scan_units(tree, logic.folds(), work, |(text, count)| {
+    let scanned = scan_units(tree, logic.folds(), work, |(text, count)| {
         let skipped = if total == 0 && count > 0 { separator.len() } else { 0 };
         total += count;
         out.write_all(&text[skipped..]).map_err(failed())
-    })?;
+    });
+    scanned.inspect_err(|_| drop(out.write_all(CUT_SHORT.as_bytes())))?;
     out.write_all(closing.as_bytes()).and_then(|()| out.flush()).map_err(failed())?;
     Ok(total)
 }

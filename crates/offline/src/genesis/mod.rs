@@ -68,6 +68,13 @@ impl fmt::Display for Founded {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [accounts, holds, members] = [self.accounts, self.holds, self.members].map(HumanCount);
         writeln!(f, "{accounts} accounts, {holds} holds, {members} members, {}", DecimalBytes(self.bytes))?;
+        if let Some(Frozen { accounts, .. }) = self.frozen {
+            writeln!(
+                f,
+                "FROZEN       {} accounts have an owner that is no usable key",
+                HumanCount(accounts)
+            )?;
+        }
         write!(f, "ledger root  {}\ncode hash    {}", self.ledger_root, self.code_hash)
     }
 }

@@ -145,7 +145,8 @@ impl Audit {
     /// What a pass means. Anybody can found a chain on the same accounts, and it would pass too.
     pub fn verdict(&self) -> String {
         let caveat = ", but only the node vouches that this is your chain: compare the id with your records";
-        format!("PASSED for chain {}{}", self.chain_id, if self.chain_id_pinned { "" } else { caveat })
+        let caveat = if self.chain_id_pinned { "" } else { caveat };
+        format!("PASSED for chain {} up to height {}{caveat}", self.chain_id, self.checked_height)
     }
 }
 
