@@ -87,7 +87,8 @@ impl<'a> Preparer<'a> {
             return Ok(Batch { headers: self.stored.headers(new)?, calls });
         }
         let new = Vec::from_iter(new);
-        let headers = self.stored.first_headers(&new, most)?;
+        let headers =
+            self.stored.first_headers(&new, calls.first().map_or(0, |call| call.places.len()), most)?;
         let unread = &new[headers.len()..];
         for (key, _) in unread {
             self.fetched.remove(key);

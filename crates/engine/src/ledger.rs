@@ -19,10 +19,16 @@ use std::{
 };
 use stepwise_state::{Range, Tree};
 use stepwise_types::{Hash, Layout};
-use stepwise_vm::{Abort, Place, limits::MAX_PLACES};
+use stepwise_vm::{Abort, Place};
 
 /// Fewer items than this are not worth handing to another thread.
 const PARALLEL_ITEMS: usize = 64;
+
+/// A fold reads up to a page for each of this many accounts before it weighs any.
+const ACCOUNTS_PER_READ: usize = 4096;
+
+/// In a fold, the entries of an old account, if they have been read.
+type OldEntries = Option<Vec<(Vec<u8>, Bytes)>>;
 
 /// Stored accounts, and the means to bring them to the current layout.
 #[derive(Clone, Copy)]
@@ -113,39 +119,69 @@ impl Stored<'_> {
         Ok(Headers(headers.map(|((key, id), slot)| (Hash(*key), id.to_owned(), slot)).collect()))
     }
 
-    /// The same for distinct accounts in their order, until those read weigh more than `most`. It reads at
-    /// least as many as one call can name.
-    pub fn first_headers(&self, accounts: &[(Hash, &str)], most: u64) -> Result<Headers, Fault> {
-        let (keys, _) = in_key_order(accounts.iter().map(|(key, id)| (key.0, *id)));
-        let (values, spent) = (self.tree.get_many(Range::Headers, &keys)?, AtomicU64::new(0));
-        let is_due = |index: usize, spent: u64| index < MAX_PLACES || spent <= most;
-        let load = |converter: &mut _, index: usize| {
-            let key = &accounts[index].0.0;
-            let value = values[keys.partition_point(|other| other < key)].clone();
-            let slot = self.slot(Range::Headers, key, value, converter)?;
-            spent.fetch_add(slot.load_weight, Relaxed);
-            Ok((index, slot))
-        };
-        let due = (0..accounts.len()).take_while(|index| is_due(*index, spent.load(Relaxed))).fuse();
-        let mut slots = due.par_bridge().map_init(|| None, load).collect::<Result<Vec<_>, Fault>>()?;
-        slots.sort_unstable_by_key(|(index, _)| *index);
-        // Threads may have gone further, and the cut must not depend on them.
-        let (mut headers, mut weight) = (Vec::new(), 0);
-        for ((index, slot), (key, id)) in slots.into_iter().zip(accounts) {
-            if !is_due(index, weight) {
+    /// The same in a fold, for distinct accounts in their order, until those read weigh more than `most`.
+    /// It reads the first `least` in any case.
+    pub fn first_headers(
+        &self,
+        accounts: &[(Hash, &str)],
+        least: usize,
+        most: u64,
+    ) -> Result<Headers, Fault> {
+        let is_due = |index: usize, spent: u64| index < least || spent <= most;
+        let (mut headers, mut weight) = (Vec::with_capacity(accounts.len()), 0);
+        for accounts in accounts.chunks(ACCOUNTS_PER_READ) {
+            let (start, spent) = (headers.len(), AtomicU64::new(weight));
+            if !is_due(start, weight) {
                 break;
             }
-            weight += slot.load_weight;
-            headers.push((*key, (*id).to_owned(), slot));
+            let load = |converter: &mut _, (index, (value, entries)): (usize, _)| {
+                let slot = self.slot(Range::Headers, &accounts[index].0.0, value, entries, converter)?;
+                spent.fetch_add(slot.load_weight, Relaxed);
+                Ok((index, slot))
+            };
+            let read = self.read_accounts(accounts)?.into_iter().enumerate();
+            let due = read.take_while(|(index, _)| is_due(start + index, spent.load(Relaxed))).fuse();
+            let mut slots = due.par_bridge().map_init(|| None, load).collect::<Result<Vec<_>, Fault>>()?;
+            slots.sort_by_cached_key(|(index, _)| *index);
+            // Threads may have gone further, and the cut must not depend on them.
+            for ((_, slot), (key, id)) in slots.into_iter().zip(accounts) {
+                if !is_due(headers.len(), weight) {
+                    break;
+                }
+                weight += slot.load_weight;
+                headers.push((*key, (*id).to_owned(), slot));
+            }
         }
         Ok(Headers(headers))
+    }
+
+    /// Each account's stored header, and the entries of an old one unless they fill more than a page.
+    fn read_accounts(&self, accounts: &[(Hash, &str)]) -> Result<Vec<(Option<Bytes>, OldEntries)>, Fault> {
+        let mut sorted = Vec::from_iter(accounts.iter().enumerate().map(|(index, (key, _))| (key.0, index)));
+        sorted.sort_unstable();
+        let (keys, indexes): (Vec<_>, Vec<_>) = sorted.into_iter().unzip();
+        let (mut read, mut old, mut prefixes) = (vec![(None, None); keys.len()], Vec::new(), Vec::new());
+        for ((key, index), value) in keys.iter().zip(indexes).zip(self.tree.get_many(Range::Headers, &keys)?)
+        {
+            let header = value.as_ref().map(|value| Item::parse(Range::Headers, key, value)).transpose()?;
+            if let Some(header) = header.filter(|header| header.layout != self.layout) {
+                old.push(index);
+                prefixes.push(header.entry_prefix(0)?);
+            }
+            read[index].0 = value;
+        }
+        for (index, entries) in old.into_iter().zip(self.tree.few_under(Range::Entries, &prefixes)?) {
+            read[index].1 = entries;
+        }
+        Ok(read)
     }
 
     /// Reads and converts the items under sorted `keys`, on all cores.
     fn load(&self, range: Range, keys: &[impl AsRef<[u8]> + Sync]) -> Result<Vec<Slot>, Fault> {
         let items = keys.par_iter().zip(self.tree.get_many(range, keys)?).with_min_len(PARALLEL_ITEMS);
-        let load =
-            |converter: &mut _, (key, value): (&_, _)| self.slot(range, AsRef::as_ref(key), value, converter);
+        let load = |converter: &mut _, (key, value): (&_, _)| {
+            self.slot(range, AsRef::as_ref(key), value, None, converter)
+        };
         items.map_init(|| None, load).collect()
     }
 
@@ -154,6 +190,7 @@ impl Stored<'_> {
         range: Range,
         key: &[u8],
         value: Option<Bytes>,
+        entries: OldEntries,
         converter: &mut Option<Converter>,
     ) -> Result<Slot, Fault> {
         let Some(value) = value else {
@@ -176,7 +213,7 @@ impl Stored<'_> {
             (_, None) => return Err(Fault::Inconsistent("an old item outside a migration".into())),
         };
         if self.conversion.is_some_and(Conversion::folds) {
-            let (weight, account) = self.restructure(converter, &item)?;
+            let (weight, account) = self.restructure(converter, &item, entries)?;
             let header = account.as_ref().ok().map(|account| Item::parse(range, key, &account.folded.header));
             let body = header.transpose()?.map(|header| Bytes::copy_from_slice(header.body));
             // No old entry is stored in the next generation, so none is ever loaded on its own.

@@ -35,13 +35,12 @@ pub use builder::{Builder, RootBuilder};
 pub use bytes::Bytes;
 pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk};
 pub use fault::{Fault, Result};
-pub use format::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root};
+pub use format::{Change, MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root};
 pub use proof::Proof;
 pub use store::{Store, space::TOLERATED_PERCENT};
 pub use sync::{Chunk, ChunkId, ImportError, Importer, MAX_CHUNK_BYTES, Unpacked};
 pub use tree::Tree;
 pub use trie::{
-    apply::Change,
     difference::Difference,
     rewrite::{Limit, Rewriter, Rewritten, Verdict},
 };

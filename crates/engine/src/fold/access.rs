@@ -8,6 +8,7 @@ use crate::{
     ledger::Stored,
     records, weight,
 };
+use bytes::Bytes;
 use stepwise_state::Range;
 
 /// A small account, converted in memory. A write to any part of it stores all of it.
@@ -28,13 +29,18 @@ pub(crate) enum Obstacle {
 
 impl Stored<'_> {
     /// Converts the account of an old header, and gives the weight of that and of storing the result.
+    /// It reads the account's `entries` unless they are given.
     pub fn restructure(
         &self,
         converter: &mut Converter,
         header: &Item<'_>,
+        entries: Option<Vec<(Vec<u8>, Bytes)>>,
     ) -> Result<(u64, Result<Restructured, Obstacle>), Fault> {
-        let Whole { weight, old_keys, result } =
-            Accounts::new(self.tree, self.step_weight).convert(converter, header)?;
+        let accounts = Accounts::new(self.tree, self.step_weight);
+        let Whole { weight, old_keys, result } = match entries {
+            Some(entries) => accounts.convert_with(converter, header, entries)?,
+            None => accounts.convert(converter, header)?,
+        };
         let page = if old_keys.is_empty() { weight::RANDOM_READ } else { weight::ENTRY_PAGE };
         let result = match result {
             Ok(folded) => Ok(Restructured { folded, old_keys }),
@@ -55,7 +61,8 @@ impl Stored<'_> {
         let Some(value) = self.tree.get(Range::Headers, &key)? else { return Ok(false) };
         let header = Item::parse(Range::Headers, &key, &value)?;
         Ok(header.layout != self.layout
-            && self.restructure(&mut conversion.converter()?, &header)?.1.err() == Some(Obstacle::Converting))
+            && self.restructure(&mut conversion.converter()?, &header, None)?.1.err()
+                == Some(Obstacle::Converting))
     }
 }
 

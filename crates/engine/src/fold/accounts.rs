@@ -65,6 +65,17 @@ impl<'a> Accounts<'a> {
         read.convert(converter, header)
     }
 
+    /// The same for an account whose entries were read beforehand.
+    pub fn convert_with(
+        &self,
+        converter: &mut Converter,
+        header: &Item<'_>,
+        entries: Vec<Stored>,
+    ) -> Result<Whole, Fault> {
+        let weight = entries.iter().map(Read::weight_of).sum();
+        Read { entries, weight, limit: self.limit }.convert(converter, header)
+    }
+
     fn seek(&mut self, prefix: Vec<u8>) -> &mut Entries {
         let is_before = |it: &stepwise_state::Result<Stored>| it.as_ref().is_ok_and(|(key, _)| *key < prefix);
         let near = self.ahead.take().filter(|(last, _)| *last < prefix).and_then(|(_, mut entries)| {
@@ -90,9 +101,13 @@ impl Read {
         Self { entries: Vec::new(), weight: 0, limit }
     }
 
+    fn weight_of((_, value): &Stored) -> u64 {
+        weight::TYPICAL_ENTRY + 2 * weight::of_bytes(value.len())
+    }
+
     /// Says whether the account may still be small.
     fn add(&mut self, entry: Stored) -> bool {
-        self.weight += weight::TYPICAL_ENTRY + 2 * weight::of_bytes(entry.1.len());
+        self.weight += Self::weight_of(&entry);
         self.entries.push(entry);
         self.weight <= self.limit
     }

@@ -35,6 +35,9 @@ pub enum Range {
     System,
 }
 
+/// A key and its new value, or `None` to delete it.
+pub type Change = (Vec<u8>, Option<Vec<u8>>);
+
 /// The root of each range, in the order of [`Range::ALL`].
 pub type Roots = [Hash; 3];
 

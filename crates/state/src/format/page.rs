@@ -3,11 +3,12 @@
 //! A page is its items in key order. Each is: how many bytes its key shares with the one before
 //! (one byte), how many follow (one byte), the value's length (LEB128), those key bytes, the value.
 
-use std::{cmp::Ordering, ops::Range as Span};
+use std::ops::Range as Span;
 
+use smallvec::SmallVec;
 use stepwise_types::Hash;
 
-use super::{MAX_KEY_BYTES, Prefix, Summary, Totals, prefix::shared_bytes, varint};
+use super::{Change, MAX_KEY_BYTES, Prefix, Range, Summary, Totals, prefix::shared_bytes, varint};
 
 const PAGE_TAG: u8 = 0;
 
@@ -17,46 +18,123 @@ pub fn hash(page: &[u8]) -> Hash {
 }
 
 /// Reads a page's items in order, without allocating. It stops early at malformed bytes.
+#[derive(Clone)]
 pub struct Reader<'a> {
     rest: &'a [u8],
+    /// The last key, or as much of it as the next one can share.
     key: [u8; MAX_KEY_BYTES],
+    key_bytes: usize,
 }
 
 impl<'a> Reader<'a> {
     /// Starts before the first item.
     pub fn new(page: &'a [u8]) -> Self {
-        Self { rest: page, key: [0; MAX_KEY_BYTES] }
+        Self { rest: page, key: [0; MAX_KEY_BYTES], key_bytes: 0 }
     }
 
     /// The next key and value.
     #[inline]
     pub fn next_item(&mut self) -> Option<(&[u8], &'a [u8])> {
         let (shared, added, value) = take_item(&mut self.rest)?;
-        let key = self.key.get_mut(..shared + added.len())?;
+        self.key_bytes = shared + added.len();
+        let key = self.key.get_mut(..self.key_bytes)?;
         key[shared..].copy_from_slice(added);
         Some((key, value))
     }
-}
 
-/// The value of `wanted` in a checked page, found without putting any key together.
-pub fn find<'a>(mut page: &'a [u8], wanted: &[u8]) -> Option<&'a [u8]> {
-    // How many bytes the last key, which is below `wanted`, shares with it.
-    let mut matched = 0;
-    loop {
-        let (shared, added, value) = take_item(&mut page)?;
-        if shared < matched {
-            return None;
-        }
-        if shared == matched {
-            let common = shared_bytes(added, &wanted[matched..]);
-            matched += common;
-            match added.get(common).cmp(&wanted.get(matched)) {
-                Ordering::Less => {}
-                Ordering::Equal => return Some(value),
-                Ordering::Greater => return None,
+    /// Passes the items below `wanted` in a checked page, without putting their keys together, and gives
+    /// their bytes. No item that was read may be as high as `wanted`.
+    pub fn skip_below(&mut self, wanted: &[u8]) -> &'a [u8] {
+        let (start, mut rest) = (self.rest, self.rest);
+        // How many bytes the last key shares with `wanted`.
+        let mut matched = shared_bytes(&self.key[..self.key_bytes], wanted);
+        while let Some((shared, added, _)) = take_item(&mut rest).filter(|(shared, ..)| *shared >= matched) {
+            if shared == matched {
+                let common = shared_bytes(added, &wanted[matched..]);
+                if added.get(common) >= wanted.get(matched + common) {
+                    break;
+                }
+                matched += common;
             }
+            self.rest = rest;
+        }
+        self.key[..matched].copy_from_slice(&wanted[..matched]);
+        self.key_bytes = matched;
+        &start[..start.len() - self.rest.len()]
+    }
+
+    /// Appends what is left to a page whose last key is `previous`. Only one item is encoded again.
+    fn append_to(mut self, page: &mut Vec<u8>, previous: &[u8]) {
+        if let Some((key, value)) = self.next_item() {
+            put_item(page, previous, key, value);
+            page.extend_from_slice(self.rest);
         }
     }
+}
+
+/// The value of `wanted` in a checked page.
+pub fn find<'a>(page: &'a [u8], wanted: &[u8]) -> Option<&'a [u8]> {
+    let mut reader = Reader::new(page);
+    reader.skip_below(wanted);
+    reader.next_item().filter(|(key, _)| *key == wanted).map(|(_, value)| value)
+}
+
+/// The items of a checked page after sorted `changes`, encoded as one page whatever their size.
+pub fn edited(page: &[u8], changes: &[Change]) -> Vec<u8> {
+    let added = changes.iter().filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len() + 6));
+    let mut edited = Vec::with_capacity(page.len() + added.sum::<usize>());
+    // As much of the last key in `edited` as the next one can share.
+    let (mut reader, mut previous) = (Reader::new(page), &[][..]);
+    for (key, value) in changes {
+        let kept = Reader { rest: &[], ..reader.clone() };
+        let kept = Reader { rest: reader.skip_below(key), ..kept };
+        if !kept.rest.is_empty() {
+            kept.append_to(&mut edited, previous);
+            previous = &key[..reader.key_bytes];
+        }
+        let mut past = reader.clone();
+        if past.next_item().is_some_and(|(next, _)| next == key) {
+            reader = past;
+        }
+        if let Some(value) = value {
+            put_item(&mut edited, previous, key, value);
+            previous = key;
+        }
+    }
+    reader.append_to(&mut edited, previous);
+    edited
+}
+
+/// The summary of encoded items, if they are one page of `range`.
+pub fn summary(range: Range, page: &[u8]) -> Option<Summary> {
+    let mut rest = page;
+    let (_, first, value) = take_item(&mut rest)?;
+    let mut totals = Totals { items: 1, bytes: (first.len() + value.len()) as u64 };
+    // The last key that shares the least with the one before differs from the first where the last does.
+    let mut widest = (first.len(), &[][..]);
+    while let Some((shared, added, value)) = take_item(&mut rest) {
+        totals.items += 1;
+        totals.bytes += (shared + added.len() + value.len()) as u64;
+        if shared <= widest.0 {
+            widest = (shared, added);
+        }
+    }
+    let last =
+        SmallVec::<[u8; MAX_KEY_BYTES]>::from_iter(first[..widest.0].iter().chain(widest.1.first()).copied());
+    range.is_page(totals).then(|| Summary {
+        prefix: Prefix::spanning(first, &last),
+        totals,
+        hash: hash(page),
+    })
+}
+
+#[inline]
+fn put_item(page: &mut Vec<u8>, previous: &[u8], key: &[u8], value: &[u8]) {
+    let shared = shared_bytes(previous, key);
+    page.extend_from_slice(&[shared as u8, (key.len() - shared) as u8]);
+    varint::put(page, value.len() as u64);
+    page.extend_from_slice(&key[shared..]);
+    page.extend_from_slice(value);
 }
 
 /// Takes how many bytes a key shares with the one before, its further bytes, and the value.
@@ -145,13 +223,8 @@ impl Batch {
         let mut page = Vec::with_capacity(self.totals(span.clone()).bytes as usize + 5 * span.len());
         let mut previous: &[u8] = &[];
         for index in span {
-            let (key, value) = (self.key(index), self.value(index));
-            let shared = shared_bytes(previous, key);
-            page.extend_from_slice(&[shared as u8, (key.len() - shared) as u8]);
-            varint::put(&mut page, value.len() as u64);
-            page.extend_from_slice(&key[shared..]);
-            page.extend_from_slice(value);
-            previous = key;
+            put_item(&mut page, previous, self.key(index), self.value(index));
+            previous = self.key(index);
         }
         page
     }

@@ -69,13 +69,21 @@ impl Files {
         if !self.0.cache.lacks(location) {
             return Ok(true);
         }
+        let Some(record) = self.read_at_once(location)? else { return Ok(false) };
+        check(&record)?;
+        self.0.cache.insert(location, record);
+        Ok(true)
+    }
+
+    /// The store's checked records.
+    pub fn cache(&self) -> &Cache {
+        &self.0.cache
+    }
+
+    /// Reads bytes, unchecked, if that needs no wait for the device. Otherwise the device starts reading.
+    pub fn read_at_once(&self, location: Location) -> Result<Option<Record>> {
         let (file, mut record) = (self.file(location)?, blank(location));
-        let is_read = file.read_if_cached(location.offset.into(), Arc::make_mut(&mut record));
-        if is_read {
-            check(&record)?;
-            self.0.cache.insert(location, record);
-        }
-        Ok(is_read)
+        Ok(file.read_if_cached(location.offset.into(), Arc::make_mut(&mut record)).then_some(record))
     }
 
     /// Reads bytes from disk, unchecked.

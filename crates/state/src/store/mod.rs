@@ -1,6 +1,6 @@
 //! Trees on disk: a manifest, and the segment files that it names.
 
-mod cache;
+pub mod cache;
 mod commit;
 pub mod files;
 mod manifest;

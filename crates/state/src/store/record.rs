@@ -75,7 +75,8 @@ pub struct Encoded<'a> {
     pub patch: &'a [u8],
     /// Its size.
     pub totals: Totals,
-    lowest: &'a [u8],
+    /// The lowest key that its prefix covers.
+    pub lowest: &'a [u8],
     bits: u16,
     summary: &'a [u8],
     location: &'a [u8; LOCATION_BYTES],

@@ -11,14 +11,11 @@ use super::{
 use crate::{
     Range, Result, Tree,
     format::{
-        bit_at, check_item, first_difference,
-        page::{Batch, Reader},
+        Change, bit_at, check_item, first_difference,
+        page::{self, Batch},
     },
     store::{patch, record::USUAL_CHILDREN},
 };
-
-/// A key and its new value, or `None` to delete it.
-pub type Change = (Vec<u8>, Option<Vec<u8>>);
 
 /// Fewer changes than this are not worth handing to another thread.
 const PARALLEL_CHANGES: usize = 128;
@@ -41,7 +38,7 @@ impl Tree {
             previous = key;
         }
         let (range, mut pieces) = (trie.range, Vec::new());
-        trie.edit(self.top(range).as_slice(), &changes, &mut Batch::default(), &mut pieces)?;
+        trie.edit(self.top(range).as_slice(), &changes, &mut pieces)?;
         self.with_top(range, trie.join(&pieces)?)
     }
 }
@@ -49,49 +46,44 @@ impl Tree {
 impl Trie {
     /// Adds to `pieces` the result of `changes` on `links`. Together those two must be everything
     /// under some prefix, so that the new pieces cannot overlap others.
-    fn edit(
-        self,
-        links: &[Link],
-        changes: &[Change],
-        scratch: &mut Batch,
-        pieces: &mut Vec<Link>,
-    ) -> Result<()> {
+    fn edit(self, links: &[Link], changes: &[Change], pieces: &mut Vec<Link>) -> Result<()> {
         let (Some((first, _)), Some((last, _))) = (changes.first(), changes.last()) else {
             pieces.extend_from_slice(links);
             return Ok(());
         };
         match links {
             [] => {
-                merge(&[], changes, scratch);
-                self.paginate(scratch, 0..scratch.len(), pieces);
+                let mut batch = Batch::default();
+                changes.iter().for_each(|(key, value)| value.iter().for_each(|value| batch.push(key, value)));
+                self.paginate(&batch, 0..batch.len(), pieces);
             }
-            [link] if self.is_page(link) => self.edit_page(link, changes, scratch, pieces)?,
+            [link] if self.is_page(link) => self.edit_page(link, changes, pieces)?,
             [link] if link.summary.prefix.covers(first) && link.summary.prefix.covers(last) => {
-                pieces.extend(self.edit_branch(link, changes, scratch)?);
+                pieces.extend(self.edit_branch(link, changes)?);
             }
-            _ => self.edit_halves(links, changes, scratch, pieces)?,
+            _ => self.edit_halves(links, changes, pieces)?,
         }
         Ok(())
     }
 
     /// The subtree that a branch becomes. Nearly always each child stays one child, and those that do
     /// not change are copied undecoded. [`Trie::join`] deals with all else.
-    fn edit_branch(self, link: &Link, changes: &[Change], scratch: &mut Batch) -> Result<Option<Link>> {
+    fn edit_branch(self, link: &Link, changes: &[Change]) -> Result<Option<Link>> {
         let branch = link.branch(self.heat)?;
         let children: SmallVec<[_; USUAL_CHILDREN]> = branch.children().collect();
         let Some(shares) = share_out(&children, changes) else {
             let mut pieces = Vec::new();
-            self.edit(&Vec::from_iter(children.iter().map(Child::link)), changes, scratch, &mut pieces)?;
+            self.edit(&Vec::from_iter(children.iter().map(Child::link)), changes, &mut pieces)?;
             return self.join(&pieces);
         };
-        let edit = |scratch: &mut Batch, &(index, changes): &(usize, &[Change])| {
+        let edit = |&(index, changes): &(usize, &[Change])| {
             let mut pieces = Vec::with_capacity(1);
-            self.edit(&[children[index].link()], changes, scratch, &mut pieces).map(|()| (index, pieces))
+            self.edit(&[children[index].link()], changes, &mut pieces).map(|()| (index, pieces))
         };
         let edited: Vec<_> = if changes.len() < 2 * PARALLEL_CHANGES {
-            shares.iter().map(|share| edit(scratch, share)).collect::<Result<_>>()?
+            shares.iter().map(edit).collect::<Result<_>>()?
         } else {
-            shares.par_iter().map_init(Batch::default, edit).collect::<Result<_>>()?
+            shares.par_iter().map(edit).collect::<Result<_>>()?
         };
         if edited.iter().all(|(_, pieces)| pieces.len() == 1) {
             let writer =
@@ -110,13 +102,7 @@ impl Trie {
     }
 
     /// Splits links and changes at the first bit in which any of them differ, and edits each side.
-    fn edit_halves(
-        self,
-        links: &[Link],
-        changes: &[Change],
-        scratch: &mut Batch,
-        pieces: &mut Vec<Link>,
-    ) -> Result<()> {
+    fn edit_halves(self, links: &[Link], changes: &[Change], pieces: &mut Vec<Link>) -> Result<()> {
         let lowest = links[0].summary.prefix.lowest().min(&changes[0].0);
         let highest = links[links.len() - 1].summary.prefix.lowest().max(&changes[changes.len() - 1].0);
         let position = first_difference(lowest, highest);
@@ -124,46 +110,45 @@ impl Trie {
             links.split_at(links.partition_point(|link| !bit_at(link.summary.prefix.lowest(), position)));
         let changes = changes.split_at(changes.partition_point(|(key, _)| !bit_at(key, position)));
         if changes.0.len().min(changes.1.len()) < PARALLEL_CHANGES {
-            self.edit(links.0, changes.0, scratch, pieces)?;
-            return self.edit(links.1, changes.1, scratch, pieces);
+            self.edit(links.0, changes.0, pieces)?;
+            return self.edit(links.1, changes.1, pieces);
         }
         let mut right_pieces = Vec::new();
         let (left, right) = rayon::join(
-            || self.edit(links.0, changes.0, scratch, pieces),
-            || self.edit(links.1, changes.1, &mut Batch::default(), &mut right_pieces),
+            || self.edit(links.0, changes.0, pieces),
+            || self.edit(links.1, changes.1, &mut right_pieces),
         );
         pieces.append(&mut right_pieces);
         left.and(right)
     }
 
     /// A page that is on disk and changes little stays there, with a patch.
-    fn edit_page(
-        self,
-        link: &Link,
-        changes: &[Change],
-        merged: &mut Batch,
-        pieces: &mut Vec<Link>,
-    ) -> Result<()> {
-        let Some(stored) = link.stored().filter(|_| self.heat == Heat::Hot) else {
-            merge(&link.page(self.heat)?, changes, merged);
-            // A page that the sweep has just made stays beside its neighbours.
-            let heat = link.slot().filter(|_| self.heat == Heat::Hot).map_or(self.heat, |slot| slot.heat);
-            Self { heat, ..self }.paginate(merged, 0..merged.len(), pieces);
+    fn edit_page(mut self, link: &Link, changes: &[Change], pieces: &mut Vec<Link>) -> Result<()> {
+        let (edited, base) = match link.stored().filter(|_| self.heat == Heat::Hot) {
+            Some(stored) => {
+                let base = stored.base(&link.summary.hash, self.heat)?;
+                (page::edited(&stored.page(&base)?, changes), Some((stored, base)))
+            }
+            None => {
+                let edited = page::edited(&link.page(self.heat)?, changes);
+                // A page that the sweep has just made stays beside its neighbours.
+                self.heat =
+                    link.slot().filter(|_| self.heat == Heat::Hot).map_or(self.heat, |slot| slot.heat);
+                (edited, None)
+            }
+        };
+        let Some(summary) = page::summary(self.range, &edited) else {
+            let mut batch = Batch::default();
+            batch.push_page(&edited, |_| true);
+            self.paginate(&batch, 0..batch.len(), pieces);
             return Ok(());
         };
-        let base = stored.base(&link.summary.hash, self.heat)?;
-        merge(&stored.page(&base)?, changes, merged);
-        let all = 0..merged.len();
-        if all.is_empty() || !self.range.is_page(merged.totals(all.clone())) {
-            self.paginate(merged, all, pieces);
-            return Ok(());
-        }
-        let (summary, page) = merged.page(all);
-        pieces.push(match patch::between(self.range, &base, &page) {
-            Some(patch) => {
-                Link { summary, place: Place::Stored(Stored { patch: Some(patch.into()), ..stored }) }
-            }
-            None => Link::shared(summary, Node::Page(page.into()), self.heat),
+        let patched = base.and_then(|(stored, base)| {
+            Some(Stored { patch: Some(patch::between(self.range, &base, &edited)?.into()), ..stored })
+        });
+        pieces.push(match patched {
+            Some(stored) => Link { summary, place: Place::Stored(stored) },
+            None => Link::shared(summary, Node::Page(edited.into()), self.heat),
         });
         Ok(())
     }
@@ -179,26 +164,4 @@ fn share_out<'a>(children: &[Child], mut changes: &'a [Change]) -> Option<Vec<(u
         }
     }
     changes.is_empty().then_some(shares)
-}
-
-/// Leaves in `merged` the items of `page` after `changes`.
-fn merge(page: &[u8], changes: &[Change], merged: &mut Batch) {
-    merged.clear();
-    let mut reader = Reader::new(page);
-    let mut item = reader.next_item();
-    for (changed, value) in changes {
-        while let Some((key, old)) = item.filter(|(key, _)| *key <= &changed[..]) {
-            if key != changed {
-                merged.push(key, old);
-            }
-            item = reader.next_item();
-        }
-        if let Some(value) = value {
-            merged.push(changed, value);
-        }
-    }
-    while let Some((key, value)) = item {
-        merged.push(key, value);
-        item = reader.next_item();
-    }
 }

@@ -8,20 +8,34 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use super::{
-    Trie,
-    link::{Heat, Link},
-};
-use crate::{Fault, MAX_KEY_BYTES, Range, Result, Tree, format::page};
+use super::{Trie, link::Link};
+use crate::{Fault, Range, Result, Tree, format::page};
 
 /// Fewer keys than this are not worth handing to another thread.
-const PARALLEL_KEYS: usize = 64;
+pub const PARALLEL_KEYS: usize = 64;
 
-/// Some keys, the subtree that would hold them, and where their values go.
-struct Search<'a> {
-    link: Link,
-    keys: &'a [&'a [u8]],
-    values: &'a mut [Option<Bytes>],
+/// Some keys, the subtree that would hold them, and where what is found for each goes.
+pub struct Search<'a, T> {
+    pub link: Link,
+    pub keys: &'a [&'a [u8]],
+    pub values: &'a mut [T],
+}
+
+/// The searches that wait for the device.
+pub type Later<'a, T> = Mutex<Vec<Search<'a, T>>>;
+
+/// Runs a search, then those that it put off, and so on.
+pub fn in_waves<'a, T: Send>(
+    first: Option<Search<'a, T>>,
+    run: impl Fn(Search<'a, T>, &Later<'a, T>) -> Result<()> + Sync,
+) -> Result<()> {
+    let mut searches = Vec::from_iter(first);
+    while !searches.is_empty() {
+        let later = Mutex::default();
+        searches.into_par_iter().with_min_len(PARALLEL_KEYS).try_for_each(|search| run(search, &later))?;
+        searches = later.into_inner();
+    }
+    Ok(())
 }
 
 impl Tree {
@@ -38,63 +52,14 @@ impl Tree {
         }
         let mut values = vec![None; keys.len()];
         let search = self.top(range).clone().map(|link| Search { link, keys: &keys, values: &mut values });
-        let mut searches = Vec::from_iter(search);
-        while !searches.is_empty() {
-            let later = Mutex::default();
-            let wave = searches.into_par_iter().with_min_len(PARALLEL_KEYS);
-            wave.try_for_each(|search| Trie::hot(range).get(search, &later))?;
-            searches = later.into_inner();
-        }
-        drop(searches);
+        in_waves(search, |search, later| Trie::hot(range).get(search, later))?;
         Ok(values)
-    }
-
-    /// Shows `visit` the items whose keys start with `prefix`, until it returns false. For a few items it
-    /// is cheaper than a walk, since it uses the cached branches that lookups do.
-    pub fn scan_under(
-        &self,
-        range: Range,
-        prefix: &[u8],
-        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
-    ) -> Result<()> {
-        let mut highest = prefix.to_vec();
-        highest.resize(MAX_KEY_BYTES.max(prefix.len()), u8::MAX);
-        let scan = |top| Trie::hot(range).scan_under(top, prefix, &highest, &mut visit).map(drop);
-        self.top(range).as_ref().map_or(Ok(()), scan)
     }
 }
 
 impl Trie {
-    /// Says whether the scan goes on.
-    fn scan_under(
-        self,
-        link: &Link,
-        prefix: &[u8],
-        highest: &[u8],
-        visit: &mut impl FnMut(&[u8], &[u8]) -> bool,
-    ) -> Result<bool> {
-        if self.is_page(link) {
-            let page = link.page(Heat::Cold)?;
-            let mut reader = page::Reader::new(&page);
-            while let Some((key, value)) = reader.next_item() {
-                if key >= prefix && !(key.starts_with(prefix) && visit(key, value)) {
-                    return Ok(false);
-                }
-            }
-            return Ok(true);
-        }
-        let branch = link.branch(self.heat)?;
-        for child in branch.children().take_while(|child| !child.encoded.is_above(highest)) {
-            let is_due = child.encoded.covers(prefix) || child.encoded.is_above(prefix);
-            if is_due && !self.scan_under(&child.link(), prefix, highest, visit)? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     /// Fills in the values, or leaves searches for them in `later`.
-    fn get<'a>(self, search: Search<'a>, later: &Mutex<Vec<Search<'a>>>) -> Result<()> {
+    fn get<'a>(self, search: Search<'a, Option<Bytes>>, later: &Later<'a, Option<Bytes>>) -> Result<()> {
         let Search { link, mut keys, mut values } = search;
         if self.is_page(&link) {
             let page = link.page(self.heat)?;
@@ -103,7 +68,7 @@ impl Trie {
             }
             return Ok(());
         }
-        let go_on = |search: Search<'a>| {
+        let go_on = |search: Search<'a, _>| {
             if search.link.fetch(self.is_page(&search.link))? {
                 return self.get(search, later);
             }

@@ -13,6 +13,7 @@ pub mod link;
 pub mod rewrite;
 pub mod splice;
 pub mod tidy;
+pub mod under;
 pub mod walk;
 
 use std::ops::Range as Span;

@@ -117,6 +117,19 @@ proptest! {
                 tree.scan_under(range, prefix, visit).unwrap();
                 assert!(scanned.iter().eq(items.keys().filter(|key| key.starts_with(prefix)).take(50)));
             }
+            for _ in 0..8 {
+                let mut prefixes = Vec::from_iter(keys.iter().map(|key| &key[..random.random_range(1..=key.len())]));
+                prefixes.retain(|_| random.random_bool(0.5));
+                prefixes.sort();
+                prefixes.dedup_by(|later, earlier| later.starts_with(earlier));
+                for (prefix, found) in prefixes.iter().zip(tree.few_under(range, &prefixes).unwrap()) {
+                    let under = items.iter().filter(|(key, _)| key.starts_with(prefix));
+                    let bytes: usize = under.clone().map(|(key, value)| key.len() + value.len()).sum();
+                    let expected = under.map(|(key, value)| (key.clone(), value.clone().into())).collect();
+                    assert_eq!(found, (bytes as u64 <= range.page_bytes()).then_some(expected));
+                }
+            }
+            assert!(matches!(tree.few_under(range, &["a", "ab"]), Err(Fault::Misuse(_))));
             let cuts = tree.cuts(range, 4 * range.page_bytes()).unwrap();
             assert!(cuts[0].is_empty() && cuts.is_sorted_by(|a, b| a < b));
             assert!(cuts.len() as u64 >= tree.totals(range).bytes / (4 * range.page_bytes()));

@@ -1,0 +1,137 @@
+//! Looking up the items whose keys start with a prefix, such as an account's entries.
+
+use bytes::Bytes;
+use rayon::prelude::*;
+
+use super::{
+    Trie,
+    get::{Later, PARALLEL_KEYS, Search, in_waves},
+    link::{Heat, Link},
+};
+use crate::{Fault, MAX_KEY_BYTES, Range, Result, Tree, format::page};
+
+/// The keys and values under a prefix, or `None` if they do not fit the size of a page.
+type Few = Option<Vec<(Vec<u8>, Bytes)>>;
+
+impl Tree {
+    /// For each of the sorted, disjoint `prefixes`, its items if they fit the size of a page. It reads as
+    /// [`Self::get_many`] does, and caches only the pages in which it finds something.
+    pub fn few_under(&self, range: Range, prefixes: &[impl AsRef<[u8]>]) -> Result<Vec<Few>> {
+        let keys: Vec<_> = prefixes.iter().map(AsRef::as_ref).collect();
+        if !keys.is_sorted_by(|a, b| a < b && !b.starts_with(a)) {
+            return Err(Fault::Misuse("the prefixes to get must be sorted and disjoint".into()));
+        }
+        let mut values = vec![Some(Vec::new()); keys.len()];
+        let search = self.top(range).clone().map(|link| Search { link, keys: &keys, values: &mut values });
+        in_waves(search, |search, later| Trie::hot(range).few_under(search, true, later))?;
+        Ok(values)
+    }
+
+    /// Shows `visit` the items whose keys start with `prefix`, until it returns false. For a few items it
+    /// is cheaper than a walk, since it uses the cached branches that lookups do.
+    pub fn scan_under(
+        &self,
+        range: Range,
+        prefix: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<()> {
+        let mut highest = prefix.to_vec();
+        highest.resize(MAX_KEY_BYTES.max(prefix.len()), u8::MAX);
+        let scan = |top| Trie::hot(range).scan_under(top, prefix, &highest, &mut visit).map(drop);
+        self.top(range).as_ref().map_or(Ok(()), scan)
+    }
+}
+
+impl Trie {
+    /// Says whether the scan goes on.
+    fn scan_under(
+        self,
+        link: &Link,
+        prefix: &[u8],
+        highest: &[u8],
+        visit: &mut impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<bool> {
+        if self.is_page(link) {
+            let page = link.page(Heat::Cold)?;
+            let mut reader = page::Reader::new(&page);
+            reader.skip_below(prefix);
+            while let Some((key, value)) = reader.next_item() {
+                if !(key.starts_with(prefix) && visit(key, value)) {
+                    return Ok(false);
+                }
+            }
+            return Ok(true);
+        }
+        let branch = link.branch(self.heat)?;
+        for child in branch.children().take_while(|child| !child.encoded.is_above(highest)) {
+            let is_due = child.encoded.covers(prefix) || child.encoded.is_above(prefix);
+            if is_due && !self.scan_under(&child.link(), prefix, highest, visit)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Fills in the items, or leaves searches for them in `later`.
+    fn few_under<'a>(self, search: Search<'a, Few>, waits: bool, later: &Later<'a, Few>) -> Result<()> {
+        let is_read = match self.is_page(&search.link) {
+            true => search.link.peek_page(waits, |page| self.take_few(page, search.keys, search.values))?,
+            false if waits || search.link.fetch(false)? => return self.few_in_branch(search, later),
+            false => false,
+        };
+        if !is_read {
+            later.lock().push(search);
+        }
+        Ok(())
+    }
+
+    fn few_in_branch<'a>(self, search: Search<'a, Few>, later: &Later<'a, Few>) -> Result<()> {
+        let Search { link, mut keys, mut values } = search;
+        let is_parallel = keys.len() >= PARALLEL_KEYS;
+        let (branch, mut shares) = (link.branch(self.heat)?, Vec::new());
+        let mut children = branch.children().peekable();
+        while let Some(child) = children.next().filter(|_| !keys.is_empty()) {
+            let is_inside = |key: &[u8]| child.encoded.lowest.starts_with(key);
+            let absent = keys.iter().take_while(|key| child.encoded.is_above(key) && !is_inside(key)).count();
+            let due = keys[absent..].iter().take_while(|key| child.encoded.covers(key) || is_inside(key));
+            let mut end = absent + due.count();
+            let (own, share);
+            (own, keys) = keys.split_at(end);
+            (share, values) = std::mem::take(&mut values).split_at_mut(end);
+            // Only items that are too many for a page are ever split from each other.
+            if end > absent
+                && children.peek().is_some_and(|next| next.encoded.lowest.starts_with(own[end - 1]))
+            {
+                end -= 1;
+                share[end] = None;
+            }
+            if end > absent {
+                let search =
+                    Search { link: child.link(), keys: &own[absent..end], values: &mut share[absent..end] };
+                if is_parallel { shares.push(search) } else { self.few_under(search, false, later)? }
+            }
+        }
+        if shares.is_empty() {
+            return Ok(());
+        }
+        shares.into_par_iter().try_for_each(|search| self.few_under(search, false, later))
+    }
+
+    /// Says whether the page holds any of the items.
+    fn take_few(self, page: &[u8], prefixes: &[&[u8]], values: &mut [Few]) -> bool {
+        let (mut reader, mut has_any) = (page::Reader::new(page), false);
+        for (prefix, found) in prefixes.iter().zip(values) {
+            reader.skip_below(prefix);
+            let mut ahead = reader.clone();
+            while let Some((key, value)) = ahead.next_item().filter(|(key, _)| key.starts_with(prefix)) {
+                if (key.len() + value.len()) as u64 > self.range.page_bytes() {
+                    *found = None;
+                } else if let Some(items) = found {
+                    items.push((key.to_vec(), Bytes::copy_from_slice(value)));
+                    has_any = true;
+                }
+            }
+        }
+        has_any
+    }
+}
