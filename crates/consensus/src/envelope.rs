@@ -176,7 +176,9 @@ impl BoundedBlock for Envelope {
 mod tests {
     use super::*;
     use commonware_codec::{DecodeExt, Encode};
-    use commonware_cryptography::Signer;
+    use commonware_consensus::marshal::coding::types::CodedBlock;
+    use commonware_cryptography::{Committable, Signer};
+    use commonware_parallel::Sequential;
     use stepwise_types::encode;
 
     /// What a peer would send, whether or not it is sound.
@@ -215,5 +217,18 @@ mod tests {
         let mut moved = envelope.clone();
         moved.origin.parent.0 = View::new(1);
         assert_ne!(envelope.digest(), moved.digest());
+    }
+
+    /// The commitment covers the shards, so it also pins the library's erasure code.
+    #[test]
+    fn an_envelope_and_its_commitment_are_pinned() {
+        let envelope = received(|_| {}).1.unwrap();
+        let (bytes, coding) = (envelope.encode(), coding_config_for_participants(7));
+        let coded = CodedBlock::<_, Code, Sha256>::encode(envelope.digested(), coding, &Sequential);
+        let commitment = futures::executor::block_on(coded).commitment().encode();
+        assert_eq!(
+            Hash::of_parts(&[&bytes, &commitment]).to_string(),
+            "8cd9e7c880193651f50feeb074b65a0d7d9e5a5cdabde480b18aa2dd518b298b"
+        );
     }
 }

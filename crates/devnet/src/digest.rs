@@ -164,3 +164,18 @@ impl Display for Comparison {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_digest_keeps_its_format() {
+        assert_eq!((FORMAT, ROOT_BYTES), (1, 8));
+        let hex = "01".repeat(32);
+        let text = format!(
+            r#"{{"format":1,"chain_id":"{hex}","identity":"{hex}","url":"u","budget_ms":2,"peak_rss_bytes":3,"first":4,"blocks":[["ab",5]],"code":[[4,"{hex}"]]}}"#
+        );
+        assert_eq!(serde_json::to_string(&serde_json::from_str::<Digest>(&text).unwrap()).unwrap(), text);
+    }
+}

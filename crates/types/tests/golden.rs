@@ -37,8 +37,7 @@ fn genesis() -> Genesis {
     }
 }
 
-#[test]
-fn hashes_of_every_encoded_form_are_pinned() {
+fn messages() -> Vec<Message> {
     let ceiling = Ceiling { steps: Some(4), items: None };
     let actions = [
         Action::Upgrade(Upgrade { code_hash: hash(2), height: 9, layout: 2, ceiling, skip_trial: false }),
@@ -55,8 +54,12 @@ fn hashes_of_every_encoded_form_are_pinned() {
         Message::Approval(Motion { chain_id: hash(1), sequence: 3, expires: 8, action }.approve(&key(2)))
     };
     let report = Readiness::sign(&hash(1), &key(4), 3, Some("no".into()));
-    let governance =
-        [&actions.map(approve)[..], &[Message::Upload(vec![1, 2]), Message::Readiness(report)]].concat();
+    [&actions.map(approve)[..], &[Message::Upload(vec![1, 2]), Message::Readiness(report)]].concat()
+}
+
+#[test]
+fn hashes_of_every_encoded_form_are_pinned() {
+    let governance = messages();
     let receipts = [Outcome::Succeeded, Outcome::Failed("no".into())].map(|outcome| Receipt {
         id: hash(5),
         expires: 6,
@@ -94,6 +97,21 @@ fn hashes_of_every_encoded_form_are_pinned() {
             "d0b97ab81a19df5851aafd347159db921bb636a4e5dc4a9211ee5913ef312e72"
         ]
     );
+}
+
+#[test]
+fn demands_and_phases_are_pinned() {
+    assert_eq!(encode(&Message::Demand("a".into())), b"\x03\x01\0\0\0a");
+    let phases = [Phase::None, Phase::Migrating, Phase::Paused, Phase::NeedsRepair, Phase::Finished];
+    assert_eq!(encode(&phases), [0, 1, 2, 3, 4]);
+}
+
+/// As a `genesis.json`, a proposal, an approval file and a signed transaction hold them.
+#[test]
+fn the_json_forms_are_pinned() {
+    let (text, values) = (include_str!("golden.json"), (genesis(), messages(), transaction(1)));
+    assert_eq!(serde_json::from_str::<(Genesis, Vec<Message>, Transaction)>(text).unwrap(), values);
+    assert_eq!(serde_json::to_value(values).unwrap(), text.parse::<serde_json::Value>().unwrap());
 }
 
 #[test]

@@ -91,6 +91,17 @@ fn responses() {
 }
 
 #[test]
+fn responses_that_carry_a_genesis_or_state() {
+    let (_dir, snapshot) = genesis_folder();
+    let (genesis, tree) = (snapshot.genesis(), snapshot.state().tree());
+    assert_eq!(encode(&Response::Genesis(genesis.clone().into())), encode(&(3u8, genesis)));
+    let empty = Store::create(Arc::new(MemDisk::new())).unwrap().empty();
+    let id = Importer::new(empty, tree.roots()).wanted(1).remove(0);
+    let chunk = || tree.chunk(&id).unwrap().unwrap();
+    assert_eq!(encode(&Response::Chunk(chunk())), encode(&(8u8, chunk())));
+}
+
+#[test]
 fn recorded_differences() {
     let (account, ours) = (Some("a".to_owned()), Some(vec![9]));
     let listed = vec![Difference { range: Range::Entries, key: vec![8], account, ours, theirs: None }];

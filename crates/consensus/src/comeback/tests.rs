@@ -72,3 +72,19 @@ fn among_sixty_the_pause_stays_short() {
     let pauses = pauses_ms(60);
     assert!(pauses.len() > 200 && pauses.iter().all(|&ms| ms < 300), "{pauses:?}");
 }
+
+#[test]
+fn a_roll_call_and_its_answer_are_pinned() {
+    use super::{Message, Testimony, encode};
+    let nonce = [7; 32];
+    assert_eq!(encode(&Message::Call { nonce }), [&[0], &nonce[..]].concat());
+    let testimony = Box::new(Testimony {
+        certificates: [Some(vec![8]), None, None, None],
+        votes: [None, Some(vec![9])],
+        tip: None,
+    });
+    assert_eq!(
+        encode(&Message::Answer { nonce, informed: true, stuck: false, testimony }),
+        [&[1], &nonce[..], b"\x01\0", b"\x01\x01\0\0\0\x08\0\0\0", b"\0\x01\x01\0\0\0\x09", b"\0"].concat()
+    );
+}

@@ -3,6 +3,7 @@
 mod blocks;
 mod chain;
 mod fold;
+mod golden;
 mod migration;
 mod proof;
 mod repair;

@@ -126,3 +126,14 @@ impl Source for Peer {
         self.identity.to_string()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn envelopes_are_pinned() {
+        assert_eq!(encode(&Envelope::Request(7, vec![9])), b"\0\x07\0\0\0\0\0\0\0\x01\0\0\0\x09");
+        assert_eq!(encode(&Envelope::Answer(7, vec![9])), b"\x01\x07\0\0\0\0\0\0\0\x01\0\0\0\x09");
+    }
+}

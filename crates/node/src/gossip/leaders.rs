@@ -58,7 +58,7 @@ impl Node {
 
     pub(crate) async fn receive_transactions(&self, link: &Link) -> Infallible {
         loop {
-            self.take_waiting(link, |node, peer, Batch::<(Height, Transaction), BATCH_COUNT>(batch)| {
+            self.take_waiting(link, |node, peer, Batch(batch): Transactions| {
                 node.hold_forwarded(peer, batch);
             })
             .await;
@@ -67,7 +67,7 @@ impl Node {
 
     pub(crate) async fn receive_messages(&self, link: &Link) -> Infallible {
         loop {
-            self.take_waiting(link, |node, _, Batch::<Message, MESSAGE_BATCH>(batch)| {
+            self.take_waiting(link, |node, _, Batch(batch): Messages| {
                 node.admit_forwarded_messages(batch);
             })
             .await;
@@ -106,6 +106,9 @@ impl Node {
         }
     }
 }
+
+type Transactions = Batch<(Height, Transaction), BATCH_COUNT>;
+type Messages = Batch<Message, MESSAGE_BATCH>;
 
 /// A list whose length is checked before its elements are read. A few bytes can decode to many.
 struct Batch<T, const MOST: usize>(Vec<T>);
@@ -147,5 +150,16 @@ mod tests {
         let uploads = |count| vec![Message::Upload(vec![7]); count];
         assert_eq!(read(&encode(&uploads(2))).unwrap(), uploads(2));
         assert_eq!(read(&encode(&uploads(3))[..4]).unwrap_err().to_string(), "a batch holds 2 at most");
+    }
+
+    #[test]
+    fn forwarded_batches_are_pinned() {
+        let signed = [&[2; 32][..], &3u64.to_le_bytes(), &[4; 16], b"\x02\0\0\0{}", &[5; 64]].concat();
+        let sent = [b"\x01\0\0\0\x07\0\0\0\0\0\0\0", &signed[..]].concat();
+        let Batch(batch): Transactions = borsh::from_slice(&sent).unwrap();
+        assert_eq!((batch[0].0, encode(&batch)), (7, sent));
+
+        let Batch(batch): Messages = borsh::from_slice(b"\x01\0\0\0\x03\x01\0\0\0a").unwrap();
+        assert_eq!(batch, [Message::Demand("a".into())]);
     }
 }

@@ -3,6 +3,7 @@
 mod cluster;
 mod faults;
 mod followers;
+mod golden;
 mod home;
 mod races;
 mod serving;

@@ -1,0 +1,114 @@
+//! Whole chains with pinned headers, which commit to every system record, weight and counter. They take the
+//! paths that released data does not: lapses, pauses, parked items and repairs. A change here forks a chain.
+
+use crate::chain::*;
+use serde_json::json;
+use stepwise_types::{
+    Hash, Params, Phase,
+    governance::{Action, Ceiling, Message, Readiness},
+};
+
+/// The amount on which the faulty runtimes misbehave.
+const TRIGGER: u64 = 424_242;
+
+fn chain() -> Chain {
+    let bad = [("bad", TRIGGER, vec![]), ("small", 9, vec![3, TRIGGER]), ("large", 9, vec![1; 300])];
+    let mut bad = bad.map(|(id, balance, holds)| (id.to_owned(), balance, holds));
+    bad[2].2.push(TRIGGER);
+    let params = Params {
+        block_time_ms: 6000,
+        budget_ms: 2000,
+        block_weight: 10_000_000,
+        step_weight: 50_000,
+        notice_blocks: 5,
+        repair_notice_blocks: 3,
+        lead_blocks: 2,
+        epoch_blocks: 1000,
+    };
+    Chain::with_params(&[&accounts(200, 200)[..], &bad].concat(), params)
+}
+
+/// Each header names its parent, so the last one pins them all.
+#[track_caller]
+fn check(chain: &Chain, pinned: &str) {
+    assert_eq!(chain.state.header().hash().to_string(), pinned);
+}
+
+fn traffic(chain: &mut Chain, steps: u32) {
+    let calls =
+        [transfer("a1", "a2", 5), transfer("a3", "a4", 5000), place_hold("a5", chain.state.height(), 1)];
+    assert_eq!(chain.block(steps, &calls).len(), 3);
+}
+
+#[test]
+fn governance_is_pinned() {
+    let mut chain = chain();
+    chain.govern(approvals(&chain.motion(Action::Pause), 0..1));
+    assert!(chain.decide(Action::Resume).is_some());
+    chain.decide(Action::AddMembers(vec![validator(9).public()]));
+    chain.decide(Action::RemoveMembers(vec![validator(9).public()]));
+    chain.decide(Action::BlockWeight(20_000_000));
+    assert_eq!(chain.decide(Action::Upgrade(chain.terms("marrow-v2"))), None);
+    assert_eq!(chain.decide(Action::Cancel), None);
+
+    let terms = chain.terms("marrow-v2");
+    chain.decide(Action::Upgrade(terms));
+    chain.govern(vec![Message::Upload(code("marrow-v2"))]);
+    let sequence = chain.state.system().pending.as_ref().unwrap().sequence;
+    let report = Readiness::sign(chain.state.chain_id(), &validator(0), sequence, Some("no".into()));
+    assert_eq!(chain.govern(vec![Message::Readiness(report)]), 1);
+    chain.idle_until(terms.height);
+    assert_eq!(chain.state.system().layout, 1);
+    check(&chain, "6004e1c151ac84c467509be893f4b14d71425e64975bffbced1c43858cbe3a00");
+}
+
+#[test]
+fn a_sweep_that_parks_items_and_its_repair_are_pinned() {
+    let mut chain = chain();
+    chain.prepare("faulty/marrow-v2-trap-one");
+    traffic(&mut chain, 1);
+    chain.decide(Action::Pause);
+    chain.decide(Action::Pace(Ceiling { steps: Some(3), items: Some(100) }));
+    chain.decide(Action::Resume);
+    traffic(&mut chain, 2);
+    check(&chain, "111d6f0a7b82253bc91642901ca21fadd29ae269434b8b17d7a65041a4cb777b");
+
+    let (_, proof) =
+        chain.state.prove_query(&json!({"hold": {"account": "a0", "hold": "7"}}).to_string()).unwrap();
+    assert_eq!(
+        Hash::of(&proof).to_string(),
+        "03a8f8320b42dc8289e648af7cfb7bb05287e37d64263fbf6d153fda37a4c305"
+    );
+
+    assert_eq!(chain.sweep(), Phase::NeedsRepair);
+    chain.prepare("faulty/marrow-v2-repair");
+    chain.block(0, &[transfer("a1", "bad", 5)]);
+    assert_eq!(chain.sweep(), Phase::Finished);
+    check(&chain, "690df83d6f4804299d109118b64e7f5f6e81cfcdd6b4a9ee0b1c865c14045975");
+}
+
+#[test]
+fn a_sweep_that_pauses_itself_is_pinned() {
+    let mut chain = Chain::with_params(&accounts(1100, 0), *chain().state.params());
+    chain.prepare("faulty/marrow-v2-fail-all");
+    assert_eq!(chain.sweep(), Phase::Paused);
+    check(&chain, "482ec3294ac02052354195c26770e3ad47d5494388c2868e26359afe4971509c");
+}
+
+#[test]
+fn a_fold_that_parks_accounts_and_its_repair_are_pinned() {
+    let mut chain = chain();
+    chain.prepare("marrow-v2");
+    chain.sweep();
+    chain.prepare("faulty/marrow-v3-lose-cent");
+    traffic(&mut chain, 1);
+    assert_eq!(chain.govern(["a0", "large"].map(|id| Message::Demand(id.into())).into()), 2);
+    (0..4).for_each(|_| traffic(&mut chain, 3));
+    check(&chain, "477ad046cfab2a735e9e5ab738ce5501ddc022287396cea31dc042fa5f004db2");
+
+    assert_eq!(chain.sweep(), Phase::NeedsRepair);
+    chain.prepare("faulty/marrow-v3-repair");
+    chain.block(0, &[transfer("a1", "small", 5)]);
+    assert_eq!(chain.sweep(), Phase::Finished);
+    check(&chain, "9fd14d2b533f3ce6c6f33a35750f0abb168d3adaef4a6500fd165dd5eb3ae819");
+}

@@ -1,0 +1,24 @@
+//! What validators of different versions send each other, and what a node leaves in its home.
+
+use stepwise_node::{
+    Halt,
+    pace::{Capacity, Report},
+};
+use stepwise_types::encode;
+
+#[test]
+fn a_pace_report_is_pinned() {
+    let capacity = Capacity { transactions: 3, floor: 4, beside_step: vec![5] };
+    assert_eq!(
+        encode(&Report { height: 1, time_ms: 2, capacity }),
+        b"\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x03\0\0\0\x04\0\0\0\x01\0\0\0\x05\0\0\0"
+    );
+}
+
+#[test]
+fn a_recorded_fault_is_pinned() {
+    let text = r#"{"cause":"fault","height":7,"reason":"why","damaged":true}"#;
+    let halt = Halt::Fault { height: 7, reason: "why".into(), damaged: true };
+    assert_eq!(serde_json::to_string(&halt).unwrap(), text);
+    assert_eq!(serde_json::from_str::<Halt>(text).unwrap(), halt);
+}
