@@ -3,12 +3,12 @@
 //! [`arguments`], [`files`] and [`output`] serve every command. Each other folder is a family of commands,
 //! and those do not use each other, except that `node` lists the subcommands that write a home.
 
-mod allocator;
 mod arguments;
 mod client;
 mod devnet;
 mod files;
 mod founding;
+mod memory;
 mod node;
 mod offline;
 mod output;
@@ -60,7 +60,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    allocator::keep_freed_memory();
+    memory::keep_freed_memory();
+    memory::widen_thread_stacks();
     let cli = Cli::parse();
     // A store keeps its segments open, and a validator has a socket for each peer. If the limit
     // cannot be raised, running out of files is reported where it happens.

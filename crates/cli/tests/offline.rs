@@ -1,5 +1,8 @@
 //! The offline commands, run as a user runs them.
 
+#[path = "../../vm/tests/common/large_frame.rs"]
+mod large_frame;
+
 use serde_json::Value;
 use std::{
     fs,
@@ -101,6 +104,23 @@ fn rows_survive_export_import_and_migration() {
     let refusal = desk.json(1, "genesis import rows --out genesis");
     assert!(refusal["error"].as_str().unwrap().contains("is not empty"));
     assert_eq!(desk.run(0, "export --snapshot genesis").stdout, rows);
+}
+
+#[test]
+fn a_conversion_that_recurses_to_the_limit_fails_without_ending_the_program() {
+    let desk = Desk::new(2000);
+    let exports = ["prepare", "execute", "query", "convert", "holdings", "import", "export"]
+        .map(|name| format!(r#"(export "{name}" (func $main))"#));
+    let module = format!(
+        r#"(module (@custom "stepwise" "\01\01\02\00\01\00deep{padding}") (memory 4 4) {function} {exports}
+            (func $main (param i32 i32) (result i64) (call $f (i64.const 1)) (i64.const 0)))"#,
+        padding = r"\00".repeat(28),
+        function = large_frame::function(),
+        exports = exports.concat(),
+    );
+    fs::write(desk.path().join("deep.wasm"), wat::parse_str(module).unwrap()).unwrap();
+    let report = desk.json(3, "migrate --snapshot genesis --code deep.wasm --out deep");
+    assert!(report.to_string().contains("the call stack is too deep"), "{report}");
 }
 
 #[test]

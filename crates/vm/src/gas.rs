@@ -58,8 +58,8 @@ pub(crate) fn instruction(operator: &Operator) -> u64 {
 /// What a function's frame counts against the stack limit.
 ///
 /// An optimizing compiler can keep any value that it has computed alive across a call, so locals
-/// and operand height do not bound a native frame. The count of instructions does. `computations`
-/// leaves out those that only name a local.
+/// and operand height do not bound a native frame. The count of instructions does, within a small
+/// factor. `computations` leaves out those that only name a local.
 pub fn frame_bytes(locals: u64, computations: u64) -> u64 {
     128 + 8 * (locals + computations)
 }

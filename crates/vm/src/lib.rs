@@ -4,7 +4,8 @@
 //! counters and write tracking to it. Every call on an [`Instance`] then behaves as on a fresh
 //! instance: its result and gas depend only on the module, the input and what the ledger answers.
 //!
-//! A call needs [`limits::NATIVE_STACK_BYTES`] of free stack on its thread.
+//! A thread that makes calls needs [`limits::THREAD_STACK_BYTES`] of stack. On a smaller one, a module that
+//! recurses to its limit may abort the process.
 
 mod check;
 mod fold;

@@ -1,4 +1,4 @@
-//! Bounds on a module and on one call. All but the native stack are protocol.
+//! Bounds on a module and on one call. All but the native stacks are protocol.
 
 pub use stepwise_abi::{MAX_BODY_BYTES, MAX_FOLD_ENTRIES, MAX_KEY_BYTES};
 
@@ -69,5 +69,9 @@ pub const MAX_WRITES: usize = 256;
 /// The sum of the frames on the call stack, as [`gas::frame_bytes`](crate::gas::frame_bytes) counts them.
 pub const STACK_BYTES: u64 = 512 << 10;
 
-/// The native stack that a call may use. Our counter trips long before; passing this is a `Fault`.
-pub const NATIVE_STACK_BYTES: usize = 1 << 20;
+/// The native stack that a call may use. Passing it is a `Fault`, so our counter must trip first. The
+/// worst known module takes six times what it is counted.
+pub const NATIVE_STACK_BYTES: usize = 12 * STACK_BYTES as usize;
+
+/// The stack of a thread that calls a module: a call, a conversion of what it reads, and the host's own frames.
+pub const THREAD_STACK_BYTES: usize = 2 * NATIVE_STACK_BYTES + (4 << 20);

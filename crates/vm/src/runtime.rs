@@ -88,6 +88,8 @@ pub(crate) fn link(module: &[u8]) -> wasmtime::Result<InstancePre<Host>> {
         .wasm_features(WasmFeatures::all(), false)
         .wasm_features(check::FEATURES | WasmFeatures::MULTI_MEMORY | WasmFeatures::MULTI_VALUE, true)
         .max_wasm_stack(NATIVE_STACK_BYTES)
+        // No call is asynchronous, but wasmtime insists that such a stack would be large enough.
+        .async_stack_size(NATIVE_STACK_BYTES)
         .wasm_backtrace_max_frames(None)
         .generate_address_map(false)
         // wasmtime would use the global rayon pool. There it would delay blocks, and could steal a

@@ -1,6 +1,8 @@
 //! Traps, endless code, and the rules that the host keeps whatever a module does.
 
 mod common;
+#[path = "common/large_frame.rs"]
+mod large_frame;
 
 use bytes::Bytes;
 use common::{Items, instance, reply, run, trapped};
@@ -61,7 +63,7 @@ fn endless_code_uses_exactly_its_limit() {
 }
 
 #[test]
-fn our_counter_stops_recursion_before_a_small_native_stack_ends() {
+fn our_counter_stops_recursion_before_the_native_stack_ends() {
     // The optimizer reuses each product after the call, so they all live in the native frame.
     let products: String = (0..2000)
         .map(|n| {
@@ -77,7 +79,23 @@ fn our_counter_stops_recursion_before_a_small_native_stack_ends() {
     let stores: String = (0..500)
         .map(|n| format!("(i64.store offset={} (i32.wrap_i64 (local.get 0)) (local.get 0))", 256 * n))
         .collect();
+    // The addresses and bounds of each copy are computed before the loop, and live across the call.
+    let locals = "i32 ".repeat(50);
+    let loads: String =
+        (1..=50).map(|n| format!("(local.set {n} (i32.load offset={} (i32.const 0)))", 4 * n)).collect();
+    let copies: String = (0..200)
+        .map(|n| {
+            format!(
+                "(memory.copy (local.get {}) (local.get {}) (local.get {}))",
+                1 + n % 10,
+                11 + n % 10,
+                21 + n / 10
+            )
+        })
+        .collect();
     let cases = [
+        format!("(func $f (param i64) (local {locals}) {loads} (loop (call $f (local.get 0)) {copies} (br_if 0 (local.get 1))))"),
+        large_frame::function(),
         "(func $f (param i64) (call $f (local.get 0)))".to_owned(),
         "(table 1 funcref) (elem (i32.const 0) $f) (func $f (param i64) (call_indirect (param i64) (local.get 0) (i32.const 0)))".to_owned(),
         format!("(func $f (param i64) {products} (call $f (local.get 0)) {products})"),
@@ -90,7 +108,7 @@ fn our_counter_stops_recursion_before_a_small_native_stack_ends() {
             assert_eq!(outcome.result, trapped("the call stack is too deep"));
         }
     };
-    std::thread::Builder::new().stack_size(2 << 20).spawn(overflow_all).unwrap().join().unwrap();
+    std::thread::Builder::new().stack_size(THREAD_STACK_BYTES).spawn(overflow_all).unwrap().join().unwrap();
 }
 
 #[test]

@@ -129,6 +129,12 @@ fn run_original(module: &wasmtime::InstancePre<Host>, input: &[u8]) -> (Option<u
 
 #[test]
 fn the_rewriter_keeps_a_modules_meaning() {
+    // An original has no counter, so its endless recursion takes all of wasmtime's limit.
+    let thread = std::thread::Builder::new().stack_size(crate::limits::THREAD_STACK_BYTES);
+    thread.spawn(compare_with_originals).unwrap().join().unwrap();
+}
+
+fn compare_with_originals() {
     let mut compared = 0;
     for seed in 1000..1060 {
         let (code, inputs) = random_module(seed);
