@@ -234,10 +234,11 @@ impl Client {
         let status = response.status();
         let retry_after =
             response.headers().get(header::RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
-        let problem = match (serde_json::from_slice::<Problem>(body), status.as_u16()) {
-            (Ok(problem), _) => problem,
-            (Err(_), 429 | 502..=504) => Problem::new(Cause::Busy, format!("{} said {status}", self.url)),
-            (Err(_), _) => return self.unexpected(format!("it said {status}")),
+        let own = serde_json::from_slice(body).ok().filter(Problem::is_from_a_node);
+        let problem = match (own, status.as_u16()) {
+            (Some(problem), _) => problem,
+            (None, 408 | 429 | 500..) => Problem::new(Cause::Busy, format!("{} said {status}", self.url)),
+            (None, _) => return self.unexpected(format!("it said {status}")),
         };
         Error::Refused(Problem { retry_after: retry_after.or(problem.retry_after), ..problem })
     }

@@ -2,19 +2,16 @@
 //!
 //! Every step is safe to repeat, and sends its message again until finalized state shows it.
 
-use crate::{Client, Error, Nodes, nodes::not_yet};
-use std::{
-    sync::atomic::{AtomicBool, Ordering},
-    time::Duration,
+use crate::{
+    Client, Error, Nodes,
+    nodes::{POLL, not_yet},
 };
+use std::sync::atomic::{AtomicBool, Ordering};
 use stepwise_types::{
     Hash, Height, SecretKey,
     api::{Cause, EndedUpgrade, Ending, Governance, PendingUpgrade, Stage},
     governance::{Action, Approval, Decision, Message, Motion},
 };
-
-/// How long a step waits for the next block before it looks again.
-const POLL: Duration = Duration::from_secs(10);
 
 /// The blocks for which a motion that is approved on the spot stays open.
 const PROMPT_BLOCKS: u64 = 100;

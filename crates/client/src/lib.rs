@@ -10,6 +10,7 @@ pub mod governance;
 pub mod keys;
 mod nodes;
 mod proof;
+mod sending;
 mod source;
 
 pub use client::Client;

@@ -9,8 +9,8 @@ use std::{
     time::Duration,
 };
 use stepwise_types::{
-    Hash, Height, Transaction,
-    api::{Cause, Fate, Governance, Problem, TransactionStatus},
+    Height,
+    api::{Cause, Governance, Problem},
 };
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 const REST: Duration = Duration::from_millis(500);
 
 /// How long one node may hold a request before we look at the others again.
-const POLL: Duration = Duration::from_secs(10);
+pub(crate) const POLL: Duration = Duration::from_secs(10);
 
 /// How long a survey waits for a silent node.
 const SURVEY: Duration = Duration::from_secs(1);
@@ -126,37 +126,6 @@ impl Nodes {
             }
             let next = client.block(reached + 1, POLL).await?.header.height;
             if next == height { Ok(()) } else { Err(not_yet(format!("it is at {next}, not {height}"))) }
-        })
-        .await
-    }
-
-    /// Sends a transaction and waits for its final status, sending it again wherever a node has lost it.
-    /// After a retryable error the outcome is unknown; after any other, the transaction was never taken.
-    pub async fn finalize(
-        &self,
-        chain_id: &Hash,
-        transaction: &Transaction,
-    ) -> Result<TransactionStatus, Error> {
-        let id = transaction.id(chain_id);
-        let attempts = &AtomicUsize::new(0);
-        self.retry(|client| async move {
-            // A node that is down or not ready cannot have taken it, so that does not count as an attempt.
-            client.ready().await?;
-            let is_first = attempts.fetch_add(1, Ordering::Relaxed) == 0;
-            let refusal = match client.submit(transaction).await {
-                Ok(_) => None,
-                // An earlier attempt may have got through, so this refusal alone proves nothing.
-                Err(error) if !is_first && !error.is_retryable() => Some(error),
-                Err(error) => return Err(error),
-            };
-            let status = client.transaction(&id, POLL).await?;
-            match (status.status, refusal) {
-                (Fate::Pending | Fate::Unknown, Some(refusal)) => Err(not_yet(refusal.to_string())),
-                (Fate::Pending | Fate::Unknown, None) => {
-                    Err(not_yet("the transaction is not final".to_owned()))
-                }
-                _ => Ok(status),
-            }
         })
         .await
     }

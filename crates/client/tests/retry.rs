@@ -8,7 +8,7 @@ use std::{
 use stepwise_client::{Client, Error, Nodes, governance};
 use stepwise_types::{
     Hash, Nonce, Outcome, SecretKey, Transaction,
-    api::{Cause, Fate, Problem, TransactionStatus},
+    api::{Accepted, BlockResults, Cause, Fate, Problem, TransactionStatus},
     governance::Action,
 };
 use tokio::net::TcpListener;
@@ -90,30 +90,79 @@ async fn an_answer_below_the_minimum_height_is_an_error() {
     assert!(matches!(query(vec![client], PATIENCE).await, Err(Error::Unexpected { .. })));
 }
 
+/// It expires at height 3.
+fn payment() -> Transaction {
+    Transaction::sign(&Hash::default(), &SecretKey::from_seed([1; 32]), 3, Nonce::default(), "{}".into())
+}
+
+fn json(body: impl serde::Serialize) -> Reply {
+    (200, serde_json::to_string(&body).unwrap())
+}
+
+fn taken() -> Reply {
+    json(Accepted { id: payment().id(&Hash::default()) })
+}
+
+fn ran() -> TransactionStatus {
+    TransactionStatus::ran(payment().id(&Hash::default()), 2, Outcome::Succeeded)
+}
+
+fn unknown() -> Reply {
+    json(TransactionStatus::not_run(ran().id, Fate::Unknown))
+}
+
+fn block(results: &[TransactionStatus]) -> Reply {
+    json(BlockResults { height: 2, results: results.to_vec() })
+}
+
+async fn finalize(replies: Vec<Reply>) -> Result<Fate, Error> {
+    let nodes = Nodes::new(vec![node(replies).await.0], PATIENCE)?;
+    Ok(nodes.finalize(&Hash::default(), &payment()).await?.status)
+}
+
 #[tokio::test]
 async fn a_refusal_after_a_lost_answer_does_not_hide_that_the_transaction_ran() {
-    let (chain_id, key) = (Hash::default(), SecretKey::from_seed([1; 32]));
-    let transaction = Transaction::sign(&chain_id, &key, 9, Nonce::default(), "{}".into());
-    let ran = TransactionStatus::ran(transaction.id(&chain_id), 8, Outcome::Succeeded);
-    let replies = vec![
-        READY,
-        (504, String::new()),
-        READY,
-        refusal(Cause::Expired),
-        (200, serde_json::to_string(&ran).unwrap()),
-    ];
-    let nodes = Nodes::new(vec![node(replies).await.0], PATIENCE).unwrap();
-    assert_eq!(nodes.finalize(&chain_id, &transaction).await.unwrap().status, Fate::Succeeded);
+    let in_other_words = r#"{"type": "about:blank", "title": "Oops", "status": 500, "detail": ""}"#;
+    for lost in [(504, ""), (500, "<html>"), (500, in_other_words)] {
+        let replies = vec![READY, (lost.0, lost.1.into()), READY, refusal(Cause::NotMember), json(ran())];
+        assert_eq!(finalize(replies).await.unwrap(), Fate::Succeeded, "{lost:?}");
+    }
 }
 
 #[tokio::test]
 async fn a_refusal_is_final_if_no_node_can_have_taken_the_transaction() {
-    let (chain_id, key) = (Hash::default(), SecretKey::from_seed([1; 32]));
-    let transaction = Transaction::sign(&chain_id, &key, 9, Nonce::default(), "{}".into());
     let clients =
         vec![node(vec![refusal(Cause::Syncing)]).await.0, node(vec![READY, refusal(Cause::BadCall)]).await.0];
-    let result = Nodes::new(clients, PATIENCE).unwrap().finalize(&chain_id, &transaction).await;
+    let result = Nodes::new(clients, PATIENCE).unwrap().finalize(&Hash::default(), &payment()).await;
     assert!(result.unwrap_err().is(Cause::BadCall));
+}
+
+#[tokio::test]
+async fn no_error_is_final_once_a_node_may_have_taken_the_transaction() {
+    let scripts = [
+        vec![READY, (202, "cut sho".into())],
+        vec![READY, taken(), refusal(Cause::Malformed)],
+        vec![READY, taken(), unknown(), refusal(Cause::NotFound)],
+    ];
+    for replies in scripts {
+        assert!(finalize(replies.clone()).await.unwrap_err().is_retryable(), "{replies:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_blocks_decide_once_it_is_too_late_to_send() {
+    let search = |blocks: &[Reply]| finalize([&[READY, refusal(Cause::Expired), unknown()], blocks].concat());
+    assert_eq!(search(&[block(&[]), block(&[]), block(&[ran()])]).await.unwrap(), Fate::Succeeded);
+    assert_eq!(search(&[refusal(Cause::Pruned), block(&[ran()])]).await.unwrap(), Fate::Succeeded);
+    assert_eq!(search(&[block(&[])]).await.unwrap(), Fate::Expired);
+    assert!(search(&[refusal(Cause::Pruned), block(&[])]).await.unwrap_err().is_retryable());
+}
+
+#[tokio::test]
+async fn a_sender_that_does_not_wait_is_not_misled_by_a_later_refusal() {
+    let replies = vec![READY, (504, String::new()), READY, refusal(Cause::NotMember), json(ran())];
+    let nodes = Nodes::new(vec![node(replies).await.0], PATIENCE).unwrap();
+    assert_eq!(nodes.submit(&Hash::default(), &payment()).await.unwrap(), ran());
 }
 
 /// Governance at a height, with nothing open.

@@ -70,21 +70,21 @@ impl Send {
         // Said before sending, so that even Ctrl-C leaves a way to learn the outcome.
         eprintln!("sending {id} (--expires {} --nonce {})", transaction.expires, transaction.nonce);
         let result = if self.no_wait {
-            nodes.retry(|client| async move { client.submit(transaction).await }).await.map(|_| None)
+            nodes.submit(chain_id, transaction).await
         } else {
-            nodes.finalize(chain_id, transaction).await.map(Some)
+            nodes.finalize(chain_id, transaction).await
         };
         match result {
-            Ok(None) => output.print(&Accepted { id }, id),
-            Ok(Some(status)) => report(&status, output),
-            Err(error) if error.problem().is_some() && !error.is_retryable() => Err(error.into()),
+            Ok(status) if status.status == Fate::Pending => output.print(&Accepted { id }, id),
+            Ok(status) => report(&status, output),
+            Err(error) if !error.is_retryable() => Err(error.into()),
             Err(error) => {
                 output
                     .print(&TransactionStatus::not_run(id, Fate::Unknown), format!("{id} outcome unknown"))?;
                 bail!(Exit::Retryable(format!(
-                    "outcome unknown ({error}). It may run until height {}: ask `stepwise tx status {id}` \
-                     before you sign the call again",
-                    transaction.expires
+                    "outcome unknown ({error}). Do not sign the call afresh. To learn the outcome, send it again \
+                     with --expires {} --nonce {}, or from its file",
+                    transaction.expires, transaction.nonce
                 )))
             }
         }

@@ -87,6 +87,11 @@ impl Problem {
         self.kind == cause.describe().0
     }
 
+    /// Whether a node gave it, and not a proxy that also follows RFC 9457.
+    pub fn is_from_a_node(&self) -> bool {
+        self.kind.starts_with("urn:stepwise:")
+    }
+
     /// Whether the same request may work later, or on another node.
     pub fn is_retryable(&self) -> bool {
         self.retry_after.is_some()
