@@ -1,7 +1,8 @@
 //! Checks many transactions' signatures at once.
 //!
-//! There are two libraries, and the wide one works on eight points at once. Both follow ZIP-215, which leaves no signature
-//! open to interpretation, so they agree. `journal/execution-speed.md` has the reasons.
+//! There are two libraries. Both follow ZIP-215, which leaves no signature open to interpretation, so they agree. The
+//! wide one is faster, but young. So it sees only what a validator has vouched for, and its "no" is never final:
+//! a bug in it cannot stop the chain, and only a validator could exploit one. `journal/dependencies-runtime.md` has the reasons.
 
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -18,16 +19,27 @@ const BATCH: RangeInclusive<usize> = 256..=4096;
 /// Fewer signatures than this gain nothing from the wide library.
 const SMALLEST_WIDE_BATCH: usize = 4;
 
-/// Whether every signature holds, checked in parallel batches.
+/// Whether every signature holds, in a validator's block or in what it forwards.
 pub fn all_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
+    in_batches(transactions, |batch| {
+        let is_wide = batch.len() >= SMALLEST_WIDE_BATCH && has_wide_lanes();
+        is_wide && is_signed(chain_id, batch, true) || is_signed(chain_id, batch, false)
+    })
+}
+
+/// The same for what anybody may have sent.
+pub(crate) fn all_submitted_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
+    in_batches(transactions, |batch| is_signed(chain_id, batch, false))
+}
+
+fn in_batches(transactions: &[Transaction], holds: impl Fn(&[&Transaction]) -> bool + Send + Sync) -> bool {
     // A batch pays once for each distinct key, so one signer's transactions go together.
     let mut by_signer = Vec::from_iter(transactions);
     by_signer.sort_by_cached_key(|transaction| {
         transaction.signer.0.first_chunk().map(|start| u64::from_be_bytes(*start))
     });
     let share = transactions.len().div_ceil(2 * rayon::current_num_threads());
-    let batches = by_signer.par_chunks(share.clamp(*BATCH.start(), *BATCH.end()));
-    batches.all(|batch| is_signed(chain_id, batch, batch.len() >= SMALLEST_WIDE_BATCH && has_wide_lanes()))
+    by_signer.par_chunks(share.clamp(*BATCH.start(), *BATCH.end())).all(holds)
 }
 
 /// With these instructions the wide library is four times as fast as the other. Without them it is slower.
@@ -85,6 +97,7 @@ mod tests {
     /// The verdict, which must be the same whichever library this processor would choose.
     fn all_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
         let verdict = super::all_signed(chain_id, transactions);
+        assert_eq!(all_submitted_signed(chain_id, transactions), verdict);
         for is_wide in [false, true] {
             assert_eq!(is_signed(chain_id, &Vec::from_iter(transactions), is_wide), verdict);
         }
@@ -119,6 +132,20 @@ mod tests {
                 change(&mut bad[index]);
                 assert!(!all_signed(&CHAIN, &bad), "{index} of {count}");
             }
+        }
+    }
+
+    /// The wide library takes (0, 0, 0) for the identity, and a point off the curve could lead there.
+    #[test]
+    fn no_lane_takes_what_is_not_a_point() {
+        let good = transactions(37).split_off(20);
+        let not_points = (0..).map(|seed: u64| Hash::of(&seed.to_le_bytes()).0);
+        let mut not_points = not_points.filter(|bytes| !PublicKey(*bytes).is_sound());
+        for index in (0..good.len()).cycle().take(20 * good.len()) {
+            let (mut bad_key, mut bad_nonce) = (good.clone(), good.clone());
+            bad_key[index].signer.0 = not_points.next().unwrap();
+            bad_nonce[index].signature.0[..32].copy_from_slice(&not_points.next().unwrap());
+            assert!(!all_signed(&CHAIN, &bad_key) && !all_signed(&CHAIN, &bad_nonce), "{index}");
         }
     }
 

@@ -10,6 +10,7 @@ use crate::{
     ledger::{Halted, Ledger, Stored},
     recent::Recent,
     records::{self, Changes},
+    signatures::all_submitted_signed,
 };
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -250,7 +251,22 @@ impl State {
     /// Checks what a pool must: size, expiry, membership, signature and the call's form. Gives each
     /// transaction's id. Whatever depends on the accounts is decided in a block.
     pub fn admit(&self, transactions: &[Transaction]) -> Result<Vec<Result<Hash, Rejection>>, Fault> {
-        let is_batch_signed = all_signed(&self.chain_id, transactions);
+        self.admit_batch(transactions, all_submitted_signed(&self.chain_id, transactions))
+    }
+
+    /// The same, faster, for transactions that another validator has admitted.
+    pub fn admit_forwarded(
+        &self,
+        transactions: &[Transaction],
+    ) -> Result<Vec<Result<Hash, Rejection>>, Fault> {
+        self.admit_batch(transactions, all_signed(&self.chain_id, transactions))
+    }
+
+    fn admit_batch(
+        &self,
+        transactions: &[Transaction],
+        is_batch_signed: bool,
+    ) -> Result<Vec<Result<Hash, Rejection>>, Fault> {
         let check = |transaction: &Transaction| {
             self.check_envelope(transaction)?;
             let is_signed = is_batch_signed || transaction.is_signed(&self.chain_id);

@@ -2,10 +2,14 @@
 
 use super::Admitted;
 use crate::{Node, Refused, Unavailable, condition::may_be_in_reach, driver::timed};
-use std::{convert::Infallible, sync::LazyLock, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 use stepwise_engine::{CALLS_PER_THREAD, Rejection, State};
 use stepwise_types::{Hash, Height, PublicKey, Transaction};
-use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 /// The size of the transactions that may wait to be checked.
 const WAITING_BYTES: usize = 32 << 20;
@@ -22,11 +26,13 @@ type Verdicts = Vec<Result<Hash, Refused>>;
 struct Submission {
     transactions: Vec<Transaction>,
     answer: oneshot::Sender<Verdicts>,
+    /// It stays taken while the transactions are held, even if their client has hung up.
+    _room: OwnedSemaphorePermit,
 }
 
 /// Clients' transactions that are not checked yet.
 pub struct Door {
-    room: Semaphore,
+    room: Arc<Semaphore>,
     sender: mpsc::Sender<Submission>,
     receiver: Mutex<mpsc::Receiver<Submission>>,
 }
@@ -34,7 +40,7 @@ pub struct Door {
 impl Default for Door {
     fn default() -> Self {
         let (sender, receiver) = mpsc::channel(WAITING_REQUESTS);
-        Self { room: Semaphore::new(WAITING_BYTES), sender, receiver: Mutex::new(receiver) }
+        Self { room: Semaphore::new(WAITING_BYTES).into(), sender, receiver: Mutex::new(receiver) }
     }
 }
 
@@ -45,13 +51,16 @@ impl Door {
         if let Err(unavailable) = node.serving() {
             return refuse(unavailable.into());
         }
-        let bytes = transactions.iter().map(Transaction::encoded_size).sum::<usize>().min(WAITING_BYTES);
-        let Ok(_room) = self.room.try_acquire_many(bytes as u32) else { return refuse(Refused::Full) };
-        let (answer, verdicts) = oneshot::channel();
-        if self.sender.try_send(Submission { transactions, answer }).is_err() {
-            return refuse(Refused::Full);
-        }
+        let Some(verdicts) = self.enqueue(transactions) else { return refuse(Refused::Full) };
         verdicts.await.unwrap_or_else(|_| refuse(Unavailable::Syncing.into()))
+    }
+
+    fn enqueue(&self, transactions: Vec<Transaction>) -> Option<oneshot::Receiver<Verdicts>> {
+        let bytes = transactions.iter().map(Transaction::encoded_size).sum::<usize>().min(WAITING_BYTES);
+        let _room = self.room.clone().try_acquire_many_owned(bytes as u32).ok()?;
+        let (answer, verdicts) = oneshot::channel();
+        self.sender.try_send(Submission { transactions, answer, _room }).ok()?;
+        Some(verdicts)
     }
 }
 
@@ -129,14 +138,18 @@ impl Node {
             .collect())
     }
 
-    /// Checks transactions and pools them. `origins` gives each one's `peer` and `since`.
+    /// Checks and pools transactions, all from clients or all from peers. `origins` gives each one's `peer` and `since`.
     pub(super) fn admit(
         &self,
         state: &State,
         transactions: Vec<Transaction>,
         origins: impl Iterator<Item = (Option<PublicKey>, Height)>,
     ) -> Result<Verdicts, Unavailable> {
-        let (verdicts, time) = aside(transactions.len(), || timed(&self.host, || state.admit(&transactions)));
+        let mut origins = origins.peekable();
+        let is_forwarded = origins.peek().is_some_and(|(peer, _)| peer.is_some());
+        let check = if is_forwarded { State::admit_forwarded } else { State::admit };
+        let (verdicts, time) =
+            aside(transactions.len(), || timed(&self.host, || check(state, &transactions)));
         let verdicts = verdicts.map_err(|fault| self.fault(fault))?;
         let checking = time / transactions.len().max(1) as u32;
         let admitted = verdicts.iter().zip(&transactions);
@@ -180,5 +193,22 @@ impl Node {
         let id = transaction.id(&self.chain_id);
         let has_run = self.pool.lock().has_run(&id);
         (has_run && transaction.is_signed(&self.chain_id)).then_some(id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_types::{Nonce, SecretKey};
+
+    #[test]
+    fn hanging_up_does_not_free_the_room_of_what_still_waits() {
+        let (door, key) = (Door::default(), SecretKey::from_seed([1; 32]));
+        let large =
+            Transaction::sign(&Hash::default(), &key, 9, Nonce::default(), " ".repeat(WAITING_BYTES / 2));
+        let hang_up = || door.enqueue(vec![large.clone()]).map(drop);
+        assert_eq!([hang_up(), hang_up()], [Some(()), None]);
+        drop(door.receiver.blocking_lock().try_recv());
+        assert_eq!(hang_up(), Some(()));
     }
 }
