@@ -225,6 +225,11 @@ fn bad_requests_get_problems(net: &Net) {
     net.post("/v1/query", &json!({ "balance": {} })).refused(400, "bad-query");
     net.post("/v1/query?minheight=9", &query).refused(400, "malformed");
     net.post("/v1/query?min_height=999999", &query).refused(503, "not-yet");
+    for path in ["/v1/status", "/v1/upgrade", "/v1/parked", "/v1/decisions/0"] {
+        net.get(&format!("{path}?min_height=999999")).refused(503, "not-yet");
+    }
+    net.get("/v1/status?min_height=soon").refused(400, "malformed");
+    net.get("/v1/status?min_height=1&cache=9").json(200);
     net.post("/v1/transactions", &json!(vec![0; 10_001])).refused(413, "too-large");
     net.post("/v1/governance", &json!({ "upload": "00" })).refused(400, "bad-message");
     net.get("/v1/transactions/%ff").refused(400, "malformed");
@@ -247,6 +252,9 @@ fn commands_report_outcomes_in_their_exit_codes(net: &Net) {
     let (code, theft) =
         net.run(&format!("tx send {} --key members/0.key", transfer("account-3", "alice", 1)));
     assert_eq!((code, &theft["status"]), (3, &json!("failed")));
+    let late = format!("tx send {} --key members --expires 2", transfer("account-3", "alice", 1));
+    let (code, late) = net.run(&late);
+    assert_eq!((code, &late["status"]), (3, &json!("expired")));
     let (code, problem) = net.run(r#"query {"balance":{}}"#);
     assert_eq!((code, &problem["type"]), (1, &json!("urn:stepwise:bad-query")));
 }

@@ -92,7 +92,7 @@ pub enum QueryError {
     #[error("{0}")]
     Rejected(String),
     /// It needs an item that waits for a repair. Retry later.
-    #[error("an item of account {0:?} could not be converted, and waits for a repair")]
+    #[error("an item of {} could not be converted, and waits for a repair", stepwise_types::account_in_words(.0))]
     Parked(String),
     /// It needs a large account that is not converted yet. Retry soon, and pass on the demand.
     #[error("account {0:?} is large, and takes a few blocks to convert")]

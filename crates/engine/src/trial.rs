@@ -12,7 +12,7 @@ use crate::{
 use std::sync::Arc;
 use stepwise_state::Range;
 use stepwise_types::{
-    Genesis, Hash, Params,
+    Genesis, Hash, Params, account_in_words,
     governance::{Ceiling, Upgrade},
 };
 use stepwise_vm::Instance;
@@ -86,7 +86,10 @@ impl State {
                     let (key, value) = stored?;
                     if let Some(reason) = failure(&Item::parse(range, &key, &value)?)? {
                         let Parked { reason, account, .. } = describe(&self.tree, range, &key, reason)?;
-                        return Ok(Some(clipped(format_args!("{reason}, in account {account:?}"))));
+                        return Ok(Some(clipped(format_args!(
+                            "{reason}, in {}",
+                            account_in_words(&account)
+                        ))));
                     }
                 }
             }

@@ -65,7 +65,7 @@ impl Findings {
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let text = format!("{}: {}", self.item, self.reason).replace(char::is_control, "\u{fffd}");
-        write!(f, "account {:?}, {text}", self.account)
+        write!(f, "{}, {text}", stepwise_types::account_in_words(&self.account))
     }
 }
 

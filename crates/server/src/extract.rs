@@ -12,7 +12,7 @@ use serde::{
 use serde_json::value::RawValue;
 use std::{fmt, str::FromStr, time::Duration};
 use stepwise_types::{
-    Transaction,
+    Height, Transaction,
     api::{Cause, MAX_BATCH, MAX_WAIT_SECONDS, Problem},
 };
 use tokio::time::Instant;
@@ -49,6 +49,17 @@ pub struct Waiting {
     #[serde(default)]
     #[param(value_type = Option<f64>, minimum = 0)]
     pub wait: Wait,
+}
+
+/// The parameter of a route that shows the latest state. Such a route never waits, since waiting requests would take
+/// the places that operators need. Other parameters are ignored, because monitors add their own.
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Floor {
+    /// Refuse, retryably, rather than show a state older than this block.
+    #[param(value_type = Option<u64>)]
+    #[serde(default)]
+    pub min_height: Height,
 }
 
 /// How long a request may be held.

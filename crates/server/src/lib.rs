@@ -20,8 +20,9 @@ use metrics::Metrics;
 use recent::Recent;
 use refusal::Refusal;
 use std::{io, num::NonZeroU32, sync::Arc};
+use stepwise_engine::State;
 use stepwise_node::Node;
-use stepwise_types::api::MAX_BATCH;
+use stepwise_types::{Height, api::MAX_BATCH};
 use tokio::{
     net::TcpListener,
     sync::Semaphore,
@@ -72,6 +73,17 @@ struct App {
 }
 
 impl App {
+    /// The latest state, if the node serves and has reached `min_height`.
+    fn state_from(&self, min_height: Height) -> Result<State, Refusal> {
+        let state = self.node.serving()?;
+        refusal::unless_reached(state.height(), min_height).map(|()| state)
+    }
+
+    /// Waits until the node serves `height`, or `deadline` passes.
+    async fn await_height(&self, height: Height, deadline: Instant) -> Result<(), Refusal> {
+        self.until(deadline, || Ok((self.node.serving()?.height() >= height).then_some(()))).await.map(drop)
+    }
+
     /// Calls `look` now and after every change of the node, until it has an answer or `deadline` passes.
     async fn until<T>(
         &self,

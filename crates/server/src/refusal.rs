@@ -7,7 +7,10 @@ use axum::{
 };
 use stepwise_engine::Rejection;
 use stepwise_node::{Refused, Unanswered, Unavailable};
-use stepwise_types::api::{Cause, Problem};
+use stepwise_types::{
+    Height,
+    api::{Cause, Problem},
+};
 
 /// The media type of every error.
 pub const PROBLEM_JSON: &str = "application/problem+json";
@@ -69,6 +72,14 @@ impl From<Unanswered> for Refusal {
             Unanswered::Unavailable(unavailable) => return unavailable.into(),
         })
     }
+}
+
+/// Refuses to show a state that is older than the client asked for.
+pub fn unless_reached(height: Height, min_height: Height) -> Result<(), Refusal> {
+    if height < min_height {
+        return Err(Problem::new(Cause::NotYet, format!("it is at height {height}, not {min_height}")).into());
+    }
+    Ok(())
 }
 
 fn rejected(rejection: Rejection) -> Problem {

@@ -5,15 +5,21 @@ use std::time::Duration;
 use stepwise_engine::{Cursor, Ended, Ending, Pause, Pending, State};
 use stepwise_node::{Health, TransactionStatus, Unavailable, Work};
 use stepwise_types::{
-    Genesis, Hash, Height, Outcome, Phase,
+    Genesis, Hash, Height, Outcome, Phase, PublicKey,
     api::{self, Condition, Fate, Stage},
     governance::Decision,
     limits::MAX_PARKED,
     quorum,
 };
 
+/// Every client polls the status, so its size must not grow with the network.
+const REPORTS_IN_STATUS: usize = 100;
+
 pub fn status(app: &App, state: &State) -> api::Status {
     let (header, system, genesis) = (state.header(), state.system(), app.node.genesis());
+    let node = node(app.node.health());
+    let upgrade =
+        system.pending.as_ref().map(|it| abridged(pending(it, header.height, genesis), node.identity));
     api::Status {
         chain_id: app.node.chain_id(),
         height: header.height,
@@ -26,12 +32,20 @@ pub fn status(app: &App, state: &State) -> api::Status {
         budget_ms: genesis.params.budget_ms,
         work: app.node.latest_work().map(work),
         migration: migration(app, state),
-        upgrade: system.pending.as_ref().map(|it| pending(it, header.height, genesis)),
-        node: node(app.node.health()),
+        upgrade,
+        node,
     }
 }
 
-pub fn migration(app: &App, state: &State) -> api::Migration {
+fn abridged(mut upgrade: api::PendingUpgrade, own: Option<PublicKey>) -> api::PendingUpgrade {
+    if upgrade.validators.len() > REPORTS_IN_STATUS {
+        upgrade.validators.sort_by_key(|it| (Some(it.identity) != own, it.ready, it.obstacle.is_none()));
+        upgrade.unlisted = upgrade.validators.drain(REPORTS_IN_STATUS..).len();
+    }
+    upgrade
+}
+
+fn migration(app: &App, state: &State) -> api::Migration {
     let Some(migration) = &state.system().migration else { return api::Migration::default() };
     let progress = migration.progress;
     let pace = app.recent.pace(progress.remaining).filter(|_| progress.phase == Phase::Migrating);
@@ -104,6 +118,7 @@ fn pending(pending: &Pending, height: Height, genesis: &Genesis) -> api::Pending
         ready,
         needed,
         validators: validators.collect(),
+        unlisted: 0,
     }
 }
 
@@ -170,5 +185,38 @@ pub fn transaction(id: Hash, status: TransactionStatus) -> api::TransactionStatu
         TransactionStatus::Pending => Body::not_run(id, Fate::Pending),
         TransactionStatus::Expired => Body::not_run(id, Fate::Expired),
         TransactionStatus::Unknown => Body::not_run(id, Fate::Unknown),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_types::governance::Upgrade;
+
+    #[test]
+    fn a_large_networks_status_lists_this_node_and_then_the_obstacles() {
+        let identity = |index: u16| PublicKey(Hash::of(&index.to_le_bytes()).0);
+        let listed = |count| {
+            let report = |index| api::ValidatorReadiness {
+                identity: identity(index),
+                ready: !(700..900).contains(&index),
+                obstacle: (index == 899).then(|| "its disk is full".to_owned()),
+            };
+            let (code_hash, ceiling) = Default::default();
+            let upgrade = api::PendingUpgrade {
+                sequence: 0,
+                terms: Upgrade { code_hash, height: 9, layout: 2, ceiling, skip_trial: false },
+                stage: Stage::Ready,
+                lock_height: 7,
+                ready: 800,
+                needed: 667,
+                validators: (0..count).map(report).collect(),
+                unlisted: 0,
+            };
+            let upgrade = abridged(upgrade, Some(identity(50)));
+            (Vec::from_iter(upgrade.validators.iter().map(|it| it.identity)), upgrade.unlisted)
+        };
+        assert_eq!(listed(1000), ([50, 899].into_iter().chain(700..798).map(identity).collect(), 900));
+        assert_eq!(listed(100), ((0..100).map(identity).collect(), 0));
     }
 }

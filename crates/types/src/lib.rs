@@ -34,6 +34,11 @@ pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to memory cannot fail")
 }
 
+/// An account in words. The one with the empty id holds no member's money, but the runtime's settings.
+pub fn account_in_words(id: &str) -> String {
+    if id.is_empty() { "the runtime's settings".to_owned() } else { format!("account {id:?}") }
+}
+
 /// How many of `count` keys make more than two-thirds.
 pub const fn quorum(count: usize) -> usize {
     count * 2 / 3 + 1

@@ -145,3 +145,8 @@ fn hex_is_read_in_either_case_and_at_exactly_its_length() {
         assert!(bad.parse::<Hash>().is_err(), "{bad}");
     }
 }
+
+#[test]
+fn the_account_without_an_id_is_called_the_settings() {
+    assert_eq!(["", "a\n"].map(account_in_words), ["the runtime's settings", r#"account "a\n""#]);
+}

@@ -145,7 +145,10 @@ pub fn pending(pending: &PendingUpgrade) -> String {
     [
         row("upgrade", action(&Action::Upgrade(pending.terms))),
         row("stage", stage),
-        row("ready", format!("{ready} of {} validators; {needed} needed", pending.validators.len())),
+        row(
+            "ready",
+            format!("{ready} of {} validators; {needed} needed", pending.validators.len() + pending.unlisted),
+        ),
     ]
     .join("\n")
 }
@@ -192,7 +195,11 @@ pub fn parked(parked: &ParkedItems) -> String {
     let mut lines = vec![format!("{} parked at height {}", parked.items.len(), parked.height)];
     for item in &parked.items {
         let place = item.entry.as_ref().map_or("header".to_owned(), |entry| format!("entry {entry}"));
-        lines.push(plain(&format!("{:?} {place}: {}", item.account, item.reason)));
+        lines.push(plain(&format!(
+            "{}, {place}: {}",
+            stepwise_types::account_in_words(&item.account),
+            item.reason
+        )));
     }
     lines.join("\n")
 }

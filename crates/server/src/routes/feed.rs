@@ -54,7 +54,7 @@ pub async fn feed(
     }
     // Block 0 ran nothing.
     let from = from.max(Cursor { height: 1, index: 0 });
-    app.until(wait.deadline(), || Ok((app.node.serving()?.height() >= from.height).then_some(()))).await?;
+    app.await_height(from.height, wait.deadline()).await?;
     let (state, history) = (app.node.serving()?, app.node.history()?);
     Ok(Json(app.feed.read(&app.node, move || page(&state, &history, from, limit)).await??))
 }

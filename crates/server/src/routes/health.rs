@@ -1,7 +1,12 @@
 //! What people and monitors watch.
 
 use super::Shared;
-use crate::{metrics::CONTENT_TYPE, refusal::Refusal, views};
+use crate::{
+    extract::{Floor, Parameters},
+    metrics::CONTENT_TYPE,
+    refusal::Refusal,
+    views,
+};
 use axum::{
     Json,
     extract::State,
@@ -29,11 +34,15 @@ const POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
 /// Get the latest finalized block, the migration's progress and the pending upgrade
 ///
 /// A node that is syncing, stale or halted refuses, and describes itself in the problem's `node`.
-#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The chain", body = Status)))]
-pub async fn status(State(app): Shared) -> Result<Json<Status>, Refusal> {
-    let state = app.node.serving().map_err(|unavailable| Problem {
+#[utoipa::path(get, path = "/v1/status", params(Floor),
+    responses((status = 200, description = "The chain", body = Status)))]
+pub async fn status(
+    State(app): Shared,
+    Parameters(floor): Parameters<Floor>,
+) -> Result<Json<Status>, Refusal> {
+    let state = app.state_from(floor.min_height).map_err(|Refusal(problem)| Problem {
         node: Some(Box::new(views::node(app.node.health()))),
-        ..Refusal::from(unavailable).0
+        ..problem
     })?;
     Ok(Json(views::status(&app, &state)))
 }

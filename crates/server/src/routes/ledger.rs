@@ -5,7 +5,7 @@ use crate::{
     App,
     extract::{self, Parameters, Segment, Wait, Waiting},
     lanes,
-    refusal::Refusal,
+    refusal::{self, Refusal},
     views,
 };
 use axum::{
@@ -131,7 +131,7 @@ pub async fn query(
     let node = app.node.clone();
     let query = move || Ok::<_, Failure>(node.query_here(&request));
     let (height, result) = app.queries.read(&app.node, query).await??;
-    freshness.check(height)?;
+    refusal::unless_reached(height, freshness.min_height)?;
     Ok(Json(Answer { height, result: raw(result)? }))
 }
 
@@ -146,10 +146,8 @@ pub async fn proof(
     body: Bytes,
 ) -> Result<Json<ProvenAnswer>, Refusal> {
     let query = extract::json::<&RawValue>(&body)?.get().to_owned();
-    freshness.reach(&app).await?;
-    let (state, history, request) = (app.node.serving()?, app.node.history()?, query.clone());
+    let (state, history, request) = (freshness.reach(&app).await?, app.node.history()?, query.clone());
     let (height, header) = (state.height(), state.header().clone());
-    freshness.check(height)?;
     let seal = app.proofs.read(&app.node, move || history.seal(height)).await?;
     let seal =
         seal.ok_or_else(|| Problem::new(Cause::NotYet, format!("block {height} has no seal of its own")))?;
@@ -167,22 +165,11 @@ pub async fn proof(
 }
 
 impl Freshness {
-    async fn reach(&self, app: &App) -> Result<(), Refusal> {
-        let current = app.node.serving()?.height();
-        if current >= self.min_height {
-            return Ok(());
-        }
-        let usual = if current + 1 == self.min_height { NEXT_BLOCK_WAIT } else { Wait::default() };
-        let reached = || Ok((app.node.serving()?.height() >= self.min_height).then_some(()));
-        app.until(self.wait.unwrap_or(usual).deadline(), reached).await?;
-        self.check(app.node.serving()?.height())
-    }
-
-    fn check(&self, height: Height) -> Result<(), Refusal> {
-        if height >= self.min_height {
-            return Ok(());
-        }
-        Err(Problem::new(Cause::NotYet, format!("it is at height {height}, not {}", self.min_height)).into())
+    async fn reach(&self, app: &App) -> Result<stepwise_engine::State, Refusal> {
+        let is_next = app.node.serving()?.height() + 1 == self.min_height;
+        let wait = self.wait.unwrap_or(if is_next { NEXT_BLOCK_WAIT } else { Wait::default() });
+        app.await_height(self.min_height, wait.deadline()).await?;
+        app.state_from(self.min_height)
     }
 }
 

@@ -82,8 +82,11 @@ pub struct PendingUpgrade {
     pub ready: usize,
     /// The validators that must be.
     pub needed: usize,
-    /// Every validator's report.
+    /// Every validator's report. `/v1/status` lists 100 at most: this node's, then those that are not ready.
     pub validators: Vec<ValidatorReadiness>,
+    /// The validators that the list leaves out.
+    #[serde(default)]
+    pub unlisted: usize,
 }
 
 /// How an authorization ended.
