@@ -79,7 +79,7 @@ impl Node {
             head: watch::Sender::new(None),
             forwarded: Mutex::default(),
             forks: Mutex::new(Forks::new(host.clone())),
-            pool: Mutex::new(Pool::new(host.random())),
+            pool: Mutex::new(Pool::new(host.random(), genesis.validators.len())),
             messages: Mutex::default(),
             pace: Mutex::new(Pace::new(genesis.params.budget())),
             reports: Mutex::default(),

@@ -55,7 +55,7 @@ impl Node {
         let catching_up = self.condition.lock().caught_up.is_none();
         // A restart replays what the history holds, so clients need not wait for the sweep's writes.
         let mut announcing = Duration::ZERO;
-        let announce = || announcing = timed(&self.host, || self.publish(&executed.applied)).1;
+        let announce = || announcing = timed(&self.host, || self.publish(&executed.applied, is_enactment)).1;
         let (result, time) =
             timed(&self.host, || data.commit_announcing(block, &executed.applied, seal, announce));
         let result = result.map_err(|error| self.fault(error));
@@ -81,13 +81,13 @@ impl Node {
         Ok(true)
     }
 
-    fn publish(&self, Applied { state, receipts, .. }: &Applied) {
+    fn publish(&self, Applied { state, receipts, .. }: &Applied, is_enactment: bool) {
         let block_capacity = self.pace.lock().capacity(&[]).transactions;
         self.messages.lock().finalized(state);
 
         // Under the pool's lock, so that no client sees an outcome without its state, or the reverse.
         let mut pool = self.pool.lock();
-        pool.finalized(state, receipts, block_capacity);
+        pool.finalized(state, receipts, block_capacity, is_enactment);
         let mut condition = self.condition.lock();
         // After a long silence this block may be one of many, so the peers must be asked again.
         if condition.is_stale(self.host.elapsed(), self.block_time()) {

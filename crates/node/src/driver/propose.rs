@@ -76,7 +76,7 @@ impl Node {
         }
 
         let faults = self.faults();
-        let Candidates { mut transactions, checking } = self.candidates(&state, faults);
+        let Candidates { mut transactions, checking } = self.candidates(&state);
         let checked = checking.iter().map(|(_, time)| *time).sum();
         let pace = self.pace.lock().leading(checked, transactions.len() as u64);
         let peers = self.reported(state.height() + 1, |report, _| report.capacity.clone());
@@ -103,10 +103,10 @@ impl Node {
         Ok(Some((proposal.block, forks.insert(executed))))
     }
 
-    fn candidates(&self, parent: &State, faults: usize) -> Candidates {
+    fn candidates(&self, parent: &State) -> Candidates {
         let (mut candidates, mut bytes) = (Candidates::default(), 0);
         let pool = self.pool.lock();
-        for admitted in pool.queue.in_block_order(parent, faults) {
+        for admitted in pool.queue.in_block_order(|admitted| admitted.can_follow(parent)) {
             bytes += admitted.transaction.encoded_size();
             if bytes > MAX_TRANSACTIONS_BYTES {
                 break;

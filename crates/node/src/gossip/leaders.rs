@@ -46,9 +46,9 @@ impl Node {
     }
 
     fn send(&self, leader: PublicKey, head: &Head, sent: &mut Sent, transactions: &Link, governance: &Link) {
-        let (batch, next) = self.outgoing(head, sent.transactions);
+        let (batch, next) = self.outgoing(head, *sent);
         if batch.is_empty() || transactions.send(leader, encode(&batch).into()) {
-            sent.transactions = next;
+            *sent = next;
         }
         let (batch, next) = self.messages.lock().outgoing(sent.messages);
         if batch.is_empty() || governance.send(leader, encode(&batch).into()) {

@@ -9,7 +9,7 @@ pub use relay::{Upstream, Vouching};
 
 use crate::{Node, driver::Head};
 use stepwise_consensus::Traffic;
-use stepwise_types::{Height, Transaction};
+use stepwise_types::{Hash, Height, Transaction};
 
 /// One batch of forwarded transactions is closed at this size, or this count.
 const BATCH_BYTES: usize = 512 << 10;
@@ -20,6 +20,9 @@ const BATCH_COUNT: usize = 4096;
 struct Sent {
     transactions: u64,
     messages: u64,
+    /// The fresh transactions among them that `head` has not run.
+    fresh: usize,
+    head: Hash,
 }
 
 impl Node {
@@ -29,20 +32,28 @@ impl Node {
     }
 
     /// The next batch of clients' transactions that `head` has not run, each with the height since
-    /// which it waits, and the number after them.
-    fn outgoing(&self, head: &Head, from: u64) -> (Vec<(Height, Transaction)>, u64) {
-        let (mut batch, mut bytes, mut next) = (Vec::new(), 0, from);
+    /// which it waits, and what will have been sent after it.
+    fn outgoing(&self, head: &Head, mut sent: Sent) -> (Vec<(Height, Transaction)>, Sent) {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
         let pool = self.pool.lock();
-        for (number, admitted) in pool.queue.outgoing(from) {
-            if bytes >= BATCH_BYTES || batch.len() == BATCH_COUNT {
+        if sent.head != head.hash {
+            let earlier = pool.queue.outgoing(0).take_while(|(number, ..)| *number < sent.transactions);
+            let waiting =
+                earlier.filter(|(_, admitted, is_fresh)| *is_fresh && admitted.can_follow(&head.state));
+            (sent.head, sent.fresh) = (head.hash, waiting.count());
+        }
+        let window = pool.queue.window();
+        for (number, admitted, is_fresh) in pool.queue.outgoing(sent.transactions) {
+            if bytes >= BATCH_BYTES || batch.len() == BATCH_COUNT || sent.fresh >= window {
                 break;
             }
-            next = number + 1;
+            sent.transactions = number + 1;
             if admitted.can_follow(&head.state) {
+                sent.fresh += usize::from(is_fresh);
                 bytes += admitted.transaction.encoded_size();
                 batch.push((admitted.since, admitted.transaction.clone()));
             }
         }
-        (batch, next)
+        (batch, sent)
     }
 }

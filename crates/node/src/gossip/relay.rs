@@ -71,11 +71,11 @@ impl Node {
             upstream.govern(message).await?;
         }
         sent.messages = next;
-        let (transactions, next) = self.outgoing(&head, sent.transactions);
+        let (transactions, next) = self.outgoing(&head, *sent);
         if !transactions.is_empty() {
             upstream.submit(transactions.into_iter().map(|(_, transaction)| transaction).collect()).await?;
         }
-        sent.transactions = next;
+        *sent = next;
         Ok(())
     }
 }

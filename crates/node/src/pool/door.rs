@@ -92,7 +92,7 @@ impl Node {
 
     fn answer_batch(&self, mut batch: Vec<Submission>) {
         // What is taken now waits for several blocks anyway, so it need not slow the one under way.
-        if self.pool.lock().queue.is_congested() {
+        if self.pool.lock().queue.is_backlogged() {
             drop(self.forks.lock());
         }
         let counts: Vec<usize> = batch.iter().map(|submission| submission.transactions.len()).collect();

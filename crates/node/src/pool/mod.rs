@@ -22,17 +22,11 @@ use stepwise_types::{Hash, PublicKey, Receipt};
 pub struct Pool {
     pub queue: Queue,
     outcomes: Outcomes,
-    /// The code of the last block.
-    code_hash: Hash,
 }
 
 impl Pool {
-    pub fn new(salt: [u8; 16]) -> Self {
-        Self {
-            queue: Queue::default(),
-            outcomes: Outcomes::new(salt, OUTCOME_BYTES),
-            code_hash: Hash::default(),
-        }
+    pub fn new(salt: [u8; 16], validators: usize) -> Self {
+        Self { queue: Queue::new(validators), outcomes: Outcomes::new(salt, OUTCOME_BYTES) }
     }
 
     pub fn status(&self, id: &Hash) -> TransactionStatus {
@@ -49,12 +43,18 @@ impl Pool {
 
     /// Takes in the next finalized block. The queue holds only transactions that have not run, and it
     /// sees every block, so what expires in it has never run.
-    pub fn finalized(&mut self, state: &State, receipts: &[Receipt], block_capacity: u32) {
+    pub fn finalized(
+        &mut self,
+        state: &State,
+        receipts: &[Receipt],
+        block_capacity: u32,
+        is_enactment: bool,
+    ) {
         self.queue.has_parked_items = state.header().migration.parked > 0;
         let by_weight = state.system().block_weight / TYPICAL_TRANSACTION;
         let expired =
             self.queue.finalized(state.height(), receipts, by_weight.min(block_capacity.into()) as usize);
-        if std::mem::replace(&mut self.code_hash, state.header().code_hash) != self.code_hash {
+        if is_enactment {
             self.queue.wake();
         }
         self.follow_jobs(state);

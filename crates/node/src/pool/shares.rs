@@ -19,14 +19,13 @@ pub struct Room {
 }
 
 impl Shares {
-    /// Anyone may fill three quarters of the room. The rest, and all of it while `crowded`, is for
-    /// keys that hold under a quarter of the average.
-    pub fn has_room(&self, key: &PublicKey, bytes: usize, room: Room, crowded: bool) -> bool {
+    /// Anyone may fill three quarters of the room. The rest is for keys that hold under a quarter of the average.
+    pub fn has_room(&self, key: &PublicKey, bytes: usize, room: Room) -> bool {
         let fits = |quarters: usize| {
             self.count < room.count * quarters / 4 && self.bytes + bytes <= room.bytes * quarters / 4
         };
         let is_modest = || self.held.get(key).is_none_or(|held| 4 * held * self.held.len() < self.bytes);
-        (fits(3) && !crowded) || (fits(4) && is_modest())
+        fits(3) || (fits(4) && is_modest())
     }
 
     pub fn take(&mut self, key: PublicKey, bytes: usize) {

@@ -40,7 +40,11 @@ pub fn operators() -> [SecretKey; 2] {
 }
 
 pub fn keys() -> [Keys; 4] {
-    [4, 5, 6, 7].map(|seed| Keys::from_seed([seed; 32]))
+    [0, 1, 2, 3].map(keys_of)
+}
+
+fn keys_of(validator: usize) -> Keys {
+    Keys::from_seed([4 + validator as u8; 32])
 }
 
 /// Accounts "a0" to "a399".
@@ -108,7 +112,7 @@ pub struct Site {
 pub struct Cluster {
     pub sim: Sim,
     pub genesis: Genesis,
-    /// Four validators, then any followers.
+    /// The validators, then any followers.
     pub sites: Vec<Site>,
     /// Every transfer that a node accepted. Each moves one cent from "a0" to "a1".
     pub accepted: Vec<Transaction>,
@@ -119,10 +123,14 @@ pub struct Cluster {
 
 /// Runs a test on four serving validators, and checks at the end that nothing went wrong.
 pub fn simulate(seed: u64, test: impl AsyncFnOnce(&mut Cluster)) -> String {
+    simulate_with(4, seed, test)
+}
+
+pub fn simulate_with(validators: usize, seed: u64, test: impl AsyncFnOnce(&mut Cluster)) -> String {
     let (_dir, snapshot) = genesis_folder();
     let genesis = Genesis {
         operators: operators().map(|key| key.public()).into(),
-        validators: keys().map(|keys| keys.validator()).into(),
+        validators: (0..validators).map(|index| keys_of(index).validator()).collect(),
         ..snapshot.genesis().clone()
     };
     let seeded = Folders::default();
@@ -133,13 +141,13 @@ pub fn simulate(seed: u64, test: impl AsyncFnOnce(&mut Cluster)) -> String {
     sim::run(seed, |sim| async move {
         let (sites, accepted, fetch_time) = Default::default();
         let mut cluster = Cluster { sim, genesis, sites, accepted, fetch_time, nonce: 0 };
-        for _ in 0..4 {
+        for _ in 0..validators {
             cluster.add(seeded.copy());
         }
-        for index in 0..4 {
+        for index in 0..validators {
             cluster.start(index).await;
         }
-        cluster.reach(2, &[0, 1, 2, 3]).await;
+        cluster.reach(2, &Vec::from_iter(0..validators)).await;
         test(&mut cluster).await;
         assert_eq!(cluster.sim.double_votes(), []);
         cluster.sim.fingerprint()
@@ -164,7 +172,8 @@ impl Cluster {
 
     pub async fn start(&self, index: usize) {
         let site = &self.sites[index];
-        let (host, keys) = (site.machine.boot(), keys().get(index).cloned());
+        let host = site.machine.boot();
+        let keys = (index < self.genesis.validators.len()).then(|| keys_of(index));
         let identity = keys.as_ref().map(|keys| keys.identity.public());
         let node = Node::new(host.clone(), self.genesis.clone(), identity, site.folders.storage());
         let role = match keys {
@@ -195,7 +204,7 @@ impl Cluster {
         let peers =
             validators.map(|(peer, site)| (peer.identity, site.machine.address().to_string())).collect();
         let listen = self.sites[index].machine.address();
-        Network::start(host, &keys()[index], &self.genesis, listen, &peers).await.unwrap()
+        Network::start(host, &keys_of(index), &self.genesis, listen, &peers).await.unwrap()
     }
 
     /// Cuts the power, which loses unsynced writes.
@@ -244,7 +253,7 @@ impl Cluster {
         self.until(&what, || nodes.iter().all(|&index| self.height(index) >= Some(height))).await;
     }
 
-    pub fn sign(&mut self, expires: Height, call: Value) -> Transaction {
+    pub fn sign(&mut self, expires: Height, call: impl ToString) -> Transaction {
         self.nonce += 1;
         let nonce = Nonce(self.nonce.to_be_bytes());
         Transaction::sign(&self.genesis.chain_id(), &member(), expires, nonce, call.to_string())

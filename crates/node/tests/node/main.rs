@@ -5,5 +5,6 @@ mod faults;
 mod followers;
 mod golden;
 mod home;
+mod overload;
 mod races;
 mod serving;

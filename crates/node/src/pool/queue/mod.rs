@@ -1,9 +1,11 @@
 //! Admitted transactions, in arrival order, until they are final or expired.
 
+mod drain;
 mod held_back;
 mod order;
 
 use super::shares::{Room, Shares};
+use drain::{BLOCKS_HELD, Drain, Drained};
 use std::{
     collections::{BTreeMap, HashMap},
     time::Duration,
@@ -14,17 +16,8 @@ use stepwise_types::{Hash, Height, PublicKey, Receipt, Transaction, limits::MAX_
 const MAX_COUNT: usize = 500_000;
 const MAX_BYTES: usize = 4 * MAX_TRANSACTIONS_BYTES;
 
-/// The pool holds this many full blocks, so that what it accepts runs long before it expires.
-const BLOCKS_HELD: usize = 4;
-
-/// A transaction that has waited this many blocks shows that the network is behind.
-const PATIENCE: Height = 3;
-
-/// While blocks grow, as they do after a cold start, the door stays open up to this wait.
-const GROWING_PATIENCE: Height = 6;
-
-/// Under contention, this node's clients count on one in so many of a block's transactions.
-const CONTENDED_SHARE: usize = 16;
+/// The blocks for which a peer's copy is kept.
+const COPY_BLOCKS: Height = 3;
 
 /// The longest wait before a transaction that was set aside is offered again.
 const MAX_REST: Height = 8;
@@ -46,6 +39,9 @@ pub struct Admitted {
     pub since: Height,
 }
 
+/// A transaction's `since` and arrival number, by which leaders order one node's transactions.
+type Turn = (Height, u64);
+
 struct Entry {
     admitted: Admitted,
     /// The finalized height at which it came here.
@@ -59,7 +55,6 @@ struct Entry {
 }
 
 /// The waiting transactions.
-#[derive(Default)]
 pub struct Queue {
     height: Height,
     /// By arrival number.
@@ -75,20 +70,27 @@ pub struct Queue {
     bulk: BTreeMap<PublicKey, usize>,
     /// Peers' copies, by peer.
     forwarded: Shares,
-    /// The transactions that fit in a block, once known.
-    block_capacity: Option<usize>,
-    /// Whether the last block was over half full, or left this node's transactions waiting.
-    contended: bool,
-    congested: bool,
-    /// Whether only members that hold little are let in.
-    crowded: bool,
-    /// The transactions in the last few blocks, oldest first.
-    block_sizes: [usize; 3],
+    drain: Drain,
     /// Whether some items wait for a repair, so that leaders set aside every transaction on them.
     pub has_parked_items: bool,
 }
 
 impl Queue {
+    pub fn new(validators: usize) -> Self {
+        Self {
+            height: 0,
+            entries: BTreeMap::new(),
+            numbers: HashMap::new(),
+            next_number: 0,
+            local: Shares::default(),
+            local_passed_over: 0,
+            bulk: BTreeMap::new(),
+            forwarded: Shares::default(),
+            drain: Drain::new(validators, MAX_COUNT),
+            has_parked_items: false,
+        }
+    }
+
     pub fn contains(&self, id: &Hash) -> bool {
         self.numbers.contains_key(id)
     }
@@ -101,9 +103,14 @@ impl Queue {
         self.local.bytes() + self.forwarded.bytes()
     }
 
-    /// Whether blocks are busy, and this node's transactions have waited for several.
-    pub fn is_congested(&self) -> bool {
-        self.congested
+    /// Whether blocks are full, and leave this node's transactions waiting.
+    pub fn is_backlogged(&self) -> bool {
+        self.drain.is_backlogged()
+    }
+
+    /// How many fresh transactions a leader is sent.
+    pub fn window(&self) -> usize {
+        self.drain.window()
     }
 
     /// Who signed the transactions that clients sent here.
@@ -113,16 +120,16 @@ impl Queue {
 
     /// Whether the transaction would be taken now.
     pub fn has_room(&self, transaction: &Transaction, peer: Option<&PublicKey>) -> bool {
-        let capacity = self.block_capacity.unwrap_or(MAX_COUNT);
-        let count = (capacity * BLOCKS_HELD + self.local_passed_over).min(MAX_COUNT);
-        let (room, size) = (Room { count, bytes: MAX_BYTES }, transaction.encoded_size());
+        let size = transaction.encoded_size();
+        let room = |count: usize| Room { count: count.min(MAX_COUNT), bytes: MAX_BYTES };
         if let Some(peer) = peer {
-            return self.forwarded.has_room(peer, size, room, false);
+            return self.forwarded.has_room(peer, size, room(self.drain.capacity * BLOCKS_HELD));
         }
-        let share = if self.contended { capacity.div_ceil(CONTENDED_SHARE) } else { capacity };
-        let blocks_ahead = self.local.count().saturating_sub(self.local_passed_over) / share;
-        transaction.expires > self.height + blocks_ahead as u64
-            && self.local.has_room(&transaction.signer, size, room, self.crowded)
+        let backlog = self.local.count().saturating_sub(self.local_passed_over);
+        // Most members can use three quarters of the room.
+        let count = self.drain.room() + self.local_passed_over * 4 / 3;
+        transaction.expires >= self.height + self.drain.blocks_needed(backlog)
+            && self.local.has_room(&transaction.signer, size, room(count))
     }
 
     /// Adds a transaction, and says whether it is now held.
@@ -149,20 +156,12 @@ impl Queue {
         true
     }
 
-    /// What a leader may propose, oldest first. By arrival here alone, its own clients' backlog would
-    /// always go before everyone else's.
-    pub fn candidates(&self) -> impl Iterator<Item = &Admitted> {
-        let offered = self.entries.values().filter(|entry| entry.resumes <= self.height);
-        let mut candidates: Vec<&Admitted> = offered.map(|entry| &entry.admitted).collect();
-        candidates.sort_by_key(|admitted| admitted.since);
-        candidates.into_iter()
-    }
-
-    /// Clients' transactions to forward, from an arrival number on, each with its number.
-    pub fn outgoing(&self, from: u64) -> impl Iterator<Item = (u64, &Admitted)> {
+    /// Clients' transactions to forward, from an arrival number on. Each comes with its number, and
+    /// whether it is fresh: no block has passed it over.
+    pub fn outgoing(&self, from: u64) -> impl Iterator<Item = (u64, &Admitted, bool)> {
         (self.entries.range(from..))
             .filter(|(_, entry)| entry.admitted.peer.is_none() && entry.resumes <= self.height)
-            .map(|(&number, entry)| (number, &entry.admitted))
+            .map(|(&number, entry)| (number, &entry.admitted, entry.is_fresh()))
     }
 
     /// Rests transactions that this node's own proposal could not run.
@@ -182,13 +181,15 @@ impl Queue {
     }
 
     /// Takes out what a finalized block ran, and gives the ids that it left expired.
-    pub fn finalized(&mut self, height: Height, receipts: &[Receipt], block_capacity: usize) -> Vec<Hash> {
+    pub fn finalized(&mut self, height: Height, receipts: &[Receipt], capacity: usize) -> Vec<Hash> {
         let ran = receipts.iter().filter_map(|receipt| self.remove(&receipt.id));
-        let ran = ran.filter(|(_, entry)| entry.admitted.peer.is_none()).map(|(number, _)| number).collect();
-        let front = self.front(ran);
+        let ran = ran.filter(|(_, entry)| entry.admitted.peer.is_none());
+        let ran: Vec<Turn> = ran.map(|(number, entry)| (entry.admitted.since, number)).collect();
+        let own = ran.len();
+        let (since, number) = self.front(ran);
         // Leaders keep the order, so they set these aside or never received them.
-        for (_, entry) in self.entries.range_mut(..front) {
-            if entry.admitted.peer.is_none() && entry.resumes < height {
+        for (_, entry) in self.entries.range_mut(..number) {
+            if entry.admitted.peer.is_none() && entry.resumes < height && entry.admitted.since <= since {
                 entry.pass_over(height);
             }
         }
@@ -196,33 +197,25 @@ impl Queue {
         self.bulk.clear();
         self.entries.values_mut().for_each(|entry| entry.ration(&mut self.bulk, height));
 
-        let local = || self.entries.values().filter(|entry| entry.admitted.peer.is_none());
-        let oldest = local().find(|entry| entry.passed_over == 0);
-        let is_busy = 2 * receipts.len() >= block_capacity;
-        let is_late = oldest.is_some_and(|entry| entry.arrived + PATIENCE <= height);
-        (self.contended, self.congested) = (is_busy || is_late, is_busy && is_late);
-        let [earliest, middle, last] = self.block_sizes;
-        self.block_sizes = [middle, last, receipts.len()];
-        let is_growing = earliest > 0 && receipts.len() > earliest + earliest / 10;
-        let is_overdue = oldest.is_some_and(|entry| entry.arrived + GROWING_PATIENCE <= height);
-        self.crowded = self.congested && (is_overdue || !is_growing);
-        self.local_passed_over = local().filter(|entry| entry.passed_over > 0).count();
-        self.block_capacity = Some(block_capacity.max(1));
+        let local = self.entries.values().filter(|entry| entry.admitted.peer.is_none());
+        self.local_passed_over = local.filter(|entry| entry.passed_over > 0).count();
+        let oldest = self.entries.values().filter(|entry| entry.is_fresh()).map(|entry| entry.arrived).min();
+        let waited = oldest.map_or(0, |arrived| height.saturating_sub(arrived));
+        self.drain.observe(Drained { own, all: receipts.len(), waited, capacity });
         expired
     }
 
-    /// How far a block got through this node's transactions, given the arrival numbers that it ran.
+    /// How far a block got through this node's transactions, given those that it ran.
     ///
     /// A resend that another node also holds may run long before its turn here. So one counts only if
     /// no more were left out before it than ran, unless parked items can explain any number.
-    fn front(&self, mut ran: Vec<u64>) -> u64 {
-        ran.sort_unstable();
-        let is_fresh = |entry: &Entry| entry.admitted.peer.is_none() && entry.passed_over == 0;
-        let mut left =
-            self.entries.iter().filter(|(_, entry)| is_fresh(entry)).map(|(&number, _)| number).skip(1);
+    fn front(&self, mut ran: Vec<Turn>) -> Turn {
+        ran.sort_unstable_by_key(|&(_, number)| number);
+        let fresh = self.entries.iter().filter(|(_, entry)| entry.is_fresh());
+        let mut left = fresh.map(|(&number, _)| number).skip(1);
         let is_in_turn =
-            |number: &u64| left.next().is_none_or(|left| left > *number) || self.has_parked_items;
-        ran.into_iter().filter(is_in_turn).max().unwrap_or(0)
+            |&(_, number): &Turn| left.next().is_none_or(|left| left > number) || self.has_parked_items;
+        ran.into_iter().filter(is_in_turn).max().unwrap_or_default()
     }
 
     /// Moves to a height, drops what is `done` or cannot run after it, and gives the ids past expiry.
@@ -232,7 +225,7 @@ impl Queue {
         for Entry { admitted, arrived, .. } in self.entries.values() {
             if admitted.transaction.expires <= height {
                 expired.push(admitted.id);
-            } else if done(admitted) || (admitted.peer.is_some() && arrived + PATIENCE <= height) {
+            } else if done(admitted) || (admitted.peer.is_some() && arrived + COPY_BLOCKS <= height) {
                 dropped.push(admitted.id);
             }
         }
@@ -254,6 +247,11 @@ impl Queue {
 }
 
 impl Entry {
+    /// Whether a client sent it here, and it waits for nothing but its turn.
+    fn is_fresh(&self) -> bool {
+        self.admitted.peer.is_none() && self.passed_over == 0
+    }
+
     /// Makes a client's large transaction wait for the next block, if its member has enough on offer.
     fn ration(&mut self, bulk: &mut BTreeMap<PublicKey, usize>, height: Height) {
         let Admitted { transaction, peer, since, .. } = &mut self.admitted;

@@ -1,26 +1,36 @@
 //! The order in which a leader takes waiting transactions.
 
-use super::{Admitted, MAX_COUNT, Queue};
+use super::{Admitted, COMMON_BYTES, Queue};
 use std::collections::BTreeMap;
-use stepwise_engine::State;
-use stepwise_types::limits::MAX_TRANSACTIONS_BYTES;
 
 impl Queue {
-    /// What can follow `parent`, oldest first. What one node sends past its share of a block goes last.
+    /// What is on offer and `can_run`. Half of any block goes to the oldest, and half to the nodes in turn.
+    /// Both keep each node's own order.
     ///
-    /// A transaction's age is its sender's word. With shares of one in `faults + 1`, validators that
-    /// back-date a flood still leave a share to the others.
-    pub fn in_block_order(&self, parent: &State, faults: usize) -> impl Iterator<Item = &Admitted> + use<'_> {
-        let most_count = self.block_capacity.unwrap_or(MAX_COUNT).div_ceil(faults + 1);
-        let most_bytes = MAX_TRANSACTIONS_BYTES / (faults + 1);
-        let mut taken = BTreeMap::new();
-        let runnable = self.candidates().filter(|admitted| admitted.can_follow(parent));
-        let (within, past): (Vec<_>, Vec<_>) = runnable.partition(|admitted| {
-            let (count, bytes) = taken.entry(admitted.peer).or_insert((0, 0));
-            *count += 1;
-            *bytes += admitted.transaction.encoded_size();
-            *count <= most_count && *bytes <= most_bytes
-        });
-        within.into_iter().chain(past)
+    /// By age, nothing that a node has accepted is overtaken by a later flood elsewhere. But age is the
+    /// sender's word, so the turns keep validators that back-date a flood from taking everything.
+    pub fn in_block_order(&self, can_run: impl Fn(&Admitted) -> bool) -> Vec<&Admitted> {
+        let offered = self.entries.values().filter(|entry| entry.resumes <= self.height);
+        let mut oldest: Vec<&Admitted> =
+            offered.map(|entry| &entry.admitted).filter(|it| can_run(it)).collect();
+        oldest.sort_by_key(|admitted| admitted.since);
+
+        // A place is the size of all that is before it, since blocks fill by count or by bytes.
+        let size = |admitted: &Admitted| admitted.transaction.encoded_size().max(COMMON_BYTES);
+        let mut sent = BTreeMap::new();
+        let mut places: Vec<(usize, &Admitted)> =
+            oldest.into_iter().map(|it| (add(sent.entry(it.peer).or_default(), size(it)), it)).collect();
+        places.sort_by_key(|(turn, _)| *turn);
+        let (mut by_turn, mut by_age) = (0, 0);
+        places.iter_mut().for_each(|(place, it)| *place = add(&mut by_turn, size(it)));
+        places.sort_by_key(|(_, admitted)| admitted.since);
+        places.iter_mut().for_each(|(place, it)| *place = add(&mut by_age, size(it)).min(*place));
+        places.sort_by_key(|(place, _)| *place);
+        places.into_iter().map(|(_, admitted)| admitted).collect()
     }
+}
+
+fn add(sum: &mut usize, size: usize) -> usize {
+    *sum += size;
+    *sum
 }

@@ -2,6 +2,7 @@ use super::*;
 use stepwise_types::Outcome;
 
 const CAPACITY: usize = 100;
+const VALIDATORS: usize = 20;
 
 fn id(number: u64) -> Hash {
     Hash::of(&number.to_le_bytes())
@@ -25,13 +26,13 @@ fn finalize(queue: &mut Queue, ids: impl IntoIterator<Item = Hash>) -> Vec<Hash>
 }
 
 fn queue() -> Queue {
-    let mut queue = Queue::default();
+    let mut queue = Queue::new(VALIDATORS);
     finalize(&mut queue, []);
     queue
 }
 
 fn offered(queue: &Queue) -> Vec<Hash> {
-    queue.candidates().map(|admitted| admitted.id).collect()
+    queue.in_block_order(|_| true).iter().map(|admitted| admitted.id).collect()
 }
 
 #[test]
@@ -65,7 +66,7 @@ fn a_flooding_member_leaves_room_for_others() {
 
 #[test]
 fn bytes_are_bounded() {
-    let mut queue = Queue::default();
+    let mut queue = Queue::new(VALIDATORS);
     for number in 0..2000 {
         let mut large = admitted(number as u8, number, 50);
         large.transaction.call = "x".repeat(100_000);
@@ -90,20 +91,83 @@ fn nothing_accepted_expires_when_this_node_gets_a_twentieth_of_each_full_block()
     assert!(refused > 0);
 }
 
-#[test]
-fn the_door_stays_open_on_a_backlog_only_while_blocks_grow() {
-    for (growth, is_open) in [(5, true), (0, false)] {
-        let mut queue = queue();
-        queue.insert(admitted(0, 0, 90));
-        for block in 0..4 {
-            finalize(&mut queue, vec![Hash::default(); 60 + growth * block]);
+/// Counts refusals while each block takes so many of this node's transactions. None may expire.
+fn refusals(offered_each: usize, taken: impl Iterator<Item = usize>) -> usize {
+    let (mut queue, mut number, mut refused) = (queue(), 0, 0);
+    for taken in taken {
+        for _ in 0..offered_each {
+            number += 1;
+            refused += usize::from(!queue.insert(admitted(0, number, queue.height + 50)));
         }
-        assert_eq!(queue.insert(admitted(0, 1, 90)), is_open);
-        for block in 4..6 {
-            finalize(&mut queue, vec![Hash::default(); 60 + growth * block]);
-        }
-        assert!(!queue.insert(admitted(0, 2, 90)));
+        let mut block = offered(&queue);
+        block.truncate(taken);
+        block.resize(taken * VALIDATORS, Hash::default());
+        assert_eq!(finalize(&mut queue, block), []);
     }
+    refused
+}
+
+#[test]
+fn the_door_stays_open_while_blocks_grow_after_a_start() {
+    assert_eq!(refusals(10, [2, 4, 4, 6, 8, 10, 12, 15, 15, 15].into_iter()), 0);
+    assert!(refusals(10, [2; 10].into_iter()) > 0);
+}
+
+#[test]
+fn nothing_accepted_expires_when_full_blocks_shrink_fourfold() {
+    assert!(refusals(30, [8; 30].into_iter().chain([2; 70])) > 0);
+}
+
+#[test]
+fn what_has_rested_is_not_passed_over_by_the_backlog_in_front_of_it() {
+    let mut queue = queue();
+    queue.insert(admitted(0, 0, 50));
+    (0..2).for_each(|_| queue.set_aside(&[id(0)]));
+    let mut numbers = 1..;
+    while queue.contains(&id(0)) {
+        for number in numbers.by_ref().take(20) {
+            queue.insert(Admitted { since: queue.height, ..admitted(0, number, queue.height + 50) });
+        }
+        let mut block = offered(&queue);
+        block.truncate(5);
+        block.resize(CAPACITY, Hash::default());
+        assert_eq!(finalize(&mut queue, block), []);
+    }
+}
+
+#[test]
+fn transactions_that_cannot_run_do_not_close_the_door() {
+    let mut queue = queue();
+    (0..CAPACITY as u64).for_each(|number| assert!(queue.insert(admitted(0, number, 90))));
+    for _ in 0..20 {
+        finalize(&mut queue, vec![Hash::default(); CAPACITY]);
+    }
+    assert!(queue.insert(admitted(0, 1000, queue.height + 50)));
+}
+
+#[test]
+fn half_of_a_block_goes_to_the_oldest_and_half_to_the_nodes_in_turn() {
+    let mut queue = queue();
+    for number in 0..250 {
+        let (peer, since) = if number < 50 { (0, 1) } else { (1 + number as u8 % 20, 2) };
+        assert!(queue.insert(Admitted {
+            peer: Some(PublicKey([peer; 32])),
+            since,
+            ..admitted(0, number, 50)
+        }));
+    }
+    let block = &offered(&queue)[..42];
+    assert!((0..21).chain(50..70).all(|number| block.contains(&id(number))));
+}
+
+#[test]
+fn a_leader_is_sent_twice_what_blocks_take_of_a_backlog() {
+    let mut queue = queue();
+    (0..200).for_each(|number| assert!(queue.insert(admitted(0, number, 50))));
+    assert_eq!(queue.window(), usize::MAX);
+    finalize(&mut queue, (0..30).map(id));
+    finalize(&mut queue, (30..50).map(id));
+    assert_eq!(queue.window(), 60);
 }
 
 #[test]
@@ -139,7 +203,7 @@ fn a_transaction_that_cannot_run_is_retried_less_and_less_until_it_expires() {
     queue.insert(admitted(0, 0, 50));
     let (mut tries, mut expired) = (Vec::new(), Vec::new());
     for number in 1..50 {
-        assert!(queue.insert(admitted(1, number, 100)));
+        assert!(queue.insert(Admitted { since: queue.height, ..admitted(1, number, 100) }));
         if offered(&queue).contains(&id(0)) {
             tries.push(number);
         }
@@ -157,10 +221,10 @@ fn a_peers_copy_lapses_unless_a_client_sends_it_too() {
     }
     assert_eq!(queue.outgoing(0).count(), 0);
     queue.insert(admitted(0, 2, 50));
-    for _ in 0..PATIENCE {
+    for _ in 0..COPY_BLOCKS {
         assert_eq!(finalize(&mut queue, []), []);
     }
-    assert_eq!(queue.outgoing(0).map(|(_, admitted)| admitted.id).collect::<Vec<_>>(), [id(2)]);
+    assert_eq!(queue.outgoing(0).map(|(_, admitted, _)| admitted.id).collect::<Vec<_>>(), [id(2)]);
     assert_eq!(queue.count(), 1);
 }
 
@@ -172,7 +236,7 @@ fn a_resend_that_runs_through_another_node_does_not_put_the_backlog_to_rest() {
             number += 1;
             queue.insert(admitted(0, number, queue.height + 50));
         }
-        let waiting: Vec<Hash> = queue.outgoing(0).map(|(_, admitted)| admitted.id).collect();
+        let waiting: Vec<Hash> = queue.outgoing(0).map(|(_, admitted, _)| admitted.id).collect();
         assert_eq!(waiting.len(), queue.count());
         // The newest has waited longer on another node, so it runs with the oldest.
         let mut block: Vec<Hash> =

@@ -1,0 +1,102 @@
+//! More traffic than blocks hold, on enough validators that each has a small share of a block.
+
+use crate::cluster::{BLOCK_TIME, Cluster, simulate_with, transfer};
+use std::mem;
+use stepwise_node::{Refused, TransactionStatus};
+use stepwise_types::{Hash, Height, Transaction};
+
+const VALIDATORS: usize = 16;
+
+/// The transfers that fill a block. They are padded, so that it holds under half of what a node expects.
+/// A fast machine sees the same when slow ones size the blocks.
+const BLOCK: usize = 31;
+const PADDING: usize = 5000;
+
+/// Clients that offer a refused transfer to the next node, until it has 10 blocks left.
+#[derive(Default)]
+struct Clients {
+    refused: Vec<Transaction>,
+    refusals: usize,
+    /// Each with the height at which it was accepted.
+    taken: Vec<(Hash, Height)>,
+    turn: usize,
+}
+
+impl Clients {
+    /// Spreads `count` new transfers and all refused ones over `nodes`, and lets a block time pass.
+    async fn offer(&mut self, cluster: &mut Cluster, count: usize, nodes: &[usize]) {
+        let height = cluster.height(0).unwrap();
+        let mut offered = mem::take(&mut self.refused);
+        offered.retain(|transaction| transaction.expires >= height + 10);
+        let call = transfer("a0", "a1", 1).to_string() + &" ".repeat(PADDING);
+        offered.extend((0..count).map(|_| cluster.sign(height + 50, &call)));
+        for batch in offered.chunks(2) {
+            self.turn += 1;
+            let verdicts = cluster.node(nodes[self.turn % nodes.len()]).submit(batch.to_vec()).await;
+            for (verdict, transaction) in verdicts.into_iter().zip(batch) {
+                match verdict {
+                    Ok(id) => self.taken.push((id, height)),
+                    Err(Refused::Full) => self.refused.push(transaction.clone()),
+                    Err(refusal) => panic!("{refusal:?}"),
+                }
+            }
+        }
+        self.refusals += self.refused.len();
+        cluster.reach(height + 1, &[0]).await;
+        cluster.pass(BLOCK_TIME / 4).await;
+    }
+
+    /// Checks that all that was accepted runs, and gives the longest wait in blocks.
+    async fn longest_wait(&self, cluster: &Cluster) -> Height {
+        let is_empty = |index| cluster.node(index).health().pool_transactions == 0;
+        cluster.until("drained", || (0..VALIDATORS).all(is_empty)).await;
+        let wait = |(id, accepted): &(Hash, Height)| match cluster.node(0).transaction(id) {
+            Ok(TransactionStatus::Succeeded { height }) => Some(height - accepted),
+            _ => None,
+        };
+        let waits: Vec<Height> = self.taken.iter().filter_map(wait).collect();
+        assert_eq!(waits.len(), self.taken.len(), "not all that was accepted has run");
+        waits.into_iter().max().unwrap()
+    }
+}
+
+#[test]
+fn nothing_accepted_expires_in_a_long_threefold_overload() {
+    simulate_with(VALIDATORS, 1, async |cluster| {
+        let (mut clients, everyone) = (Clients::default(), Vec::from_iter(0..VALIDATORS));
+        for _ in 0..60 {
+            clients.offer(cluster, 3 * BLOCK, &everyone).await;
+        }
+        let longest = clients.longest_wait(cluster).await;
+        assert!(longest <= 12, "a transfer waited {longest} blocks");
+        assert!(clients.taken.len() >= 60 * BLOCK, "only {} were taken", clients.taken.len());
+    });
+}
+
+#[test]
+fn a_flood_at_other_nodes_does_not_starve_what_one_node_took_before() {
+    simulate_with(VALIDATORS, 2, async |cluster| {
+        let (mut gateway, mut flood) = (Clients::default(), Clients::default());
+        gateway.offer(cluster, 6 * BLOCK, &[0]).await;
+        for _ in 0..15 {
+            flood.offer(cluster, 3 * BLOCK, &Vec::from_iter(1..VALIDATORS)).await;
+        }
+        let longest = gateway.longest_wait(cluster).await;
+        assert!(longest <= 12, "a transfer waited {longest} blocks");
+    });
+}
+
+#[test]
+fn bursts_beside_busy_traffic_are_not_refused() {
+    simulate_with(VALIDATORS, 3, async |cluster| {
+        let (mut clients, everyone) = (Clients::default(), Vec::from_iter(0..VALIDATORS));
+        for (burst, nodes) in [(5 * BLOCK, &everyone[..]), (2 * BLOCK, &everyone[..1])] {
+            clients.offer(cluster, burst, nodes).await;
+            for _ in 0..20 {
+                clients.offer(cluster, 2 * BLOCK / 3, &everyone).await;
+            }
+        }
+        assert_eq!(clients.refusals, 0);
+        clients.longest_wait(cluster).await;
+    });
+}
