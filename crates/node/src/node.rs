@@ -17,7 +17,7 @@ use stepwise_consensus::Host;
 use stepwise_engine::{QueryError, Runtimes, State};
 use stepwise_state::Disk;
 use stepwise_types::{Genesis, Hash, Height, PublicKey, Transaction, governance::Message, quorum};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 /// Where a node keeps its data.
 #[derive(Clone)]
@@ -49,6 +49,8 @@ pub struct Shared {
     pub(crate) heights: watch::Sender<Height>,
     /// The block that the next one will probably extend.
     pub(crate) head: watch::Sender<Option<Head>>,
+    /// Told when `forwarded` may hold a whole batch.
+    pub(crate) forwarded_due: Notify,
     pub(crate) forwarded: Mutex<Forwarded>,
     pub(crate) forks: Mutex<Forks>,
     pub(crate) pool: Mutex<Pool>,
@@ -77,6 +79,7 @@ impl Node {
             door: Door::default(),
             heights: watch::Sender::new(0),
             head: watch::Sender::new(None),
+            forwarded_due: Notify::new(),
             forwarded: Mutex::default(),
             forks: Mutex::new(Forks::new(host.clone())),
             pool: Mutex::new(Pool::new(host.random(), genesis.validators.len())),
@@ -190,6 +193,9 @@ impl Node {
 
     /// Answers another node, whether or not this one serves clients.
     pub async fn answer(&self, request: Request) -> Response {
+        if let Request::Chunk(..) = request {
+            self.between_blocks(self.short_patience()).await;
+        }
         self.blocking(move |node| {
             let Some((_, server)) = node.opened.get().filter(|_| !node.condition.lock().is_damaged()) else {
                 return Response::Unavailable;

@@ -1,8 +1,37 @@
 //! Keeps other work from slowing a block down when the cores are busy.
+//!
+//! Work that comes in pieces waits for a gap between blocks. The rest runs on threads of lower priority.
+
+use crate::Node;
+use std::time::Duration;
+use stepwise_consensus::Host;
+
+/// How often waiting work looks for a gap.
+const LOOK_PAUSE: Duration = Duration::from_millis(10);
 
 /// Such a thread gets about a third of the share of one that runs a block.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 5;
+
+impl Node {
+    /// Waits until the node is not sweeping, running or committing a block, or for `patience` at most.
+    pub(crate) async fn between_blocks(&self, patience: Duration) {
+        wait_while(&self.host, patience, || self.forks.is_locked()).await
+    }
+
+    /// The patience of work that a client or a peer waits for. A few pieces this far apart cost a block little.
+    pub(crate) fn short_patience(&self) -> Duration {
+        self.genesis.params.budget() / 8
+    }
+}
+
+/// Taking the lock would not do: it is free for an instant after each step of a sweep.
+async fn wait_while(host: &Host, patience: Duration, is_busy: impl Fn() -> bool) {
+    let end = host.elapsed() + patience;
+    while is_busy() && host.elapsed() < end {
+        host.sleep(LOOK_PAUSE).await;
+    }
+}
 
 /// Lowers the priority of this thread, and of any that it starts.
 pub fn give_way_to_blocks() {
@@ -31,6 +60,19 @@ pub(crate) fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn other_work_waits_for_a_gap_but_is_not_starved() {
+        stepwise_consensus::sim::run(0, |sim| async move {
+            let host = sim.host();
+            for (busy_ms, waited_ms) in [(0, 0..1), (100, 100..120), (5000, 250..270)] {
+                let start = host.elapsed();
+                let passed_ms = || (host.elapsed() - start).as_millis();
+                wait_while(host, Duration::from_millis(250), || passed_ms() < busy_ms).await;
+                assert!(waited_ms.contains(&passed_ms()), "{} ms", passed_ms());
+            }
+        });
+    }
 
     #[test]
     fn only_the_background_thread_is_lowered_and_only_once() {

@@ -167,6 +167,7 @@ impl Node {
             self.receive_reports(&links.pace),
             self.receive_messages(&links.governance),
             self.receive_transactions(&links.transactions),
+            self.admit_due(),
             self.forward(&committee, &links.transactions, &links.governance),
             self.prepare_upgrades(Some(&keys.identity)),
         )

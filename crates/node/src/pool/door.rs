@@ -4,6 +4,7 @@ use super::Admitted;
 use crate::{Node, Refused, Unavailable, condition::may_be_in_reach, driver::timed};
 use std::{
     convert::Infallible,
+    iter,
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -81,6 +82,11 @@ impl Node {
         loop {
             let mut batch = Vec::new();
             receiver.recv_many(&mut batch, BATCH_REQUESTS).await;
+            // What is taken now waits for several blocks anyway, and refused clients often return at once.
+            if self.pool.lock().queue.is_backlogged() {
+                self.between_blocks(self.short_patience()).await;
+                batch.extend(iter::from_fn(|| receiver.try_recv().ok()).take(BATCH_REQUESTS));
+            }
             batch.retain(|submission| !submission.answer.is_closed());
             let (started, is_shared) = (self.host.elapsed(), batch.len() > 1);
             self.blocking(move |node| node.answer_batch(batch)).await;
@@ -91,10 +97,6 @@ impl Node {
     }
 
     fn answer_batch(&self, mut batch: Vec<Submission>) {
-        // What is taken now waits for several blocks anyway, so it need not slow the one under way.
-        if self.pool.lock().queue.is_backlogged() {
-            drop(self.forks.lock());
-        }
         let counts: Vec<usize> = batch.iter().map(|submission| submission.transactions.len()).collect();
         let transactions =
             batch.iter_mut().flat_map(|submission| submission.transactions.drain(..)).collect();
@@ -131,7 +133,7 @@ impl Node {
             .zip(&wanted)
             .filter_map(|(transaction, wanted)| wanted.then_some(transaction));
         let mut verdicts =
-            self.admit(state, checked.collect(), std::iter::repeat((None, state.height())))?.into_iter();
+            self.admit(state, checked.collect(), iter::repeat((None, state.height())))?.into_iter();
         Ok(wanted
             .iter()
             .map(|&wanted| wanted.then(|| verdicts.next()).flatten().unwrap_or(Err(Refused::Full)))

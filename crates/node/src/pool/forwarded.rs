@@ -1,29 +1,37 @@
 //! What peers forward. No client waits for its check, so it is saved up for large batches, which cost
-//! less for each signature and spread over the cores.
+//! less for each signature and spread over the cores. They are checked between blocks: peers turn to a leader just
+//! as it starts to run the block before its own.
 
 use crate::{Node, Refused};
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    convert::Infallible,
+};
 use stepwise_engine::Rejection;
 use stepwise_types::{Height, PublicKey, Transaction};
 
 /// A batch is checked at this count or size, and before a proposal.
-const BATCH_COUNT: usize = 8192;
+const BATCH_COUNT: usize = 4096;
 const BATCH_BYTES: usize = 4 << 20;
 
-/// Up to this size, a batch waits while the node works on a block.
+/// Past this size, batches are checked even while the node works on a block.
 const PATIENT_BYTES: usize = 32 << 20;
 
 /// Transactions that are not checked yet.
 #[derive(Default)]
 pub struct Forwarded {
     /// Each with the peer that sent it, and the height since which it waits.
-    unchecked: Vec<((PublicKey, Height), Transaction)>,
+    unchecked: VecDeque<((PublicKey, Height), Transaction)>,
     bytes: usize,
     /// The last view in which each peer is ignored.
     ignored: BTreeMap<PublicKey, u64>,
 }
 
 impl Forwarded {
+    fn is_due(&self) -> bool {
+        self.unchecked.len() >= BATCH_COUNT || self.bytes >= BATCH_BYTES
+    }
+
     fn ignores(&self, peer: &PublicKey, view: u64) -> bool {
         self.ignored.get(peer) >= Some(&view)
     }
@@ -40,24 +48,46 @@ impl Node {
         let mut forwarded = self.forwarded.lock();
         for (since, transaction) in batch {
             forwarded.bytes += transaction.encoded_size();
-            forwarded.unchecked.push(((peer, since), transaction));
+            forwarded.unchecked.push_back(((peer, since), transaction));
         }
-        let is_due = forwarded.unchecked.len() >= BATCH_COUNT || forwarded.bytes >= BATCH_BYTES;
-        // Peers turn to a leader just as it starts to run the block before its own.
-        if is_due && (!self.forks.is_locked() || forwarded.bytes >= PATIENT_BYTES) {
-            drop(forwarded);
-            self.admit_forwarded();
+        while forwarded.bytes >= PATIENT_BYTES {
+            self.admit_batch(&mut forwarded);
+        }
+        if forwarded.is_due() {
+            self.forwarded_due.notify_one();
+        }
+    }
+
+    /// Checks each batch that is due, in a gap between blocks.
+    pub(crate) async fn admit_due(&self) -> Infallible {
+        loop {
+            self.forwarded_due.notified().await;
+            self.between_blocks(self.genesis.params.budget()).await;
+            self.blocking(|node| {
+                let mut forwarded = node.forwarded.lock();
+                if forwarded.is_due() {
+                    node.admit_batch(&mut forwarded);
+                    node.forwarded_due.notify_one();
+                }
+            })
+            .await;
         }
     }
 
     /// Checks and pools everything that peers have sent. It waits for a check that is under way.
-    ///
-    /// Once a peer's transaction finds no room, its later ones are dropped for the rest of the view. A
-    /// gap would tell it that the earlier one was set aside, and it would let that one rest.
     pub(crate) fn admit_forwarded(&self) {
         let mut forwarded = self.forwarded.lock();
-        let mut batch = mem::take(&mut forwarded.unchecked);
-        forwarded.bytes = 0;
+        while !forwarded.unchecked.is_empty() {
+            self.admit_batch(&mut forwarded);
+        }
+    }
+
+    /// Once a peer's transaction finds no room, its later ones are dropped for the rest of the view. A
+    /// gap would tell it that the earlier one was set aside, and it would let that one rest.
+    fn admit_batch(&self, forwarded: &mut Forwarded) {
+        let count = forwarded.unchecked.len().min(BATCH_COUNT);
+        let mut batch: Vec<_> = forwarded.unchecked.drain(..count).collect();
+        forwarded.bytes -= batch.iter().map(|(_, transaction)| transaction.encoded_size()).sum::<usize>();
         let Some(head) = self.head.borrow().clone() else { return };
         let view = self.condition.lock().view;
         batch.retain(|((peer, _), transaction)| {
