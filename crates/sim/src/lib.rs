@@ -16,6 +16,7 @@ mod liars;
 mod modules;
 mod operators;
 mod record;
+mod scan;
 mod scenario;
 mod seeds;
 mod site;

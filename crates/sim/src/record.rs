@@ -71,6 +71,8 @@ pub struct Final {
     pub layout: Layout,
     /// All headers and entries after it.
     pub items: u64,
+    /// In a fold, at least this many of the items that it passed count against the ceiling.
+    pub passed: u64,
 }
 
 /// A node's word to a client, other than a refusal to answer at all.

@@ -1,15 +1,14 @@
 //! What the clients, the operators, the liars and the faults share.
 
-use crate::{Final, Record, Scenario, founding::Founding};
+use crate::{Record, Scenario, founding::Founding, scan::scanned};
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 use stepwise_consensus::Host;
-use stepwise_engine::{State, item::Item};
+use stepwise_engine::State;
 use stepwise_node::Node;
-use stepwise_state::Range;
-use stepwise_types::{Block, Height, Receipt, governance::Message};
+use stepwise_types::{Block, Height, governance::Message};
 use tokio::sync::watch;
 
 /// A running node, as others reach it.
@@ -109,33 +108,16 @@ impl World {
         }
         match parent.draft().map_err(Into::into).and_then(|mut draft| draft.apply(block)) {
             Ok(applied) => {
+                record.chain.push(scanned(&parent, block, applied.receipts, &applied.state));
                 if parent.system().layout != applied.state.system().layout {
                     record.before_earlier_migration = record.before_migration.replace(parent);
                 }
                 for _ in block.body.governance.iter().filter(|it| matches!(it, Message::Demand(_))) {
                     *record.counts.entry("demands").or_default() += 1;
                 }
-                record.chain.push(scanned(block, applied.receipts, &applied.state));
                 self.latest.send_replace(applied.state);
             }
             Err(error) => record.invalid.push(format!("block {}: {error}", block.header.height)),
         }
     }
-}
-
-fn scanned(block: &Block, receipts: Vec<Receipt>, state: &State) -> Final {
-    let (layout, old_accounts) = (state.system().layout, BTreeSet::new());
-    let mut entry = Final { block: block.clone(), receipts, old_items: 0, old_accounts, layout, items: 0 };
-    for range in [Range::Headers, Range::Entries] {
-        for stored in state.tree().items(range, &[]) {
-            let (key, value) = stored.expect("this disk has no faults");
-            let item = Item::parse(range, &key, &value).expect("the engine wrote it");
-            entry.items += 1;
-            entry.old_items += u64::from(item.layout != layout);
-            if item.layout != layout && item.entry.is_none() {
-                entry.old_accounts.insert(item.account().expect("the engine wrote it").0.to_owned());
-            }
-        }
-    }
-    entry
 }
