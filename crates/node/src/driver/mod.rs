@@ -40,7 +40,7 @@ enum NoResult {
 
 impl App for Node {
     fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
-        async move { self.lead(self.state_after(parent, ancestors).await?).await }.boxed()
+        async move { self.lead(self.state_after(Vec::new(), parent, ancestors).await.ok()?).await }.boxed()
     }
 
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
@@ -78,11 +78,7 @@ impl Node {
     async fn judge(&self, block: Arc<Block>, ancestors: Ancestors) -> Result<(), NoResult> {
         let (hash, header) = (block.header.hash(), &block.header);
         let result = async {
-            let parent = self.state_after(header.parent, ancestors).await.ok_or(NoResult::Unknown)?;
-            if header.time_ms < self.slot(&Head::new(parent)) {
-                return Err(NoResult::Invalid("its stamp is before its slot".to_owned()));
-            }
-            let state = self.execute(block.clone()).await?;
+            let state = self.state_after(vec![block.clone()], header.parent, ancestors).await?;
             self.reach(header.time_ms).await;
             self.follow(Head { hash, state });
             Ok(())
@@ -100,10 +96,14 @@ impl Node {
         held.await.is_some_and(|header| header.hash() == hash)
     }
 
-    /// The state after a block, running it and its ancestors if need be. `ancestors` starts with it.
-    async fn state_after(&self, hash: Hash, mut ancestors: Ancestors) -> Option<State> {
-        // Newest first. `wanted` names the block after the last of them.
-        let (mut missing, mut wanted) = (Vec::<Arc<Block>>::new(), hash);
+    /// The state after the newest block of a line, running what has not run yet. The line is `missing`,
+    /// newest first, and then `ancestors`, whose first is `wanted`.
+    async fn state_after(
+        &self,
+        mut missing: Vec<Arc<Block>>,
+        mut wanted: Hash,
+        mut ancestors: Ancestors,
+    ) -> Result<State, NoResult> {
         let mut heights = self.heights();
         loop {
             // Commits go on meanwhile, so any of them may be here by now.
@@ -116,33 +116,39 @@ impl Node {
                 })
                 .await;
             match found {
-                Some((0, state)) => return Some(state),
-                Some((index, _)) => match self.execute(missing[index - 1].clone()).await {
+                Some((0, state)) => return Ok(state),
+                Some((index, parent)) => match self.execute(parent, missing[index - 1].clone()).await {
+                    Ok(state) if index == 1 => return Ok(state),
                     Ok(_) => {}
-                    // A commit has dropped the state that was found. Giving up would leave the view
-                    // without this node's verdict for ever.
+                    // A commit or a rival has dropped the parent. Consensus asks only once, so giving up
+                    // would leave the view without this node's verdict for ever.
                     Err(NoResult::Unknown) if !self.is_halted() => {}
-                    Err(_) => return None,
+                    Err(error) => return Err(error),
                 },
                 None if missing.last().is_some_and(|oldest| Some(oldest.header.height) <= committed) => {
-                    return None;
+                    return Err(NoResult::Unknown);
                 }
                 None if missing.len() < MAX_MISSING && committed.is_some() => {
                     // One that peers have pruned never comes, but the node may catch up past it.
                     let block = tokio::select! {
                         biased;
-                        block = ancestors.next() => block.filter(|block| block.header.hash() == wanted)?,
+                        block = ancestors.next() => block,
                         _ = heights.changed() => continue,
                     };
+                    let block =
+                        block.filter(|block| block.header.hash() == wanted).ok_or(NoResult::Unknown)?;
                     wanted = block.header.parent;
                     missing.push(block);
                 }
-                None => heights.changed().await.ok()?,
+                None => heights.changed().await.map_err(|_| NoResult::Unknown)?,
             }
         }
     }
 
-    async fn execute(&self, block: Arc<Block>) -> Result<State, NoResult> {
+    async fn execute(&self, parent: State, block: Arc<Block>) -> Result<State, NoResult> {
+        if block.header.time_ms < self.slot(&Head::new(parent)) {
+            return Err(NoResult::Invalid("its stamp is before its slot".to_owned()));
+        }
         self.blocking(move |node| {
             let result = node.forks.lock().execute(&block);
             match result {

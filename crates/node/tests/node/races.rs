@@ -11,6 +11,7 @@ use std::{
 };
 use stepwise_chain::{Request, Response, Source, SourceError};
 use stepwise_consensus::{Ancestors, App, Host};
+use stepwise_engine::State;
 use stepwise_node::{Node, Role, Upstream};
 use stepwise_types::{Height, Transaction, governance::Message};
 
@@ -208,6 +209,39 @@ fn commits_that_overtake_a_verification_at_any_point_leave_its_verdict() {
             for distance in 1..=3 {
                 node.finalized(block(distance), history.seal(held + distance).unwrap()).await;
             }
+            let what = format!("a verdict after {polls} polls");
+            cluster.until(&what, || verdict.clone().now_or_never() == Some(true)).await;
+        });
+    }
+}
+
+#[test]
+fn a_rival_that_pushes_out_the_parent_at_any_point_leaves_the_verdict() {
+    for polls in 0..10 {
+        simulate(14, async |cluster| {
+            let machines: Vec<_> = cluster.sites.iter().map(|site| site.machine.clone()).collect();
+            cluster.sim.partition(&machines[..2], &machines[2..]);
+            cluster.pass(2 * BLOCK_TIME).await;
+            let (node, held) = (cluster.node(3), cluster.node(3).serving().unwrap());
+            let child = |parent: &State, late_ms: u64| {
+                let time_ms = parent.header().time_ms + BLOCK_TIME.as_millis() as u64 + late_ms;
+                parent.draft().unwrap().propose(0, time_ms, Vec::new(), Vec::new(), &|| true).unwrap()
+            };
+            let rival = |late_ms| {
+                node.verify(Arc::new(child(&held, late_ms).block), Ancestors::from_blocks(Vec::new()))
+            };
+            for late_ms in 1..=5 {
+                assert!(rival(late_ms).await);
+            }
+
+            let parent = child(&held, 6);
+            let block = Arc::new(child(&parent.applied.state, 0).block);
+            let verdict = node.verify(block, Ancestors::from_blocks(vec![Arc::new(parent.block)])).shared();
+            for _ in 0..polls {
+                verdict.clone().now_or_never();
+                cluster.pass(BLOCK_TIME / 20).await;
+            }
+            assert!(rival(7).await);
             let what = format!("a verdict after {polls} polls");
             cluster.until(&what, || verdict.clone().now_or_never() == Some(true)).await;
         });
