@@ -60,13 +60,13 @@ impl Host {
     /// holds that folder. A panic in any task of this host ends the others and is raised here.
     pub fn run<F: Future>(config: HostConfig, main: impl FnOnce(Host) -> F) -> F::Output {
         // Connections have their own timeouts, which count silence rather than whole messages.
-        let config = commonware_runtime::tokio::Config::new()
-            .with_storage_directory(config.directory)
+        let settings = commonware_runtime::tokio::Config::new()
+            .with_storage_directory(&config.directory)
             .with_worker_threads(config.threads.max(2))
             .with_connect_timeout(Duration::from_secs(2))
             .with_read_write_timeout(Duration::from_secs(3600));
-        commonware_runtime::tokio::Runner::new(config).start(|context| async {
-            let context = Context::real(context);
+        commonware_runtime::tokio::Runner::new(settings).start(|context| async {
+            let context = Context::real(context, &config.directory);
             let stopping = context.stopping().clone();
             let output = main(Self::new(context)).await;
             stopping.store(true, Ordering::SeqCst);

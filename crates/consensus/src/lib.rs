@@ -24,7 +24,7 @@ mod timing;
 mod voter;
 
 pub use app::{Ancestors, App};
-pub use comeback::discard_blocks;
+pub use comeback::Discard;
 pub use committee::Committee;
 pub use host::{Host, HostConfig, Task, Traffic};
 pub use keys::Keys;

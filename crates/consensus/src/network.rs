@@ -31,10 +31,11 @@ use std::{
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
-use stepwise_types::{Genesis, PublicKey, limits::MAX_BLOCK_BYTES};
+use stepwise_types::{Genesis, Hash, PublicKey, limits::MAX_BLOCK_BYTES};
 
-/// How far a peer's clock may be off. A handshake is safe against replay without its timestamp.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(24 * 3600);
+/// Any clock will do. A handshake is safe against replay without its timestamp, and ours comes from the
+/// steady clock, which stays wrong after the wall clock is set right.
+const CLOCK_TOLERANCE: Duration = Duration::from_millis(u64::MAX);
 
 /// How often the list of connected peers is refreshed.
 const CENSUS_PERIOD: Duration = Duration::from_millis(250);
@@ -125,6 +126,11 @@ impl Network {
     pub fn committee(&self) -> &Committee {
         &self.committee
     }
+
+    /// Starts the name of every partition, so that another chain's or validator's files are never taken for ours.
+    pub(crate) fn prefix(&self) -> String {
+        format!("v1-{:.16}", Hash::of_parts(&[&self.committee.namespace(), &self.keys.identity.public().0]))
+    }
 }
 
 /// Panics, which stops the host, when one of the library's actors ends. A node must not run on
@@ -200,14 +206,17 @@ fn config(
         version: sake::Version::V1,
     };
     assert!(marshal::max_payload_size::<Variant, Scheme>(validators as u32, &()) <= LARGE);
-    // Validators may share an address, and all of them may dial at once.
-    let handshakes = Quota::per_second(NZU32!((4 * validators as u32).max(64)));
+    // Validators may share an address. Half of them dial us, twice a second at most.
+    let per_second = (validators as u32).max(64);
+    let handshakes = Quota::per_second(NZU32!(per_second));
     lookup::Config {
         allow_private_ips: true,
         // A peer proves its key. Its source address is unknown behind a name or a gateway.
         bypass_ip_check: true,
         allowed_handshake_rate_per_ip: handshakes,
         allowed_handshake_rate_per_subnet: handshakes,
+        // More than one address can hold open until they time out.
+        max_concurrent_handshakes: NZU32!(per_second * (timeouts.silence.as_secs() as u32 + 2)),
         tracked_peer_sets: NZUsize!(1),
         dial_frequency: Duration::from_millis(20),
         peer_connection_cooldown: Duration::from_millis(500),
@@ -258,4 +267,52 @@ fn parse_address(text: &str) -> Option<Address> {
     let (host, port) = text.rsplit_once(':')?;
     let ingress = Ingress::Dns { host: Hostname::new(host).ok()?, port: port.parse().ok()? };
     Some(Address::Asymmetric { ingress, egress: SocketAddr::from(([0; 4], 0)) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sim;
+    use stepwise_types::Params;
+
+    #[test]
+    fn one_address_that_never_finishes_its_handshakes_keeps_no_validator_out() {
+        let mut keys = Vec::from_iter((0..60).map(|seed| Keys::from_seed([seed; 32])));
+        keys.sort_by_key(|keys| keys.identity.public());
+        let genesis = Genesis {
+            ledger_root: Hash::default(),
+            code_hash: Hash::default(),
+            members: Vec::new(),
+            operators: Vec::new(),
+            validators: keys.iter().map(Keys::validator).collect(),
+            params: Params::for_devnet(Duration::from_secs(6), 1),
+        };
+        sim::run(1, |sim| async move {
+            let machines = Vec::from_iter(keys.iter().map(|_| sim.machine()));
+            let places = keys.iter().zip(&machines);
+            let peers = places.map(|(keys, at)| (keys.identity.public(), at.address().to_string())).collect();
+            let start = async |index: usize| {
+                let (host, listen) = (machines[index].boot(), machines[index].address());
+                Network::start(&host, &keys[index], &genesis, listen, &peers).await.unwrap().1
+            };
+            let listener = start(0).await;
+            // The simulation's addresses are in one subnet up to this number.
+            let stranger = std::iter::repeat_with(|| sim.machine()).nth(256).unwrap().boot();
+            let (host, target) = (stranger.clone(), machines[0].address());
+            stranger.spawn("dial", async move {
+                let mut silent = Vec::new();
+                loop {
+                    silent.extend(host.context().unwrap().dial(target).await);
+                    host.sleep(Duration::from_millis(1)).await;
+                }
+            });
+            sim.host().sleep(Duration::from_secs(2)).await;
+            // These dial validator 0.
+            for index in [2, 4, 6] {
+                start(index).await;
+            }
+            sim.host().sleep(Duration::from_secs(3)).await;
+            assert_eq!(listener.sync.peers().len(), 3);
+        });
+    }
 }

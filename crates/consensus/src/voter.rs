@@ -15,7 +15,7 @@ use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering},
 };
-use stepwise_types::{Hash, Header, Height, Seal};
+use stepwise_types::{Header, Height, Seal};
 use tokio::sync::{Notify, watch};
 
 /// The block that the node has applied, above which delivery starts.
@@ -82,11 +82,10 @@ impl Network {
     /// Consensus keeps only recent blocks. Whenever [`Status::tip`] stays ahead of the node, the node
     /// must fetch blocks itself and call [`Voter::raise_floor`].
     pub async fn vote(self, app: Arc<dyn App>, floor: Floor) -> Result<Voter, Error> {
+        let prefix = self.prefix();
         let Self { host, context, keys, committee, oracle, channels, roll_call, wrap } = self;
         let app = wrap.into_iter().fold(app, |app, wrap| wrap(app));
         let identity = keys.identity.public();
-        // Another chain's or validator's files are never taken for ours.
-        let prefix = format!("v1-{:.16}", Hash::of_parts(&[&committee.namespace(), &identity.0]));
         let mut witness = Witness::new(committee.members().len());
         let record = Record::open(context.child("record"), &prefix, &committee, &mut witness).await;
         let (height, anchor) = match floor {

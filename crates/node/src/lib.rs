@@ -22,7 +22,7 @@ mod readiness;
 pub use condition::Failure;
 pub use gossip::Upstream;
 pub use health::{Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work};
-pub use life::{MIN_FREE_BYTES, Role, Validator, WipeVotes, recorded_differences};
+pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences};
 pub use node::{Node, Storage};
 pub use priority::give_way_to_blocks;
 pub use stepwise_consensus::Traffic;

@@ -27,9 +27,8 @@ use stepwise_state::MemDisk;
 use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
 use tracing::Instrument;
 
-/// The panics in a row after which a process discards consensus's blocks, and then all its files.
-const DISCARD_AFTER: u32 = 2;
-const WIPE_AFTER: u32 = 4;
+/// A node with more panics in a row would discard a sound vote record, and so be one more than f.
+const MOST_UNDAMAGED_PANICS: u32 = 3;
 
 /// A node's simulated folders.
 #[derive(Clone, Default)]
@@ -75,6 +74,7 @@ pub struct Site {
     pub has_voted: bool,
     halt: Option<Halt>,
     has_ended: Arc<AtomicBool>,
+    /// The processes in a row that a panic has ended.
     panics: u32,
 }
 
@@ -166,7 +166,7 @@ impl Site {
             let node = Arc::new(Watched { world: world.clone(), site, node });
             if lies { Arc::new(Forger { world, node }) } else { node }
         });
-        Role::Validator(Box::new(Validator { keys, network, links, wipe_votes: None }))
+        Role::Validator(Box::new(Validator { keys, network, links, failed_runs: self.panics }))
     }
 
     /// Ends the process. What it wrote without syncing stays in the page cache.
@@ -174,7 +174,7 @@ impl Site {
         self.observe(world);
         world.processes.lock()[self.number] = None;
         self.machine.crash().await;
-        self.halt = None;
+        (self.halt, self.panics) = (None, 0);
         self.has_ended.store(false, Ordering::Relaxed);
     }
 
@@ -190,17 +190,11 @@ impl Site {
         if !has_panicked && !self.has_ended.load(Ordering::Relaxed) {
             return false;
         }
+        let in_a_row = self.panics + 1;
         self.kill(world).await;
         if has_panicked {
             world.count("stops of consensus");
-            self.panics += u32::from(self.had_damaged_votes);
-            let mut image = self.machine.disk_image();
-            match self.panics {
-                WIPE_AFTER.. => (image, self.panics) = (DiskImage::default(), 0),
-                DISCARD_AFTER.. => image.discard_blocks(),
-                _ => {}
-            }
-            self.machine.restore_disk(&image);
+            self.panics = if self.had_damaged_votes { in_a_row } else { in_a_row.min(MOST_UNDAMAGED_PANICS) };
         }
         true
     }

@@ -122,8 +122,7 @@ async fn role(host: &Host, home: &Home) -> anyhow::Result<Role> {
         return Ok(Role::Follower(config.upstream.iter().map(connect).collect::<anyhow::Result<_>>()?));
     };
     let (network, links) = Network::start(host, &keys, home.genesis(), config.listen, &config.peers).await?;
-    let wipe_votes = restart::cure(home)?;
-    Ok(Role::Validator(Box::new(Validator { keys, network, links, wipe_votes })))
+    Ok(Role::Validator(Box::new(Validator { keys, network, links, failed_runs: restart::panics() })))
 }
 
 fn stop_requested(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {

@@ -1,17 +1,15 @@
 //! Starting again in the same process, so that recovery needs no supervisor.
 
 use std::{
-    env, fs, io,
+    env, io,
     os::unix::process::CommandExt,
     panic,
-    path::Path,
     process::{self, Command},
     sync::Once,
     thread,
     time::{Duration, Instant},
 };
-use stepwise_consensus::discard_blocks;
-use stepwise_node::{MIN_FREE_BYTES, WipeVotes, home::Home};
+use stepwise_node::{MIN_FREE_BYTES, home::Home};
 use stepwise_state::{Disk, OsDisk};
 
 /// Tells the next run how many runs in a row consensus has ended.
@@ -52,29 +50,8 @@ pub fn on_panic(home: &Home) {
     }));
 }
 
-/// What to do about consensus storage when starting again has not helped, on a disk with room. Recent
-/// blocks go first, and the vote record only if that does not help either.
-pub fn cure(home: &Home) -> io::Result<Option<WipeVotes>> {
-    let dir = home.consensus_dir();
-    if panics() >= 2 {
-        tracing::warn!("discarding the recent blocks that consensus holds");
-        discard_blocks(&dir)?;
-    }
-    Ok((panics() >= 4).then(|| Box::new(move || remove_folders(&dir)) as _))
-}
-
-/// Leaves the files, one of which is this process's lock.
-fn remove_folders(dir: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(dir)? {
-        let path = entry?.path();
-        if path.is_dir() {
-            fs::remove_dir_all(path)?;
-        }
-    }
-    fs::File::open(dir)?.sync_all()
-}
-
-fn panics() -> u32 {
+/// How many runs in a row consensus has ended before this one.
+pub fn panics() -> u32 {
     env::var(PANICS).ok().and_then(|count| count.parse().ok()).unwrap_or(0)
 }
 

@@ -13,7 +13,7 @@ mod rules;
 mod witness;
 
 pub use gate::Gate;
-pub use record::{Record, discard_blocks, is_vote_record, journal_partition};
+pub use record::{Discard, Record, journal_partition};
 pub use witness::Witness;
 
 use crate::{

@@ -8,20 +8,20 @@ use super::{
     witness::{Witness, ballot_in_vote, signer},
 };
 use crate::{
-    Committee,
+    Committee, Error, Network,
     engine::{BUFFER_BYTES, page_cache},
     envelope::{Certificate, Commitment, Vote},
     runtime::Context,
     scheme::Scheme,
 };
 use commonware_consensus::{Viewable, simplex::types::Artifact};
-use commonware_runtime::{ReadOptions, Supervisor};
+use commonware_runtime::{ReadOptions, Storage, Supervisor};
 use commonware_storage::{
     journal::segmented::variable::{Config, Journal},
     metadata::{self, Metadata},
 };
 use commonware_utils::sequence::U64;
-use std::{fs, io, path::Path};
+use std::fmt::Display;
 
 const COMPLETE_FROM: U64 = U64::new(1);
 
@@ -39,23 +39,33 @@ fn marks_partition(prefix: &str) -> String {
     format!("{prefix}-record")
 }
 
-/// Whether a partition, which is a folder on a real disk, is part of the vote record.
-pub fn is_vote_record(partition: &str) -> bool {
-    [journal_partition(""), marks_partition("")].iter().any(|suffix| partition.ends_with(suffix))
+/// What [`Network::discard`] removes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Discard {
+    /// The recent blocks and certificates. The chain stops for good if no validator keeps them.
+    Blocks,
+    /// The vote record too. The chain stops for good if over a third of the validators lose it at once.
+    Everything,
 }
 
-/// Removes the recent blocks from a consensus folder, and keeps the vote record. It cures damage that
-/// makes [`crate::Network::vote`] panic, since the blocks are fetched again. Call it before voting.
-///
-/// Emptying the whole folder is safe too, but the chain stops if over a third of the validators do so.
-pub fn discard_blocks(directory: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() && !is_vote_record(&entry.file_name().to_string_lossy()) {
-            fs::remove_dir_all(entry.path())?;
+impl Network {
+    /// Removes storage whose damage makes [`Network::vote`] panic. It is safe once the chain has been
+    /// seen to move without this validator.
+    pub async fn discard(&self, what: Discard) -> Result<(), Error> {
+        let refusal = |error: &dyn Display| Error(format!("cannot discard consensus storage: {error}"));
+        let prefix = self.prefix();
+        let record = [marks_partition(&prefix), journal_partition(&prefix)];
+        let mut doomed = self.context.partitions().map_err(|error| refusal(&error))?;
+        doomed.retain(|name| {
+            name.starts_with(&prefix) && (what == Discard::Everything || !record.contains(name))
+        });
+        // The mark goes first: after a crash it would vouch for a journal that is gone.
+        doomed.sort_by_key(|name| *name != record[0]);
+        for name in doomed {
+            self.context.remove(&name, None).await.map_err(|error| refusal(&error))?;
         }
+        Ok(())
     }
-    fs::File::open(directory)?.sync_all()
 }
 
 impl Record {

@@ -17,6 +17,7 @@ use futures::{FutureExt, future::BoxFuture};
 use rand::{TryCryptoRng, TryRng};
 use std::{
     convert::Infallible,
+    path::Path,
     sync::{Arc, LazyLock, atomic::AtomicBool},
     time::{Duration, Instant, SystemTime},
 };
@@ -30,7 +31,8 @@ pub struct Context {
 }
 
 enum Backend {
-    Real(real::Context),
+    /// With the folder that holds its storage.
+    Real(real::Context, Arc<Path>),
     Simulated(deterministic::Context, Arc<sim::Boot>),
 }
 
@@ -48,7 +50,7 @@ struct Settings {
 macro_rules! either {
     ($backend:expr, $context:ident => $body:expr) => {
         match $backend {
-            Backend::Real($context) => $body,
+            Backend::Real($context, _) => $body,
             Backend::Simulated($context, _) => $body,
         }
     };
@@ -62,8 +64,8 @@ pub fn steady_clock() -> SystemTime {
 }
 
 impl Context {
-    pub fn real(context: real::Context) -> Self {
-        Self::new(Backend::Real(context))
+    pub fn real(context: real::Context, directory: &Path) -> Self {
+        Self::new(Backend::Real(context, directory.into()))
     }
 
     pub fn simulated(context: deterministic::Context, boot: Arc<sim::Boot>) -> Self {
@@ -104,14 +106,14 @@ impl Context {
 
     pub fn boot(&self) -> Option<&Arc<sim::Boot>> {
         match &self.backend {
-            Backend::Real(_) => None,
+            Backend::Real(..) => None,
             Backend::Simulated(_, boot) => Some(boot),
         }
     }
 
     pub fn wall_clock(&self) -> SystemTime {
         match &self.backend {
-            Backend::Real(_) => SystemTime::now(),
+            Backend::Real(..) => SystemTime::now(),
             Backend::Simulated(context, boot) => boot.wall_clock(context.current()),
         }
     }
@@ -126,7 +128,7 @@ impl Context {
         simulated: impl FnOnce(deterministic::Context) -> deterministic::Context,
     ) -> Self {
         let backend = match self.backend {
-            Backend::Real(context) => Backend::Real(real(context)),
+            Backend::Real(context, directory) => Backend::Real(real(context), directory),
             Backend::Simulated(context, boot) => Backend::Simulated(simulated(context), boot),
         };
         Self { backend, settings: self.settings }
@@ -140,7 +142,7 @@ impl Supervisor for Context {
 
     fn child(&self, label: &'static str) -> Self {
         let backend = match &self.backend {
-            Backend::Real(context) => Backend::Real(context.child(label)),
+            Backend::Real(context, directory) => Backend::Real(context.child(label), directory.clone()),
             Backend::Simulated(context, boot) => Backend::Simulated(context.child(label), boot.clone()),
         };
         let mut settings = self.settings.clone();
@@ -187,8 +189,8 @@ impl Context {
     ) -> Handle<T> {
         let settings = self.settings;
         match self.backend {
-            Backend::Real(context) => {
-                context.spawn(|context| task(Self { backend: Backend::Real(context), settings }))
+            Backend::Real(context, directory) => {
+                context.spawn(|context| task(Self { backend: Backend::Real(context, directory), settings }))
             }
             Backend::Simulated(context, boot) => context.spawn(|context| {
                 let backend = Backend::Simulated(context, boot.clone());
@@ -217,7 +219,7 @@ impl Clock for Context {
     fn current(&self) -> SystemTime {
         match (self.view_clock(), &self.backend) {
             (Some(clock), _) => clock.current(),
-            (None, Backend::Real(_)) => steady_clock(),
+            (None, Backend::Real(..)) => steady_clock(),
             (None, Backend::Simulated(context, boot)) => boot.steady_clock(context.current()),
         }
     }

@@ -43,7 +43,7 @@ impl runtime::Network for Context {
 
     async fn bind(&self, address: SocketAddr) -> Result<Listener, Error> {
         let listener = match &self.backend {
-            Backend::Real(context) => Either::Real(context.bind(address).await?),
+            Backend::Real(context, _) => Either::Real(context.bind(address).await?),
             Backend::Simulated(context, boot) => Either::Simulated(net::bind(context, boot, address)),
         };
         Ok(Listener(listener, Arc::new(self.child("socket"))))
@@ -51,7 +51,7 @@ impl runtime::Network for Context {
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
         let (sink, stream) = match &self.backend {
-            Backend::Real(context) => {
+            Backend::Real(context, _) => {
                 let (sink, stream) = context.dial(address).await?;
                 (Either::Real(sink), Either::Real(stream))
             }
@@ -68,7 +68,7 @@ impl runtime::Network for Context {
 impl runtime::Resolver for Context {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
         match &self.backend {
-            Backend::Real(context) => context.resolve(host).await,
+            Backend::Real(context, _) => context.resolve(host).await,
             Backend::Simulated(context, _) => context.resolve(host).await,
         }
     }

@@ -6,11 +6,23 @@ use commonware_runtime::{
     self as runtime, BlobVersion, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Storage,
     Supervisor, WriteOptions, tokio as real,
 };
-use std::ops::RangeInclusive;
+use std::{fs, io, ops::RangeInclusive};
 
 pub enum Blob {
     Real(Box<<real::Context as Storage>::Blob>),
     Simulated(disk::Blob),
+}
+
+impl Context {
+    /// The names in the storage folder. The library has no call for this.
+    pub fn partitions(&self) -> io::Result<Vec<String>> {
+        match &self.backend {
+            Backend::Real(_, directory) => fs::read_dir(directory)?
+                .map(|entry| Ok(entry?.file_name().to_string_lossy().into()))
+                .collect(),
+            Backend::Simulated(_, boot) => Ok(boot.disk().partitions()),
+        }
+    }
 }
 
 impl Storage for Context {
@@ -23,7 +35,7 @@ impl Storage for Context {
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Blob, u64, BlobVersion), Error> {
         match &self.backend {
-            Backend::Real(context) => {
+            Backend::Real(context, _) => {
                 let (blob, size, version) = context.open_versioned(partition, name, versions).await?;
                 Ok((Blob::Real(Box::new(blob)), size, version))
             }
@@ -37,14 +49,14 @@ impl Storage for Context {
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
         match &self.backend {
-            Backend::Real(context) => context.remove(partition, name).await,
+            Backend::Real(context, _) => context.remove(partition, name).await,
             Backend::Simulated(_, boot) => boot.disk().remove(partition, name),
         }
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         match &self.backend {
-            Backend::Real(context) => context.scan(partition).await,
+            Backend::Real(context, _) => context.scan(partition).await,
             Backend::Simulated(_, boot) => boot.disk().scan(partition),
         }
     }

@@ -1,6 +1,5 @@
 //! A simulated machine's consensus storage, which loses unsynced writes in a crash.
 
-use crate::comeback::is_vote_record;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::BufMut;
 use commonware_runtime::{Clock, Error, IoBuf, IoBufsMut, deterministic};
@@ -80,6 +79,10 @@ impl Disk {
         removed.map(drop).ok_or_else(|| Error::BlobMissing(partition.to_owned(), hex::encode(name)))
     }
 
+    pub fn partitions(&self) -> Vec<String> {
+        self.files.lock().keys().cloned().collect()
+    }
+
     pub fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         let files = self.files.lock();
         let names = files.get(partition).ok_or_else(|| Error::PartitionMissing(partition.to_owned()))?;
@@ -97,11 +100,6 @@ impl DiskImage {
         {
             *byte ^= 0x10;
         }
-    }
-
-    /// Does what [`crate::discard_blocks`] does to a real folder.
-    pub fn discard_blocks(&mut self) {
-        self.0.retain(|partition, _| is_vote_record(partition));
     }
 
     /// The bytes in all files.

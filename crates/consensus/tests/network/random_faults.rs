@@ -91,9 +91,7 @@ fn a_damaged_byte_is_survived_or_cured_by_discarding_blocks() {
             cluster.advance(10).await;
             if !machine.is_running() {
                 machine.allow_panics(false);
-                let mut image = machine.disk_image();
-                image.discard_blocks();
-                machine.restore_disk(&image);
+                cluster.nodes[0].behaviour.lock().discard = Some(stepwise_consensus::Discard::Blocks);
                 cluster.start([0]);
             }
             cluster.advance(1).await;

@@ -99,6 +99,19 @@ fn a_wrong_clock_costs_only_that_leaders_views() {
 }
 
 #[test]
+fn a_validator_whose_clock_was_years_off_at_its_start_still_connects() {
+    for years in [-50, 50] {
+        run(3, 4, BLOCK_TIME, async |cluster| {
+            cluster.nodes[2].machine.set_clock_offset_ms(years * 365 * 24 * 3_600_000);
+            cluster.start(0..4);
+            cluster.nodes[2].machine.set_clock_offset_ms(0);
+            cluster.advance(5).await;
+            cluster.all_sign().await;
+        });
+    }
+}
+
+#[test]
 fn deadlines_grow_until_slow_machines_meet_them() {
     for (seed, work_ms) in [1200, 1900, 2600, 3300, 4100, 5000].into_iter().enumerate() {
         run(seed as u64, 4, Duration::from_millis(200), async |cluster| {

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use stepwise_consensus::{Host, HostConfig, Network, discard_blocks};
+use stepwise_consensus::{Discard, Host, HostConfig, Network};
 use stepwise_types::{PublicKey, limits::MAX_TRANSACTIONS_BYTES};
 
 fn config(directory: &Path) -> HostConfig {
@@ -51,22 +51,33 @@ fn run_to(height: usize, body_bytes: usize, directory: &Path, ledgers: &[Ledger]
     });
 }
 
+/// Has the first validator discard its storage.
+fn folders_left(directory: &Path, what: Discard) -> usize {
+    let (keys, addresses) = (toy::keys(4), free_addresses());
+    let genesis = toy::genesis(&keys, Duration::from_millis(200));
+    Host::run(config(directory), async |host| {
+        let started = Network::start(&host, &keys[0], &genesis, addresses[0], &peers(&addresses)).await;
+        started.unwrap().0.discard(what).await.unwrap();
+    });
+    directory.read_dir().unwrap().filter(|entry| entry.as_ref().unwrap().path().is_dir()).count()
+}
+
 #[test]
 fn a_chain_runs_over_tcp_restarts_from_its_files_and_carries_the_largest_block() {
     let directory = tempfile::tempdir().unwrap();
     let ledgers = [(); 4].map(|()| Ledger::default());
     run_to(6, 1 << 20, directory.path(), &ledgers);
-    // One of them keeps only its vote record.
+    // One of them keeps only its vote record, and a folder that is not its own.
     let first = directory.path().join("0");
-    discard_blocks(&first).unwrap();
-    let folders = first.read_dir().unwrap().filter(|entry| entry.as_ref().unwrap().path().is_dir());
-    assert_eq!(folders.count(), 2);
+    std::fs::create_dir(first.join("lost+found")).unwrap();
+    assert_eq!(folders_left(&first, Discard::Blocks), 3);
     let largest = MAX_TRANSACTIONS_BYTES - 200;
     let height = ledgers.iter().map(|ledger| ledger.lock().len()).max().unwrap() + 2;
     run_to(height, largest, directory.path(), &ledgers);
     let last = ledgers[0].lock()[height - 1].block.clone();
     assert_eq!(last.body.transactions[0].call.len(), largest);
     assert!(ledgers.iter().all(|ledger| ledger.lock()[height - 1].block == last));
+    assert_eq!(folders_left(&first, Discard::Everything), 1);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
-use stepwise_consensus::{Ancestors, App, Floor, Host, Keys, Link, Network, Voter};
+use stepwise_consensus::{Ancestors, App, Discard, Floor, Host, Keys, Link, Network, Voter};
 use stepwise_types::{
     Block, Body, Genesis, Hash, Header, Height, Nonce, Params, Progress, PublicKey, Seal, Signature,
     Transaction, encode,
@@ -82,6 +82,8 @@ pub struct Behaviour {
     pub tamper: Option<Tamper>,
     /// Never says that it has caught up.
     pub lagging: bool,
+    /// What it removes before it votes.
+    pub discard: Option<Discard>,
 }
 
 #[derive(Clone)]
@@ -106,6 +108,10 @@ impl Toy {
     pub async fn run(self, listen: SocketAddr, peers: BTreeMap<PublicKey, String>) {
         let (network, links) =
             Network::start(&self.host, &self.keys, &self.genesis, listen, &peers).await.unwrap();
+        let discard = self.behaviour.lock().discard;
+        if let Some(what) = discard {
+            network.discard(what).await.unwrap();
+        }
         let floor = self
             .ledger
             .lock()

@@ -3,6 +3,7 @@
 //! There is one way to recover: start again. A halt ends the run, and the next run reads why.
 
 mod catch_up;
+mod cure;
 mod halt;
 
 pub use halt::{MIN_FREE_BYTES, recorded_differences, remove_record};
@@ -14,7 +15,6 @@ use crate::{
 use std::{
     convert::Infallible,
     future::pending,
-    io,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -41,13 +41,9 @@ pub struct Validator {
     pub network: Network,
     /// From `Network::start`.
     pub links: Links,
-    /// Set if its consensus storage is damaged past any other cure.
-    pub wipe_votes: Option<WipeVotes>,
+    /// How many runs in a row consensus has ended by a panic. After a few, its storage counts as damaged.
+    pub failed_runs: u32,
 }
-
-/// Empties consensus storage. It is called before voting, and only once the chain is seen to move
-/// without this validator, which shows that its votes are not needed.
-pub type WipeVotes = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
 /// Runs loops side by side until one of them ends. Most cannot.
 macro_rules! together {
@@ -143,15 +139,11 @@ impl Node {
         peers: Peers,
         voter: &OnceLock<Voter>,
     ) -> Result<Infallible> {
-        let Validator { keys, network, links, wipe_votes } = validator;
+        let Validator { keys, network, links, failed_runs } = validator;
         let committee = network.committee().clone();
         let patience = 2 * self.block_time() + Duration::from_secs(1);
         let voting = async {
-            if let Some(wipe) = wipe_votes {
-                self.follow_a_while().await;
-                tracing::warn!("emptying damaged consensus storage");
-                self.blocking(|_| wipe()).await.map_err(|error| Error::Fault(error.to_string()))?;
-            }
+            self.cure(&network, failed_runs).await?;
             self.vote(network, &data, voter).await
         };
         let leading = async {

@@ -105,6 +105,8 @@ impl Folders {
 pub struct Site {
     pub machine: sim::Machine,
     pub folders: Folders,
+    /// What its next process is told.
+    pub failed_runs: u32,
     running: Arc<Mutex<Option<Node>>>,
     has_ended: Arc<Mutex<bool>>,
 }
@@ -156,8 +158,13 @@ pub fn simulate_with(validators: usize, seed: u64, test: impl AsyncFnOnce(&mut C
 
 impl Cluster {
     pub fn add(&mut self, folders: Folders) -> usize {
-        let site =
-            Site { machine: self.sim.machine(), folders, running: Arc::default(), has_ended: Arc::default() };
+        let site = Site {
+            machine: self.sim.machine(),
+            folders,
+            failed_runs: 0,
+            running: Arc::default(),
+            has_ended: Arc::default(),
+        };
         self.sites.push(site);
         self.sites.len() - 1
     }
@@ -179,7 +186,7 @@ impl Cluster {
         let role = match keys {
             Some(keys) => {
                 let (network, links) = self.connect(&host, index).await;
-                Role::Validator(Box::new(Validator { keys, network, links, wipe_votes: None }))
+                Role::Validator(Box::new(Validator { keys, network, links, failed_runs: site.failed_runs }))
             }
             None => {
                 let direct = |site: &Site| Direct {

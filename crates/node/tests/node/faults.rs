@@ -234,3 +234,43 @@ fn a_finalized_block_that_cannot_be_reproduced_halts_the_node_for_good() {
         cluster.settle(OTHERS).await;
     });
 }
+
+#[test]
+fn a_failure_of_consensus_on_every_validator_makes_none_discard_its_storage() {
+    for failed_runs in [2, 4] {
+        simulate(15, async |cluster| {
+            cluster.traffic(3, ALL).await;
+            let height = cluster.height(0).unwrap();
+            for &index in ALL {
+                cluster.crash(index).await;
+                cluster.sites[index].failed_runs = failed_runs;
+            }
+            for &index in ALL {
+                cluster.start(index).await;
+            }
+            cluster.reach(height + 4, ALL).await;
+        });
+    }
+}
+
+#[test]
+fn ruined_consensus_storage_is_discarded_once_the_chain_moves_without_it() {
+    simulate(16, async |cluster| {
+        cluster.crash(3).await;
+        let machine = cluster.sites[3].machine.clone();
+        let mut image = machine.disk_image();
+        (0..500).for_each(|seed| image.damage(seed));
+        machine.restore_disk(&image);
+        machine.allow_panics(true);
+        cluster.start(3).await;
+        cluster.until("panicked", || !machine.is_running()).await;
+
+        cluster.crash(3).await;
+        machine.allow_panics(false);
+        cluster.sites[3].failed_runs = 4;
+        cluster.start(3).await;
+        cluster.until("voted", || cluster.node(3).health().voting).await;
+        cluster.crash(0).await;
+        cluster.reach(cluster.height(1).unwrap() + 2, &[1, 2, 3]).await;
+    });
+}
