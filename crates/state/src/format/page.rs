@@ -63,6 +63,26 @@ impl<'a> Reader<'a> {
         &start[..start.len() - self.rest.len()]
     }
 
+    /// The bytes that have not been read.
+    pub fn rest(&self) -> &'a [u8] {
+        self.rest
+    }
+
+    /// Passes the items within the next `equal` bytes, which `other` has too, in both readers. Gives their
+    /// length. The two must have read the same key last, or `other`'s next keys will be wrong.
+    pub fn skip_beside(&mut self, other: &mut Self, equal: usize) -> usize {
+        let mut run = Self { rest: &self.rest[..equal], ..self.clone() };
+        let mut skipped = 0;
+        while run.next_item().is_some() {
+            skipped = equal - run.rest.len();
+        }
+        if skipped > 0 {
+            *other = Self { rest: &other.rest[skipped..], ..run.clone() };
+            *self = Self { rest: &self.rest[skipped..], ..run };
+        }
+        skipped
+    }
+
     /// Appends what is left to a page whose last key is `previous`. Only one item is encoded again.
     fn append_to(mut self, page: &mut Vec<u8>, previous: &[u8]) {
         if let Some((key, value)) = self.next_item() {
@@ -139,7 +159,7 @@ fn put_item(page: &mut Vec<u8>, previous: &[u8], key: &[u8], value: &[u8]) {
 
 /// Takes how many bytes a key shares with the one before, its further bytes, and the value.
 #[inline]
-pub fn take_item<'a>(page: &mut &'a [u8]) -> Option<(usize, &'a [u8], &'a [u8])> {
+fn take_item<'a>(page: &mut &'a [u8]) -> Option<(usize, &'a [u8], &'a [u8])> {
     let [shared, added] = varint::take_array(page)?.map(usize::from);
     let value_bytes = usize::try_from(varint::take(page)?).ok()?;
     Some((shared, page.split_off(..added)?, page.split_off(..value_bytes)?))

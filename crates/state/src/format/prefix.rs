@@ -15,18 +15,27 @@ use super::MAX_KEY_BYTES;
 const BITS_PER_BYTE: u16 = 9;
 
 /// The bit of `key` at `position`.
+#[inline]
 pub fn bit_at(key: &[u8], position: u16) -> bool {
     let byte = key.get(usize::from(position / BITS_PER_BYTE));
     byte.is_some_and(|&byte| (0x100 | u16::from(byte)) & (0x100 >> (position % BITS_PER_BYTE)) != 0)
 }
 
 /// How many leading bytes two keys share.
+#[inline]
 pub fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
-    let words = 8 * a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0).take_while(|(a, b)| a == b).count();
-    words + a[words..].iter().zip(&b[words..]).take_while(|(a, b)| a == b).count()
+    let mut shared = 0;
+    for (a, b) in a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0) {
+        match u64::from_le_bytes(*a) ^ u64::from_le_bytes(*b) {
+            0 => shared += 8,
+            differing => return shared + differing.trailing_zeros() as usize / 8,
+        }
+    }
+    shared + a[shared..].iter().zip(&b[shared..]).take_while(|(a, b)| a == b).count()
 }
 
 /// The position of the first bit in which two keys differ, or `u16::MAX` if there is none.
+#[inline]
 pub fn first_difference(a: &[u8], b: &[u8]) -> u16 {
     let shared = shared_bytes(a, b);
     let start = shared as u16 * BITS_PER_BYTE;
@@ -55,6 +64,7 @@ impl Clone for Prefix {
 
 impl Prefix {
     /// The first `bits` bits of `key`, or the key alone if it has fewer.
+    #[inline]
     pub fn new(key: &[u8], bits: u16) -> Self {
         let bits = bits.min(key.len() as u16 * BITS_PER_BYTE + 1);
         let mut lowest = SmallVec::from_slice(&key[..key.len().min(bits.div_ceil(BITS_PER_BYTE).into())]);

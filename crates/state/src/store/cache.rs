@@ -14,9 +14,9 @@ use super::record::{Location, Record};
 const WAYS: usize = 5;
 
 /// For each size of record: the longest, the number of sets, and the most bytes in a set.
-const CLASSES: [(u32, usize, usize); 2] = [(2 << 10, 32 << 10, 4 << 10), (24 << 10, 1 << 10, 48 << 10)];
+const CLASSES: [(u32, usize, usize); 2] = [(2 << 10, 32 << 10, 4 << 10), (24 << 10, 4 << 10, 32 << 10)];
 
-/// A cache of at most 176 MiB. It allocates only as it fills.
+/// A cache of at most 256 MiB. It allocates only as it fills.
 #[derive(Default)]
 pub struct Cache {
     tables: [OnceLock<Box<[Set]>>; CLASSES.len()],

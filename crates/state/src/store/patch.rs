@@ -8,7 +8,7 @@
 
 use std::{borrow::Cow, cmp::Ordering};
 
-use crate::format::{MAX_KEY_BYTES, Range, page::take_item, shared_bytes, varint};
+use crate::format::{Range, page::Reader, shared_bytes, varint};
 
 /// The longest patch. A parent is written whenever any of its pages changes, so beyond this it is
 /// cheaper to write the page.
@@ -23,16 +23,18 @@ const fn max_bytes(range: Range) -> usize {
 pub fn between(range: Range, base: &[u8], page: &[u8]) -> Option<Vec<u8>> {
     let mut patch = Vec::with_capacity(max_bytes(range));
     patch.extend(crc32fast::hash(base).to_le_bytes());
-    let (mut old, mut new, mut kept) = (Items::new(base), Items::new(page), 0);
-    while !old.item.is_empty() || !new.item.is_empty() {
-        if old.item == new.item {
-            kept += old.take().len();
-            new.take();
-            continue;
+    let (mut old, mut new, mut kept) = (Reader::new(base), Reader::new(page), 0);
+    loop {
+        let equal = shared_bytes(old.rest(), new.rest());
+        if equal == old.rest().len() && equal == new.rest().len() {
+            return Some(patch);
         }
-        let order = (old.item.is_empty(), old.key()).cmp(&(new.item.is_empty(), new.key()));
-        let dropped = if order == Ordering::Greater { &[] } else { old.take() };
-        let added = if order == Ordering::Less { &[] } else { new.take() };
+        kept += old.skip_beside(&mut new, equal);
+        let [mut past_old, mut past_new] = [old.clone(), new.clone()];
+        let [old_key, new_key] = [&mut past_old, &mut past_new].map(|it| it.next_item().map(|(key, _)| key));
+        let order = (old_key.is_none(), old_key).cmp(&(new_key.is_none(), new_key));
+        let dropped = if order == Ordering::Greater { &[] } else { take(&mut old, past_old) };
+        let added = if order == Ordering::Less { &[] } else { take(&mut new, past_new) };
         let start = shared_bytes(dropped, added);
         let (dropped, added) = (&dropped[start..], &added[start..]);
         let end = dropped.iter().rev().zip(added.iter().rev()).take_while(|(a, b)| a == b).count();
@@ -45,7 +47,12 @@ pub fn between(range: Range, base: &[u8], page: &[u8]) -> Option<Vec<u8>> {
         patch.extend_from_slice(&added[..added.len() - end]);
         kept = end;
     }
-    Some(patch)
+}
+
+/// Moves `reader` on to `past`, and gives the bytes in between.
+fn take<'a>(reader: &mut Reader<'a>, past: Reader<'a>) -> &'a [u8] {
+    let before = std::mem::replace(reader, past).rest();
+    &before[..before.len() - reader.rest().len()]
 }
 
 /// Whether `base` is the record that `patch` was made for. A page's hash says nothing of the bytes
@@ -67,34 +74,4 @@ pub fn apply<'a>(patch: &[u8], mut base: &'a [u8]) -> Option<Cow<'a, [u8]>> {
     }
     page.extend_from_slice(base);
     Some(page.into())
-}
-
-/// A page's items as they are encoded.
-struct Items<'a> {
-    /// The next item. It is empty at the end.
-    item: &'a [u8],
-    key: [u8; MAX_KEY_BYTES],
-    key_bytes: usize,
-    rest: &'a [u8],
-}
-
-impl<'a> Items<'a> {
-    fn new(page: &'a [u8]) -> Self {
-        let mut items = Self { item: &[], key: [0; MAX_KEY_BYTES], key_bytes: 0, rest: page };
-        items.take();
-        items
-    }
-
-    fn key(&self) -> &[u8] {
-        &self.key[..self.key_bytes]
-    }
-
-    fn take(&mut self) -> &'a [u8] {
-        let before = self.rest;
-        if let Some((shared, added, _)) = take_item(&mut self.rest) {
-            self.key_bytes = shared + added.len();
-            self.key[shared..self.key_bytes].copy_from_slice(added);
-        }
-        std::mem::replace(&mut self.item, &before[..before.len() - self.rest.len()])
-    }
 }
