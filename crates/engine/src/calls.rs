@@ -10,7 +10,7 @@ use crate::{
 };
 use foldhash::fast::RandomState;
 use rayon::prelude::*;
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use stepwise_types::{Hash, Outcome};
 use stepwise_vm::{Instance, Place, Runtime, Signer, Stop};
 
@@ -28,6 +28,8 @@ pub(crate) struct Calls<'a> {
     pub weight: u64,
     /// The most that they may weigh.
     room: u64,
+    /// The large accounts for which calls were left out.
+    pub awaited: BTreeSet<String>,
 }
 
 /// Does the work on a block's calls that no other call can affect, so it may run while earlier ones do.
@@ -36,6 +38,8 @@ pub(crate) struct Preparer<'a> {
     stored: Stored<'a>,
     /// The accounts whose headers were in a batch.
     fetched: HashSet<Hash, RandomState>,
+    /// The calls that are worth offering for the next batch. Those past its end are prepared again.
+    pub width: usize,
 }
 
 /// Calls, and the stored headers that they are the first to name.
@@ -70,7 +74,7 @@ impl Batch<'_> {
 
 impl<'a> Preparer<'a> {
     pub fn new(runtime: &'a Runtime, stored: Stored<'a>) -> Self {
-        Self { runtime, stored, fetched: HashSet::default() }
+        Self { runtime, stored, fetched: HashSet::default(), width: BATCH }
     }
 
     /// Asks the runtime what each call will touch, and reads those headers, on all cores. In a fold, the
@@ -95,6 +99,7 @@ impl<'a> Preparer<'a> {
         }
         let names = |call: &Prepared<'_>, id| call.places.iter().any(|place| place.account == id);
         let end = unread.first().and_then(|(_, id)| calls.iter().position(|call| names(call, *id)));
+        self.width = (end.unwrap_or(self.width) * 2).min(BATCH);
         calls.truncate(end.unwrap_or(calls.len()));
         Ok(Batch { calls, headers })
     }
@@ -102,7 +107,13 @@ impl<'a> Preparer<'a> {
 
 impl<'a> Calls<'a> {
     pub fn new(runtime: &Runtime, stored: Stored<'a>, room: u64) -> Result<Self, Fault> {
-        Ok(Self { instance: runtime.instance()?, ledger: Ledger::new(stored), weight: 0, room })
+        Ok(Self {
+            instance: runtime.instance()?,
+            ledger: Ledger::new(stored),
+            weight: 0,
+            room,
+            awaited: BTreeSet::new(),
+        })
     }
 
     /// Takes in the next batch of a [`Preparer`] that serves this block alone, and gives its calls.
@@ -126,7 +137,10 @@ impl<'a> Calls<'a> {
             Ok(Ok(outcome)) => return Ok(Ok(outcome)),
             Ok(Err(weight)) => Deferred::TooHeavy(weight),
             Err(Halted::Blocked(account, Obstacle::Parked)) => Deferred::Parked(account),
-            Err(Halted::Blocked(account, Obstacle::Converting)) => Deferred::Converting(account),
+            Err(Halted::Blocked(account, Obstacle::Converting)) => {
+                self.awaited.insert(account.clone());
+                Deferred::Converting(account)
+            }
             Err(Halted::Fault(fault)) => return Err(fault),
         };
         self.ledger.discard();

@@ -8,7 +8,6 @@ use crate::{
     sweep::{Stage, Sweep},
     weight,
 };
-use std::collections::BTreeSet;
 use stepwise_state::Range;
 use stepwise_types::{Block, Body, Hash, Receipt, Transaction, governance::Message};
 use stepwise_vm::Runtime;
@@ -124,7 +123,7 @@ impl Draft {
         let steps =
             self.leaving_room(steps, weight::TYPICAL_TRANSACTION.saturating_mul(candidates.len() as u64));
         let mut execution = self.execution(steps)?;
-        let (mut body, mut set_aside, mut demands) = (Body::default(), Vec::new(), BTreeSet::new());
+        let (mut body, mut set_aside) = (Body::default(), Vec::new());
         body.governance = execution.accepted(governance)?;
 
         // One very heavy call must not close the block to those behind it.
@@ -138,16 +137,12 @@ impl Draft {
         for (transaction, (id, fate)) in candidates.into_iter().zip(fates) {
             match fate {
                 Ok(()) => body.transactions.push(transaction),
-                Err(LeftOut::Deferred(Deferred::Converting(account))) => {
-                    set_aside.push(id);
-                    demands.insert(account);
-                }
                 Err(LeftOut::Deferred(_)) if has_room(&fate) => set_aside.push(id),
                 Err(_) => {}
             }
         }
         // No call affects a demand, and no demand a call, so they may as well be added last.
-        body.governance.extend(execution.accepted(demands.into_iter().map(Message::Demand))?);
+        body.governance.extend(execution.accepted(execution.demands())?);
         let applied = execution.finish(steps, time_ms, &body)?;
         Ok(Proposal { block: Block { header: applied.state.header().clone(), body }, applied, set_aside })
     }

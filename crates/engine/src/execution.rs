@@ -3,7 +3,7 @@
 
 use crate::{
     Applied, Fault, MessageError, Rejection, State, System,
-    calls::{BATCH, Batch, Calls, Deferred, Preparer},
+    calls::{Batch, Calls, Deferred, Preparer},
     governance::Governance,
     ledger::{Replaced, Stored},
     migration::Count,
@@ -24,7 +24,7 @@ use stepwise_vm::{Runtime, Signer};
 
 /// In a fold, a batch ends once its accounts weigh this many steps. They are converted before any call is
 /// weighed, so nothing else bounds that work and its memory.
-const BATCH_STEPS: u64 = 16;
+const BATCH_STEPS: u64 = 3;
 
 /// Why a transaction is not in the block.
 #[derive(Debug, thiserror::Error)]
@@ -72,7 +72,7 @@ impl<'t> Checked<'t> {
         preparer: &mut Preparer<'_>,
         rest: &mut &'t [Transaction],
     ) -> Result<Self, Fault> {
-        let batch = &rest[..rest.len().min(BATCH)];
+        let batch = &rest[..rest.len().min(preparer.width)];
         let mut fates: Vec<_> = (batch.par_iter().with_min_len(64))
             .map(|transaction| {
                 let id = transaction.id(parent.chain_id());
@@ -150,6 +150,11 @@ impl<'a> Execution<'a> {
             }
         }
         Ok(accepted)
+    }
+
+    /// Asks for each large account for which a call was left out.
+    pub fn demands(&self) -> Vec<Message> {
+        self.calls.awaited.iter().cloned().map(Message::Demand).collect()
     }
 
     /// Adds the block's transactions, whose signatures hold, and gives each one's id and fate. It stops

@@ -65,10 +65,9 @@ struct Account {
     generation: Generation,
     header: usize,
     entries: HashMap<Vec<u8>, usize, RandomState>,
-    /// The entries that are not in the tree as they are here.
     written_entries: BTreeSet<Vec<u8>>,
-    /// If a fold has converted it in memory: the keys of its old entries.
-    old_keys: Option<Vec<Vec<u8>>>,
+    /// What a fold has made of it in memory. The slots hold only the entries that calls have named.
+    restructured: Option<Restructured>,
     /// Why a fold has not converted it.
     obstacle: Option<Obstacle>,
 }
@@ -249,7 +248,7 @@ impl<'a> Ledger<'a> {
         headers: Headers,
         places: impl Iterator<Item = &'p Place>,
     ) -> Result<(), Fault> {
-        self.add(headers)?;
+        self.add(headers);
         self.load_entries(places.filter_map(|place| Some((place.account.as_str(), place.entry.as_deref()?))))
     }
 
@@ -307,8 +306,8 @@ impl<'a> Ledger<'a> {
     }
 
     /// Stores the writes.
-    pub fn finish(self) -> Result<Written, Fault> {
-        let (layout, mut old) = (self.stored.layout, Vec::new());
+    pub fn finish(mut self) -> Result<Written, Fault> {
+        let (layout, slots, mut old) = (self.stored.layout, &self.slots, Vec::new());
         let (mut headers, mut entries) = (Vec::new(), Vec::new());
         let mut change = |key: Vec<u8>, slot: &Slot, items: usize, value: Option<Vec<u8>>| {
             if slot.is_old {
@@ -316,44 +315,41 @@ impl<'a> Ledger<'a> {
             }
             (key, value)
         };
-        // The order of this loop does not matter: the changes are sorted, and `old` is only counted.
-        for (id, account) in &self.accounts {
-            let slot = &self.slots[account.header];
-            let is_written = |sub_key| self.slots[account.entries[sub_key]].is_written;
-            if !slot.is_written && !account.written_entries.iter().any(is_written) {
-                continue;
-            }
-            let old_keys = account.old_keys.as_deref().unwrap_or_default();
-            entries.extend(old_keys.iter().map(|key| (key.clone(), None)));
-            if slot.is_written || account.old_keys.is_some() {
+        let is_written = |it: &Account| slots[it.header].is_written || !it.written_entries.is_empty();
+        let mut written = Vec::from_iter(self.accounts.iter_mut().filter(|(_, it)| is_written(it)));
+        written.sort_by_cached_key(|(_, account)| account.key);
+        for (id, account) in written {
+            let (slot, restructured) = (&slots[account.header], account.restructured.take());
+            if slot.is_written || restructured.is_some() {
                 let value =
                     slot.body.as_ref().map(|body| item::header_value(layout, account.generation, id, body));
-                headers.push(change(account.key.0.to_vec(), slot, 1 + old_keys.len(), value));
+                let items = 1 + restructured.as_ref().map_or(0, |it| it.old_keys.len());
+                headers.push(change(account.key.0.to_vec(), slot, items, value));
+            }
+            let start = entries.len();
+            if let Some(Restructured { folded, old_keys }) = restructured {
+                let is_kept = |key: &[u8]| !account.written_entries.contains(&key[ENTRY_PREFIX_BYTES..]);
+                let kept = folded.entries.into_iter().filter(|(key, _)| is_kept(key));
+                entries.extend(old_keys.into_iter().map(|key| (key, None)));
+                entries.extend(kept.map(|(key, value)| (key, Some(value))));
             }
             for sub_key in &account.written_entries {
-                let slot = &self.slots[account.entries[sub_key]];
+                let slot = &slots[account.entries[sub_key]];
+                let key = item::entry_key(&account.key, account.generation, sub_key);
                 let value = slot.body.as_ref().map(|body| item::entry_value(layout, body));
-                entries.push(change(
-                    item::entry_key(&account.key, account.generation, sub_key),
-                    slot,
-                    1,
-                    value,
-                ));
+                entries.push(change(key, slot, 1, value));
             }
+            entries[start..].sort();
         }
         let stored = self.stored.tree;
-        let apply = || {
-            headers.par_sort_unstable();
-            entries.par_sort_unstable();
-            stored.apply(Range::Headers, headers)?.apply(Range::Entries, entries)
-        };
+        let apply = || stored.apply(Range::Headers, headers)?.apply(Range::Entries, entries);
         let (tree, ()) = rayon::join(apply, || drop(self));
         Ok(Written { tree: tree?, old })
     }
 
     fn touch_header(&mut self, id: &str) -> Result<usize, Fault> {
         let Some(account) = self.accounts.get(id) else {
-            self.add(self.stored.headers([(item::account_key(id), id)].into_iter())?)?;
+            self.add(self.stored.headers([(item::account_key(id), id)].into_iter())?);
             return self.touch_header(id);
         };
         Ok(self.charge(account.header))
@@ -377,7 +373,8 @@ impl<'a> Ledger<'a> {
         index
     }
 
-    fn add(&mut self, Headers(headers): Headers) -> Result<(), Fault> {
+    fn add(&mut self, Headers(headers): Headers) {
+        self.accounts.reserve(headers.len());
         for (key, id, mut slot) in headers {
             // A call may have loaded, and written, an account that it did not name.
             if self.accounts.contains_key(&id) {
@@ -385,28 +382,14 @@ impl<'a> Ledger<'a> {
             }
             let mut account =
                 Account { key, generation: slot.generation, header: self.slots.len(), ..Account::default() };
-            let restructured = slot.account.take();
-            self.slots.push(slot);
-            match restructured.map(|boxed| *boxed) {
-                Some(Ok(restructured)) => self.take_entries(&mut account, restructured)?,
+            match slot.account.take().map(|boxed| *boxed) {
+                Some(Ok(restructured)) => account.restructured = Some(restructured),
                 Some(Err(obstacle)) => account.obstacle = Some(obstacle),
                 None => {}
             }
+            self.slots.push(slot);
             self.accounts.insert(id, account);
         }
-        Ok(())
-    }
-
-    fn take_entries(&mut self, account: &mut Account, restructured: Restructured) -> Result<(), Fault> {
-        for (key, value) in restructured.folded.entries {
-            let value = Bytes::from(value);
-            let body = Some(value.slice_ref(Item::parse(Range::Entries, &key, &value)?.body));
-            account.entries.insert(key[ENTRY_PREFIX_BYTES..].to_vec(), self.slots.len());
-            account.written_entries.insert(key[ENTRY_PREFIX_BYTES..].to_vec());
-            self.slots.push(Slot { body, ..Slot::default() });
-        }
-        account.old_keys = Some(restructured.old_keys);
-        Ok(())
     }
 
     /// Their accounts must be loaded.
@@ -415,9 +398,14 @@ impl<'a> Ledger<'a> {
             let Account { key, generation, entries, .. } = &self.accounts[id];
             (!entries.contains_key(sub_key)).then(|| (item::entry_key(key, *generation, sub_key), id))
         }));
-        for ((key, id), slot) in keys.iter().zip(ids).zip(self.stored.load(Range::Entries, &keys)?) {
-            let index = self.slots.len();
-            self.account_mut(id).entries.insert(key[ENTRY_PREFIX_BYTES..].to_vec(), index);
+        for ((key, id), mut slot) in keys.iter().zip(ids).zip(self.stored.load(Range::Entries, &keys)?) {
+            let (index, account) = (self.slots.len(), self.account_mut(id));
+            account.entries.insert(key[ENTRY_PREFIX_BYTES..].to_vec(), index);
+            // The fold has paid for those that it made.
+            if let Some((_, value)) = account.folded_from(key).filter(|(folded, _)| folded == key) {
+                let body = Bytes::copy_from_slice(Item::parse(Range::Entries, key, value)?.body);
+                slot = Slot { body: Some(body), ..Slot::default() };
+            }
             self.slots.push(slot);
         }
         Ok(())
@@ -459,14 +447,27 @@ impl<'a> Ledger<'a> {
         let from = item::entry_key(&account.key, account.generation, &[after, &[0]].concat());
         let stored = self.stored.tree.items(Range::Entries, &from).next().transpose()?;
         let stored = stored.as_ref().and_then(|(key, _)| key.strip_prefix(&from[..ENTRY_PREFIX_BYTES]));
+        let folded = account.folded_from(&from).map(|(key, _)| &key[ENTRY_PREFIX_BYTES..]);
         let mut written =
             account.written_entries.range::<[u8], _>((Bound::Excluded(after), Bound::Unbounded));
-        Ok(stored.into_iter().chain(written.next().map(Vec::as_slice)).min().map(<[u8]>::to_vec))
+        Ok([stored, folded, written.next().map(Vec::as_slice)]
+            .into_iter()
+            .flatten()
+            .min()
+            .map(<[u8]>::to_vec))
     }
 
     fn abort(&mut self, halted: Halted) -> Abort {
         self.halted = Some(halted);
         Abort
+    }
+}
+
+impl Account {
+    /// The first entry from `key` on among those that a fold has made in memory.
+    fn folded_from(&self, key: &[u8]) -> Option<&(Vec<u8>, Vec<u8>)> {
+        let entries = &self.restructured.as_ref()?.folded.entries;
+        entries.get(entries.partition_point(|(other, _)| &other[..] < key))
     }
 }
 

@@ -81,6 +81,28 @@ fn a_payment_moves_a_large_account_ahead_of_the_cursor_and_runs_once_it_is_conve
 }
 
 #[test]
+fn the_operators_call_raises_a_demand_as_a_payment_does() {
+    let mut chain = Chain::on_v2(&accounts(2000, 0));
+    let add = |number: u8| {
+        let code = format!("C{}{}", char::from(b'A' + number / 26), char::from(b'A' + number % 26));
+        let currency = json!({"currency": code, "decimals": 2, "issuer": member().public()});
+        Action::Call(json!({"add_currency": currency}).to_string())
+    };
+    // So many currencies make the settings a large account.
+    (0..60).for_each(|number| assert_eq!(chain.decide(add(number)), None));
+    chain.prepare("marrow-v3");
+    let motion = chain.motion(add(60));
+    assert_eq!(chain.govern(approvals(&motion, 0..2)), 2);
+    let block = chain.propose(0, approvals(&motion, 2..3), Vec::new()).block;
+    assert_eq!(block.body.governance, [demand("")]);
+    chain.finalize(block);
+    chain.block(10, &[]);
+    assert_eq!(chain.govern(approvals(&motion, 2..3)), 1);
+    assert_eq!(chain.state.decision(motion.sequence).unwrap().unwrap().refusal, None);
+    finishes_as_offline(&mut chain);
+}
+
+#[test]
 fn a_block_that_uses_a_large_account_too_early_is_invalid() {
     let mut chain = before("marrow-v3", &accounts(2, 1000));
     chain.block(5, &[]);
