@@ -35,7 +35,7 @@ While items are parked the old rule stands, since any number of calls may wait o
 item together can still expire accepted transactions. The cause was read from the code and the empty blocks, and is
 reproduced in the test. That build also lacked the refusal of late retries, so the count is not this bug's alone.
 
-Two overloaded runs after the fix still lost 32,370 and 7,938. We traced the second: every one was accepted within 20 s
+Two overloaded runs after the fix (6,000 transfers a second, 1 s blocks) still lost 32,370 of 540,518 and 7,938 of 915,469. We traced the second: every one was accepted within 20 s
 of a `kill-all`, died with its pool, and was refused on each resend. None expired in a pool. The judge counts them as
 lost, and we left it that strict. A pool on disk would save them, at the price of a synced write before each 202.
 
@@ -53,6 +53,49 @@ lost, and we left it that strict. A pool on disk would save them, at the price o
 A recovery takes from 1 to 160 s, so no fixed ceiling suits both a fast and a busy machine. Pausing the sweep would have
 had faults hit a migration that was not moving. Braking during a fault needs a quorum just when there may be none. So the
 operators set the pace before each fault, to the distance to the next target over 30 blocks and 40 s.
+
+## The runs
+
+Unless stated, these runs are of version 0.1.0 or earlier, on a 32-core AMD EPYC virtual machine that **other work kept at a
+load average of 50 to 175**. Nearly every run there broke promise 4 on the budget, and none gave a wrong answer.
+
+Seven runs of the whole list, with 4 to 10 validators, 100 to 300 transfers a second and blocks of 0.2 to 1 s, had 98
+faults. Promises 1, 2, 3 and 5 held in each.
+
+| Goal | 1 s blocks, three default runs on 2 quiet cores | 0.2 to 0.5 s blocks |
+|---|---|---|
+| Finality within 3 block times of a quorum's return | 3.3 to 4.5 at worst | 1.7 to 3.6 at worst |
+| Catching up at 3 times the chain's speed | 3.1 to 3.5 at worst | 1.2 to 2.5 at worst |
+| A dead leader delays a block by 3 s at most | 0.6 s | 0.5 to 0.7 s |
+
+A node needs 1 to 2 s to start, whatever the block time, so short blocks miss the first two goals. In 16 default runs
+on idle 2-core machines (0b12b46 and 83ea78c), no block passed its 333 ms without a fault to explain it, but the slowest took 330.
+
+`chaos --soak 5200 --accounts 500000 --block-time 200ms` ran on an idle 8-core machine, at commit 81a1a49: 5,246 blocks of migration in 19 minutes, with 72 faults and
+424,851 transactions. It ended at the offline root with nothing lost or wrong, and **failed on the budget**: 219 blocks passed
+its 66 ms, 134 of them only on a stopped or lagging node. The slowest took 139 ms.
+
+| Tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Peak memory so far, MB | 469 | 469 | 492 | 492 | 494 | 499 | 499 | 515 | 515 | 515 |
+| ns for a unit of weight | 5.6 | 6.2 | 6.0 | 6.5 | 6.6 | 7.0 | 6.3 | 6.1 | 6.6 | 6.5 |
+| State and history, MB | 108 | 120 | 138 | 147 | 161 | 172 | 180 | 197 | 211 | 223 |
+
+Full disks and wrong clocks need privileges or a preloaded library, so `chaos` leaves them out. Each was tried on a devnet
+in mid-migration, and ended at the offline root. With homes on 250 MB filesystems, one full disk and then three cost no
+transaction and gave no wrong answer. With libfaketime and no traffic, the chain went on with one clock 30 s ahead and
+another 30 s behind.
+
+## Bugs planted in the node
+
+| Planted bug | `--faults` | Result |
+|---|---|---|
+| A node serves as soon as it has opened its disk | `restore` | 1 broken: it served block 2 after it had shown block 23 |
+| One node shows another root for one block | `kill` | 2 broken |
+| Every node enacts one block early | `kill` | 3 broken, and 5 with it |
+| A node is never stale | `split` | 4 broken: it still served after 16 s |
+| Pages are not checked against their hash | `damage` | Recovery failed: the node could not reproduce a block, and halted |
+| The sweep flips a bit in one account of 256 | `kill` | 5 broken, and 4 with it |
 
 ## Left as it is
 

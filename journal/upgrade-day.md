@@ -102,6 +102,32 @@ size. The pace took a block's fixed costs to equal 500 transactions, so a block 
 now count as one transaction for each 10 ms of the budget. On idle two-core machines, 0.1.0 failed one run of six, and the new pace
 none of 16. Those counts prove little, and the slowest block still took 330 ms.
 
+## The scenarios before 0.2.0
+
+One run each, on an otherwise idle 8-core virtual machine whose times swing up to twofold from block to block. Each validator
+had one core, at 1,000 transfers a second. All passed, with no block over budget and no wrong answer.
+
+| Scenario | Commit | Items | Duration | Slowest block | Finality p99 during | Rehearsal's error: duration, disk |
+|---|---|---|---|---|---|---|
+| `steady` | 8d8adf4 | 3,995,577 | 42 s | 1,422 ms | 6.55 s | -14%, -1% |
+| `giant` | 8d8adf4 | 3,004,054 | 30 s | 1,305 ms | 6.52 s | 0%, +8% |
+| `large-items` | 8d8adf4 | 584,066 | 66 s | 1,493 ms | 6.44 s | -18%, 0% |
+| `slow-gas` | 8d8adf4 | 506,102 | 168 s | 1,435 ms | 6.41 s | -11%, +5% |
+| `heavy --scale 0.5` | 2c05363 | 426,483 | 78 s | 1,347 ms | 7.31 s | -8%, +6% |
+| `half-speed` | 54238c7 | 3,995,578 | 54 s | 1,462 ms | 6.52 s | |
+| `surge` | 54238c7 | 3,995,578 | 48 s | 1,508 ms | 6.88 s | |
+| `overload --scale 0.5` | 54238c7 | 1,005,486 | 168 s | 1,982 ms | 132 s | |
+| `killed` | 83ea78c | 3,995,584 | 84 s | 1,538 ms | 7.24 s | |
+| `restart` | 8cd96f9 | 3,995,578 | 90 s | 1,424 ms | 13.2 s | |
+
+- Before H, finality p99 is 6.4 to 6.7 s. A new chain's first loaded block can be cut short, which raises that to 10 s.
+- `overload` passed with little to spare. It refused 130,524 attempts, and memory peaked at 1,189 MiB.
+- In `heavy`, converting on access takes up to a second in the first blocks, which delays their payments by as much.
+- After `restart`, the backlog was gone in the eighth block. The slowest payments took about 19 s.
+
+On such a machine, `stepwise calibrate --threads 1` gave 1.23 ns a unit of weight for transfers, 0.91 for small items
+and 1.57 for large ones.
+
 ## What remains
 
 - A rehearsal serves no clients, and has no slower peer. It errs on the short side, and most where traffic takes much of the budget.
