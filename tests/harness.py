@@ -56,9 +56,9 @@ def fetch(url):
 
 
 def free_ports(count):
-    """Gives loopback ports below those of devnets and of outgoing connections."""
-    ports = []
-    for port in random.sample(range(2000, 10_000), 8000):
+    """Gives loopback ports below those of devnets and of outgoing connections. Each worker has its own."""
+    ports, first = [], 2000 + 500 * int(os.environ.get("PYTEST_XDIST_WORKER", "0").removeprefix("gw"))
+    for port in random.sample(range(first, first + 500), 500):
         with socket.socket() as probe:
             try:
                 probe.bind(("127.0.0.1", port))

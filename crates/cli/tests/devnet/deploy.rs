@@ -16,7 +16,7 @@ impl Drop for Stop<'_> {
 
 fn four_free_ports() -> u16 {
     let is_free = |port| HOSTS.iter().all(|host| TcpListener::bind((*host, port)).is_ok());
-    eventually("free ports", || Some(rand::random_range(4000..6990)).filter(|&it| (it..it + 4).all(is_free)))
+    eventually("free ports", || Some(rand::random_range(6000..9990)).filter(|&it| (it..it + 4).all(is_free)))
 }
 
 #[test]

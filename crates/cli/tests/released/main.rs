@@ -41,10 +41,10 @@ fn unpack(version: &str, dir: &Path) {
     assert!(Command::new("tar").arg("xf").arg(archive).current_dir(dir).status().unwrap().success());
 }
 
-/// A port below those of new devnets, which no other test of this process gets.
+/// A port below those of new devnets and of the Python tests, which no other test of this process gets.
 fn free_port() -> u16 {
     static TRIED: AtomicU16 = AtomicU16::new(0);
-    let first = 2000 + (process::id() % 100) as u16 * 64;
+    let first = 1100 + (process::id() % 25) as u16 * 32;
     loop {
         let port = first + TRIED.fetch_add(1, Ordering::Relaxed);
         if TcpListener::bind(("127.0.0.1", port)).is_ok() {
