@@ -85,10 +85,67 @@ each of those loops with a block's traffic on machines that keep up. It had not 
 | No roll call before a quorum is connected, nor while a node that knows its bound is still catching up | `22b3eb0` |
 | Silent peers no longer count towards how many are asked at once, or the longer patience would have stalled that question | `22b3eb0` |
 
-The second run had both commits, and 55 machines. Its first block came after 75 s, and [it went through the upgrade](../docs/scale.md#1000-validators).
+The second run had both commits, and 55 machines. Its first block came after 75 s, and it went through the upgrade.
 We did not try them apart. `crates/chain/tests/chain/blocks.rs` asks 999 peers over a line of 30 answers a second: with the old
 patience it hears 150 of the 666. `crates/consensus/src/comeback/tests.rs` times the calls of one validator of 500 that
 nobody answers, and sees none before a quorum is connected. No test covers the silence of a validator that is still catching up.
+
+## 1,000 validators on a small state
+
+One run of `22b3eb0`, on 55 two-core AMD EPYC virtual machines with 8 GiB each: **nine validators to a core**, so blocks were 18 s
+and the budget 6 s. The machines were in the four regions of [wide-area.md](../docs/wide-area.md#method), with its delays and 60,000-byte
+packets. The state was 20,000 accounts, and the migration was held to 2,000
+items a block. `load` sent 17 transfers a second through 112 of the validators.
+
+| Measure | Result |
+|---|---|
+| Start | First block 75 s after the processes began |
+| Roots | One at each of 44 heights, on all 1,000 (`digest --compare`) |
+| Upgrade | All 1,000 reported ready, and enacted it at height 21. It finished at 42 with the offline root (`verify`) |
+| Answers | 12,258 writes, all final, and 3,821 reads. None lost or wrong |
+| Block interval without a fault | 15.8 to 19.6 s, on one node |
+| Finality, 99th percentile | 27 s before the migration, and 92 s during it, faults included |
+| Budget | **Missed** in 6 blocks: 156 of 42,757 times over all nodes. Median 1.5 s, 99th percentile 4.8 s, worst 11.3 s |
+| 100 killed for 60 s, in mid-migration | Longest interval 21.0 s. All had caught up 34 s after their start |
+| A region of 272 cut off for 110 s | Longest interval 27.1 s. All 272 had stopped answering, and had caught up 51 s after healing |
+| Most memory on one of the 112 | 366 MiB |
+
+## Smaller networks
+
+These validators shared cores too, so the runs show that the answers are right, and not that blocks keep their budget.
+
+| Run | Result |
+|---|---|
+| 150 on one 8-core machine: `demo --validators 150 --accounts 20000 --rate 100 --items-per-block 10000 --block-time 6s` | One root at each of 41 heights, the offline root, nothing lost or wrong. 3 blocks passed the budget. Blocks held about 500 transactions, fewer than were offered, so the wait grew to 106 s |
+| 250 on three such machines, through an upgrade at 50 transfers a second | One root at each of 91 heights, enactment at 60 on all, the offline root, nothing lost or wrong. 9 blocks passed the budget on some node |
+| During it, 25 killed for 40 s | No interval over 6.7 s. All had caught up 15 s after their start |
+| Then 62 frozen for 40 s | No interval over 6.6 s. All had caught up 7 s after thawing |
+| Then all 250 stopped and started | A new block 24 s after the start. 171 reads were given up meanwhile |
+| 500 on one 32-core machine, three runs | All ready 55 to 59 s after `devnet up`. 50 that were killed were ready again in 8 to 10 s |
+
+Each fault of the 250 was tried once, shortly before `e00c5c8`, with no delay between machines. Intervals are one node's.
+
+## 1,000 validators on the full state
+
+[docs/scale.md](../docs/scale.md#1000-validators) has the figures. It needed no change to the code.
+
+Disk set the shape: a validator may take 4.4 GB and a machine had 32, so five to a machine and 200 machines. We could afford 1,200 cores for
+about 35 minutes, or 1,600 for 26, and starting and collecting take about ten of them either way. We took 1,200.
+
+A trial with 20 validators on four 5-core machines carried 16,000 to 20,000 calls a block, with the sweep at one step. That would have
+been 90 minutes for the migration. So the large run was first offered 3,000 transfers a second for about 90 s, to find what it could carry, and
+then migrated under 500.
+
+| Calls in a block | Steps beside them |
+|---|---|
+| 6,100 to 6,500 | 1 |
+| 3,300 | 7 among headers, 9 among holds |
+
+We guessed that a little over a core each would give the trial's rate. It gave under half: the median validator took 549 ms to execute 8,012 calls. The machine was
+mostly idle, so the likely cause is that the vote storm and its tunnel take the cores in just that half second. We did not profile it. Aggregating votes would then
+help the rate, although the mesh does not limit the interval. More cores for each validator would too, and that is how a real network is built.
+
+The offer lasted too long for what it had to show. Its backlog took 27 more blocks to drain, and held the sweep at one step for the first three after H.
 
 ## What held
 
