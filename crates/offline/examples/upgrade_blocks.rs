@@ -3,7 +3,8 @@
 //! No clock decides what a block holds, so two builds must print the same header hashes. Signatures
 //! are left out, and commits are synced.
 //!
-//! `upgrade_blocks SNAPSHOT CODE SCRATCH THREADS BLOCKS STEPS`
+//! `upgrade_blocks SNAPSHOT CODE SCRATCH THREADS BLOCKS STEPS [cold]`. With `cold`, the upgrade finds
+//! none of the state in the kernel's page cache.
 
 use std::{
     error::Error,
@@ -14,7 +15,7 @@ use std::{
 use stepwise_chain::Snapshot;
 use stepwise_engine::{Runtimes, State};
 use stepwise_offline::traffic::{SAMPLE_ACCOUNTS, Traffic};
-use stepwise_state::{OsDisk, Store};
+use stepwise_state::{Disk, OsDisk, Store};
 use stepwise_types::{Nonce, Params, Signature, Transaction, governance::Ceiling};
 
 #[global_allocator]
@@ -29,28 +30,33 @@ const BLOCKS_BEFORE: u64 = 4;
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
 fn main() -> Result<()> {
-    let arguments = Vec::from_iter(std::env::args().skip(1));
+    let mut arguments = Vec::from_iter(std::env::args().skip(1));
+    let is_cold = arguments.pop_if(|last| last == "cold").is_some();
     let [snapshot, code, scratch, threads, blocks, steps] = &arguments[..] else {
-        return Err("usage: upgrade_blocks SNAPSHOT CODE SCRATCH THREADS BLOCKS STEPS".into());
+        return Err("usage: upgrade_blocks SNAPSHOT CODE SCRATCH THREADS BLOCKS STEPS [cold]".into());
     };
     let (threads, blocks, steps) = (threads.parse()?, blocks.parse::<u64>()?, steps.parse()?);
     let snapshot = Snapshot::open(snapshot, Runtimes::default())?;
     let scratch = tempfile::tempdir_in(scratch)?;
     let disk = Arc::new(OsDisk::new(scratch.path()));
     snapshot.store().copy_to(disk.clone())?;
-    let store = Store::open(disk)?;
+    let store = Store::open(disk.clone())?;
     let mut state = snapshot.state_in(&store, snapshot.genesis())?;
     let traffic = Traffic::over(snapshot.state(), 0, SAMPLE_ACCOUNTS, Box::new(|_| true))?;
     let mut traffic = traffic.ok_or("the snapshot has no accounts")?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
     let pool = pool.thread_name(|_| "block".to_owned()).build()?;
 
-    println!("height  calls jobs swept | ms: clean  sweep  calls commit | MB: written   disk | header");
+    println!("height  calls jobs    swept | ms: clean  sweep  calls commit | MB: written   disk | header");
     for block in 0..BLOCKS_BEFORE + blocks {
         if block == BLOCKS_BEFORE {
             let params = Params::for_devnet(Duration::from_secs(6), threads as u64);
             state = state.rehearsal(&fs::read(code)?, Ceiling::default(), params)??;
             state.compile_ahead()?;
+            for name in disk.list()?.iter().filter(|_| is_cold) {
+                let file = disk.open_read_only(name)?;
+                file.uncache(0, file.size()?);
+            }
         }
         let calls = runnable_calls(&state, &mut traffic)?;
         state = pool.install(|| run(&state, &store, steps, calls))?;
@@ -85,7 +91,7 @@ fn run(state: &State, store: &Store, steps: u32, calls: Vec<Transaction>) -> Res
     store.commit(applied.state.tree(), &[])?;
     let (commit, header) = (lap(), applied.state.header());
     println!(
-        "{:6} {:6} {:4} {:>8} | {clean:6} {sweep:6} {execution:6} {commit:6} | {:11} {:6} | {:.12}",
+        "{:6} {:6} {:4} {:>8} | {clean:9} {sweep:6} {execution:6} {commit:6} | {:11} {:6} | {:.12}",
         header.height,
         applied.receipts.len(),
         applied.state.system().open_migration().map_or(0, |migration| migration.jobs.all().len()),

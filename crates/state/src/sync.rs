@@ -148,6 +148,7 @@ impl Importer {
     }
 
     /// The first `max` chunks that are still missing. They may be fetched at once and come in any order.
+    /// With none left, the tree has the target's roots.
     pub fn wanted(&self, max: usize) -> Vec<ChunkId> {
         self.wanted.keys().take(max).cloned().collect()
     }
@@ -166,11 +167,6 @@ impl Importer {
         }
         self.wanted.remove(id);
         Ok(())
-    }
-
-    /// Whether the tree has the target's roots.
-    pub fn is_done(&self) -> bool {
-        self.wanted.is_empty()
     }
 
     /// What has been imported, together with the local items that are not yet known to be wrong.

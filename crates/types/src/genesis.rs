@@ -60,7 +60,7 @@ pub struct Params {
     pub repair_notice_blocks: u64,
     /// An upgrade is locked in, or lapses, this many blocks before its height.
     pub lead_blocks: u64,
-    /// The blocks between two chances to change the validators.
+    /// Has no effect. It stays because the chain id covers it.
     pub epoch_blocks: u64,
 }
 

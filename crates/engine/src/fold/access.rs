@@ -1,6 +1,6 @@
 //! An old account that a call or a query meets while a fold is open.
 
-use super::{Accounts, Folded, Unfolded, Whole};
+use super::{Accounts, Folded, OldEntry, Unfolded, Whole};
 use crate::{
     Converter, Fault, State,
     calls::for_each_call,
@@ -8,7 +8,6 @@ use crate::{
     ledger::Stored,
     records, weight,
 };
-use bytes::Bytes;
 use stepwise_state::Range;
 
 /// A small account, converted in memory. A write to any part of it stores all of it.
@@ -34,7 +33,7 @@ impl Stored<'_> {
         &self,
         converter: &mut Converter,
         header: &Item<'_>,
-        entries: Option<Vec<(Vec<u8>, Bytes)>>,
+        entries: Option<Vec<OldEntry>>,
     ) -> Result<(u64, Result<Restructured, Obstacle>), Fault> {
         let accounts = Accounts::new(self.tree, self.step_weight);
         let Whole { weight, old_keys, result } = match entries {

@@ -1,6 +1,6 @@
 //! Converts small stored accounts at once, and tells them from large ones.
 
-use super::{Folded, Stored, Unfolded};
+use super::{Folded, OldEntry, Unfolded};
 use crate::{Converter, Fault, item::Item, weight};
 use bytes::Bytes;
 use std::iter::Peekable;
@@ -12,7 +12,7 @@ const MAX_SKIPPED: usize = 256;
 /// From this many entries on, it is worth asking the tree how many there are.
 const MANY_ENTRIES: usize = 64;
 
-type Entries = Peekable<Box<dyn Iterator<Item = stepwise_state::Result<Stored>>>>;
+type Entries = Peekable<Box<dyn Iterator<Item = stepwise_state::Result<OldEntry>>>>;
 
 /// Reads old accounts' entries from one tree.
 pub(crate) struct Accounts<'a> {
@@ -70,14 +70,15 @@ impl<'a> Accounts<'a> {
         &self,
         converter: &mut Converter,
         header: &Item<'_>,
-        entries: Vec<Stored>,
+        entries: Vec<OldEntry>,
     ) -> Result<Whole, Fault> {
         let weight = entries.iter().map(Read::weight_of).sum();
         Read { entries, weight, limit: self.limit }.convert(converter, header)
     }
 
     fn seek(&mut self, prefix: Vec<u8>) -> &mut Entries {
-        let is_before = |it: &stepwise_state::Result<Stored>| it.as_ref().is_ok_and(|(key, _)| *key < prefix);
+        let is_before =
+            |it: &stepwise_state::Result<OldEntry>| it.as_ref().is_ok_and(|(key, _)| *key < prefix);
         let near = self.ahead.take().filter(|(last, _)| *last < prefix).and_then(|(_, mut entries)| {
             (0..MAX_SKIPPED).any(|_| entries.next_if(is_before).is_none()).then_some(entries)
         });
@@ -91,7 +92,7 @@ impl<'a> Accounts<'a> {
 
 /// An account's entries so far, and what their size alone makes it weigh.
 struct Read {
-    entries: Vec<Stored>,
+    entries: Vec<OldEntry>,
     weight: u64,
     limit: u64,
 }
@@ -101,12 +102,12 @@ impl Read {
         Self { entries: Vec::new(), weight: 0, limit }
     }
 
-    fn weight_of((_, value): &Stored) -> u64 {
+    fn weight_of((_, value): &OldEntry) -> u64 {
         weight::TYPICAL_ENTRY + 2 * weight::of_bytes(value.len())
     }
 
     /// Says whether the account may still be small.
-    fn add(&mut self, entry: Stored) -> bool {
+    fn add(&mut self, entry: OldEntry) -> bool {
         self.weight += Self::weight_of(&entry);
         self.entries.push(entry);
         self.weight <= self.limit

@@ -3,7 +3,7 @@
 //! The new entries are stored under the account's next generation, which nothing reads. The last turn
 //! writes the header that names that generation, and drops the old one.
 
-use super::{Broken, Fold, Output, SAME_KEY, Stored, call_step};
+use super::{Broken, Fold, OldEntry, Output, SAME_KEY, call_step};
 use crate::{Converter, Fault, item::Item, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::{Limit, Range, Tree};
@@ -145,13 +145,13 @@ struct RunAhead<I> {
 
 /// One step's input and results.
 struct Stepped {
-    entry: Stored,
+    entry: OldEntry,
     call: Metered<()>,
     accumulator: Vec<u8>,
     made: NewEntries,
 }
 
-impl<I: Iterator<Item = stepwise_state::Result<Stored>>> RunAhead<I> {
+impl<I: Iterator<Item = stepwise_state::Result<OldEntry>>> RunAhead<I> {
     /// Empty only after the last entry.
     fn batch(&mut self, limit: Limit) -> Result<Vec<Stepped>, Fault> {
         let (mut batch, mut gas) = (Vec::new(), 0);

@@ -30,8 +30,8 @@ use stepwise_vm::{Holding, Instance, Metered, NewEntries, decode_holdings};
 /// The holdings that may differ between the old and the new entries before the fold ends.
 const MAX_UNSETTLED: usize = 1024;
 
-/// A key and its stored value.
-type Stored = (Vec<u8>, Bytes);
+/// An entry's key and stored value.
+pub(crate) type OldEntry = (Vec<u8>, Bytes);
 
 /// One converter's way through one account.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -100,7 +100,7 @@ impl Converter {
         &mut self,
         converter: u32,
         header: &Item<'_>,
-        entries: &[Stored],
+        entries: &[OldEntry],
         limit: u64,
         output: &mut Output,
     ) -> Result<Option<Folded>, Broken> {
@@ -132,7 +132,7 @@ impl Converter {
         Ok(Fold { converter, accumulator, unsettled: BTreeMap::new() })
     }
 
-    fn step(&mut self, fold: &mut Fold, entry: &Stored, output: &mut Output) -> Result<(), Broken> {
+    fn step(&mut self, fold: &mut Fold, entry: &OldEntry, output: &mut Output) -> Result<(), Broken> {
         let instance = &mut self.attempts[fold.converter as usize].instance;
         self.made.clear();
         let call = call_step(instance, &mut fold.accumulator, entry, &mut self.made)?;
@@ -142,7 +142,7 @@ impl Converter {
     fn after_step(
         &mut self,
         fold: &mut Fold,
-        (key, value): &Stored,
+        (key, value): &OldEntry,
         call: Metered<()>,
         output: &mut Output,
     ) -> Result<(), Broken> {
@@ -205,7 +205,7 @@ impl Converter {
 fn call_step(
     instance: &mut Instance,
     accumulator: &mut Vec<u8>,
-    (key, value): &Stored,
+    (key, value): &OldEntry,
     made: &mut NewEntries,
 ) -> Result<Metered<()>, Fault> {
     let body = Item::parse(Range::Entries, key, value)?.body;

@@ -61,7 +61,7 @@ proptest! {
         }
         let mut importer = Importer::new(store.latest().0, source.tree.roots());
         let mut restarts = 0;
-        while !importer.is_done() {
+        while !importer.wanted(1).is_empty() {
             let mut ids = importer.wanted(8);
             ids.shuffle(random);
             for id in ids.iter().take(3) {
