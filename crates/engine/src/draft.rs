@@ -80,11 +80,6 @@ impl Draft {
         self.last().bytes
     }
 
-    /// The items that the steps so far have passed.
-    pub fn passed_items(&self) -> u64 {
-        self.last().visited
-    }
-
     /// Whether new code takes over in this block.
     pub fn enacts(&self) -> bool {
         self.last().system.code_hash != self.parent.system().code_hash
@@ -117,7 +112,7 @@ impl Draft {
         time_ms: u64,
         governance: Vec<Message>,
         candidates: Vec<Transaction>,
-        in_time: &dyn Fn() -> bool,
+        in_time: &(dyn Fn() -> bool + Sync),
     ) -> Result<Proposal, Fault> {
         let block_weight = self.last().system.block_weight;
         let steps =
@@ -152,12 +147,17 @@ impl Draft {
         if !all_signed(self.parent.chain_id(), &block.body.transactions) {
             return Err(ApplyError::Invalid("a transaction's signature does not hold".into()));
         }
-        self.apply_signed(block)
+        self.apply_signed(block, || ())
     }
 
-    /// The same as [`Self::apply`], for a caller that has run `all_signed` on the block itself.
-    pub fn apply_signed(&mut self, block: &Block) -> Result<Applied, ApplyError> {
-        let applied = self.result_of(block)?;
+    /// The same as [`Self::apply`], for a caller that has run `all_signed` on the block itself. It calls
+    /// `before_roots` once the transactions have run, which is as far as a leader's `in_time` reaches.
+    pub fn apply_signed(
+        &mut self,
+        block: &Block,
+        before_roots: impl FnOnce(),
+    ) -> Result<Applied, ApplyError> {
+        let applied = self.run(block, before_roots)?;
         match applied.state.header() {
             ours if *ours == block.header => Ok(applied),
             ours => Err(ApplyError::Mismatch { ours: Box::new(ours.clone()) }),
@@ -167,6 +167,10 @@ impl Draft {
     /// What a block runs to here, whatever its header states. It is for explaining a mismatch, and
     /// checks no transaction's signature.
     pub fn result_of(&mut self, block: &Block) -> Result<Applied, ApplyError> {
+        self.run(block, || ())
+    }
+
+    fn run(&mut self, block: &Block, before_roots: impl FnOnce()) -> Result<Applied, ApplyError> {
         let Block { header, body } = block;
         if header.parent != self.parent.header().hash() || header.height != self.parent.height() + 1 {
             return Err(ApplyError::Invalid(format!("it does not follow block {}", self.parent.height())));
@@ -188,6 +192,7 @@ impl Draft {
         {
             return Err(ApplyError::Invalid(format!("transaction {id}: {left_out}")));
         }
+        before_roots();
         Ok(execution.finish(header.sweep_steps, header.time_ms, body)?)
     }
 

@@ -158,14 +158,14 @@ impl<'a> Execution<'a> {
     }
 
     /// Adds the block's transactions, whose signatures hold, and gives each one's id and fate. It stops
-    /// when `goes_on` says so of a fate, or `in_time` after a batch.
+    /// when `goes_on` says so of a fate, or, past the first batch, once `in_time` does not hold.
     ///
     /// Calls run one after another, so the other cores prepare the next batch meanwhile.
     pub fn transactions(
         &mut self,
         transactions: &[Transaction],
         goes_on: impl Fn(&Fate) -> bool + Sync,
-        in_time: &dyn Fn() -> bool,
+        in_time: &(dyn Fn() -> bool + Sync),
     ) -> Result<Vec<(Hash, Fate)>, Fault> {
         let (parent, mut preparer) = (self.parent, Preparer::new(self.runtime, self.stored));
         let mut rest = transactions;
@@ -173,8 +173,9 @@ impl<'a> Execution<'a> {
             iter::from_fn(|| (!rest.is_empty()).then(|| Checked::take(parent, &mut preparer, &mut rest)));
         let (mut fates, mut next) = (Vec::with_capacity(transactions.len()), batches.next());
         while let Some(batch) = next {
+            let is_due = |fate: &Fate| goes_on(fate) && (fates.is_empty() || in_time());
             let ran;
-            (ran, next) = rayon::join(|| self.run(batch?, &goes_on), || batches.next());
+            (ran, next) = rayon::join(|| self.run(batch?, is_due), || batches.next());
             fates.extend(ran?);
             if !fates.last().is_some_and(|(_, fate)| goes_on(fate)) || !in_time() {
                 break;

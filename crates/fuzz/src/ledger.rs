@@ -117,7 +117,7 @@ pub fn block(input: &[u8]) {
     let Some(mut block) = decode::<Block>(input) else { return };
     block.header.body_hash = block.body.hash();
     for Chain { state, .. } in &*CHAINS {
-        if let Err(ApplyError::Fault(fault)) = state.draft().unwrap().apply_signed(&block) {
+        if let Err(ApplyError::Fault(fault)) = state.draft().unwrap().apply_signed(&block, || ()) {
             panic!("{fault}");
         }
     }

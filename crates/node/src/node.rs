@@ -84,7 +84,7 @@ impl Node {
             forks: Mutex::new(Forks::new(host.clone())),
             pool: Mutex::new(Pool::new(host.random(), genesis.validators.len())),
             messages: Mutex::default(),
-            pace: Mutex::new(Pace::new(genesis.params.budget())),
+            pace: Mutex::new(Pace::new(&genesis.params)),
             reports: Mutex::default(),
             condition: Mutex::default(),
             host,

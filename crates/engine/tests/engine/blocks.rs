@@ -2,7 +2,10 @@
 
 use crate::chain::*;
 use serde_json::json;
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
 use stepwise_engine::{ApplyError, Rejection};
 use stepwise_types::{
     Block, Hash, Nonce, Outcome, Params, Phase, SecretKey, Transaction,
@@ -154,6 +157,12 @@ fn calls_see_earlier_writes_though_their_items_were_read_ahead() {
 
     let late = chain.state.draft().unwrap().propose(0, 0, messages.clone(), transactions.clone(), &|| false);
     assert_eq!(late.unwrap().block.body.transactions, transactions[..4096]);
+    // Past the first batch, a block ends with the call in which its time runs out, and others can run it.
+    let (mut draft, looks) = (chain.state.draft().unwrap(), AtomicU32::new(0));
+    let in_time = || looks.fetch_add(1, Relaxed) < 100;
+    let cut = draft.propose(0, 0, messages.clone(), transactions.clone(), &in_time).unwrap().block;
+    assert_eq!(cut.body.transactions, transactions[..4196]);
+    draft.apply(&cut).unwrap();
     let outcomes = chain.finalize(chain.propose(0, messages, transactions).block);
     assert_eq!(outcomes, vec![Outcome::Succeeded; 9002]);
     assert_eq!(chain.sweep(), Phase::Finished);

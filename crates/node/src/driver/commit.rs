@@ -107,6 +107,7 @@ impl Node {
             transactions: receipts.len() as u64,
             signatures: (!work.led).then_some(work.signatures),
             execution: work.execution,
+            running: executed.running,
             weight: state.header().weight - sweep_weight,
             is_enactment,
             sweep_bytes: executed.sweep_bytes,

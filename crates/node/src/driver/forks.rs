@@ -17,6 +17,8 @@ pub struct Executed {
     pub applied: Applied,
     pub work: Work,
     pub sweep_bytes: u64,
+    /// The part of the execution that came before the roots, unless this node led.
+    pub running: Option<Duration>,
 }
 
 /// The next block's sweep, as far as it has run.
@@ -98,9 +100,11 @@ impl Forks {
         while ahead.draft.steps() < block.header.sweep_steps && ahead.draft.can_step() {
             ahead.step(&host)?;
         }
-        let (applied, execution) = timed(&host, || ahead.draft.apply_signed(block));
+        let (start, mut running) = (host.elapsed(), None);
+        let before_roots = || running = Some(host.elapsed().saturating_sub(start));
+        let (applied, execution) = timed(&host, || ahead.draft.apply_signed(block, before_roots));
         let executed = ahead.account(applied?, Work { signatures, execution, ..Work::default() });
-        Ok(Some(self.insert(executed)))
+        Ok(Some(self.insert(Executed { running, ..executed })))
     }
 
     /// What a block that does not match its header runs to here.
@@ -180,6 +184,7 @@ impl Ahead {
                 ..work
             },
             sweep_bytes: taken.iter().map(|step| step.bytes).sum(),
+            running: None,
         }
     }
 }

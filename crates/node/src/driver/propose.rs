@@ -1,7 +1,11 @@
 //! Builds a leader's block, so that it is ready at the slot.
 
 use super::{Head, timed};
-use crate::{Node, Work, condition::Anchor, pace::Report};
+use crate::{
+    Node, Work,
+    condition::Anchor,
+    pace::{Orders, Report, Turn},
+};
 use std::{collections::BTreeMap, time::Duration};
 use stepwise_engine::{Fault, State};
 use stepwise_types::{Block, Hash, Height, PublicKey, Transaction, limits::MAX_TRANSACTIONS_BYTES};
@@ -27,11 +31,12 @@ impl Node {
     pub(super) async fn lead(&self, parent: State) -> Option<Block> {
         let head = Head::new(parent);
         let (hash, height, slot) = (head.hash, head.state.height() + 1, self.slot(&head));
+        let enacts = head.state.system().pending.as_ref().is_some_and(|it| it.upgrade.height == height);
         self.follow(head);
         let early_ms = loop {
             let early_ms = self.clock_early_ms(height);
             let waiting = self.pool.lock().queue.count() as u64;
-            let building = self.pace.lock().building_time(waiting);
+            let building = self.pace.lock().building_time(waiting, enacts);
             let left = self.until(slot.saturating_add(early_ms)).saturating_sub(building);
             self.host.sleep(left.min(self.tick())).await;
             if left <= self.tick() {
@@ -77,15 +82,20 @@ impl Node {
 
         let faults = self.faults();
         let Candidates { mut transactions, checking } = self.candidates(&state);
-        let checked = checking.iter().map(|(_, time)| *time).sum();
-        let pace = self.pace.lock().leading(checked, transactions.len() as u64);
-        let peers = self.reported(state.height() + 1, |report, _| report.capacity.clone());
-        let plan = pace.capacity(&ahead.steps).plan(&peers, faults, transactions.len() as u32, lag);
+        let turn = Turn {
+            steps: &ahead.steps,
+            is_enactment: ahead.draft.enacts(),
+            waiting: transactions.len() as u32,
+            checking: checking.iter().map(|(_, time)| *time).sum(),
+            reports: &self.reported(state.height() + 1, |report, _| report.capacity.clone()),
+            faults,
+            lag,
+        };
+        let Orders { plan, weight, deadline } = self.pace.lock().lead(&turn);
         transactions.truncate(plan.transactions as usize);
-        let steps = ahead.draft.leaving_room(plan.steps, pace.weight_of(plan.transactions.into()));
+        let steps = ahead.draft.leaving_room(plan.steps, weight);
 
-        let deadline =
-            self.host.elapsed() + pace.deadline(&ahead.steps[..steps as usize], transactions.len() as u64);
+        let deadline = self.host.elapsed() + deadline;
         let in_time = || self.host.elapsed() < deadline;
         let time_ms = slot.max(self.time_ms().saturating_sub(early_ms));
         let governance = self.messages.lock().candidates();

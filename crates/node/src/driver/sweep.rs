@@ -70,7 +70,6 @@ impl Node {
         let pace = self.pace.lock().clone();
         let Some(ahead) = forks.ahead(parent)? else { return Ok(Swept::Gone) };
         if !ahead.draft.can_step() || !pace.wants_step(&ahead.steps) {
-            self.pace.lock().expect(&ahead.steps);
             return Ok(Swept::Enough(pace.capacity(&ahead.steps)));
         }
         ahead.step(&self.host)?;

@@ -5,6 +5,7 @@
 mod catch_up;
 mod cure;
 mod halt;
+mod warm;
 
 pub use halt::{MIN_FREE_BYTES, recorded_differences, remove_record};
 
@@ -112,7 +113,7 @@ impl Node {
                 self.drop_damaged(&peers, height).await?;
             }
             self.wait_for_room().await;
-            together!(work(self.open().await?, peers), self.forget_fault())
+            together!(work(self.open().await?, peers), self.forget_fault(), self.keep_warm())
         };
         tokio::select! {
             biased;

@@ -5,6 +5,9 @@ use std::collections::VecDeque;
 /// The blocks that are remembered.
 const WINDOW: usize = 8;
 
+/// The worst cost is at least this percent of the usual one.
+pub const MARGIN_PERCENT: u64 = 140;
+
 /// Samples count by the size of their block, since a small block says little about a large one, and an
 /// eighth less for each block of age.
 #[derive(Clone, Debug, Default)]
@@ -31,10 +34,6 @@ impl Estimate {
         self.samples.iter_mut().for_each(|(sample, _)| *sample = last);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.samples.is_empty()
-    }
-
     pub fn last(&self) -> u64 {
         self.samples.front().map_or(0, |(sample, _)| *sample)
     }
@@ -53,20 +52,11 @@ impl Estimate {
         self.below_top(5)
     }
 
-    /// Also follows a slowdown from its first block, though not all the way into a stall.
-    pub fn wary(&self) -> u64 {
-        self.short_of_stall(self.last())
-    }
-
-    /// The highest of all, though not all the way into a stall, and at least a third above the median:
-    /// a few calm blocks prove little.
+    /// What a block must leave room for. It follows a slowdown from its first block, though not all the
+    /// way into a stall, and is well above the median: a few calm blocks prove little.
     pub fn worst(&self) -> u64 {
-        self.short_of_stall(self.most()).max(self.usual() * 4 / 3)
-    }
-
-    fn short_of_stall(&self, sample: u64) -> u64 {
         let high = self.high();
-        sample.clamp(high, high.saturating_add(high / 2))
+        self.last().clamp(high + high / 8, high + high / 2).max(self.usual() * MARGIN_PERCENT / 100)
     }
 
     /// The highest sample that is left when one `part` of the weight is taken off the top.

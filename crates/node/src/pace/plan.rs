@@ -1,6 +1,8 @@
 //! What a node says it can take, and the block that a leader makes of everyone's word.
 
+use super::Step;
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::time::Duration;
 use stepwise_types::Height;
 
 /// With this many unfinalized ancestors, a block is left empty.
@@ -37,6 +39,35 @@ pub struct Plan {
     pub transactions: u32,
 }
 
+/// What a leader knows as it starts on its block.
+pub struct Turn<'a> {
+    /// The steps that it has run ahead.
+    pub steps: &'a [Step],
+    /// Whether the block is the first to run new code.
+    pub is_enactment: bool,
+    /// The transactions that it could propose.
+    pub waiting: u32,
+    /// The time that admitting them took.
+    pub checking: Duration,
+    /// What its peers can take.
+    pub reports: &'a [Capacity],
+    /// How many of those may lie.
+    pub faults: usize,
+    /// The block's unfinalized ancestors.
+    pub lag: u64,
+}
+
+/// How a leader builds its block.
+#[derive(Clone, Copy, Debug)]
+pub struct Orders {
+    /// The most that it holds.
+    pub plan: Plan,
+    /// The weight to keep free of the sweep, for the transactions.
+    pub weight: u64,
+    /// How long it runs transactions before it leaves the rest for the next block.
+    pub deadline: Duration,
+}
+
 impl Capacity {
     /// The steps that fit beside this many transactions, and at least the floor.
     pub fn steps(&self, transactions: u32) -> u32 {
@@ -49,21 +80,34 @@ impl Capacity {
         if lag >= MAX_LAG {
             return Plan { steps: 0, transactions: 0 };
         }
-        let ranked = |rank: usize, limit: &dyn Fn(&Capacity) -> u32| {
-            let mut limits: Vec<u32> = peers.iter().chain([self]).map(limit).collect();
-            *limits.select_nth_unstable(rank.min(peers.len())).1
-        };
-        // A slow validator and a liar look alike. So the lowest f reports count only down to what a
-        // machine half as fast as the next could take.
-        let most = |rank| ranked(rank, &|it| it.transactions);
-        let transactions = waiting.min(most(0).max(most(faults) / 2)).min(self.transactions);
-        // Its transactions take twice as long too, which may leave it no time. Liars still leave a quarter,
+        let transactions = waiting.min(self.lowest(peers, faults, |it| it.transactions));
+        // A machine half as fast takes twice as long over those too, which may leave it no time. Liars still leave a quarter,
         // unless the block is full: that would keep a slow machine near its budget for a whole overload.
-        let beside = |rank, transactions| ranked(rank, &|it| it.steps(transactions));
+        let beside = |rank, transactions| self.ranked(peers, rank, |it| it.steps(transactions));
         let quarter = if transactions < waiting { 0 } else { beside(faults, transactions) / 4 };
         let least = (beside(faults, transactions.saturating_mul(2)) / 2).max(quarter);
         let steps = beside(0, transactions).max(least).min(self.steps(transactions));
         // One unfinalized ancestor is usual when blocks are short. Each further one halves the sweep.
         Plan { steps: (steps >> lag.saturating_sub(1)).max(1), transactions }
+    }
+
+    /// The transactions that the slowest validator could take beside a plan's steps.
+    pub(super) fn room(&self, peers: &[Capacity], faults: usize, plan: Plan) -> u32 {
+        let room = |it: &Capacity| match plan.steps <= it.floor.max(1) {
+            true => it.transactions,
+            false => it.beside_step.get(plan.steps as usize - 1).copied().unwrap_or(0),
+        };
+        self.lowest(peers, faults, room).max(plan.transactions)
+    }
+
+    /// A slow validator and a liar look alike. So the lowest f reports count only down to what a machine
+    /// half as fast as the next could take.
+    fn lowest(&self, peers: &[Capacity], faults: usize, limit: impl Fn(&Capacity) -> u32) -> u32 {
+        self.ranked(peers, 0, &limit).max(self.ranked(peers, faults, &limit) / 2).min(limit(self))
+    }
+
+    fn ranked(&self, peers: &[Capacity], rank: usize, limit: impl Fn(&Capacity) -> u32) -> u32 {
+        let mut limits: Vec<u32> = peers.iter().chain([self]).map(limit).collect();
+        *limits.select_nth_unstable(rank.min(peers.len())).1
     }
 }

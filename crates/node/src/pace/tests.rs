@@ -3,6 +3,14 @@ use super::{plan::MAX_LAG, *};
 const BUDGET: Duration = Duration::from_secs(2);
 const USUAL: u32 = 18_000;
 
+/// The calls that the engine runs whatever the time.
+const FIRST_BATCH: u32 = 4096;
+
+/// A fresh model for two cores.
+fn pace() -> Pace {
+    Pace::new(&Params::for_devnet(3 * BUDGET, 2))
+}
+
 /// A validator whose true costs the policy does not know.
 #[derive(Clone)]
 struct Machine {
@@ -10,38 +18,63 @@ struct Machine {
     /// Multiplies every cost.
     slowness: u32,
     disk_mib_per_second: u64,
+    /// What a call and its part of the roots take, before `slowness`.
+    call_us: u64,
+    /// What any commit takes.
+    sync_ms: u64,
 }
 
 impl Machine {
     fn new(slowness: u32, disk_mib_per_second: u64) -> Self {
-        Self { pace: Pace::new(BUDGET), slowness, disk_mib_per_second }
+        Self { pace: pace(), slowness, disk_mib_per_second, call_us: 20, sync_ms: 5 }
     }
 
     fn feel(&self, step: Step) -> Step {
         Step { time: step.time * self.slowness, ..step }
     }
 
-    fn sweep_ahead(&self, data: &dyn Fn(usize) -> Step) -> Capacity {
+    fn sweep_ahead(&self, data: &dyn Fn(usize) -> Step) -> Vec<Step> {
         let mut done = Vec::new();
         while self.pace.wants_step(&done) {
             done.push(self.feel(data(done.len())));
         }
-        self.pace.capacity(&done)
+        done
+    }
+
+    fn execution(&self, transactions: u32) -> Duration {
+        Duration::from_micros(3000 + self.call_us * u64::from(transactions)) * self.slowness
+    }
+
+    /// The part of the execution that comes before the roots.
+    fn running(&self, transactions: u32) -> Duration {
+        self.execution(transactions) * 6 / 10
+    }
+
+    /// Plans a block, and cuts it short at its deadline.
+    fn lead(&self, reports: &[Capacity], waiting: u32, data: &dyn Fn(usize) -> Step) -> Plan {
+        let (steps, is_enactment) = (&self.sweep_ahead(data), data(0).is_enactment);
+        let turn =
+            Turn { steps, is_enactment, waiting, checking: Duration::ZERO, reports, faults: 1, lag: 0 };
+        let Orders { plan, deadline, .. } = self.pace.lead(&turn);
+        let cut = (FIRST_BATCH..plan.transactions).step_by(16).find(|&run| self.running(run) >= deadline);
+        Plan { transactions: cut.unwrap_or(plan.transactions), ..plan }
     }
 
     fn run(&mut self, plan: Plan, data: &dyn Fn(usize) -> Step) -> Duration {
         let steps: Vec<Step> = (0..plan.steps as usize).map(|index| self.feel(data(index))).collect();
         let sweep_bytes: u64 = steps.iter().map(|step| step.bytes).sum();
         let transactions = u64::from(plan.transactions);
-        let execution = Duration::from_micros(3000 + 20 * transactions) * self.slowness;
+        let execution = self.execution(plan.transactions);
         let written = sweep_bytes + 1500 * transactions;
-        let commit = Duration::from_micros(5000 + written / self.disk_mib_per_second);
+        let commit = Duration::from_micros(1000 * self.sync_ms + written / self.disk_mib_per_second);
         self.pace.observe(Measured {
             transactions,
             signatures: None,
             execution,
             sweep_bytes,
             commit,
+            is_enactment: data(0).is_enactment,
+            running: Some(self.running(plan.transactions)),
             ..Measured::default()
         });
         steps.iter().map(|step| step.time).sum::<Duration>() + execution + commit
@@ -54,8 +87,9 @@ fn step(ms: u64, mib: u64) -> Step {
 
 /// Runs one block that the first machine leads, and gives the slowest machine's time.
 fn block(machines: &mut [Machine], waiting: u32, data: &dyn Fn(usize) -> Step) -> (Plan, Duration) {
-    let reports: Vec<Capacity> = machines.iter().map(|machine| machine.sweep_ahead(data)).collect();
-    let plan = reports[0].plan(&reports[1..], 1, waiting, 0);
+    let reports: Vec<Capacity> =
+        machines[1..].iter().map(|it| it.pace.capacity(&it.sweep_ahead(data))).collect();
+    let plan = machines[0].lead(&reports, waiting, data);
     (plan, machines.iter_mut().map(|machine| machine.run(plan, data)).max().unwrap())
 }
 
@@ -65,10 +99,88 @@ fn warm(last: Machine) -> Vec<Machine> {
     machines.push(last);
     for machine in &mut machines {
         for _ in 0..10 {
-            machine.run(Plan { steps: 0, transactions: USUAL }, &|_| Step::default());
+            machine.run(Plan { steps: 0, transactions: USUAL }, &|_| step(10, 0));
         }
     }
     machines
+}
+
+/// Machines that differ 2.5-fold, the fastest first. The usual traffic takes half the slowest one's budget.
+fn unequal() -> Vec<Machine> {
+    [2, 3, 4, 5].map(|slowness| Machine { call_us: 10, ..Machine::new(slowness, 400) }).into()
+}
+
+fn set_call_us(machines: &mut [Machine], call_us: u64) {
+    machines.iter_mut().for_each(|machine| machine.call_us = call_us);
+}
+
+fn carry(machines: &mut [Machine], blocks: u32, data: &dyn Fn(usize) -> Step) -> (Plan, Duration) {
+    (0..blocks).map(|_| block(machines, USUAL, data)).last().unwrap()
+}
+
+#[test]
+fn block_h_keeps_the_budget_whatever_calls_cost_under_the_new_code() {
+    for (leader, call_us) in (0..4).flat_map(|leader| (10..60).map(move |call_us| (leader, call_us))) {
+        let mut machines = unequal();
+        carry(&mut machines, 12, &|_| step(10, 0));
+        machines.swap(0, leader);
+        set_call_us(&mut machines, call_us);
+        let (plan, time) = block(&mut machines, USUAL, &|_| Step { is_enactment: true, ..step(10, 0) });
+        assert!(time < BUDGET * 9 / 10, "at {call_us} µs, {plan:?} took {time:?}");
+        assert!(plan.transactions == USUAL || time > BUDGET * 4 / 10, "{plan:?} took only {time:?}");
+        assert!(plan.transactions == USUAL || call_us > 11, "at {call_us} µs, {plan:?}");
+    }
+}
+
+#[test]
+fn blocks_grow_as_fast_as_calls_get_cheaper_after_block_h() {
+    let mut machines = unequal();
+    carry(&mut machines, 12, &|_| step(10, 0));
+    set_call_us(&mut machines, 35);
+    block(&mut machines, USUAL, &|_| Step { is_enactment: true, ..step(10, 0) });
+    for call_us in [28, 23, 19, 16, 14, 13, 12, 12] {
+        set_call_us(&mut machines, call_us);
+        let (plan, time) = block(&mut machines, 9 * USUAL, &|_| step(10, 0));
+        assert!(
+            BUDGET * 55 / 100 < time && time < BUDGET * 8 / 10,
+            "at {call_us} µs, {plan:?} took {time:?}"
+        );
+    }
+}
+
+#[test]
+fn a_fast_leader_cuts_a_run_of_heavy_calls_short_for_its_slow_peers() {
+    let mut machines = unequal();
+    carry(&mut machines, 12, &|_| step(10, 0));
+    set_call_us(&mut machines, 40);
+    let (plan, time) = block(&mut machines, 2 * USUAL, &|_| step(10, 0));
+    assert!(time < BUDGET, "{plan:?} took {time:?}");
+}
+
+#[test]
+fn a_new_chain_does_not_take_the_sync_of_an_empty_block_for_the_cost_of_calls() {
+    let mut machines = unequal();
+    machines[3].sync_ms = 40;
+    for _ in 0..5 {
+        block(&mut machines, 0, &|_| step(10, 0));
+    }
+    let blocks = [(); 2].map(|()| block(&mut machines, 2 * USUAL, &|_| step(10, 0)));
+    assert!(blocks[0].0.transactions > USUAL * 3 / 5 && blocks[1].0.transactions > USUAL, "{blocks:?}");
+    assert!(blocks.iter().all(|(_, time)| *time < BUDGET * 8 / 10), "{blocks:?}");
+}
+
+#[test]
+fn the_slowest_machine_may_take_two_fifths_longer_than_usual_over_its_calls() {
+    for (call_us, waiting) in [(6, USUAL), (10, USUAL), (12, USUAL), (10, 9 * USUAL)] {
+        let mut machines = unequal();
+        set_call_us(&mut machines, call_us);
+        for _ in 0..12 {
+            block(&mut machines, waiting, &|_| step(5, 0));
+        }
+        machines[3].call_us = call_us * 14 / 10;
+        let (plan, time) = block(&mut machines, waiting, &|_| step(5, 0));
+        assert!(time < BUDGET * 97 / 100, "at {call_us} µs, {plan:?} took {time:?}");
+    }
 }
 
 #[test]
@@ -108,7 +220,7 @@ fn the_backlog_after_a_restart_waits_until_one_block_has_been_timed() {
     let mut machines = vec![Machine::new(4, 100); 4];
     let blocks: Vec<_> = (0..4).map(|_| block(&mut machines, 4 * USUAL, &|_| step(30, 1))).collect();
     assert!(blocks.iter().all(|(_, time)| *time < BUDGET), "{blocks:?}");
-    assert!(blocks[1].0.transactions > 3 * blocks[0].0.transactions, "{blocks:?}");
+    assert!(blocks[1].1 > BUDGET * 6 / 10, "{blocks:?}");
 }
 
 #[test]
@@ -128,7 +240,7 @@ fn empty_blocks_do_not_show_that_transactions_are_free() {
         machines.iter_mut().for_each(|machine| machine.pace.observe(Measured::default()));
     }
     let (plan, time) = block(&mut machines, 50 * USUAL, &|_| step(30, 1));
-    assert!(plan.transactions > USUAL && time < BUDGET, "{plan:?} took {time:?}");
+    assert!(plan.transactions > USUAL * 3 / 4 && time < BUDGET, "{plan:?} took {time:?}");
 }
 
 #[test]
@@ -142,13 +254,14 @@ fn a_pause_inside_one_block_costs_the_sweep_part_of_one_block() {
 }
 
 #[test]
-fn a_heavy_conversion_on_access_takes_its_time_from_the_sweep_from_the_first_block() {
+fn a_heavy_conversion_on_access_takes_its_time_and_weight_from_the_sweep_from_the_first_block() {
     let mut pace = warm(Machine::new(1, 400)).remove(0).pace;
-    let steps =
-        |pace: &Pace, conversion_ns| pace.capacity(&[Step { conversion_ns, ..step(30, 0) }; 60]).steps(USUAL);
-    let usual = steps(&pace, 0);
-    // Converting two items each, the transactions take 540 ms more, which is 18 steps.
-    assert!(steps(&pace, 15_000).abs_diff(usual - 18) <= 1 && steps(&pace, 500) + 1 >= usual);
+    let lead = |pace: &Pace, is_enactment| {
+        let (steps, checking) = (&[Step { is_enactment, ..step(30, 0) }; 60], Duration::ZERO);
+        pace.lead(&Turn { steps, is_enactment, waiting: USUAL, checking, reports: &[], faults: 1, lag: 0 })
+    };
+    let usual = lead(&pace, false).plan.steps;
+    assert_eq!(lead(&pace, true).plan, Plan { steps: 3, transactions: USUAL });
     let (execution, weight) = (Duration::from_millis(900), u64::from(USUAL) * 300_000);
     pace.observe(Measured {
         transactions: USUAL.into(),
@@ -157,15 +270,15 @@ fn a_heavy_conversion_on_access_takes_its_time_from_the_sweep_from_the_first_blo
         is_enactment: true,
         ..Measured::default()
     });
-    assert!(steps(&pace, 0) < usual - 9 && pace.weight_of(USUAL.into()) > weight);
+    let next = lead(&pace, false);
+    assert!(next.plan.steps < usual - 9 && next.weight > weight, "{next:?} after {usual}");
 }
 
 #[test]
-fn a_slow_machine_still_gives_the_sweep_a_fair_share_but_not_of_a_full_block() {
+fn a_slow_machine_gives_the_sweep_what_the_margin_on_its_calls_leaves() {
     let mut machines = vec![Machine::new(3, 400); 4];
     let (plan, time) = (0..20).map(|_| block(&mut machines, USUAL, &|_| step(10, 0))).last().unwrap();
-    // The target alone would leave 9 steps.
-    assert!(plan.steps >= 12 && time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
+    assert!(plan.steps >= 8 && time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
     let (plan, _) = block(&mut machines, 2 * USUAL, &|_| step(10, 0));
     assert_eq!(plan.steps, 3);
 }
@@ -177,7 +290,10 @@ fn blocks_grow_as_fast_as_caches_warm() {
         machines.iter_mut().for_each(|machine| machine.slowness = slowness);
         block(&mut machines, 9 * USUAL, &|_| step(3, 0)).0.transactions
     });
-    assert!(sizes.is_sorted_by(|a, b| b * 4 > a * 5) && sizes[5] > 2 * USUAL, "{sizes:?}");
+    assert!(
+        sizes.is_sorted() && sizes[1..].is_sorted_by(|a, b| b * 4 > a * 5) && sizes[5] > 2 * USUAL,
+        "{sizes:?}"
+    );
 }
 
 #[test]
@@ -234,11 +350,11 @@ fn an_overload_is_cut_and_leaves_the_floor() {
 }
 
 #[test]
-fn steps_that_payments_wait_for_get_a_third_of_a_full_block() {
+fn steps_that_payments_wait_for_get_two_fifths_of_a_full_block() {
     let mut machines = warm(Machine::new(1, 400));
     for _ in 0..10 {
         let (plan, time) = block(&mut machines, 50 * USUAL, &|_| Step { is_awaited: true, ..step(30, 0) });
-        assert!(plan.steps == 23 && plan.transactions > USUAL * 5 / 3, "{plan:?}");
+        assert!(plan.steps == 26 && plan.transactions > USUAL * 5 / 3, "{plan:?}");
         assert!(time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
     }
 }
@@ -256,8 +372,8 @@ fn a_validator_half_as_fast_stays_in_budget() {
 fn a_validator_half_as_fast_stays_in_budget_when_transactions_take_most_of_its_time() {
     let mut machines = warm(Machine::new(2, 400));
     for _ in 0..10 {
-        let (plan, time) = block(&mut machines, 30_000, &|_| step(30, 1));
-        assert!(plan.transactions == 30_000 && time < BUDGET * 85 / 100, "{plan:?} took {time:?}");
+        let (plan, time) = block(&mut machines, 28_000, &|_| step(30, 1));
+        assert!(plan.transactions == 28_000 && time < BUDGET * 85 / 100, "{plan:?} took {time:?}");
     }
 }
 
@@ -270,10 +386,14 @@ fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
         .flat_map(|step| (0..4 * USUAL).step_by(3000).map(move |waiting| (step, waiting)))
     {
         let mut machines = warm(Machine::new(2, 400));
-        for _ in 0..10 {
+        for height in 0..10 {
             let (plan, time) = block(&mut machines, waiting, &|_| step);
-            let percent = if plan.transactions < waiting { 81 } else { 93 };
-            assert!(plan.steps > 0 && time < BUDGET * percent / 100, "{plan:?} took {time:?}");
+            // In the first, the faster machines' floor is short, since their disks are unproven.
+            let percent = if plan.transactions < waiting && height > 0 { 81 } else { 93 };
+            assert!(
+                plan.steps > 0 && time < BUDGET * percent / 100,
+                "{step:?}, {waiting}: {plan:?} took {time:?}"
+            );
         }
     }
 }
@@ -308,7 +428,7 @@ fn crowd(validators: u64, transactions_ms: u64) -> (Vec<u32>, Vec<Duration>) {
         let percent = 70 + draws.by_ref().take(2).sum::<u32>() * 70 / 510;
         Duration::from_millis(ms) * (validators + machine) as u32 / validators as u32 * percent / 100
     };
-    let mut paces = vec![Pace::new(BUDGET); validators as usize];
+    let mut paces = vec![pace(); validators as usize];
     let (mut steps, mut times) = (Vec::new(), Vec::new());
     for height in 0..40 {
         let own: Vec<Step> =
@@ -332,7 +452,7 @@ fn crowd(validators: u64, transactions_ms: u64) -> (Vec<u32>, Vec<Duration>) {
 #[test]
 fn the_lowest_of_many_noisy_reports_keeps_the_budget_and_stays_off_the_floor() {
     for validators in [60, 1000] {
-        for (transactions_ms, least_steps, p99_ms) in [(200, 20, 1500), (350, 15, 1600), (500, 8, 1700)] {
+        for (transactions_ms, least_steps, p99_ms) in [(200, 20, 1500), (350, 15, 1600), (500, 5, 1600)] {
             let (steps, times) = crowd(validators, transactions_ms);
             let (p99, most) = (times[times.len() * 99 / 100], times[times.len() - 1]);
             let summary =

@@ -15,7 +15,7 @@ use std::{
 };
 use stepwise_chain::History;
 use stepwise_engine::{Draft, Proposal, State, item::Item};
-use stepwise_node::pace::{Measured, Pace, Plan, Step};
+use stepwise_node::pace::{Measured, Orders, Pace, Step, Turn};
 use stepwise_state::Store;
 use stepwise_types::{Outcome, Transaction};
 use stepwise_vm::Failure;
@@ -61,8 +61,8 @@ impl Leader {
     /// Starts after `state`, which is stored in `store`.
     pub fn new(state: State, store: Store, history: History) -> Self {
         Self {
-            pace: Pace::new(state.params().budget()),
-            outlooks: [1, SLOWDOWN].map(|slowdown| Outlook::new(state.params().budget(), slowdown)),
+            pace: Pace::new(state.params()),
+            outlooks: [1, SLOWDOWN].map(|slowdown| Outlook::new(state.params(), slowdown)),
             state,
             store,
             history,
@@ -93,11 +93,12 @@ impl Leader {
         self.admit(arriving)?;
         let (draft, steps) = self.sweep()?;
 
-        let (plan, candidates, signatures) = self.plan(&steps)?;
+        let (orders, candidates, signatures) = self.plan(&steps, draft.enacts())?;
         let time_ms = self.state.header().time_ms + self.state.params().block_time_ms;
-        let taking = draft.leaving_room(plan.steps, self.pace.weight_of(plan.transactions.into()));
+        let taking = draft.leaving_room(orders.plan.steps, orders.weight);
         let (is_enactment, started) = (draft.enacts(), Instant::now());
-        let proposal = draft.propose(taking, time_ms, demands(&self.state), candidates, &|| true)?;
+        let in_time = || started.elapsed() < orders.deadline;
+        let proposal = draft.propose(taking, time_ms, demands(&self.state), candidates, &in_time)?;
         let execution = started.elapsed();
         let Proposal { block, applied, .. } = &proposal;
         if waits_for_slot {
@@ -116,6 +117,7 @@ impl Leader {
             transactions,
             signatures: None,
             execution,
+            running: None,
             weight,
             is_enactment,
             sweep_bytes,
@@ -150,14 +152,20 @@ impl Leader {
     }
 
     /// Chooses the block's steps and calls, and gives the time that admitting those calls took.
-    fn plan(&mut self, steps: &[Step]) -> Result<(Plan, Vec<Transaction>, Duration), Error> {
+    fn plan(
+        &mut self,
+        steps: &[Step],
+        is_enactment: bool,
+    ) -> Result<(Orders, Vec<Transaction>, Duration), Error> {
         let report = self.pace.capacity(steps);
         let waiting = self.waiting.iter().flatten().take(report.transactions as usize);
         let mut calls: Vec<_> = waiting.cloned().collect();
         let (checking, count) = (self.admission_time(&calls)?, calls.len() as u32);
-        let plan = self.pace.leading(checking, count.into()).capacity(steps).plan(&[report], 1, count, 0);
-        calls.truncate(plan.transactions as usize);
-        Ok((plan, calls, checking * plan.transactions / count.max(1)))
+        let turn =
+            Turn { steps, is_enactment, waiting: count, checking, reports: &[report], faults: 1, lag: 0 };
+        let orders = self.pace.lead(&turn);
+        calls.truncate(orders.plan.transactions as usize);
+        Ok((orders, calls, checking * orders.plan.transactions / count.max(1)))
     }
 
     /// A leader pays more than the others: it checks its own clients' calls a few at a time as they

@@ -4,8 +4,8 @@
 //! more than twice the time. This puts each block's costs, multiplied, to the node's own [`Pace`].
 
 use indicatif::HumanCount;
-use std::time::Duration;
 use stepwise_node::pace::{Measured, Pace, Step};
+use stepwise_types::Params;
 
 /// How many times as long the slowest validator is taken to need. Among 60 machines of one kind it needed
 /// about twice the median's time, and a live node also serves clients and votes.
@@ -25,10 +25,10 @@ pub struct Outlook {
 }
 
 impl Outlook {
-    pub fn new(budget: Duration, slowdown: u32) -> Self {
+    pub fn new(params: &Params, slowdown: u32) -> Self {
         Self {
             slowdown,
-            pace: Pace::new(budget),
+            pace: Pace::new(params),
             blocks: 0,
             ahead: 0,
             backlog: 0,
@@ -42,6 +42,7 @@ impl Outlook {
         self.pace.observe(Measured {
             signatures: block.signatures.map(|time| time * self.slowdown),
             execution: block.execution * self.slowdown,
+            running: block.running.map(|time| time * self.slowdown),
             commit: block.commit * self.slowdown,
             ..block
         });
@@ -49,11 +50,7 @@ impl Outlook {
 
     /// Makes blocks, each with `arriving` new calls, until they have done the first `taken` of `steps`.
     pub fn follow(&mut self, steps: &[Step], taken: u32, arriving: u32) {
-        let slower = |step: &Step| Step {
-            time: step.time * self.slowdown,
-            conversion_ns: step.conversion_ns * u64::from(self.slowdown),
-            ..*step
-        };
+        let slower = |step: &Step| Step { time: step.time * self.slowdown, ..*step };
         let (capacity, taken) = (self.pace.capacity(&Vec::from_iter(steps.iter().map(slower))), taken.max(1));
         while self.ahead < taken {
             self.backlog = self.backlog.saturating_add(arriving);
@@ -88,13 +85,15 @@ impl Outlook {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::time::Duration;
 
     /// Thirty blocks of 20,000 calls under a budget of 2 s. Each has as many steps of 20 ms as fit here.
     fn outlook(slowdown: u32, microseconds_a_call: u64) -> Outlook {
         let execution = Duration::from_micros(20_000 * microseconds_a_call);
         let block = Measured { transactions: 20_000, execution, ..Measured::default() };
         let steps = [Step { time: Duration::from_millis(20), ..Step::default() }; 100];
-        let [mut here, mut outlook] = [1, slowdown].map(|times| Outlook::new(Duration::from_secs(2), times));
+        let [mut here, mut outlook] =
+            [1, slowdown].map(|times| Outlook::new(&Params::for_devnet(Duration::from_secs(6), 2), times));
         here.observe(block);
         outlook.observe(block);
         for _ in 0..30 {

@@ -1,0 +1,77 @@
+//! Takes the cost of cold caches out of blocks, by paying it between them.
+//!
+//! Payments touch the state's pages in random order, so by themselves they need dozens of slow blocks to
+//! bring them into memory.
+
+use crate::Node;
+use std::{convert::Infallible, hint::black_box, io};
+
+/// A larger state is not read. It would only push out of memory what payments have brought in.
+const MAX_STATE_BYTES: u64 = 6 << 30;
+
+/// The record cache and a block's buffers soon take this much of the heap, or a part of a small state's size.
+const HEAP_BYTES: u64 = 512 << 20;
+const STATE_PER_HEAP: u64 = 2;
+
+/// A block shares the machine with one piece at most.
+const PIECE_BYTES: u64 = 4 << 20;
+
+impl Node {
+    /// Warms at the start, and again before each upgrade: a sweep leaves entries out of the page cache,
+    /// and in a fold every payment reads them.
+    pub(super) async fn keep_warm(&self) -> Infallible {
+        let (mut heights, mut warmed_for) = (self.heights(), None);
+        loop {
+            let state = self.condition.lock().state.clone();
+            let upgrade = state.map(|state| state.system().pending.as_ref().map(|it| it.sequence));
+            if upgrade > warmed_for {
+                self.warm(warmed_for.is_none()).await;
+                warmed_for = upgrade;
+            }
+            // The node holds the sender, so this never fails.
+            let _ = heights.changed().await;
+        }
+    }
+
+    async fn warm(&self, is_start: bool) {
+        let store = self.opened.get().and_then(|(data, _)| data.store());
+        let (bytes, start) = (store.map_or(0, |store| store.disk_bytes()), self.host.elapsed());
+        if bytes < PIECE_BYTES {
+            return;
+        }
+        if is_start {
+            self.touch_heap(HEAP_BYTES.min(bytes / STATE_PER_HEAP)).await;
+        }
+        if bytes <= MAX_STATE_BYTES {
+            for name in self.blocking(|node| node.storage.disks.state.list()).await.unwrap_or_default() {
+                // A commit may have removed it. A real fault is for the block that needs the file.
+                let _ = self.read_through(name).await;
+            }
+        }
+        let took_ms = self.host.elapsed().saturating_sub(start).as_millis() as u64;
+        tracing::info!(took_ms, "warmed the caches");
+    }
+
+    /// The first touch of a page takes a virtual machine up to 10 µs. The allocator keeps what is freed.
+    async fn touch_heap(&self, bytes: u64) {
+        let mut held = Vec::new();
+        for _ in 0..bytes / PIECE_BYTES {
+            held.push(self.in_a_pause(|| black_box(vec![1u8; PIECE_BYTES as usize])).await);
+        }
+    }
+
+    async fn read_through(&self, name: String) -> io::Result<()> {
+        let file = self.blocking(move |node| node.storage.disks.state.open_read_only(&name)).await?;
+        let size = file.size()?;
+        for offset in (0..size).step_by(PIECE_BYTES as usize) {
+            let (file, length) = (file.clone(), PIECE_BYTES.min(size - offset) as usize);
+            self.in_a_pause(move || file.read_at(offset, &mut vec![0; length])).await?;
+        }
+        Ok(())
+    }
+
+    async fn in_a_pause<T: Send + 'static>(&self, piece: impl FnOnce() -> T + Send + 'static) -> T {
+        self.between_blocks(self.short_patience()).await;
+        self.host.blocking(piece).await
+    }
+}

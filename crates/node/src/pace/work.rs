@@ -1,0 +1,48 @@
+//! What a node measures, for the pace to learn from.
+
+use std::time::Duration;
+use stepwise_engine::{Draft, Fault};
+
+/// What one sweep step cost this node.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Step {
+    /// Its wall time.
+    pub time: Duration,
+    /// What it adds to the commit.
+    pub bytes: u64,
+    /// Whether a call or a query waits for it.
+    pub is_awaited: bool,
+    /// Whether it is in the first block of new code.
+    pub is_enactment: bool,
+}
+
+impl Step {
+    /// Runs a draft's next step, and times it by the clock `now`.
+    pub fn run(draft: &mut Draft, now: impl Fn() -> Duration) -> Result<Self, Fault> {
+        let (is_awaited, written, start) = (draft.is_awaited(), draft.written_bytes(), now());
+        draft.step()?;
+        let (time, bytes) = (now().saturating_sub(start), draft.written_bytes().saturating_sub(written));
+        Ok(Self { time, bytes, is_awaited, is_enactment: draft.enacts() })
+    }
+}
+
+/// What one block cost this node, apart from its sweep's time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Measured {
+    /// The transactions in it.
+    pub transactions: u64,
+    /// Checking their signatures in one go. A leader has checked them at admission instead.
+    pub signatures: Option<Duration>,
+    /// Running them, and the roots.
+    pub execution: Duration,
+    /// The part of that before the roots. A leader does not time it.
+    pub running: Option<Duration>,
+    /// Their weight.
+    pub weight: u64,
+    /// Whether it was the first to run new code.
+    pub is_enactment: bool,
+    /// What its sweep wrote.
+    pub sweep_bytes: u64,
+    /// The durable commit.
+    pub commit: Duration,
+}
