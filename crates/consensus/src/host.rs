@@ -7,10 +7,7 @@ use rand::Rng;
 use std::{
     path::PathBuf,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, atomic::AtomicU64},
     task::{self, Poll},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -66,10 +63,9 @@ impl Host {
             .with_connect_timeout(Duration::from_secs(2))
             .with_read_write_timeout(Duration::from_secs(3600));
         commonware_runtime::tokio::Runner::new(settings).start(|context| async {
-            let context = Context::real(context, &config.directory);
-            let stopping = context.stopping().clone();
-            let output = main(Self::new(context)).await;
-            stopping.store(true, Ordering::SeqCst);
+            let context = Arc::new(Context::real(context, &config.directory));
+            let output = main(Self(Kind::Node(context.clone()))).await;
+            context.set_stopping();
             output
         })
     }
@@ -120,11 +116,6 @@ impl Host {
                 tokio::time::sleep(duration).boxed()
             }
         }
-    }
-
-    /// Waits for as long as the wall clock is now short of `time`.
-    pub fn sleep_until(&self, time: SystemTime) -> BoxFuture<'static, ()> {
-        self.sleep(time.duration_since(self.now()).unwrap_or_default())
     }
 
     /// The output of `future`, or `None` if it takes longer than `limit`.

@@ -4,32 +4,34 @@
 //! None of the library's types leave it. A node gets a [`Host`], starts a [`Network`], catches up
 //! over its [`Links`], and then calls [`Network::vote`] with its [`App`]. The same code runs in a
 //! process and, many nodes at once, in a [`sim`]ulation.
+//! `tests/network/toy.rs` is a whole small node.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `voter`, `app` | What the node calls, and what it must provide |
+//! | `engine` | Wires the library's actors to the app |
+//! | `comeback`, `pacer` | When a validator may sign after a start, and when a view ends. Both act through `shared` |
+//! | `network` | Connections, and bounded queues on them |
+//! | `protocol` | Keys, signatures, blocks and timeouts, on which all validators must agree |
+//! | `host`, `runtime`, `sim` | Clocks, tasks, sockets and files: real ones, or simulated |
 
 mod app;
 mod comeback;
-mod committee;
-mod delivery;
 mod engine;
-mod envelope;
 mod host;
-mod inbox;
-mod keys;
-mod link;
 mod network;
-mod relay;
+mod pacer;
+mod protocol;
 mod runtime;
-mod scheme;
+mod shared;
 pub mod sim;
-mod timing;
 mod voter;
 
 pub use app::{Ancestors, App};
 pub use comeback::Discard;
-pub use committee::Committee;
 pub use host::{Host, HostConfig, Task, Traffic};
-pub use keys::Keys;
-pub use link::{Link, Links};
-pub use network::Network;
+pub use network::{Link, Links, Network};
+pub use protocol::{Committee, Keys};
 pub use voter::{Floor, Status, Voter};
 
 /// Why a key, a genesis document, an address or a seal was refused.

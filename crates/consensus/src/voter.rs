@@ -1,14 +1,13 @@
 //! A validator's part in consensus, as the node sees it.
 
 use crate::{
-    App, Committee, Error, Host, Link, Network,
-    comeback::{self, Gate, Record, Witness},
+    App, Error, Network,
+    comeback::{self, Record, Witness},
     engine::{self, Anchor},
-    envelope::{Certificate, Marshal},
-    inbox::Inbox,
-    timing::{Pacer, Timeouts},
+    pacer::Pacer,
+    protocol::{Certificate, Gate, Marshal, Timeouts},
+    shared::Shared,
 };
-use commonware_codec::Encode;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use parking_lot::Mutex;
 use std::sync::{
@@ -50,29 +49,6 @@ pub struct Voter {
     shared: Arc<Shared>,
     marshal: Marshal,
     engine: Arc<Handle<()>>,
-}
-
-/// What the tasks of one validator share. It holds no [`App`], so an app may hold a [`Voter`].
-pub(crate) struct Shared {
-    pub host: Host,
-    pub committee: Committee,
-    /// Our place in the committee.
-    pub index: usize,
-    pub timeouts: Timeouts,
-    pub gate: Arc<Gate>,
-    pub pacer: Pacer,
-    pub witness: Mutex<Witness>,
-    pub roll_call: Link,
-    pub certificates: Inbox,
-    /// The node is known to hold every block up to here.
-    pub applied: watch::Sender<Height>,
-    /// Whether a quorum has answered the roll call.
-    pub answered: watch::Sender<bool>,
-    pub caught_up: AtomicBool,
-    /// Whether the vote record covers the current view.
-    pub covered: AtomicBool,
-    /// Tells the roll call that the view or `caught_up` changed.
-    pub changed: Notify,
 }
 
 impl Network {
@@ -176,16 +152,5 @@ impl Voter {
     pub fn stop(&self) {
         self.shared.gate.lock_shut();
         self.engine.abort();
-    }
-}
-
-impl Shared {
-    pub fn raise_applied(&self, height: Height) {
-        self.applied.send_modify(|applied| *applied = height.max(*applied));
-    }
-
-    /// Gives the library a certificate that came by another way than its own channel.
-    pub fn introduce(&self, certificate: &Certificate) {
-        self.certificates.push(self.committee.peers()[self.index].clone(), certificate.encode().into());
     }
 }

@@ -1,6 +1,6 @@
-//! Whether a node may answer clients, and what time it is.
+//! Whether a node may answer clients.
 
-use crate::{Halt, Node, Unavailable, Work};
+use crate::{Halt, Unavailable, Work};
 use std::{collections::BTreeMap, time::Duration};
 use stepwise_engine::State;
 use stepwise_types::Height;
@@ -14,31 +14,6 @@ const PROMISED_EXPIRY: Height = 50;
 
 /// The blocks whose [`Work`] is remembered.
 const WORK_BLOCKS: usize = 10_000;
-
-/// A fault of this machine.
-#[derive(Debug)]
-pub struct Failure {
-    reason: String,
-    damaged: bool,
-}
-
-impl Failure {
-    pub(crate) fn at(self, height: Height) -> Halt {
-        Halt::Fault { height, reason: self.reason, damaged: self.damaged }
-    }
-}
-
-impl From<stepwise_engine::Fault> for Failure {
-    fn from(fault: stepwise_engine::Fault) -> Self {
-        stepwise_chain::Error::from(fault).into()
-    }
-}
-
-impl From<stepwise_chain::Error> for Failure {
-    fn from(error: stepwise_chain::Error) -> Self {
-        Self { damaged: matches!(error, stepwise_chain::Error::Damaged(_)), reason: error.to_string() }
-    }
-}
 
 /// A time in Unix milliseconds, and when this node saw it by its monotonic clock.
 #[derive(Clone, Copy)]
@@ -139,39 +114,6 @@ pub fn may_be_in_reach(expires: Height, height: Height, block_time: Duration) ->
 
 pub fn stale_after(block_time: Duration) -> Duration {
     (block_time * STALE_BLOCKS).max(STALE_AFTER)
-}
-
-impl Node {
-    /// The time in Unix milliseconds. A quorum waited for the latest finalized stamp, so the time is
-    /// at least that plus what has passed since. A node whose clock is behind votes by this bound.
-    pub(crate) fn time_ms(&self) -> u64 {
-        self.host.now_ms().max(self.earliest_time_ms())
-    }
-
-    /// What the time is at least, whatever the wall clock says.
-    pub(crate) fn earliest_time_ms(&self) -> u64 {
-        let anchor = self.condition.lock().anchor;
-        anchor.map_or(0, |anchor| anchor.at(self.host.elapsed()))
-    }
-
-    /// The time left until a stamp.
-    pub(crate) fn until(&self, time_ms: u64) -> Duration {
-        Duration::from_millis(time_ms.saturating_sub(self.time_ms()))
-    }
-
-    /// Waits for a stamp. The clock may be set meanwhile, so it looks again every block.
-    pub(crate) async fn reach(&self, time_ms: u64) {
-        while let left = self.until(time_ms)
-            && !left.is_zero()
-        {
-            self.host.sleep(left.min(self.block_time())).await;
-        }
-    }
-
-    /// How often the node's loops look for work.
-    pub(crate) fn tick(&self) -> Duration {
-        (self.block_time() / 20).clamp(Duration::from_millis(20), Duration::from_millis(100))
-    }
 }
 
 #[cfg(test)]

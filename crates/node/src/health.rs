@@ -58,6 +58,31 @@ impl Halt {
     }
 }
 
+/// A fault of this machine.
+#[derive(Debug)]
+pub struct Failure {
+    reason: String,
+    damaged: bool,
+}
+
+impl Failure {
+    pub(crate) fn at(self, height: Height) -> Halt {
+        Halt::Fault { height, reason: self.reason, damaged: self.damaged }
+    }
+}
+
+impl From<stepwise_engine::Fault> for Failure {
+    fn from(fault: stepwise_engine::Fault) -> Self {
+        stepwise_chain::Error::from(fault).into()
+    }
+}
+
+impl From<stepwise_chain::Error> for Failure {
+    fn from(error: stepwise_chain::Error) -> Self {
+        Self { damaged: matches!(error, stepwise_chain::Error::Damaged(_)), reason: error.to_string() }
+    }
+}
+
 /// Why a transaction or a governance message was not accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refused {

@@ -7,6 +7,7 @@
 //! - `pool` holds transactions and governance messages, and `gossip` moves them to the leaders.
 //! - `life` starts the node, catches it up, and recovers from a halt.
 
+mod clock;
 mod condition;
 mod driver;
 mod gossip;
@@ -19,9 +20,8 @@ mod pool;
 mod priority;
 mod readiness;
 
-pub use condition::Failure;
 pub use gossip::Upstream;
-pub use health::{Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work};
+pub use health::{Failure, Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work};
 pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences};
 pub use node::{Node, Storage};
 pub use priority::give_way_to_blocks;

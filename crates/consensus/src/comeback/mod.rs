@@ -7,24 +7,21 @@
 //! nothing contradicts, it helps to give up the doubtful views, and still votes for no block in
 //! them. `journal/coming-back.md` has the argument and its assumptions.
 
-mod gate;
 mod record;
 mod rules;
 mod witness;
 
-pub use gate::Gate;
 pub use record::{Discard, Record, journal_partition};
 pub use witness::Witness;
 
 use crate::{
-    envelope::{Certificate, Vote},
-    voter::Shared,
+    protocol::{Certificate, Permit, Vote},
+    shared::Shared,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_consensus::Viewable;
-use gate::Permit;
 use rules::{Reply, Rules, Situation};
 use std::{
     sync::{Arc, atomic::Ordering},

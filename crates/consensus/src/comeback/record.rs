@@ -9,10 +9,8 @@ use super::{
 };
 use crate::{
     Committee, Error, Network,
-    engine::{BUFFER_BYTES, page_cache},
-    envelope::{Certificate, Commitment, Vote},
-    runtime::Context,
-    scheme::Scheme,
+    protocol::{Certificate, Commitment, Scheme, Vote},
+    runtime::{BUFFER_BYTES, Context, page_cache},
 };
 use commonware_consensus::{Viewable, simplex::types::Artifact};
 use commonware_runtime::{ReadOptions, Storage, Supervisor};

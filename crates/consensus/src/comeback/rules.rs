@@ -1,6 +1,6 @@
 //! When a validator that has just started may sign. No clock, disk or socket.
 
-use super::gate::Permit;
+use crate::protocol::Permit;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,

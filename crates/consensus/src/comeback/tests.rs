@@ -1,10 +1,10 @@
 //! How often one validator calls the roll. No peer runs, so a large committee is cheap.
 
-use crate::{Ancestors, App, Floor, Keys, Network, sim};
+use crate::{Ancestors, App, Floor, Network, protocol::tests::founded, sim};
 use futures::future::{BoxFuture, pending};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use stepwise_types::{Block, Genesis, Hash, Header, Params, Seal, quorum};
+use stepwise_types::{Block, Hash, Header, Seal, quorum};
 
 struct Idle;
 
@@ -27,15 +27,7 @@ impl App for Idle {
 /// The pauses between the calls of one minute that nobody answers, in milliseconds. Before that minute
 /// the validator is one peer short of a quorum, and must not call.
 fn pauses_ms(size: usize) -> Vec<u128> {
-    let keys: Vec<_> = (0..size).map(|index| Keys::from_seed(Hash::of(&index.to_le_bytes()).0)).collect();
-    let genesis = Genesis {
-        ledger_root: Hash::default(),
-        code_hash: Hash::default(),
-        members: Vec::new(),
-        operators: Vec::new(),
-        validators: keys.iter().map(Keys::validator).collect(),
-        params: Params::for_devnet(Duration::from_secs(6), 1),
-    };
+    let (keys, genesis) = founded(size);
     let first: Header = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
     sim::run(1, |sim| async move {
         let (machine, absent) = (sim.machine(), sim.machine().address().to_string());

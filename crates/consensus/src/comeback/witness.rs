@@ -1,7 +1,7 @@
 //! What a validator has seen, kept to answer those that come back.
 
 use super::rules::Ballot;
-use crate::envelope::{Certificate, Commitment, Vote, kind};
+use crate::protocol::{Certificate, Commitment, Vote, kind};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::Encode;
 use commonware_consensus::{

@@ -5,8 +5,12 @@
 
 mod socket;
 mod storage;
+mod view_clock;
 
-use crate::{Traffic, sim, timing::ViewClock};
+pub use storage::{BUFFER_BYTES, page_cache};
+pub use view_clock::ViewClock;
+
+use crate::{Traffic, sim};
 use commonware_runtime::{
     Clock, Error, Handle, Metrics, Name, Spawner, Supervisor, deterministic,
     signal::Signal,
@@ -18,7 +22,10 @@ use rand::{TryCryptoRng, TryRng};
 use std::{
     convert::Infallible,
     path::Path,
-    sync::{Arc, LazyLock, atomic::AtomicBool},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -95,9 +102,20 @@ impl Context {
         self
     }
 
-    /// Set before the host ends its tasks, which it does in no particular order.
-    pub fn stopping(&self) -> &Arc<AtomicBool> {
-        &self.settings.stopping
+    /// Says that the host is about to end its tasks, which it does in no particular order.
+    pub fn set_stopping(&self) {
+        self.settings.stopping.store(true, Ordering::SeqCst);
+    }
+
+    /// Panics, which stops the host, when one of the library's actors ends. A node must not run on without it.
+    pub async fn watch_over(&self, actors: Vec<(&'static str, Handle<()>)>) {
+        let (names, handles): (Vec<_>, Vec<_>) = actors.into_iter().unzip();
+        let (_, index, _) = futures::future::select_all(handles).await;
+        assert!(
+            self.settings.stopping.load(Ordering::SeqCst),
+            "the consensus library's {} stopped",
+            names[index]
+        );
     }
 
     pub fn traffic(&self) -> &Traffic {

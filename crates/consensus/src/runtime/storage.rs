@@ -4,9 +4,19 @@ use super::{Backend, Context};
 use crate::sim::disk;
 use commonware_runtime::{
     self as runtime, BlobVersion, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Storage,
-    Supervisor, WriteOptions, tokio as real,
+    Supervisor, WriteOptions,
+    buffer::paged::{CacheRef, page_size},
+    tokio as real,
 };
-use std::{fs, io, ops::RangeInclusive};
+use commonware_utils::NZUsize;
+use std::{fs, io, num::NonZeroUsize, ops::RangeInclusive};
+
+pub const BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
+
+/// The page size is part of the stored format.
+pub fn page_cache() -> CacheRef {
+    CacheRef::new(page_size(4096), NZUsize!(64))
+}
 
 pub enum Blob {
     Real(Box<<real::Context as Storage>::Blob>),

@@ -176,7 +176,13 @@ impl Toy {
     }
 
     async fn wait_for(&self, time_ms: u64) {
-        self.host.sleep_until(UNIX_EPOCH + Duration::from_millis(time_ms)).await;
+        self.host
+            .sleep(
+                (UNIX_EPOCH + Duration::from_millis(time_ms))
+                    .duration_since(self.host.now())
+                    .unwrap_or_default(),
+            )
+            .await;
     }
 }
 

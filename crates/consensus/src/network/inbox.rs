@@ -4,7 +4,7 @@
 //! The lowest rank is read first, and a full inbox drops the highest. So a peer that outruns the reader
 //! delays and loses only its own messages, and each peer's stay in order.
 
-use crate::envelope::Peer;
+use crate::protocol::Peer;
 use commonware_p2p::{Message, Receiver, authenticated::lookup};
 use commonware_runtime::IoBuf;
 use parking_lot::Mutex;

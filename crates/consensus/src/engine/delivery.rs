@@ -2,9 +2,8 @@
 
 use crate::{
     App,
-    committee::to_seal,
-    envelope::{Envelope, Marshal},
-    voter::Shared,
+    protocol::{Envelope, Marshal, to_seal},
+    shared::Shared,
 };
 use commonware_actor::Feedback;
 use commonware_consensus::{Reporter, marshal::Update, types::Height};

@@ -5,9 +5,9 @@
 //! leader, which so shows that it is alive, and when it is sent again because a view has stalled.
 
 use crate::{
-    envelope::{Certificate, Peer, kind},
-    link::Sender,
-    voter::Shared,
+    network::Sender,
+    protocol::{Certificate, Peer, kind},
+    shared::Shared,
 };
 use commonware_actor::{Feedback, Unreliable};
 use commonware_consensus::Viewable;

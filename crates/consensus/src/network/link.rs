@@ -1,6 +1,11 @@
 //! Channels between validators. Delivery is best effort, and every queue is bounded in bytes.
 
-use crate::{Committee, committee::to_public, envelope::Peer, inbox::Inbox, runtime::Context};
+use super::Inbox;
+use crate::{
+    Committee,
+    protocol::{Peer, to_public},
+    runtime::Context,
+};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients, Sender as _, authenticated::lookup};

@@ -1,14 +1,16 @@
 //! Authenticated, encrypted connections to every other validator.
 
+mod inbox;
+mod link;
+
+pub(crate) use inbox::Inbox;
+pub(crate) use link::Sender;
+pub use link::{Link, Links};
+
 use crate::{
-    Committee, Error, Host, Keys, Link, Links,
-    committee::to_public,
-    envelope::{Peer, Variant},
-    inbox::Inbox,
-    link::Sender,
+    Committee, Error, Host, Keys,
+    protocol::{Peer, Scheme, Timeouts, Variant, to_public},
     runtime::Context,
-    scheme::Scheme,
-    timing::Timeouts,
 };
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
@@ -18,19 +20,14 @@ use commonware_p2p::{
     Address, AddressableManager, AddressableTrackedPeers, CheckedSender, Ingress, LimitedSender, Recipients,
     authenticated::lookup,
 };
-use commonware_runtime::{Clock, Handle, Network as _, Quota, Spawner, Supervisor};
+use commonware_runtime::{Clock, Network as _, Quota, Spawner, Supervisor};
 use commonware_stream::{
     cups::{self, Cups},
     sake::{self, Sake},
 };
 use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
 use parking_lot::Mutex;
-use std::{
-    collections::BTreeMap,
-    net::SocketAddr,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 use stepwise_types::{Genesis, Hash, PublicKey, limits::MAX_BLOCK_BYTES};
 
 /// Any clock will do. A handshake is safe against replay without its timestamp, and ours comes from the
@@ -133,14 +130,6 @@ impl Network {
     }
 }
 
-/// Panics, which stops the host, when one of the library's actors ends. A node must not run on
-/// without it.
-pub(crate) async fn watch_over(context: &Context, actors: Vec<(&'static str, Handle<()>)>) {
-    let (names, handles): (Vec<_>, Vec<_>) = actors.into_iter().unzip();
-    let (_, index, _) = futures::future::select_all(handles).await;
-    assert!(context.stopping().load(Ordering::SeqCst), "the consensus library's {} stopped", names[index]);
-}
-
 struct Builder {
     context: Context,
     network: lookup::Network<Context, Handshake>,
@@ -178,7 +167,7 @@ impl Builder {
         let network = self.network.start();
         self.context
             .child("watch")
-            .spawn(|context| async move { watch_over(&context, vec![("network", network)]).await });
+            .spawn(|context| async move { context.watch_over(vec![("network", network)]).await });
         self.context.child("census").spawn(move |context| async move {
             loop {
                 let peers = census.check(Recipients::All).map(|all| all.recipients()).unwrap_or_default();
@@ -270,49 +259,4 @@ fn parse_address(text: &str) -> Option<Address> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::sim;
-    use stepwise_types::Params;
-
-    #[test]
-    fn one_address_that_never_finishes_its_handshakes_keeps_no_validator_out() {
-        let mut keys = Vec::from_iter((0..60).map(|seed| Keys::from_seed([seed; 32])));
-        keys.sort_by_key(|keys| keys.identity.public());
-        let genesis = Genesis {
-            ledger_root: Hash::default(),
-            code_hash: Hash::default(),
-            members: Vec::new(),
-            operators: Vec::new(),
-            validators: keys.iter().map(Keys::validator).collect(),
-            params: Params::for_devnet(Duration::from_secs(6), 1),
-        };
-        sim::run(1, |sim| async move {
-            let machines = Vec::from_iter(keys.iter().map(|_| sim.machine()));
-            let places = keys.iter().zip(&machines);
-            let peers = places.map(|(keys, at)| (keys.identity.public(), at.address().to_string())).collect();
-            let start = async |index: usize| {
-                let (host, listen) = (machines[index].boot(), machines[index].address());
-                Network::start(&host, &keys[index], &genesis, listen, &peers).await.unwrap().1
-            };
-            let listener = start(0).await;
-            // The simulation's addresses are in one subnet up to this number.
-            let stranger = std::iter::repeat_with(|| sim.machine()).nth(256).unwrap().boot();
-            let (host, target) = (stranger.clone(), machines[0].address());
-            stranger.spawn("dial", async move {
-                let mut silent = Vec::new();
-                loop {
-                    silent.extend(host.context().unwrap().dial(target).await);
-                    host.sleep(Duration::from_millis(1)).await;
-                }
-            });
-            sim.host().sleep(Duration::from_secs(2)).await;
-            // These dial validator 0.
-            for index in [2, 4, 6] {
-                start(index).await;
-            }
-            sim.host().sleep(Duration::from_secs(3)).await;
-            assert_eq!(listener.sync.peers().len(), 3);
-        });
-    }
-}
+mod tests;

@@ -1,12 +1,10 @@
 //! The validators of a chain, and the seals that they make.
 
-use crate::{
-    Error, Keys,
-    comeback::Gate,
-    envelope::{self, Certificate, Finalization, Peer, Vote},
-    keys::possession_namespace,
-    scheme::{Multisig, Scheme},
+use super::{
+    Certificate, Finalization, Gate, Keys, Peer, Scheme, Vote, envelope, keys::possession_namespace,
+    scheme::Multisig,
 };
+use crate::Error;
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::{

@@ -1,26 +1,22 @@
 //! Wires up the library's actors: shards, marshal (order and repair) and simplex.
 
+mod adapter;
+mod delivery;
+mod observer;
+mod outlet;
+mod relay;
+
 use crate::{
     App,
-    app::Adapter,
     comeback::journal_partition,
-    delivery::Delivery,
-    envelope::{
-        Certificate, Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Peer, Variant, Vote,
-    },
-    inbox::Inbox,
-    link::Sender,
-    network::{Channels, watch_over},
-    relay::Relay,
-    runtime::Context,
-    scheme::Scheme,
-    sim::{Choice, SignedVote},
-    voter::Shared,
+    network::{Channels, Inbox, Sender},
+    protocol::{Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Peer, Scheme, Variant},
+    runtime::{BUFFER_BYTES, Context, page_cache},
+    shared::Shared,
 };
-use commonware_actor::{Feedback, Unreliable};
-use commonware_codec::{DecodeExt, Encode};
+use adapter::Adapter;
 use commonware_consensus::{
-    Reporter, Reporters, Viewable,
+    Reporters,
     marshal::{
         self, Start,
         coding::{
@@ -32,7 +28,6 @@ use commonware_consensus::{
         self,
         config::{Floor, ForwardPolicy, SkipBudget, SkipPolicy},
         elector::RoundRobin,
-        types::{Activity, Attributable},
     },
     types::{Epoch, FixedEpocher, ViewDelta},
 };
@@ -40,25 +35,23 @@ use commonware_cryptography::{
     Committable, Sha256,
     certificate::{ConstantProvider, Verifier},
 };
-use commonware_p2p::{
-    CheckedSender, LimitedSender, Recipients, authenticated::lookup, utils::StaticProvider,
-};
+use commonware_p2p::{authenticated::lookup, utils::StaticProvider};
 use commonware_parallel::Sequential;
-use commonware_runtime::{
-    Handle, IoBufs, Spawner, Supervisor,
-    buffer::paged::{CacheRef, page_size},
-};
+use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_storage::{archive::prunable, translator::EightCap};
 use commonware_utils::{NZDuration, NZU64, NZUsize};
+use delivery::Delivery;
+use observer::Observer;
+use outlet::Outlet;
+use relay::Relay;
 use std::{
     num::{NonZeroU64, NonZeroUsize},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
-use stepwise_types::{Hash, Header};
+use stepwise_types::Header;
 use tokio::sync::oneshot;
 
-pub const BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
 const MAILBOX: NonZeroUsize = NZUsize!(256);
 /// Files are pruned whole, and each new one costs a sync of its folder.
 const BLOCKS_PER_FILE: NonZeroU64 = NZU64!(4);
@@ -85,11 +78,6 @@ pub struct Parts {
     pub anchor: Anchor,
 }
 
-/// The page size is part of the stored format.
-pub fn page_cache() -> CacheRef {
-    CacheRef::new(page_size(4096), NZUsize!(64))
-}
-
 fn epocher() -> FixedEpocher {
     FixedEpocher::new(NZU64!(EPOCH_BLOCKS))
 }
@@ -114,11 +102,13 @@ impl Parts {
         let channels = [channels.votes, channels.certificates, channels.certificate_repair];
         let simplex_task =
             context.child("simplex").spawn(|context| self.run_simplex(context, automaton, floor, channels));
-        watch_over(
-            &context,
-            vec![("shard engine", shards_task), ("marshal", marshal_task), ("simplex", simplex_task)],
-        )
-        .await;
+        context
+            .watch_over(vec![
+                ("shard engine", shards_task),
+                ("marshal", marshal_task),
+                ("simplex", simplex_task),
+            ])
+            .await;
     }
 
     fn schemes(&self) -> Schemes {
@@ -280,118 +270,5 @@ impl Parts {
         while shared.host.timeout(timeouts.grace / 4, &mut engine).await.is_none() {
             shared.end_if_leaderless();
         }
-    }
-}
-
-/// Follows what simplex reports.
-#[derive(Clone)]
-struct Observer {
-    shared: Arc<Shared>,
-    app: Arc<dyn App>,
-}
-
-impl Observer {
-    fn enter(&self, view: u64, after_block: bool) {
-        if self.shared.pacer.enter(view, after_block) {
-            self.shared.changed.notify_one();
-            self.app.entered(view);
-            self.shared.end_if_hopeless();
-            self.shared.end_if_leaderless();
-        }
-    }
-}
-
-impl Shared {
-    /// How many more validators are connected than a quorum needs.
-    pub fn spare(&self) -> Option<usize> {
-        (self.roll_call.connected.lock().len() + 1).checked_sub(self.committee.quorum())
-    }
-
-    fn end_if_hopeless(&self) {
-        self.pacer.end_if_hopeless(self.spare().unwrap_or(0));
-    }
-
-    /// Without a quorum, the fault is more likely ours than the leader's.
-    fn end_if_leaderless(&self) {
-        let (view, _) = self.pacer.view();
-        if self.spare().is_some() && self.gate.is_open(view) {
-            let is_connected = self.roll_call.is_connected(&self.committee.leader(view));
-            self.pacer.end_if_leaderless(view, self.committee.leader_index(view), is_connected);
-        }
-    }
-}
-
-impl Reporter for Observer {
-    type Activity = Activity<Scheme, Commitment>;
-
-    fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let (view, witness, pacer) = (activity.view().get(), &self.shared.witness, &self.shared.pacer);
-        match activity {
-            Activity::Notarize(vote) => {
-                pacer.heard(view, vote.signer().into());
-                witness.lock().saw(Vote::Notarize(vote));
-            }
-            Activity::Finalize(vote) => witness.lock().saw(Vote::Finalize(vote)),
-            Activity::Nullify(vote) => {
-                pacer.heard(view, vote.signer().into());
-                pacer.gave_up(view, vote.signer().into());
-                self.shared.end_if_hopeless();
-            }
-            Activity::Notarization(certificate) => {
-                witness.lock().certified(Certificate::Notarization(certificate));
-                pacer.notarized(view);
-            }
-            Activity::Certification(_) => self.enter(view + 1, true),
-            Activity::Nullification(certificate) => {
-                witness.lock().certified(Certificate::Nullification(certificate));
-                self.enter(view + 1, false);
-            }
-            Activity::Finalization(certificate) => {
-                witness.lock().certified(Certificate::Finalization(certificate));
-                pacer.finalized();
-                self.enter(view + 1, true);
-            }
-            _ => {}
-        }
-        Feedback::Ok
-    }
-}
-
-/// The way out for votes. In a simulation, they are noted as they leave.
-#[derive(Clone)]
-struct Outlet<S> {
-    inner: S,
-    shared: Arc<Shared>,
-}
-
-impl LimitedSender for Outlet<Sender> {
-    type PublicKey = Peer;
-    type Checked<'a> = Outlet<Option<<Sender as LimitedSender>::Checked<'a>>>;
-
-    fn check(&mut self, recipients: Recipients<Peer>) -> Result<Self::Checked<'_>, SystemTime> {
-        Ok(Outlet { inner: self.inner.check(recipients).ok(), shared: self.shared.clone() })
-    }
-}
-
-impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
-    type PublicKey = Peer;
-
-    fn recipients(&self) -> Vec<Peer> {
-        self.inner.as_ref().map(S::recipients).unwrap_or_default()
-    }
-
-    fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
-        let message = message.into();
-        if let Some(boot) = self.shared.host.context().and_then(Context::boot) {
-            let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
-            let choice = match &vote {
-                Vote::Notarize(vote) => Choice::Notarize(Hash::of(&vote.proposal.encode())),
-                Vote::Nullify(_) => Choice::Nullify,
-                Vote::Finalize(vote) => Choice::Finalize(Hash::of(&vote.proposal.encode())),
-            };
-            let signer = self.shared.committee.members()[self.shared.index];
-            boot.observe(SignedVote { signer, view: vote.view().get(), choice });
-        }
-        self.inner.map_or(Unreliable::new(Feedback::Ok), |inner| inner.send(message, priority))
     }
 }

@@ -1,6 +1,6 @@
 //! BLS multi-signatures behind a gate. Every vote is signed here, so the gate covers them all.
 
-use crate::{comeback::Gate, envelope::Peer};
+use super::Gate;
 use commonware_codec::Read;
 use commonware_consensus::{
     Viewable,
@@ -16,6 +16,7 @@ use commonware_utils::{iter::NonEmpty, ordered::Set};
 use rand::CryptoRng;
 use std::sync::Arc;
 
+pub type Peer = commonware_cryptography::ed25519::PublicKey;
 pub type Multisig = bls12381_multisig::Scheme<Peer, MinSig>;
 
 #[derive(Clone, Debug)]

@@ -1,6 +1,6 @@
 //! A block as consensus carries it, and the library's types made concrete.
 
-use crate::scheme::Scheme;
+use super::{Peer, Scheme};
 use bytes::{BufMut, Bytes};
 use commonware_codec::{Buf, EncodeSize, Error, RangeCfg, Read, ReadExt, Write};
 use commonware_coding::ReedSolomon;
@@ -16,11 +16,10 @@ use commonware_consensus::{
     simplex::types as simplex,
     types::{Height, Round, View, coding},
 };
-use commonware_cryptography::{Digested, Digestible, Sha256, ed25519, sha256::Digest};
+use commonware_cryptography::{Digested, Digestible, Sha256, sha256::Digest};
 use std::sync::Arc;
 use stepwise_types::{Block, Body, Hash, Header, limits::MAX_BLOCK_BYTES};
 
-pub type Peer = ed25519::PublicKey;
 pub type Code = ReedSolomon<Sha256>;
 /// What votes sign: the envelope's digest, the root of its shards, and the hash of its context.
 pub type Commitment = coding::Commitment<Envelope, Code, Sha256>;
@@ -177,7 +176,7 @@ mod tests {
     use super::*;
     use commonware_codec::{DecodeExt, Encode};
     use commonware_consensus::marshal::coding::types::CodedBlock;
-    use commonware_cryptography::{Committable, Signer};
+    use commonware_cryptography::{Committable, Signer, ed25519};
     use commonware_parallel::Sequential;
     use stepwise_types::encode;
 

@@ -1,0 +1,71 @@
+//! Presents an [`App`] to the library.
+
+use crate::{
+    Ancestors, App,
+    protocol::{Envelope, Origin, Scheme},
+    runtime::Context,
+    shared::Shared,
+};
+use commonware_consensus::{Application, marshal::ancestry::Ancestry};
+use commonware_cryptography::Digested;
+use futures::{StreamExt, stream};
+use std::{future::pending, sync::Arc};
+
+#[derive(Clone)]
+pub struct Adapter {
+    pub app: Arc<dyn App>,
+    pub shared: Arc<Shared>,
+}
+
+impl Application<Context> for Adapter {
+    type SigningScheme = Scheme;
+    type Context = Origin;
+    type Block = Envelope;
+    type Input = ();
+
+    async fn propose(
+        &mut self,
+        (_, origin): (Context, Origin),
+        mut ancestry: impl Ancestry<Envelope>,
+        (): (),
+    ) -> Option<Digested<Envelope>> {
+        if !self.shared.gate.is_open(origin.round.view().get()) {
+            return None;
+        }
+        let parent = ancestry.next().await?;
+        let parent_hash = parent.inner().block.header.hash();
+        let block = self.app.propose(ancestors(parent.clone(), ancestry), parent_hash).await?;
+        let envelope =
+            Envelope::new(origin, block).and_then(|envelope| match envelope.follows(parent.inner()) {
+                true => Ok(envelope),
+                false => Err("the header does not follow its parent"),
+            });
+        envelope
+            .inspect_err(|reason| tracing::error!(reason, "withheld our own proposal"))
+            .ok()
+            .map(Envelope::digested)
+    }
+
+    async fn verify(
+        &mut self,
+        (_, origin): (Context, Origin),
+        mut ancestry: impl Ancestry<Envelope>,
+    ) -> bool {
+        let (Some(envelope), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
+            return pending().await;
+        };
+        if !envelope.inner().follows(parent.inner()) {
+            return false;
+        }
+        let block = envelope.inner().block.clone();
+        self.shared.pacer.stamped(origin.round.view().get(), block.header.time_ms);
+        self.app.verify(block, ancestors(parent, ancestry)).await
+    }
+}
+
+fn ancestors(parent: Digested<Envelope>, older: impl Ancestry<Envelope>) -> Ancestors {
+    let blocks = stream::iter([parent]).chain(older).map(|envelope| envelope.inner().block.clone());
+    // The library ends the stream early only when it is stopping, which is no verdict.
+    let blocks = blocks.chain(stream::pending());
+    Ancestors(blocks.take_while(|block| std::future::ready(block.header.height > 0)).boxed())
+}

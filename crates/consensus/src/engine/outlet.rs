@@ -1,0 +1,46 @@
+//! The way out for votes. In a simulation, they are noted as they leave.
+
+use crate::{
+    network::Sender,
+    protocol::{Peer, Vote},
+    runtime::Context,
+    shared::Shared,
+    sim::SignedVote,
+};
+use commonware_actor::{Feedback, Unreliable};
+use commonware_codec::DecodeExt;
+use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
+use commonware_runtime::IoBufs;
+use std::{sync::Arc, time::SystemTime};
+
+#[derive(Clone)]
+pub struct Outlet<S> {
+    pub inner: S,
+    pub shared: Arc<Shared>,
+}
+
+impl LimitedSender for Outlet<Sender> {
+    type PublicKey = Peer;
+    type Checked<'a> = Outlet<Option<<Sender as LimitedSender>::Checked<'a>>>;
+
+    fn check(&mut self, recipients: Recipients<Peer>) -> Result<Self::Checked<'_>, SystemTime> {
+        Ok(Outlet { inner: self.inner.check(recipients).ok(), shared: self.shared.clone() })
+    }
+}
+
+impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
+    type PublicKey = Peer;
+
+    fn recipients(&self) -> Vec<Peer> {
+        self.inner.as_ref().map(S::recipients).unwrap_or_default()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
+        let message = message.into();
+        if let Some(boot) = self.shared.host.context().and_then(Context::boot) {
+            let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
+            boot.observe(SignedVote::new(self.shared.committee.members()[self.shared.index], &vote));
+        }
+        self.inner.map_or(Unreliable::new(Feedback::Ok), |inner| inner.send(message, priority))
+    }
+}

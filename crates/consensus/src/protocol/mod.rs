@@ -1,0 +1,41 @@
+//! What all validators must agree on: who they are, what they sign, and how long they wait.
+
+mod committee;
+mod envelope;
+mod gate;
+mod keys;
+mod scheme;
+mod timeouts;
+
+pub use committee::Committee;
+pub(crate) use committee::{to_public, to_seal};
+pub use envelope::{
+    Certificate, Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Origin, Variant, Vote, kind,
+};
+pub use gate::{Gate, Permit};
+pub use keys::Keys;
+pub use scheme::{Peer, Scheme};
+pub use timeouts::Timeouts;
+
+#[cfg(test)]
+pub mod tests {
+    use super::Keys;
+    use std::time::Duration;
+    use stepwise_types::{Genesis, Hash, Params};
+
+    /// Keys in the order in which their holders lead, and their chain of 6 s blocks.
+    pub fn founded(size: usize) -> (Vec<Keys>, Genesis) {
+        let mut keys =
+            Vec::from_iter((0..size).map(|index| Keys::from_seed(Hash::of(&index.to_le_bytes()).0)));
+        keys.sort_by_key(|keys| keys.identity.public());
+        let genesis = Genesis {
+            ledger_root: Hash::default(),
+            code_hash: Hash::default(),
+            members: Vec::new(),
+            operators: Vec::new(),
+            validators: keys.iter().map(Keys::validator).collect(),
+            params: Params::for_devnet(Duration::from_secs(6), 1),
+        };
+        (keys, genesis)
+    }
+}
