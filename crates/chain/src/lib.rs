@@ -5,6 +5,8 @@
 //! - A [`Server`] answers [`Request`]s from a node's data. [`Peers`] asks them over any transport, and
 //!   believes only what it can check against the genesis document.
 
+#![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
+
 mod data;
 mod disks;
 mod error;

@@ -1,5 +1,7 @@
 //! The clock, tasks and randomness that a node runs on.
 
+#![allow(clippy::disallowed_methods, reason = "the real clock and randomness come in here")]
+
 use crate::runtime::{self, Context};
 use commonware_runtime::{Clock, Handle, Runner, Spawner, Supervisor};
 use futures::{FutureExt, future::BoxFuture};

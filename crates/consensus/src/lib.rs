@@ -15,6 +15,8 @@
 //! | `protocol` | Keys, signatures, blocks and timeouts, on which all validators must agree |
 //! | `host`, `runtime`, `sim` | Clocks, tasks, sockets and files: real ones, or simulated |
 
+#![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
+
 mod app;
 mod comeback;
 mod engine;

@@ -11,6 +11,8 @@
 //!
 //! The first two depend on the parent alone, so a [`Draft`] computes them ahead of the proposal.
 
+#![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
+
 mod ballots;
 mod calls;
 mod conversion;

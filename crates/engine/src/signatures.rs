@@ -4,6 +4,11 @@
 //! wide one is faster, but young. So it sees only what a validator has vouched for, and its "no" is never final:
 //! a bug in it cannot stop the chain, and only a validator could exploit one. `journal/dependencies-runtime.md` has the reasons.
 
+#![allow(
+    clippy::disallowed_methods,
+    reason = "randomness only blinds a batch, and cannot change its verdict"
+)]
+
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
@@ -64,7 +69,6 @@ fn is_signed(chain_id: &Hash, batch: &[&Transaction], is_wide: bool) -> bool {
             _ => return false,
         }
     }
-    // The randomness only blinds a batch; it cannot change the verdict.
     narrow.is_none_or(|narrow| narrow.verify(rand::rng()).is_ok())
         && (wide.is_empty()
             || VerifyingKey::verify_batch(

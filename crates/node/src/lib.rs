@@ -7,6 +7,8 @@
 //! - `pool` holds transactions and governance messages, and `gossip` moves them to the leaders.
 //! - `life` starts the node, catches it up, and recovers from a halt.
 
+#![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
+
 mod clock;
 mod condition;
 mod driver;

@@ -21,6 +21,8 @@
 //! # Ok::<(), stepwise_state::Fault>(())
 //! ```
 
+#![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
+
 mod builder;
 mod disk;
 mod fault;

@@ -3,6 +3,8 @@
 //! Binary forms are Borsh, which gives each value one encoding. Enum variants and fields are only
 //! ever appended, and `tests/golden.rs` pins the bytes.
 
+#![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
+
 pub mod api;
 mod block;
 mod bytes;

@@ -7,6 +7,8 @@
 //! A thread that makes calls needs [`limits::THREAD_STACK_BYTES`] of stack. On a smaller one, a module that
 //! recurses to its limit may abort the process.
 
+#![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
+
 mod check;
 mod fold;
 pub mod gas;

@@ -25,6 +25,7 @@ pub(crate) fn possession_namespace(identity: &PublicKey) -> Vec<u8> {
 
 impl Keys {
     /// New random keys.
+    #[allow(clippy::disallowed_methods, reason = "a key must be unpredictable")]
     pub fn generate() -> Self {
         Self::from_seed(rand::rng().random())
     }

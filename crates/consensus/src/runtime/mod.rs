@@ -3,6 +3,8 @@
 //! It is commonware's tokio runtime, or one machine on its deterministic runtime. Choosing at run
 //! time compiles the generic wiring once, and makes the simulation run the shipped machine code.
 
+#![allow(clippy::disallowed_methods, reason = "the real clock comes in here")]
+
 mod socket;
 mod storage;
 mod view_clock;

@@ -155,6 +155,7 @@ impl<'a> Ledger<'a> {
             (key, value)
         };
         let is_written = |it: &Account| slots[it.header].is_written || !it.written_entries.is_empty();
+        #[allow(clippy::disallowed_methods, reason = "they are sorted next")]
         let mut written = Vec::from_iter(self.accounts.iter_mut().filter(|(_, it)| is_written(it)));
         written.sort_by_cached_key(|(_, account)| account.key);
         for (id, account) in written {
