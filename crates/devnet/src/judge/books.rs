@@ -91,6 +91,14 @@ impl Books {
                     .adjust(currency, |free, held| Some((free.checked_add(amount)?, held)))?;
                 Ok(vec![changed(from, sender), changed(to, receiver)])
             }
+            Op::Batch { ref transfers, .. } => {
+                let rows = op.items().filter_map(|item| Some((item, self.row(item)?.clone()))).collect();
+                let mut draft = Self { rows, currencies: self.currencies.clone(), ..Self::default() };
+                for transfer in transfers {
+                    draft.rows.extend(draft.changes(signer, transfer)?);
+                }
+                Ok(draft.rows.into_iter().collect())
+            }
             Op::PlaceHold { item, currency, amount, memo } => {
                 let currency = self.existing(currency.other())?;
                 let set_aside =

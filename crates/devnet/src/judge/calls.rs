@@ -6,6 +6,7 @@ use serde_json::Value;
 use stepwise_types::PublicKey;
 
 const MAX_MEMO_BYTES: usize = 16 << 10;
+const MAX_BATCH: usize = 16;
 
 /// A call.
 #[derive(Clone, Debug)]
@@ -38,6 +39,11 @@ pub enum Op {
         to: Name,
         amount: u128,
     },
+    /// Transfers that happen together or not at all.
+    Batch {
+        transfers: Vec<Op>,
+        mentions: Vec<Name>,
+    },
     /// Malformed, or of a later runtime. Any string in it may be an account's id.
     Unknown {
         mentions: Vec<Name>,
@@ -50,11 +56,9 @@ enum CallText {
     Open {
         account: String,
     },
-    Transfer {
-        from: String,
-        to: String,
-        amount: Number,
-        currency: Option<String>,
+    Transfer(TransferText),
+    Batch {
+        transfers: Vec<TransferText>,
     },
     PlaceHold {
         account: String,
@@ -82,6 +86,15 @@ enum CallText {
     },
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TransferText {
+    from: String,
+    to: String,
+    amount: Number,
+    currency: Option<String>,
+}
+
 impl Op {
     pub fn parse(call: &str, names: &mut Names) -> Self {
         serde_json::from_str(call).ok().and_then(|text| Self::known(text, names)).unwrap_or_else(|| {
@@ -101,10 +114,17 @@ impl Op {
     fn known(text: CallText, names: &mut Names) -> Option<Self> {
         Some(match text {
             CallText::Open { account } => Self::Open { account: names.account(&account)? },
-            CallText::Transfer { from, to, amount, currency } => {
+            CallText::Transfer(TransferText { from, to, amount, currency }) => {
                 let (from, to, currency) =
                     (names.account(&from)?, names.account(&to)?, names.currency(currency));
                 Self::Transfer { from, to, currency, amount: amount.amount(currency)? }
+            }
+            CallText::Batch { transfers } => {
+                let known = transfers.into_iter().map(|text| Self::known(CallText::Transfer(text), names));
+                let transfers =
+                    known.collect::<Option<Vec<_>>>().filter(|it| (1..=MAX_BATCH).contains(&it.len()))?;
+                let mentions = transfers.iter().flat_map(Self::items).map(|item| item.account).collect();
+                Self::Batch { transfers, mentions }
             }
             CallText::PlaceHold { account, hold, amount, memo, currency } => {
                 let item = Item { account: names.account(&account)?, hold: Some(hold.hold()?) };
@@ -134,7 +154,7 @@ impl Op {
                 ([Some(item.account.into()), Some(item)], &[])
             }
             Self::AddCurrency { .. } => ([None; 2], &[]),
-            Self::Unknown { ref mentions } => ([None; 2], mentions),
+            Self::Batch { ref mentions, .. } | Self::Unknown { ref mentions } => ([None; 2], mentions),
         };
         pair.into_iter().flatten().chain(mentions.iter().map(|&name| name.into()))
     }
@@ -148,7 +168,7 @@ impl Op {
             Self::AddCurrency { currency, .. } | Self::Issue { currency, .. } => {
                 Some(Currency::Other(currency))
             }
-            Self::Unknown { .. } => None,
+            Self::Batch { .. } | Self::Unknown { .. } => None,
         }
     }
 
@@ -172,6 +192,9 @@ impl Op {
             Self::ReleaseHold { item, .. } => format!("a release on {}", text(item.account)),
             Self::AddCurrency { currency, .. } => format!("adding {}", text(currency)),
             Self::Issue { to, amount, .. } => format!("issuing {amount} to {}", text(to)),
+            Self::Batch { ref transfers, .. } => {
+                format!("a batch that starts with {}", transfers[0].describe(names))
+            }
             Self::Unknown { .. } => "an unknown call".to_owned(),
         }
     }

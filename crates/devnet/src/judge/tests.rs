@@ -477,6 +477,25 @@ fn foreign_traffic_is_followed_and_an_unknown_call_leaves_its_accounts_unchecked
 }
 
 #[test]
+fn a_batch_runs_in_order_and_whole_or_not_at_all() {
+    // `a` has 45 and `b` has 60 before block 4, whose one transfer moves those 45.
+    let with_batch = |amounts: [u64; 2], succeeded| {
+        let [out, back] = amounts;
+        let transfers =
+            json!([{"from": "a", "to": "b", "amount": out}, {"from": "b", "to": "a", "amount": back}]);
+        after(|run| {
+            run.blocks[3].results.insert(0, (signed(json!({"batch": {"transfers": transfers}})), succeeded))
+        })
+    };
+    for report in [with_batch([45, 45], true), with_batch([45, 106], false)] {
+        assert!(report.passed && report.reads.unchecked + report.writes.unchecked == 0, "{report}");
+    }
+    caught(with_batch([46, 46], true), Check::Answers, "succeeded despite too little money");
+    caught(with_batch([45, 105], false), Check::Answers, "a batch that starts with a transfer of 45");
+    caught(with_batch([45, 46], true), Check::Answers, "at block 5");
+}
+
+#[test]
 fn what_could_not_be_checked_shows() {
     let without =
         |unwanted: fn(&Event) -> bool| judge(|_| {}, |events| events.retain(|event| !unwanted(event)));
