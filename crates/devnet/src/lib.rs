@@ -11,6 +11,9 @@ pub mod network;
 pub mod record;
 pub mod report;
 
+/// The most transfers a second that a run may be asked for.
+const MAX_RATE: u64 = 1_000_000;
+
 /// Runs blocking work off the async threads.
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,

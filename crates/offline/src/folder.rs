@@ -10,6 +10,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+use stepwise_chain::Snapshot;
 use stepwise_state::{Disk, OsDisk};
 
 /// Marks a folder as taken, so that two runs never share one.
@@ -52,6 +53,19 @@ impl Folder {
             folder.0.display()
         ));
         Ok(folder)
+    }
+
+    /// The same in the `chosen` folder, or else in the one that holds `snapshot`. The system's temporary folder
+    /// is often small, or in memory where a sync costs nothing, so it serves only if that cannot be written.
+    pub fn beside(snapshot: &Snapshot, chosen: Option<&Path>, about_bytes: u64) -> Result<Self, Error> {
+        let writable = || {
+            let parent = snapshot.dir().canonicalize().ok()?.parent()?.to_owned();
+            tempfile::tempfile_in(&parent).is_ok().then_some(parent)
+        };
+        Self::scratch(
+            &chosen.map(Path::to_owned).or_else(writable).unwrap_or_else(std::env::temp_dir),
+            about_bytes,
+        )
     }
 
     /// Refuses a job that cannot fit, before it fills a disk that others use.
@@ -98,15 +112,6 @@ impl Drop for Folder {
             discard(&self.0, existed);
         }
     }
-}
-
-/// The default place for scratch space: the folder that holds `snapshot`.
-///
-/// The system's temporary folder is often small, or in memory where a sync costs nothing. It serves
-/// only when the snapshot's cannot be written.
-pub fn scratch_beside(snapshot: &Path) -> PathBuf {
-    let parent = snapshot.canonicalize().ok().and_then(|path| Some(path.parent()?.to_owned()));
-    parent.filter(|parent| tempfile::tempfile_in(parent).is_ok()).unwrap_or_else(std::env::temp_dir)
 }
 
 /// Removes every unfinished output and scratch folder, and ends the process. For a signal handler.

@@ -20,7 +20,7 @@ mod verify;
 
 pub use error::Error;
 pub use export::{Format, export, sheet::rows_as_csv};
-pub use folder::{discard_and_exit, scratch_beside};
+pub use folder::discard_and_exit;
 pub use genesis::{
     Founded, Frozen,
     generate::{Profile, Recipe, generate},

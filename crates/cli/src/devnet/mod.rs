@@ -1,6 +1,5 @@
 //! Commands that run and load a local network.
 
-mod chaos;
 mod demo;
 mod digest;
 mod load;
@@ -14,9 +13,13 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Carry a local network through an upgrade under load, and prove the result
-    Demo(demo::Arguments),
+    #[command(
+        after_help = "Without --accounts or --genesis, the demo is a tour for a small machine: 100,000 accounts, \
+    500 transfers a second, 3s blocks, and a migration slowed to about 36 blocks."
+    )]
+    Demo(stepwise_devnet::demo::Options),
     /// Run the demo while nodes are killed, paused, cut off and robbed of their disks
-    Chaos(chaos::Arguments),
+    Chaos(stepwise_devnet::chaos::Options),
     /// Run a local network
     #[command(subcommand)]
     Devnet(network::Command),
@@ -28,8 +31,8 @@ pub enum Command {
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Demo(arguments) => demo::run(arguments, output).await,
-        Command::Chaos(arguments) => chaos::run(arguments, output).await,
+        Command::Demo(arguments) => demo::demo(arguments, output).await,
+        Command::Chaos(arguments) => demo::chaos(arguments, output).await,
         Command::Devnet(command) => network::run(command, output).await,
         Command::Digest(arguments) => digest::run(arguments, output).await,
         Command::Load(arguments) => load::run(arguments, output).await,
@@ -67,8 +70,4 @@ fn exit_on_problem(report: &Report) -> Result<()> {
         ))
         .into()),
     }
-}
-
-fn rate() -> clap::builder::RangedU64ValueParser {
-    clap::value_parser!(u64).range(1..=1_000_000)
 }

@@ -6,7 +6,6 @@ use serde_json::json;
 use std::{
     env,
     path::{Path, PathBuf},
-    time::Duration,
 };
 use stepwise_devnet::network::{Devnet, Lifetime, Plan};
 use stepwise_offline::MARROW_V2;
@@ -19,7 +18,7 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
         #[command(flatten)]
-        plan: PlanArguments,
+        plan: Plan,
     },
     /// Stop the nodes, and keep their data
     Down(Folder),
@@ -63,31 +62,9 @@ pub struct Folder {
     dir: PathBuf,
 }
 
-#[derive(clap::Args)]
-pub struct PlanArguments {
-    /// Validators, each its own process [default: 4]
-    #[arg(long, value_name = "N")]
-    validators: Option<usize>,
-    /// A genesis folder [default: generated accounts]
-    #[arg(long, value_name = "DIR")]
-    genesis: Option<PathBuf>,
-    /// Private keys of members or of members-to-be [default: the genesis folder's]
-    #[arg(long, value_name = "DIR", requires = "genesis")]
-    keys: Option<PathBuf>,
-    /// The time between blocks. A third of it is the budget [default: 6s]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    block_time: Option<Duration>,
-}
-
-impl From<PlanArguments> for Plan {
-    fn from(PlanArguments { validators, genesis, keys, block_time }: PlanArguments) -> Self {
-        Self { validators, genesis, keys, block_time, recipe: None }
-    }
-}
-
 pub async fn run(command: Command, output: Output) -> Result<()> {
     let (folder, action, done) = match command {
-        Command::Up { folder, plan } => return up(&folder.dir, plan.into(), output).await,
+        Command::Up { folder, plan } => return up(&folder.dir, plan, output).await,
         Command::Down(folder) => {
             let stopped = Devnet::open(&folder.dir)?.stop()?;
             return output.print(&json!({ "stopped": stopped }), format_args!("Stopped {stopped} nodes."));

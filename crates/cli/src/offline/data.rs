@@ -3,21 +3,14 @@
 use crate::output::Output;
 use std::{io, path::PathBuf};
 use stepwise_chain::Snapshot;
-use stepwise_offline::{Format, Profile, Recipe};
+use stepwise_offline::{Format, Recipe};
 
 #[derive(clap::Subcommand)]
 pub enum Genesis {
     /// Write synthetic v1 state, with its members' keys in keys/
     Generate {
-        /// The shape of the accounts
-        #[arg(long, default_value = "standin")]
-        profile: Profile,
-        /// How many accounts
-        #[arg(long, value_name = "N")]
-        accounts: u64,
-        /// The same seed gives the same state and keys
-        #[arg(long, default_value_t = 0)]
-        seed: u64,
+        #[command(flatten)]
+        recipe: Recipe,
         /// A new or empty folder
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -44,9 +37,7 @@ pub struct Export {
 
 pub fn genesis(command: Genesis, output: Output) -> anyhow::Result<()> {
     let founded = match command {
-        Genesis::Generate { profile, accounts, seed, out } => {
-            stepwise_offline::generate(Recipe { profile, accounts, seed }, &out)?
-        }
+        Genesis::Generate { recipe, out } => stepwise_offline::generate(recipe, &out)?,
         Genesis::Import { file, out } => stepwise_offline::import(&file, &out)?,
     };
     output.print(&founded, &founded)

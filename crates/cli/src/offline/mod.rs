@@ -1,7 +1,6 @@
 //! Commands that work on folders of state.
 
 mod audit;
-mod calibrate;
 mod data;
 
 use crate::output::Output;
@@ -19,7 +18,7 @@ pub enum Command {
     /// Run an upgrade on a copy of a snapshot, under traffic, and report what it would do
     Rehearse(audit::Rehearse),
     /// Measure this machine against the weight table, and say what block weight it can carry
-    Calibrate(calibrate::Calibrate),
+    Calibrate(stepwise_offline::CalibrateOptions),
     /// Check a chain's upgrades against the offline migration of a snapshot from before them
     Verify(audit::Verify),
 }
@@ -40,7 +39,10 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Export(command) => data::export(command, output),
         Command::Migrate(command) => audit::migrate(command, output),
         Command::Rehearse(command) => audit::rehearse(command, output),
-        Command::Calibrate(command) => command.run(output),
+        Command::Calibrate(options) => {
+            let report = stepwise_offline::calibrate(&options)?;
+            output.print(&report, &report)
+        }
         Command::Verify(command) => runtime.block_on(audit::verify(command, output)),
     }
 }

@@ -29,22 +29,31 @@ use std::{path::Path, time::Duration};
 const DEFAULT_SIZE: Size = Size { accounts: 50_000, rate: 300, block_time: Duration::from_secs(1) };
 
 /// What to run.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, clap::Args)]
+#[command(
+    after_help = "The operators slow the migration so that every fault lands inside it. Without a size, the run \
+    has 50,000 accounts, and takes about five minutes. The seed also picks the faults' order, victims and timing.",
+    mut_arg("rate", |rate| rate.help("Transfers a second [default: 300]")),
+    mut_arg("block_time", |time| time.help("The time between blocks. A third of it is the budget [default: 1s]"))
+)]
 pub struct Options {
-    /// The main job. Its seed also picks the faults' order, victims and timing.
+    /// The main job
+    #[command(flatten)]
     pub job: demo::Options,
-    /// The faults. With none, a run has every kind, and a soak has restarts.
+    /// The faults to inject, separated by commas [default: all; in a soak: kill,kill-f,leader]
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
     pub faults: Vec<Kind>,
-    /// The blocks over which to spread the migration, with the faults repeated throughout.
+    /// Spread the migration over about this many blocks, repeat the faults throughout, and report trends
+    #[arg(long, value_name = "BLOCKS", value_parser = clap::value_parser!(u64).range(1..), conflicts_with = "items_per_block")]
     pub soak: Option<u64>,
 }
 
 /// Runs the main job in `dir` under faults, with `program` as the nodes. Dropping the future kills them.
 /// An error means that the load never started; whatever goes wrong later is in the outcome.
-pub async fn run(options: Options, program: &Path, dir: &Path) -> Result<Outcome> {
+pub async fn run(options: &Options, program: &Path, dir: &Path) -> Result<Outcome> {
     let mut stage = Stage::set(dir, &options.job, DEFAULT_SIZE).await?;
-    let mut route = Route::new(&options, &mut stage)?;
-    let rig = Rig::new(&stage, program, &route.kinds, &options).await?;
+    let mut route = Route::new(options, &mut stage)?;
+    let rig = Rig::new(&stage, program, &route.kinds, options).await?;
     let processes = stage.start(program).await?;
     rig.settle_in(&stage.devnet, &processes).await?;
 

@@ -5,11 +5,14 @@ mod stage;
 
 pub(crate) use stage::{Scene, Size, Stage};
 
-use crate::{network::Plan, report::Report};
+use crate::{MAX_RATE, network::Plan, report::Report};
 use anyhow::Result;
 use indicatif::HumanCount;
 use stage::demand_none;
-use std::{path::Path, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 use stepwise_offline::{DEFAULT_BLOCK_TIME, Profile, traffic::STANDARD_RATE};
 use stepwise_state::Range;
 
@@ -18,33 +21,44 @@ const TOUR: Size = Size { accounts: 100_000, rate: 500, block_time: Duration::fr
 const TOUR_BLOCKS: u64 = 36;
 
 /// What to run. Whatever is left out has its default.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
 pub struct Options {
-    /// The network. Its recipe is made from the fields below.
+    /// The network
+    #[command(flatten)]
     pub plan: Plan,
-    /// The accounts to generate.
+    /// Generate this many accounts
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..), conflicts_with = "genesis")]
     pub accounts: Option<u64>,
-    /// Their shape.
+    /// The shape of the generated accounts
+    #[arg(long, default_value = "standin", conflicts_with = "genesis")]
     pub profile: Profile,
-    /// Seeds the accounts and the traffic.
-    pub seed: u64,
-    /// Transfers a second.
+    /// Transfers a second [default: 3000]
+    #[arg(long, value_name = "R", value_parser = clap::value_parser!(u64).range(1..=MAX_RATE))]
     pub rate: Option<u64>,
-    /// A ceiling that slows the sweep.
+    /// Seeds the accounts and the traffic
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    pub seed: u64,
+    /// Slow the migration to this many items a block
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub items_per_block: Option<u64>,
-    /// Whether the folder outlives the run, and so must stay whole.
+    /// Make the run's folder in here [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    pub scratch: Option<PathBuf>,
+    /// Keep the folder, with the nodes' homes and logs and the record of the load
+    #[arg(long)]
     pub keep: bool,
 }
 
 /// Runs the demo in `dir`, with `program` as the nodes. Dropping the future kills them. An error means
 /// that the load never started; whatever goes wrong later is in the report.
-pub async fn run(options: Options, program: &Path, dir: &Path) -> Result<Report> {
+pub async fn run(options: &Options, program: &Path, dir: &Path) -> Result<Report> {
     let is_tour = options.accounts.is_none() && options.plan.genesis.is_none();
     let defaults = match is_tour {
         true => TOUR,
         false => Size { rate: STANDARD_RATE, block_time: DEFAULT_BLOCK_TIME, ..TOUR },
     };
-    let mut stage = Stage::set(dir, &options, defaults).await?;
+    let mut stage = Stage::set(dir, options, defaults).await?;
     let tree = stage.opening.tree();
     let items = [Range::Headers, Range::Entries].map(|range| tree.totals(range).items).iter().sum::<u64>();
     let items_per_block = options.items_per_block.or(is_tour.then(|| items.div_ceil(TOUR_BLOCKS)));

@@ -1,35 +1,57 @@
 //! A whole run of `stepwise load`, from finding its starting balances to its report.
 
 use super::{ABSENCE_PATIENCE, Load, Setup, Standard, Step, script, source};
-use crate::{blocking, report::Report};
+use crate::{MAX_RATE, blocking, network::Devnet, report::Report};
 use anyhow::{Context, Result};
-use std::{collections::HashSet, fs::File, path::PathBuf, time::Duration};
+use std::{
+    collections::HashSet,
+    fs::File,
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 use stepwise_chain::Snapshot;
-use stepwise_client::{Client, Nodes};
+use stepwise_client::{Client, Nodes, keys};
 use stepwise_engine::{Runtimes, State};
+use stepwise_offline::traffic::STANDARD_RATE;
 use stepwise_types::{PublicKey, SecretKey};
 
+/// How long a run sends standard traffic, unless it is told.
+const DEFAULT_DURATION: Duration = Duration::from_secs(60);
+
 /// What to send, where, and for how long.
-#[derive(Clone)]
+#[derive(Clone, clap::Args)]
 pub struct Job {
-    /// Nodes of one chain.
-    pub nodes: Vec<Client>,
-    /// The private keys at hand.
-    pub keys: Vec<SecretKey>,
-    /// The chain's genesis folder, or a snapshot of it. Without one, the run saves its own.
+    /// A node's URL. Repeat it, or separate URLs with commas
+    #[arg(long, value_name = "URL", value_delimiter = ',', required_unless_present_any = ["dir", "judge"])]
+    pub node: Vec<Client>,
+    /// Take the nodes and keys of this devnet, unless they are given
+    #[arg(long, value_name = "DIR")]
+    pub dir: Option<PathBuf>,
+    /// Members' private keys: a folder or one file. Without any, the run only reads
+    #[arg(long, value_name = "DIR")]
+    pub keys: Option<PathBuf>,
+    /// The genesis folder or a snapshot, for starting balances [default: a new snapshot from the nodes]
+    #[arg(long, value_name = "DIR", visible_alias = "genesis")]
     pub snapshot: Option<PathBuf>,
-    /// Transfers, or lines of the script, a second.
+    /// Transfers a second, or lines of a script a second
+    #[arg(long, value_name = "R", value_parser = clap::value_parser!(u64).range(1..=MAX_RATE), default_value_t = STANDARD_RATE)]
     pub rate: u64,
-    /// Seeds standard traffic.
-    pub seed: u64,
-    /// A script to play in place of standard traffic.
-    pub script: Option<PathBuf>,
-    /// Steps that fall due after this are not sent.
+    /// How long to send [default: 1m, or the whole script]. Ctrl-C ends the run early, with its report
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub duration: Option<Duration>,
-    /// Whether to stop when a migration ends.
+    /// Send until a migration has finished. It fails after 100 blocks with no upgrade pending and no sweep
+    #[arg(long, conflicts_with_all = ["duration", "script"])]
     pub until_finished: bool,
-    /// The file to create for the record.
-    pub record: PathBuf,
+    /// Seeds the traffic [default: random]
+    #[arg(long, value_name = "S", default_value_t = rand::random(), hide_default_value = true)]
+    pub seed: u64,
+    /// Play this file in place of standard traffic. Each line is {"call": {..}}, {"query": {..}} or
+    /// {"wait": "final"}, and may have "at" (seconds) and "signer"
+    #[arg(long, value_name = "FILE")]
+    pub script: Option<PathBuf>,
+    /// Write every request and answer here [default: load-TIME.jsonl, in --dir or the current folder]
+    #[arg(long, value_name = "FILE")]
+    pub record: Option<PathBuf>,
 }
 
 struct Schedule {
@@ -43,8 +65,12 @@ impl Job {
     pub async fn run(self, stop: impl Future<Output = ()>) -> Result<Report> {
         let mut stop = std::pin::pin!(stop);
         let scratch = tempfile::Builder::new().prefix("stepwise-load-").tempdir()?;
+        let (clients, keys) = self.nodes_and_keys()?;
+        let name = format!("load-{}.jsonl", SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
+        let record = self.record.clone().unwrap_or_else(|| self.dir.clone().unwrap_or_default().join(name));
         let prepare = async {
-            let nodes = Nodes::new(self.nodes.clone(), ABSENCE_PATIENCE)?;
+            let nodes = Nodes::new(clients.clone(), ABSENCE_PATIENCE)?;
+            let held = Vec::from_iter(keys.iter().map(SecretKey::public));
             let members = source::members(&nodes).await?;
             let opening = match self.snapshot.clone() {
                 Some(dir) => blocking(move || Ok(Snapshot::open(&dir, Runtimes::default())?)).await?,
@@ -52,21 +78,21 @@ impl Job {
             };
             let (job, opening) = (self.clone(), opening.state().clone());
             let (schedule, opening) =
-                blocking(move || Ok((job.schedule(&opening, &members)?, opening))).await?;
-            let (nodes, keys, record) = (self.nodes.clone(), self.keys.clone(), self.record.clone());
-            let load =
-                Load::start(Setup { nodes, keys, opening, giant: schedule.giant.clone(), record }).await?;
+                blocking(move || Ok((job.schedule(&opening, &held, &members)?, opening))).await?;
+            let (giant, record) = (schedule.giant.clone(), record.clone());
+            let load = Load::start(Setup { nodes: clients, keys, opening, giant, record }).await?;
             anyhow::Ok((load, schedule))
         };
         let (mut load, Schedule { steps, mut notes, .. }) = tokio::select! {
             prepared = prepare => prepared?,
             () = &mut stop => anyhow::bail!("interrupted"),
         };
-        notes.push(format!("Every request and answer is in {}.", self.record.display()));
+        notes.push(format!("Every request and answer is in {}.", record.display()));
         notes.iter().for_each(|note| eprintln!("{note}"));
 
         let line = load.show_progress();
-        let duration = self.duration.unwrap_or(Duration::MAX);
+        let ends_by_itself = self.script.is_some() || self.until_finished;
+        let duration = self.duration.unwrap_or(if ends_by_itself { Duration::MAX } else { DEFAULT_DURATION });
         let player = load.play(steps.take_while(move |step| step.after < duration));
         let finished = load.migration_finished();
         let sending = async {
@@ -84,11 +110,25 @@ impl Job {
         Ok(report)
     }
 
-    fn schedule(&self, opening: &State, members: &HashSet<PublicKey>) -> Result<Schedule> {
-        let held: Vec<PublicKey> = self.keys.iter().map(SecretKey::public).collect();
+    fn nodes_and_keys(&self) -> Result<(Vec<Client>, Vec<SecretKey>)> {
+        let devnet = self.dir.as_deref().map(Devnet::open).transpose()?;
+        let clients = match &devnet {
+            Some(devnet) if self.node.is_empty() => devnet.connect()?.clients().to_vec(),
+            _ => self.node.clone(),
+        };
+        let folder = self.keys.clone().or(devnet.map(|devnet| devnet.keys));
+        Ok((clients, folder.as_deref().map(keys::read).transpose()?.unwrap_or_default()))
+    }
+
+    fn schedule(
+        &self,
+        opening: &State,
+        held: &[PublicKey],
+        members: &HashSet<PublicKey>,
+    ) -> Result<Schedule> {
         if let Some(path) = &self.script {
             let text = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-            let steps = script::read(text, &held, self.rate, |account| script::owner_in(opening, account))?;
+            let steps = script::read(text, held, self.rate, |account| script::owner_in(opening, account))?;
             return Ok(Schedule { steps: Box::new(steps.into_iter()), giant: None, notes: Vec::new() });
         }
         let members: Vec<PublicKey> = held.iter().copied().filter(|key| members.contains(key)).collect();

@@ -26,18 +26,23 @@ const OPERATOR_COUNT: usize = 4;
 const GENESIS: &str = "genesis";
 
 /// What a devnet is to be. Whatever is left out has its default.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct Plan {
-    /// How many validators.
+    /// Validators, each its own process [default: 4]
+    #[arg(long, value_name = "N")]
     pub validators: Option<usize>,
-    /// The least time between two blocks.
-    pub block_time: Option<Duration>,
-    /// A genesis folder. Without one, `recipe` generates the accounts.
+    /// A genesis folder [default: generated accounts]
+    #[arg(long, value_name = "DIR")]
     pub genesis: Option<PathBuf>,
-    /// The accounts to generate.
-    pub recipe: Option<Recipe>,
-    /// Private keys to make members, in place of those in the genesis folder.
+    /// Private keys of members or of members-to-be [default: the genesis folder's]
+    #[arg(long, value_name = "DIR", requires = "genesis")]
     pub keys: Option<PathBuf>,
+    /// The time between blocks. A third of it is the budget [default: 6s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub block_time: Option<Duration>,
+    /// The accounts to generate if there is no genesis folder.
+    #[arg(skip)]
+    pub recipe: Option<Recipe>,
 }
 
 impl Devnet {

@@ -31,13 +31,16 @@ const WORKLOADS: [Workload; 3] = [
 const MAX_SCALE: u64 = 8;
 
 /// The settings of [`calibrate`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct CalibrateOptions {
-    /// The threads that run blocks.
+    /// The threads that run blocks
+    #[arg(long, value_name = "N", default_value_t = super::all_cores())]
     pub threads: NonZeroUsize,
-    /// The wall time that a block may take.
+    /// The wall time that a block may take
+    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = humantime::parse_duration)]
     pub budget: Duration,
-    /// Where it makes and removes a folder of up to 2 GB. The disk is part of what is measured.
+    /// A folder on the disk to measure, with up to 2 GB free
+    #[arg(long, value_name = "DIR", default_value = ".")]
     pub scratch: PathBuf,
 }
 

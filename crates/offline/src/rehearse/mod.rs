@@ -22,6 +22,7 @@ use crate::{
     migrate::reference::{self, Reference},
     remote::{Blocks, Remote, Unusable},
     report::Spread,
+    traffic::STANDARD_RATE,
 };
 use calls::Calls;
 use compare::Comparison;
@@ -54,32 +55,44 @@ const CONSENSUS_BLOCKS: u64 = 24;
 pub const DEFAULT_BLOCK_TIME: Duration = Duration::from_secs(6);
 
 /// The settings of [`rehearse`].
-#[derive(Clone)]
+#[derive(Clone, clap::Args)]
 pub struct RehearseOptions {
-    /// Synthetic transfers a second, with the standard share of hold operations.
+    /// Transfers a second, with a tenth as many hold operations
+    #[arg(long, value_name = "R", default_value_t = STANDARD_RATE)]
     pub rate: u64,
-    /// Seeds that traffic.
+    /// Seeds that traffic
+    #[arg(long, default_value_t = 0)]
     pub seed: u64,
-    /// A node whose blocks after the snapshot's height are the traffic, until they run out. With one,
-    /// the caller must be in a tokio runtime's context, on a thread that may block.
+    /// Use the calls that this node finalized after the snapshot, for as long as there are any
+    #[arg(long, value_name = "URL", value_parser = node)]
     pub recorded: Option<Arc<dyn Source>>,
-    /// The threads that run blocks, as on a validator with so many cores. The checks use all. By
-    /// default they are the cores for which the chain was founded, as far as this machine has them.
+    /// The cores of the validator to stand in for [default: the chain's --cores; all for a genesis folder]
+    #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
-    /// Replaces the chain's own timing and limits by a devnet's for this block time.
+    /// The time between blocks [default: the chain's, or 6s for a genesis folder]
+    #[arg(long, value_parser = humantime::parse_duration)]
     pub block_time: Option<Duration>,
-    /// Commits one block a slot, as a validator does.
+    /// Wait for each block's slot. It takes as long as the live migration, and loads the disk as that would
+    #[arg(long)]
     pub real_time: bool,
-    /// Bounds each block's sweep.
-    pub ceiling: Ceiling,
-    /// The kinds of [`Change`] that the upgrade is meant to bring.
+    /// A kind of change that the upgrade is meant to bring, as the report names it. Repeat it for each
+    #[arg(long = "accept", value_name = "KIND")]
     pub accepted: Vec<String>,
-    /// Where it makes and removes a folder of about twice the snapshot's size.
-    pub scratch: PathBuf,
+    /// Where to keep working copies, twice the snapshot's size [default: beside the snapshot]
+    #[arg(long, value_name = "DIR")]
+    pub scratch: Option<PathBuf>,
+    /// Bounds each block's sweep.
+    #[arg(skip)]
+    pub ceiling: Ceiling,
+}
+
+fn node(url: &str) -> Result<Arc<dyn Source>, stepwise_client::Error> {
+    Ok(Arc::new(stepwise_client::Client::new(url)?))
 }
 
 /// Enacts `code` on a copy of a snapshot and migrates it under traffic. A failed check is in the
-/// report, and an error means that the rehearsal could not run.
+/// report, and an error means that the rehearsal could not run. With recorded traffic, the caller must
+/// be in a tokio runtime's context, on a thread that may block.
 pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Result<Rehearsal, Error> {
     let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
     let logic = Logic::of(snapshot.state())?.upgraded(crate::compile(code)?)?;
@@ -87,7 +100,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let params = params(snapshot.state(), options, threads)?;
     let old = snapshot.state();
     let enacting = |state: &State| state.rehearsal(code, options.ceiling, params)?.map_err(Error::Refused);
-    let scratch = Folder::scratch(&options.scratch, snapshot.store().disk_bytes() * 2)?;
+    let scratch = Folder::beside(&snapshot, options.scratch.as_deref(), snapshot.store().disk_bytes() * 2)?;
     let history = History::open(scratch.disk("history")?, Retention::default())?;
 
     // The blocks run first, so that the checks' memory does not count as theirs.
@@ -178,7 +191,7 @@ fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String> {
 
 /// A block's first weight limit is the budget of each core of the smallest validator. A genesis folder has none.
 fn validator_cores(genesis: &Genesis) -> NonZeroUsize {
-    let here = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    let here = all_cores();
     let Params { block_weight, budget_ms, .. } = genesis.params;
     let cores = NonZeroUsize::new(block_weight.div_ceil(budget_ms.saturating_mul(1_000_000).max(1)) as usize);
     cores.filter(|_| !genesis.validators.is_empty()).map_or(here, |cores| cores.min(here))
@@ -247,6 +260,10 @@ fn run_live(
         }
         arriving = calls.arriving(last.height + 1)?;
     }
+}
+
+fn all_cores() -> NonZeroUsize {
+    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
 }
 
 fn thread_pool(threads: NonZeroUsize) -> Result<rayon::ThreadPool, Error> {

@@ -1,16 +1,14 @@
 use super::*;
 use crate::{
     Format, MARROW_V1, MARROW_V2,
-    fixture::{
-        Chain, ITEMS, Ledger, MARKED, exported, faulty, ledger, ledger_with_a_large_account, module, open,
-    },
+    fixture::{Chain, ITEMS, MARKED, exported, faulty, ledger, ledger_with_a_large_account, module, open},
     migrate,
 };
 use std::{collections::BTreeMap, fs};
 use stepwise_types::Hash;
 
 /// A minute's block with few calls, so that no machine is near the budget.
-fn options(ledger: &Ledger) -> RehearseOptions {
+fn options() -> RehearseOptions {
     RehearseOptions {
         rate: 2,
         seed: 1,
@@ -20,7 +18,7 @@ fn options(ledger: &Ledger) -> RehearseOptions {
         real_time: false,
         ceiling: Ceiling { steps: None, items: Some(150) },
         accepted: Vec::new(),
-        scratch: ledger.root.path().to_owned(),
+        scratch: None,
     }
 }
 
@@ -39,7 +37,7 @@ fn files(dir: &Path) -> BTreeMap<PathBuf, Hash> {
 
 fn rehearse_faulty(name: &str) -> Rehearsal {
     let ledger = ledger();
-    let report = rehearse(&ledger.path, &faulty(name), &options(&ledger)).unwrap();
+    let report = rehearse(&ledger.path, &faulty(name), &options()).unwrap();
     assert!(!report.passed, "{name}: {report}");
     report
 }
@@ -48,7 +46,7 @@ fn rehearse_faulty(name: &str) -> Rehearsal {
 fn good_code_passes_and_changes_no_file() {
     let ledger = ledger();
     let before = files(ledger.root.path());
-    let report = rehearse(&ledger.path, MARROW_V2, &options(&ledger)).unwrap();
+    let report = rehearse(&ledger.path, MARROW_V2, &options()).unwrap();
     assert!(report.passed && report.offline_root_matches, "{report}");
     assert_eq!(files(ledger.root.path()), before);
     assert_eq!((report.items.total, report.items.done()), (ITEMS, ITEMS));
@@ -65,7 +63,7 @@ fn good_code_passes_and_changes_no_file() {
 #[test]
 fn without_traffic_the_root_is_that_of_migrate() {
     let ledger = ledger();
-    let report = rehearse(&ledger.path, MARROW_V2, &RehearseOptions { rate: 0, ..options(&ledger) }).unwrap();
+    let report = rehearse(&ledger.path, MARROW_V2, &RehearseOptions { rate: 0, ..options() }).unwrap();
     let out = ledger.root.path().join("v2");
     let migrated = migrate(&ledger.path, MARROW_V2, &out).unwrap();
     assert!(report.passed && migrated.passed, "{report}\n{migrated}");
@@ -116,8 +114,7 @@ fn intended_changes_pass_only_if_every_kind_is_accepted() {
     let ledger = ledger();
     let accepting = |kinds: &[&str]| {
         let accepted = kinds.iter().map(|kind| kind.to_string()).collect();
-        rehearse(&ledger.path, &faulty("swap-owner"), &RehearseOptions { accepted, ..options(&ledger) })
-            .unwrap()
+        rehearse(&ledger.path, &faulty("swap-owner"), &RehearseOptions { accepted, ..options() }).unwrap()
     };
     let mut kinds = [
         "account.owner",
@@ -146,7 +143,7 @@ fn a_trap_in_transfers_is_shown_with_its_message() {
 #[test]
 fn code_that_does_not_fit_is_refused() {
     let ledger = ledger();
-    let refusal = |code: &[u8]| rehearse(&ledger.path, code, &options(&ledger)).unwrap_err().to_string();
+    let refusal = |code: &[u8]| rehearse(&ledger.path, code, &options()).unwrap_err().to_string();
     assert!(refusal(b"not a module").contains("the module is refused"));
     assert!(refusal(&faulty("logic")).contains("does not convert from layout 1"));
     let same = migrate(&ledger.path, MARROW_V1, &ledger.root.path().join("v1")).unwrap_err();
@@ -167,7 +164,7 @@ async fn a_half_migrated_snapshot_exports_migrates_and_rehearses_a_repair() {
     let [half, whole] = [&snapshot, &out].map(|path| exported(&open(path), Format::JsonLines));
     assert!(half == whole && half.contains(MARKED));
 
-    let report = rehearse(&snapshot, MARROW_V2, &options(&chain.ledger)).unwrap();
+    let report = rehearse(&snapshot, MARROW_V2, &options()).unwrap();
     assert!(report.passed && report.items.phase == Phase::Finished, "{report}");
 }
 
@@ -176,18 +173,17 @@ fn a_fold_reports_its_longest_wait_and_names_an_account_that_fails() {
     let ledger = ledger_with_a_large_account();
     let [v2, v3] = ["v2", "v3"].map(|name| ledger.root.path().join(name));
     assert!(migrate(&ledger.path, MARROW_V2, &v2).unwrap().passed);
-    let report = rehearse(&v2, &module("marrow-v3"), &options(&ledger)).unwrap();
+    let report = rehearse(&v2, &module("marrow-v3"), &options()).unwrap();
     assert!(report.passed && report.offline_root_matches, "{report}");
     assert_eq!(report.longest_wait, Some(Wait { account: "a0".into(), blocks: 2 }));
     assert!(report.writes.refused + report.writes.failed == 0 && report.reads.checked > 6000, "{report}");
 
-    let report = rehearse(&v2, &module("faulty/marrow-v3-key-zero"), &options(&ledger)).unwrap();
+    let report = rehearse(&v2, &module("faulty/marrow-v3-key-zero"), &options()).unwrap();
     let [finding] = &report.conversion.failing.listed[..] else { panic!("{report}") };
     assert!(!report.passed && finding.account == "a0" && finding.reason.contains("same key"), "{report}");
 
     // Where a fold emits its entries makes no difference.
-    let idle =
-        rehearse(&v2, &module("faulty/marrow-v3-split"), &RehearseOptions { rate: 0, ..options(&ledger) });
+    let idle = rehearse(&v2, &module("faulty/marrow-v3-split"), &RehearseOptions { rate: 0, ..options() });
     let migrated = migrate(&v2, &module("marrow-v3"), &v3).unwrap();
     assert!(migrated.passed && migrated.ledger_root == idle.unwrap().ledger_root, "{migrated}");
 }
@@ -217,7 +213,7 @@ async fn a_snapshot_from_inside_a_job_exports_and_migrates_as_if_it_were_done() 
 async fn recorded_blocks_are_the_traffic() {
     let mut chain = Chain::new();
     (0..2).for_each(|_| chain.block(Vec::new()));
-    let options = RehearseOptions { rate: 0, recorded: Some(chain.node()), ..options(&chain.ledger) };
+    let options = RehearseOptions { rate: 0, recorded: Some(chain.node()), ..options() };
     let report = tokio::task::block_in_place(|| rehearse(&chain.ledger.path, MARROW_V2, &options)).unwrap();
     assert!(report.passed, "{report}");
     assert_eq!((report.writes.finalized, report.writes.failed), (66, 0));
@@ -237,7 +233,7 @@ fn the_ceiling_stays_below_any_block_that_overran() {
 async fn by_default_a_large_machine_stands_in_for_the_chains_validators() {
     let mut chain = Chain::new();
     chain.block(Vec::new());
-    let options = RehearseOptions { threads: None, block_time: None, ..options(&chain.ledger) };
+    let options = RehearseOptions { threads: None, block_time: None, ..options() };
     let cores = std::thread::available_parallelism().unwrap().get();
     assert_eq!(rehearse(&chain.save().await, MARROW_V2, &options).unwrap().threads, cores.min(2));
 }

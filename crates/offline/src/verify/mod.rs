@@ -28,12 +28,14 @@ use stepwise_engine::State;
 use stepwise_types::{Hash, Header, Height};
 
 /// The settings of [`verify`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct VerifyOptions {
-    /// Where it makes and removes a folder of about 2.5 times the snapshot's size.
-    pub scratch: PathBuf,
-    /// The chain to expect. A snapshot of a chain names its own, but a genesis folder does not.
+    /// Fail unless the node serves this chain. Needed for a genesis folder and a node on another machine
+    #[arg(long, value_name = "HASH")]
     pub chain_id: Option<Hash>,
+    /// Where to keep working copies, 2.5 times the snapshot's size [default: beside the snapshot]
+    #[arg(long, value_name = "DIR")]
+    pub scratch: Option<PathBuf>,
 }
 
 /// Audits every upgrade after a snapshot. A failed check is in the report, and an error means that the
@@ -104,7 +106,8 @@ fn replay(
         return Err(Unusable::False(format!("the node serves chain {}, not {expected}", report.chain_id)));
     }
     remote.check_origin(snapshot)?;
-    let scratch = Folder::scratch(&options.scratch, snapshot.store().disk_bytes() * 5 / 2)?;
+    let scratch =
+        Folder::beside(snapshot, options.scratch.as_deref(), snapshot.store().disk_bytes() * 5 / 2)?;
     let store = reference::copy(snapshot, &scratch, "chain")?;
     let state = snapshot.state_in(&store, remote.genesis()).map_err(Error::from)?;
     let Some(last) = check_headers(state.header(), remote, report)? else {

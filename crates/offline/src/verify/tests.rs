@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 
 async fn audit_of(chain: &Chain, snapshot: &Path, node: Arc<dyn Source>) -> Audit {
     let scratch = tempfile::tempdir_in(chain.ledger.root.path()).unwrap();
-    let options = VerifyOptions { scratch: scratch.path().to_owned(), chain_id: None };
+    let options = VerifyOptions { scratch: Some(scratch.path().to_owned()), chain_id: None };
     let audit = verify(snapshot, node, &options).await.unwrap();
     assert_eq!(scratch.path().read_dir().unwrap().count(), 0, "scratch space is given back");
     audit
@@ -73,7 +73,7 @@ async fn an_honest_migration_passes_from_any_snapshot_before_it() {
         assert_eq!(migration.headers.len(), 2);
         assert!(committee.verify(&migration.headers[1], migration.seal.as_ref().unwrap()));
     }
-    let options = VerifyOptions { scratch: chain.ledger.root.path().to_owned(), chain_id: None };
+    let options = VerifyOptions::default();
     let refusal = verify(&inside, chain.node(), &options).await.unwrap_err();
     assert!(refusal.to_string().contains("inside a migration"), "{refusal}");
 }
@@ -90,7 +90,7 @@ async fn an_archive_is_enough_once_the_migration_has_been_pruned() {
     assert_eq!((audit.enactment_height, audit.finish_height), (Some(enactment), Some(finish)));
     assert_eq!(audit.checked_height, chain.state.height());
 
-    let options = VerifyOptions { scratch: chain.ledger.root.path().to_owned(), chain_id: None };
+    let options = VerifyOptions::default();
     let from_genesis = verify(&chain.ledger.path, chain.node(), &options).await;
     assert!(matches!(from_genesis, Err(Error::Pruned(_))), "the blocks before H are gone");
 }
@@ -159,7 +159,7 @@ async fn only_blocks_after_the_finish_may_be_pruned() {
         "{audit}"
     );
 
-    let options = VerifyOptions { scratch: chain.ledger.root.path().to_owned(), chain_id: None };
+    let options = VerifyOptions::default();
     let refusal = verify(&chain.ledger.path, keeping(last_kept - 3), &options).await;
     assert!(matches!(refusal, Err(Error::Pruned(_))));
 }
@@ -203,8 +203,7 @@ async fn a_wrong_snapshot_or_chain_is_caught() {
     let other = Ledger::import(format!("account,owner,balance\na,{},1\n", key(1).public())).unwrap();
     assert_fails(&audit_of(&chain, &other.path, chain.node()).await, "the chain began with ledger root");
 
-    let options =
-        VerifyOptions { scratch: other.root.path().to_owned(), chain_id: Some(Hash::of(b"another")) };
+    let options = VerifyOptions { scratch: None, chain_id: Some(Hash::of(b"another")) };
     assert_fails(&verify(&chain.ledger.path, chain.node(), &options).await.unwrap(), "the node serves chain");
 }
 

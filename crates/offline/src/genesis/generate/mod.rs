@@ -31,13 +31,16 @@ pub enum Profile {
 }
 
 /// Everything that decides a generated state.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Recipe {
-    /// The shape.
+    /// The shape of the accounts
+    #[arg(long, default_value = "standin")]
     pub profile: Profile,
-    /// From 1 to a billion.
+    /// How many accounts
+    #[arg(long, value_name = "N")]
     pub accounts: u64,
-    /// Decides balances, holds and keys.
+    /// The same seed gives the same state and keys
+    #[arg(long, default_value_t = 0)]
     pub seed: u64,
 }
 
