@@ -24,6 +24,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [proofs-and-feed.md](proofs-and-feed.md) | Prove a read by running the query on proven pages, and give the feed a cursor that holds on every node |
 | [operating.md](operating.md) | Found a network from signed cards, and count each address's requests by the second |
 | [offline-reference.md](offline-reference.md) | The reference converts the state of H-1 in one pass, and replays the calls up to F |
+| [rehearsal-time.md](rehearsal-time.md) | A rehearsal gives a range, whose upper end is the pace policy's answer to doubled costs |
 | [tool-times.md](tool-times.md) | Pass rows between the offline tools' threads in packed buffers |
 | [checking-answers.md](checking-answers.md) | Record every answer, and judge it afterwards against a second implementation |
 

@@ -105,7 +105,7 @@ These come from reading. None has a test. The docs state each where an operator 
 | A bug that makes state contradict itself counts as damage. If it strikes every validator, all wait for each other | Nothing is dropped. Delete `halted.json` after installing the fix |
 | Damage found while opening is recorded at height 0, so any quorum's answer lets the node drop its data | Data that does not open is lost only if more than f others are behind too |
 | One bad record in old history makes a node fetch its whole state again | Time only |
-| `verify` from a genesis folder passes on whichever chain a node on the same machine names | The folder is older than the validators' keys, so nothing in it can name the chain. Any other node is refused without `--chain-id`. Recording the id in the folder at founding was rejected: an auditor's own import would have none |
+| `verify` from a genesis folder passes on whichever chain a node on the same machine names | The folder is older than the validators' keys, so nothing in it can name the chain. Any other node is refused without `--chain-id`, and the verdict says that only the node vouches for the id. Recording the id in the folder at founding was rejected: an auditor's own import would have none |
 
 ## Examined and found sound
 

@@ -29,7 +29,7 @@ from a loop device to the root disk. And the enactment came 23 blocks after the 
 
 On a spare machine of the same kind, `rehearse` predicted 30 blocks, and the run took 60. From the live logs, a median validator
 alone would have needed about 35. So most of the gap is the slowest peer, which one machine cannot know. We did not try it on
-the slowest machine. Feeding it the chain's own reported block times is the next thing to try.
+the slowest machine. [rehearsal-time.md](rehearsal-time.md) has what came of it.
 
 ## What is left
 

@@ -60,9 +60,11 @@ def tools(options: argparse.Namespace, scratch: Path) -> bool:
 
 def nodes(options: argparse.Namespace, scratch: Path) -> bool:
     """queries, snapshots, state sync, a restart, load and verify, at the same two sizes"""
+    held = True
     for bench in two_sizes(options, scratch):
         bench.network(options.rate)
-    return True
+        held &= bench.kept_budget
+    return held
 
 
 def two_sizes(options: argparse.Namespace, scratch: Path) -> Iterator[waits.Bench]:

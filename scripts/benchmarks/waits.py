@@ -22,6 +22,7 @@ from urllib.parse import urlsplit
 GIANT = "DE77100000000000000000"
 BLOCK_TIME = "2s"
 REQUESTS = 300
+CHECK_FAILED = 3
 
 # Ends a run in which a node never gets there.
 HANG_SECONDS = 900
@@ -32,6 +33,7 @@ class Bench:
 
     def __init__(self, program: Path, code: Path, folder: Path, profile: str, accounts: int) -> None:
         self.program, self.code, self.folder = program, code, folder
+        self.kept_budget = True
         self.accounts, self.seed = accounts, random.randrange(1 << 32)
         print(f"{accounts:,} {profile} accounts, seed {self.seed}, {len(os.sched_getaffinity(0))} cores")
         print(f"{'':30}{'wall s':>8}{'cores':>6}{'MiB':>6}{'silent s':>9}")
@@ -39,7 +41,10 @@ class Bench:
         self.root = self.time("genesis generate", f"genesis generate {recipe} --out old")["ledger_root"]
 
     def time(self, name: str | None, arguments: str, rows: str | None = None) -> Any:
-        """Runs a command that must succeed. Gives its JSON, unless it writes `rows`."""
+        """Runs a command that must succeed. Gives its JSON, unless it writes `rows`.
+
+        A load that failed only on the budget fails the benchmark too, but once everything is timed.
+        """
         command = [str(self.program), *arguments.split(), *([] if rows else ["--json"])]
         output = self.folder / (rows or f"{time.monotonic_ns()}.json")
         with output.open("w") as file:
@@ -51,7 +56,12 @@ class Bench:
         _, status, usage = os.wait4(process.pid, 0)
         moments.append(time.monotonic())
         process.returncode = os.waitstatus_to_exitcode(status)
-        if process.returncode:
+        is_judged = process.returncode == CHECK_FAILED and arguments.startswith("load ")
+        problems = json.loads(output.read_text())["problems"] if is_judged else []
+        if {problem["check"] for problem in problems} == {"budget"}:
+            self.kept_budget = False
+            print(f"OVER BUDGET: {problems[0]['detail']}, the first of {len(problems)} listed")
+        elif process.returncode:
             report = "" if rows else output.read_text()[:2000]
             sys.exit(f"{report}\n{''.join(said[-10:])}{arguments} ended with {process.returncode}")
         if name:

@@ -21,6 +21,7 @@ pub enum Command {
     /// Make a project for the next version of a Marrow chain
     New(Project),
     /// Compile a project to a module, with the same hash on every machine
+    #[group(skip)]
     Build {
         #[command(flatten)]
         build: Build,

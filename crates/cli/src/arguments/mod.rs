@@ -11,6 +11,7 @@ use std::time::Duration;
 use stepwise_types::governance::Ceiling;
 
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct Pace {
     /// The most items that the sweep may pass in one block
     #[arg(long, value_name = "N", value_parser = positive())]
