@@ -9,7 +9,10 @@ use std::{
     time::Duration,
 };
 use stepwise_client::Client;
-use stepwise_types::{Hash, Height, PublicKey, api::Cause};
+use stepwise_types::{
+    Hash, Height, PublicKey,
+    api::{BlockSummary, Cause},
+};
 
 const FORMAT: u32 = 1;
 
@@ -37,13 +40,7 @@ impl Digest {
     /// Asks a node for the blocks that it holds, from `from` on.
     pub async fn take(client: &Client, from: Height) -> Result<Self> {
         let status = client.status().await?;
-        let mut newest_first = Vec::new();
-        for height in (from..=status.height).rev() {
-            match client.block(height, Duration::ZERO).await {
-                Err(error) if error.is(Cause::Pruned) => break,
-                block => newest_first.push(block?),
-            }
-        }
+        let newest_first = held_blocks(client, (from..=status.height).rev()).await?;
         let blocks = newest_first.iter().rev();
         let mut code: Vec<_> = blocks.clone().map(|it| (it.header.height, it.header.code_hash)).collect();
         code.dedup_by_key(|(_, hash)| *hash);
@@ -74,6 +71,21 @@ impl Digest {
     fn code_at(&self, height: Height) -> Option<Hash> {
         self.code.iter().rev().find(|(since, _)| *since <= height).map(|(_, hash)| *hash)
     }
+}
+
+/// The blocks at `heights`, which count down, until the first that the node has pruned.
+pub async fn held_blocks(
+    client: &Client,
+    heights: impl Iterator<Item = Height>,
+) -> Result<Vec<BlockSummary>> {
+    let mut blocks = Vec::new();
+    for height in heights {
+        match client.block(height, Duration::ZERO).await {
+            Err(error) if error.is(Cause::Pruned) => break,
+            block => blocks.push(block?),
+        }
+    }
+    Ok(blocks)
 }
 
 /// What a set of digests shows.

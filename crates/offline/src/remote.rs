@@ -29,9 +29,9 @@ impl Unusable {
     }
 }
 
-impl From<Error> for Unusable {
-    fn from(error: Error) -> Self {
-        Self::Error(error)
+impl<E: Into<Error>> From<E> for Unusable {
+    fn from(error: E) -> Self {
+        Self::Error(error.into())
     }
 }
 
@@ -121,7 +121,7 @@ impl Remote {
                     retries += 1;
                     thread::sleep(Duration::from_secs(1));
                 }
-                (other, _) => return Ok(other.map_err(Error::from)?),
+                (other, _) => return Ok(other?),
             }
         }
     }

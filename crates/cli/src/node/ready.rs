@@ -8,12 +8,12 @@ use serde::Serialize;
 use serde_json::json;
 use std::{fs, num::NonZeroUsize, path::PathBuf, time::Duration};
 use stepwise_client::{Client, governance::nothing_pending};
-use stepwise_devnet::network::local_url;
+use stepwise_devnet::{digest::held_blocks, network::local_url};
 use stepwise_node::{MIN_FREE_BYTES, home::Home};
 use stepwise_offline::CalibrateOptions;
 use stepwise_types::{
     Hash, Height,
-    api::{Cause, Condition, Governance, NodeStatus, PendingUpgrade, Stage, Work},
+    api::{Condition, Governance, NodeStatus, PendingUpgrade, Stage, Work},
     quorum,
 };
 
@@ -89,7 +89,11 @@ impl Ready {
         checks.extend([disk(&node), memory(&node)?]);
         if node.condition == Condition::Serving {
             let chain = client.governance().await?;
-            checks.push(budget(&recent_work(client, chain.height).await?, home.genesis().params.budget_ms));
+            let blocks = held_blocks(client, (1..=chain.height).rev().take(JUDGED_BLOCKS)).await?;
+            checks.push(budget(
+                &Vec::from_iter(blocks.iter().filter_map(|block| block.work)),
+                home.genesis().params.budget_ms,
+            ));
             checks.push(self.notice(&chain, home.genesis().params.block_time()));
             checks.extend(chain.pending.as_ref().and_then(|pending| trial(pending, &node)));
             checks.extend(self.calibrate.then(|| speed(home, chain.block_weight)));
@@ -143,17 +147,6 @@ fn memory(node: &NodeStatus) -> anyhow::Result<Check> {
     let peak = node.peak_rss_bytes.unwrap_or(0);
     let detail = format!("{} available; the node has held up to {}", HumanBytes(available), HumanBytes(peak));
     Ok(check("memory", available >= peak, detail))
-}
-
-async fn recent_work(client: &Client, tip: Height) -> anyhow::Result<Vec<Work>> {
-    let mut works = Vec::new();
-    for height in (1..=tip).rev().take(JUDGED_BLOCKS) {
-        match client.block(height, Duration::ZERO).await {
-            Err(error) if error.is(Cause::Pruned) => break,
-            block => works.extend(block?.work),
-        }
-    }
-    Ok(works)
 }
 
 /// One late block in twenty is a stall. More is a machine that is too slow.

@@ -8,8 +8,8 @@ use super::{
 use crate::{record::Event, report::Check};
 use anyhow::Result;
 use futures::future::{join, join_all};
-use serde_json::json;
 use std::time::Instant;
+use stepwise_offline::traffic::account_query;
 use stepwise_types::{
     Height,
     api::{Cause, Condition, NodeStatus},
@@ -109,7 +109,7 @@ impl Cluster<'_> {
 
     /// Reads the damaged account until the node says that it has halted.
     async fn read_damaged_page(&self, node: usize) {
-        let request = json!({"account": {"account": self.rig.quiet_account}}).to_string();
+        let request = account_query(&self.rig.quiet_account);
         loop {
             match self.clients[node].query(&request, 0).await {
                 Err(error) if error.is(Cause::Halted) => return,

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use std::time::Duration;
-use stepwise_offline::traffic::Account;
+use stepwise_offline::traffic::{Account, account_query};
 use stepwise_types::{PublicKey, governance};
 
 pub const CODE: &str = "GOLD";
@@ -89,7 +89,7 @@ impl Iterator for SecondCurrency {
                 json!({"place_hold": {"account": account, "hold": hold, "amount": amount, "memo": "", "currency": CODE}}),
             ),
             1 => Action::Read(json!({"hold": {"account": old_account, "hold": old_hold}}).to_string()),
-            2 => Action::Read(json!({"account": {"account": from}}).to_string()),
+            2 => Action::Read(account_query(from)),
             // As a v1 client would send it. It must fail, since that client cannot see this money.
             3 if cycle.is_multiple_of(2) => {
                 call(old_owner, json!({"release_hold": {"account": old_account, "hold": old_hold}}))

@@ -7,7 +7,9 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use std::{collections::HashSet, time::Duration};
 use stepwise_engine::State;
-use stepwise_offline::traffic::{self, Account, Call, Read, SAMPLE_ACCOUNTS, TRANSFERS_PER_READ, Traffic};
+use stepwise_offline::traffic::{
+    self, Account, Call, Read, SAMPLE_ACCOUNTS, TRANSFERS_PER_READ, Traffic, account_query, transfer,
+};
 use stepwise_types::PublicKey;
 
 /// One call in this many is followed by an odd one: an opening, or a call that should fail.
@@ -122,7 +124,7 @@ impl Standard {
             5 => json!({"open": {"account": id}}).to_string(),
             6 => {
                 let (hold, amount) = match holds.last() {
-                    Some(taken) => (taken.id, 1),
+                    Some(&taken) => (taken, 1),
                     None => (fresh, balance.saturating_mul(2).clamp(1, i64::MAX as u128)),
                 };
                 let (hold, amount) = (hold.to_string(), amount.to_string());
@@ -137,9 +139,7 @@ impl Standard {
         self.reads += 1;
         let traffic = self.others.as_mut().filter(|_| self.reads.is_multiple_of(2)).unwrap_or(&mut self.own);
         if self.reads.is_multiple_of(ODD_EVERY) {
-            return Action::Read(
-                json!({"account": {"account": format!("absent-{}", self.reads)}}).to_string(),
-            );
+            return Action::Read(account_query(&format!("absent-{}", self.reads)));
         }
         Action::Read(traffic.next_read().to_json(traffic.accounts()))
     }
@@ -158,8 +158,4 @@ impl Iterator for Standard {
         };
         Some(Step { after: Duration::from_secs_f64(due), action })
     }
-}
-
-fn transfer(from: &str, to: &str, amount: u64) -> String {
-    json!({"transfer": {"from": from, "to": to, "amount": amount.to_string()}}).to_string()
 }

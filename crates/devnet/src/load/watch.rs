@@ -7,7 +7,7 @@ use super::{
 use crate::record::{Answer, Event, Shown};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::{
     collections::{BTreeSet, HashSet},
     future::{pending, ready},
@@ -16,6 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 use stepwise_client::{Client, Error};
+use stepwise_offline::traffic::account_query;
 use stepwise_types::{
     Hash, Header, Height, Phase, Transaction,
     api::{Cause, Stage},
@@ -232,7 +233,7 @@ async fn unlisted_parked(session: &Session, client: &Client, height: Height) -> 
         session.open.lock().values().filter(is_late).filter_map(named).flatten().flatten().collect();
     suspects.retain(|account| !session.parked.lock().contains(account));
     let probe = |account: String| async move {
-        let answer = client.query(&json!({"account": {"account": account}}).to_string(), 0).await;
+        let answer = client.query(&account_query(&account), 0).await;
         answer.is_err_and(|error| error.is(Cause::Parked)).then_some(account)
     };
     stream::iter(suspects).map(probe).buffer_unordered(PROBES).filter_map(ready).collect().await

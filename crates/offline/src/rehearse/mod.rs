@@ -37,13 +37,10 @@ use std::{
 use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
 use stepwise_state::{Store, TOLERATED_PERCENT};
-use stepwise_types::{Genesis, Header, Params, Phase, Progress, Transaction, governance::Ceiling};
+use stepwise_types::{Genesis, Header, Params, Phase, Transaction, governance::Ceiling};
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
 const MAX_RATE: u64 = 100_000;
-
-/// Clients set an expiry up to 50 blocks ahead, and the live migration may be slower than its rehearsal.
-const MAX_WAIT_BLOCKS: u64 = 25;
 
 /// The blocks of traffic for code that converts nothing.
 const LOGIC_ONLY_BLOCKS: usize = 10;
@@ -156,7 +153,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         peak_disk_bytes,
         costs,
     };
-    let problems = problems(&report, disagreement);
+    let problems = report::problems(&report, disagreement);
     Ok(Rehearsal { passed: problems.is_empty(), problems, ..report })
 }
 
@@ -164,29 +161,6 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
 /// consensus's recent blocks.
 fn running_bytes(snapshot: &Snapshot, tally: &Tally) -> u64 {
     snapshot.store().live_bytes() * TOLERATED_PERCENT / 100 + tally.largest_block_bytes * CONSENSUS_BLOCKS
-}
-
-fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String> {
-    let Rehearsal { items: Progress { phase, parked, .. }, over_budget_blocks, budget_ms, .. } = *report;
-    let refused = report.writes.refused;
-    let others = [
-        phase
-            .is_open()
-            .then(|| format!("the migration does not finish: it ends in {phase}, with {parked} parked")),
-        report.different_answers.problem("answers that differ"),
-        report.different_rows.problem("exported rows that differ"),
-        report.different_outcomes.problem("calls that end differently"),
-        report.traps.problem("calls that trap"),
-        disagreement,
-        (over_budget_blocks > 0)
-            .then(|| format!("blocks over the budget of {budget_ms} ms: {over_budget_blocks}")),
-        report.longest_wait.as_ref().filter(|wait| wait.blocks > MAX_WAIT_BLOCKS).map(|wait| {
-            format!("account {:?} waits {} blocks, so its payments may expire", wait.account, wait.blocks)
-        }),
-        (refused > 0 && !phase.is_open())
-            .then(|| format!("calls refused because blocks did not keep up: {refused}")),
-    ];
-    report.conversion.problems().into_iter().chain(others.into_iter().flatten()).collect()
 }
 
 /// A block's first weight limit is the budget of each core of the smallest validator. A genesis folder has none.

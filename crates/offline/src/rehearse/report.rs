@@ -10,6 +10,9 @@ use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
 use stepwise_types::{Hash, Height, Progress, governance::Ceiling};
 
+/// Clients set an expiry up to 50 blocks ahead, and the live migration may be slower than its rehearsal.
+const MAX_WAIT_BLOCKS: u64 = 25;
+
 /// The report of [`rehearse`](super::rehearse).
 #[derive(Clone, Debug, Serialize)]
 pub struct Rehearsal {
@@ -145,6 +148,30 @@ pub struct Reads {
     pub wrong: u64,
     /// Refused by the new logic, because their item does not convert.
     pub refused: u64,
+}
+
+/// The checks that did not hold. `disagreement` is how the offline reference differs, if it does.
+pub fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String> {
+    let Rehearsal { items: Progress { phase, parked, .. }, over_budget_blocks, budget_ms, .. } = *report;
+    let refused = report.writes.refused;
+    let others = [
+        phase
+            .is_open()
+            .then(|| format!("the migration does not finish: it ends in {phase}, with {parked} parked")),
+        report.different_answers.problem("answers that differ"),
+        report.different_rows.problem("exported rows that differ"),
+        report.different_outcomes.problem("calls that end differently"),
+        report.traps.problem("calls that trap"),
+        disagreement,
+        (over_budget_blocks > 0)
+            .then(|| format!("blocks over the budget of {budget_ms} ms: {over_budget_blocks}")),
+        report.longest_wait.as_ref().filter(|wait| wait.blocks > MAX_WAIT_BLOCKS).map(|wait| {
+            format!("account {:?} waits {} blocks, so its payments may expire", wait.account, wait.blocks)
+        }),
+        (refused > 0 && !phase.is_open())
+            .then(|| format!("calls refused because blocks did not keep up: {refused}")),
+    ];
+    report.conversion.problems().into_iter().chain(others.into_iter().flatten()).collect()
 }
 
 impl fmt::Display for Rehearsal {

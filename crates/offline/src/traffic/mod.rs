@@ -45,19 +45,8 @@ pub struct Account {
     pub owner: PublicKey,
     /// The cents that the owner can spend.
     pub balance: u128,
-    /// Some of its holds in the original currency. The stream releases and reads no other old ones.
-    pub holds: Vec<Hold>,
-}
-
-/// A hold as it was before the traffic began.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Hold {
-    /// Its id within the account.
-    pub id: u64,
-    /// The cents held.
-    pub amount: u128,
-    /// Its text.
-    pub memo: String,
+    /// The ids of some of its holds in the original currency. The stream releases and reads no other old ones.
+    pub holds: Vec<u64>,
 }
 
 /// A call. Accounts are indexes into [`Traffic::accounts`].
@@ -90,9 +79,7 @@ impl Call {
     pub fn to_json(&self, accounts: &[Account]) -> String {
         let id = |index: &usize| &accounts[*index].id;
         match self {
-            Self::Transfer { from, to, amount } => {
-                json!({"transfer": {"from": id(from), "to": id(to), "amount": amount.to_string()}})
-            }
+            Self::Transfer { from, to, amount } => return transfer(id(from), id(to), *amount),
             Self::PlaceHold { account, hold, amount, memo } => json!({"place_hold": {
                 "account": id(account), "hold": hold.to_string(), "amount": amount.to_string(), "memo": memo,
             }}),
@@ -108,13 +95,22 @@ impl Read {
     /// The text to send.
     pub fn to_json(&self, accounts: &[Account]) -> String {
         match *self {
-            Self::Account { account } => json!({"account": {"account": accounts[account].id}}),
+            Self::Account { account } => account_query(&accounts[account].id),
             Self::Hold { account, hold } => {
-                json!({"hold": {"account": accounts[account].id, "hold": hold.to_string()}})
+                json!({"hold": {"account": accounts[account].id, "hold": hold.to_string()}}).to_string()
             }
         }
-        .to_string()
     }
+}
+
+/// The text that asks for an account.
+pub fn account_query(account: &str) -> String {
+    json!({"account": {"account": account}}).to_string()
+}
+
+/// The text of a transfer.
+pub fn transfer(from: &str, to: &str, amount: u64) -> String {
+    json!({"transfer": {"from": from, "to": to, "amount": amount.to_string()}}).to_string()
 }
 
 /// An endless stream of calls and reads. Reads have their own randomness, so taking more or fewer of
@@ -210,7 +206,7 @@ impl Traffic {
         let holds = &self.accounts[account].holds;
         let pick: usize = self.reads.random_range(0..usize::MAX);
         match self.reads.random_range(0..10) {
-            0 if !holds.is_empty() => Read::Hold { account, hold: holds[pick % holds.len()].id },
+            0 if !holds.is_empty() => Read::Hold { account, hold: holds[pick % holds.len()] },
             1 if !self.placed.is_empty() => {
                 let (account, hold) = self.placed[pick % self.placed.len()];
                 Read::Hold { account, hold }
@@ -255,10 +251,10 @@ impl Traffic {
             return Call::ReleaseHold { account, hold };
         }
         if self.calls.random_bool(0.5)
-            && let Some(hold) = self.accounts[account].holds.get(self.released[account] as usize)
+            && let Some(&hold) = self.accounts[account].holds.get(self.released[account] as usize)
         {
             self.released[account] += 1;
-            return Call::ReleaseHold { account, hold: hold.id };
+            return Call::ReleaseHold { account, hold };
         }
         // Random ids spread over the whole account, on both sides of a cursor inside it.
         let hold = self.calls.random_range(0..1 << 63);

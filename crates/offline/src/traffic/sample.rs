@@ -1,6 +1,6 @@
 //! Picks the accounts of standard traffic from a state.
 
-use super::{Account, Hold};
+use super::Account;
 use crate::{
     Error,
     ledger::{
@@ -40,8 +40,6 @@ struct AccountRow {
 #[derive(Deserialize)]
 struct HoldRow {
     hold: String,
-    amount: String,
-    memo: String,
     /// Absent for the original currency.
     currency: Option<String>,
 }
@@ -109,7 +107,7 @@ pub fn parse_account(row: &str) -> Option<Account> {
 }
 
 /// Holds from all over the account, in an order that has nothing to do with a sweep's.
-fn some_holds(tree: &Tree, reader: &mut Reader, account: &str, rank: usize) -> Result<Vec<Hold>, Error> {
+fn some_holds(tree: &Tree, reader: &mut Reader, account: &str, rank: usize) -> Result<Vec<u64>, Error> {
     let key = account_key(account).0;
     let header = tree.get(Range::Headers, &key)?.expect("the account was found in this tree");
     let prefix = Item::parse(Range::Headers, &key, &header)?.entry_prefix(0)?;
@@ -136,7 +134,6 @@ fn some_holds(tree: &Tree, reader: &mut Reader, account: &str, rank: usize) -> R
     Ok(holds)
 }
 
-fn parse_hold(row: &str) -> Option<Hold> {
-    let HoldRow { hold, amount, memo, currency: None } = serde_json::from_str(row).ok()? else { return None };
-    Some(Hold { id: hold.parse().ok()?, amount: amount.parse().ok()?, memo })
+fn parse_hold(row: &str) -> Option<u64> {
+    serde_json::from_str::<HoldRow>(row).ok().filter(|row| row.currency.is_none())?.hold.parse().ok()
 }

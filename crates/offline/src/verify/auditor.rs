@@ -14,7 +14,7 @@ use crate::{
 };
 use stepwise_engine::{ApplyError, State};
 use stepwise_state::Store;
-use stepwise_types::{Block, Header, Phase, Seal};
+use stepwise_types::{Block, Header, Height, Phase, Seal};
 
 /// The state of an audit between two blocks.
 pub struct Auditor<'a> {
@@ -36,22 +36,22 @@ impl<'a> Auditor<'a> {
     pub fn run(&mut self, (block, seal): &(Block, Option<Seal>)) -> Result<(), Unusable> {
         let height = block.header.height;
         self.enact()?;
-        let next = match self.state.draft().map_err(Error::from)?.apply(block) {
+        let next = match self.state.draft()?.apply(block) {
             Ok(applied) => applied.state,
-            Err(ApplyError::Fault(fault)) => return Err(Error::from(fault).into()),
+            Err(ApplyError::Fault(fault)) => return Err(fault.into()),
             Err(error) => {
                 return Err(Unusable::False(format!("block {height} is sealed but wrong: {error}")));
             }
         };
         self.spill.after(block, next.tree())?;
         for sequence in self.state.system().ballots.sequence..next.system().ballots.sequence {
-            self.report.decisions.extend(next.decision(sequence).map_err(Error::from)?);
+            self.report.decisions.extend(next.decision(sequence)?);
         }
         self.state = next;
         self.report.blocks_replayed += 1;
         self.report.transactions_replayed += block.body.transactions.len() as u64;
         if let Some(reference) = &mut self.reference {
-            reference.apply(block, &self.state.runtime().map_err(Error::from)?)?.map_err(Unusable::False)?;
+            reference.apply(block, &self.state.runtime()?)?.map_err(Unusable::False)?;
             self.migration().items = block.header.migration;
             if block.header.migration.phase == Phase::Finished {
                 self.close(&block.header, seal.clone())?;
@@ -145,8 +145,8 @@ impl<'a> Auditor<'a> {
         Ok(())
     }
 
-    /// Ends the audit after the last block, and gives the state there.
-    pub fn finish(mut self) -> Result<State, Error> {
+    /// Ends the audit after the last block, and gives its height.
+    pub fn finish(mut self) -> Result<Height, Error> {
         let header = self.state.header().clone();
         if self.reference.take().is_some() {
             let (height, phase, items) = (header.height, header.migration.phase, counters(&header.migration));
@@ -162,7 +162,7 @@ impl<'a> Auditor<'a> {
         } else {
             self.report.offline_root_matches = true;
         }
-        Ok(self.state)
+        Ok(header.height)
     }
 
     fn migration(&mut self) -> &mut MigrationAudit {

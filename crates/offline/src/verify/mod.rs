@@ -24,7 +24,6 @@ use std::{
     sync::Arc,
 };
 use stepwise_chain::{Snapshot, Source};
-use stepwise_engine::State;
 use stepwise_types::{Hash, Header, Height};
 
 /// The settings of [`verify`].
@@ -109,7 +108,7 @@ fn replay(
     let scratch =
         Folder::beside(snapshot, options.scratch.as_deref(), snapshot.store().disk_bytes() * 5 / 2)?;
     let store = reference::copy(snapshot, &scratch, "chain")?;
-    let state = snapshot.state_in(&store, remote.genesis()).map_err(Error::from)?;
+    let state = snapshot.state_in(&store, remote.genesis())?;
     let Some(last) = check_headers(state.header(), remote, report)? else {
         let (from, to) = (report.snapshot_height, report.checked_height);
         return Err(Unusable::False(format!(
@@ -123,13 +122,10 @@ fn replay(
         auditor.run(&block?)?;
         meter.add(1);
     }
-    let state: State = auditor.finish()?;
-    if state.height() != last {
-        return Err(
-            Error::Retry(format!("the node stopped serving blocks at height {}", state.height())).into()
-        );
+    let reached = auditor.finish()?;
+    if reached != last {
+        return Err(Error::Retry(format!("the node stopped serving blocks at height {reached}")).into());
     }
-    drop(state);
     for migration in &mut report.migrations {
         if let Some(finish) = migration.headers.first() {
             (migration.headers, migration.seal) = remote.finality(finish, migration.seal.take())?;
@@ -156,11 +152,8 @@ fn check_headers(start: &Header, remote: &Remote, report: &mut Audit) -> Result<
             headers => headers?,
         };
         if headers.is_empty() {
-            return Err(Error::Retry(format!(
-                "the node stopped serving headers at height {}",
-                previous.height
-            ))
-            .into());
+            let height = previous.height;
+            return Err(Error::Retry(format!("the node stopped serving headers at height {height}")).into());
         }
         for (header, seal) in headers {
             let migrates = header.migration != previous.migration || header.migration.phase.is_open();
