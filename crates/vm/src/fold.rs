@@ -18,6 +18,16 @@ impl NewEntries {
         std::iter::from_fn(move || abi::NewEntry::read(&mut rest)).map(|entry| (entry.key, entry.body))
     }
 
+    /// Where the next entry will begin.
+    pub fn end(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Adds the entries that `other` got between two of its [ends](Self::end).
+    pub fn extend_from(&mut self, other: &Self, between: std::ops::Range<usize>) {
+        self.0.extend_from_slice(&other.0[between]);
+    }
+
     /// Forgets the entries and keeps the memory.
     pub fn clear(&mut self) {
         self.0.clear();

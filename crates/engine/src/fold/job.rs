@@ -6,6 +6,7 @@
 use super::{Broken, Fold, OldEntry, Output, SAME_KEY, call_step};
 use crate::{Converter, Fault, item::Item, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::{mem::swap, ops::Range as Span};
 use stepwise_state::{Limit, Range, Tree};
 use stepwise_vm::{Instance, Metered, NewEntries};
 
@@ -93,11 +94,15 @@ impl Converter {
             accumulator: fold.accumulator.clone(),
             entries: entries.take_while(|it| it.as_ref().map_or(true, |it| it.0.starts_with(&old_prefix))),
         };
-        let (mut next, mut batch) = (None, ahead.batch(limit)?);
-        while next.is_none() && !batch.is_empty() {
-            let (later, cut) =
-                rayon::join(|| ahead.batch(limit), || self.take(&mut fold, batch, limit, output, turn));
-            (next, batch) = (cut?, later?);
+        let (mut next, mut batch, mut later) = (None, Batch::default(), Batch::default());
+        ahead.fill(&mut batch, limit)?;
+        while next.is_none() && !batch.steps.is_empty() {
+            let (cut, filled) = rayon::join(
+                || self.take(&mut fold, &batch, limit, output, turn),
+                || ahead.fill(&mut later, limit),
+            );
+            (next, ()) = (cut?, filled?);
+            swap(&mut batch, &mut later);
         }
         if let Some(next) = next {
             let entries = turn.store(output, bookmark.entries)?;
@@ -115,18 +120,21 @@ impl Converter {
     fn take(
         &mut self,
         fold: &mut Fold,
-        batch: Vec<Stepped>,
+        batch: &Batch,
         limit: Limit,
         output: &mut Output,
         turn: &mut Turn,
     ) -> Result<Option<Vec<u8>>, Broken> {
-        for Stepped { entry, call, accumulator, made } in batch {
+        for Stepped { spans, made, call } in &batch.steps {
+            let [key, value, accumulator] = spans.clone().map(|span| &batch.bytes[span]);
             if turn.visited > 0 && (output.weight >= limit.weight || turn.visited >= limit.items) {
-                return Ok(Some(entry.0));
+                return Ok(Some(key.to_vec()));
             }
             turn.visited += 1;
-            (fold.accumulator, self.made) = (accumulator, made);
-            self.after_step(fold, &entry, call, output)?;
+            accumulator.clone_into(&mut fold.accumulator);
+            self.made.clear();
+            self.made.extend_from(&batch.made, made.clone());
+            self.after_step(fold, (key, value), call.clone(), output)?;
             if output.entries.len() >= turn.placed + PLACED_ENTRIES {
                 turn.place(output)?;
             }
@@ -143,27 +151,42 @@ struct RunAhead<I> {
     entries: I,
 }
 
-/// One step's input and results.
-struct Stepped {
-    entry: OldEntry,
-    call: Metered<()>,
-    accumulator: Vec<u8>,
+/// The inputs and results of some steps. They lie end to end, since another core fetches scattered memory
+/// several times more slowly.
+#[derive(Default)]
+struct Batch {
+    steps: Vec<Stepped>,
+    bytes: Vec<u8>,
     made: NewEntries,
 }
 
+struct Stepped {
+    /// In the batch's bytes: the old key, the old value, and the accumulator after the step.
+    spans: [Span<usize>; 3],
+    made: Span<usize>,
+    call: Metered<()>,
+}
+
 impl<I: Iterator<Item = stepwise_state::Result<OldEntry>>> RunAhead<I> {
-    /// Empty only after the last entry.
-    fn batch(&mut self, limit: Limit) -> Result<Vec<Stepped>, Fault> {
-        let (mut batch, mut gas) = (Vec::new(), 0);
+    /// Leaves the batch empty only after the last entry.
+    fn fill(&mut self, Batch { steps, bytes, made }: &mut Batch, limit: Limit) -> Result<(), Fault> {
+        steps.clear();
+        bytes.clear();
+        made.clear();
+        let mut gas = 0;
         while weight::of_gas(gas) <= limit.weight / BATCHES
             && let Some(entry) = self.entries.next().transpose()?
         {
-            let mut made = NewEntries::default();
-            let call = call_step(&mut self.instance, &mut self.accumulator, &entry, &mut made)?;
+            let start = made.end();
+            let call = call_step(&mut self.instance, &mut self.accumulator, &entry, made)?;
+            let spans = [&entry.0[..], &entry.1, &self.accumulator].map(|part| {
+                bytes.extend_from_slice(part);
+                bytes.len() - part.len()..bytes.len()
+            });
             gas += call.gas;
-            batch.push(Stepped { entry, call, accumulator: self.accumulator.clone(), made });
+            steps.push(Stepped { spans, made: start..made.end(), call });
         }
-        Ok(batch)
+        Ok(())
     }
 }
 

@@ -136,13 +136,13 @@ impl Converter {
         let instance = &mut self.attempts[fold.converter as usize].instance;
         self.made.clear();
         let call = call_step(instance, &mut fold.accumulator, entry, &mut self.made)?;
-        self.after_step(fold, entry, call, output)
+        self.after_step(fold, (&entry.0, &entry.1), call, output)
     }
 
     fn after_step(
         &mut self,
         fold: &mut Fold,
-        (key, value): &OldEntry,
+        (key, value): (&[u8], &[u8]),
         call: Metered<()>,
         output: &mut Output,
     ) -> Result<(), Broken> {
