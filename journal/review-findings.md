@@ -95,16 +95,23 @@ All peers shared one queue. It is now [shared fairly](thousand-validators.md#a-f
 
 Test: `consensus/src/inbox.rs`.
 
+### Four weaknesses in recovery, first left as they were
+
+Each could cost a node its data, or keep it out, under default settings. Each test failed before its fix.
+
+| Weakness | Now | Test |
+|---|---|---|
+| A peer that was ahead of all others was the only source of a sync | The latest height that over a third of those asked will serve. The lone offer is the last resort | `chain/tests/chain/download.rs` |
+| Validators that all reported damage, as a bug could make them, waited for each other even after the fix | After a minute each opens its own data again. Dropping it was never safe, and reading it is: the damage halts the node again | `node/tests/node/faults.rs` |
+| Damage found while opening was recorded at height 0, so peers from old backups could make a node drop the only copy of later blocks | It takes the height from whichever of its history and state still opens. If neither does, there is nothing to keep | The same file |
+| One bad record in old history, which any client could read, cost a node its state and all its history | A record that no state needs counts as pruned, with an error in the log | `chain/tests/chain/history.rs` |
+
 ## Not fixed
 
-These come from reading. None has a test. The docs state each where an operator would meet it.
+This comes from reading, and has no test.
 
 | Weakness | Bound or cure |
 |---|---|
-| The only holder of the latest offer can serve its chunks slowly | It must be ahead of every honest peer when asked |
-| A bug that makes state contradict itself counts as damage. If it strikes every validator, all wait for each other | Nothing is dropped. Delete `halted.json` after installing the fix |
-| Damage found while opening is recorded at height 0, so any quorum's answer lets the node drop its data | Data that does not open is lost only if more than f others are behind too |
-| One bad record in old history makes a node fetch its whole state again | Time only |
 | `verify` from a genesis folder passes on whichever chain a node on the same machine names | The folder is older than the validators' keys, so nothing in it can name the chain. Any other node is refused without `--chain-id`, and the verdict says that only the node vouches for the id. Recording the id in the folder at founding was rejected: an auditor's own import would have none |
 
 ## Examined and found sound

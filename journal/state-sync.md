@@ -27,6 +27,8 @@ That leaves only the last header itself in doubt, and the state, which is commit
 There is no index file. A file holds at most 1,024 records and is indexed when first read, so an open scans
 three files. With a day's 2,163 files it took 18 ms.
 
+`cargo run --release -p stepwise-chain --example history_speed DIR` gave those times, and 3 ms to read a full block.
+
 ## How much to keep
 
 No fixed default works. A day's worth fills a small disk, and what fits a small disk is shorter than a sync

@@ -1,10 +1,10 @@
 //! The two folders that hold a chain, in a node's home and in a snapshot alike.
 
-use crate::{Error, Result};
+use crate::{Error, History, Result};
 use std::{io, path::Path, sync::Arc};
 use stepwise_engine::State;
 use stepwise_state::{Disk, DiskLock, OsDisk, Store, Tree};
-use stepwise_types::{Header, encode};
+use stepwise_types::{Header, Height, encode};
 
 /// Where a chain's state and history are kept.
 #[derive(Clone)]
@@ -33,6 +33,13 @@ impl Disks {
             return Err(Error::Refused(format!("{} holds no state", dir.display())));
         }
         committed_state(&Store::open_read_only(disk)?)
+    }
+
+    /// The highest block that these disks show, even if one of them is too damaged to open.
+    pub fn last_height(&self) -> Option<Height> {
+        let history = History::open_read_only(self.history.clone()).ok().and_then(|history| history.last());
+        let state = Store::open_read_only(self.state.clone()).ok().and_then(|it| committed_state(&it).ok());
+        history.max(state.map(|(_, header)| header.height))
     }
 
     pub(crate) fn existing(dir: &Path) -> Self {

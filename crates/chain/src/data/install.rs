@@ -35,12 +35,7 @@ impl Data {
         wipe(&*disks.state, &[])
     }
 
-    /// Gives up the state and the history, but not the archives. A sync or a restore must follow.
-    pub fn discard_state(&self) -> Result<()> {
-        let _writing = self.0.archive.lock();
-        self.discard()
-    }
-
+    /// Gives up the state and the history, but not the archives.
     fn discard(&self) -> Result<()> {
         self.withdraw(LEFTOVERS)?;
         wipe(&*self.0.disks.state, &[])

@@ -55,6 +55,7 @@ pub struct History(Arc<Shared>);
 struct Shared {
     disk: Arc<dyn Disk>,
     retention: Retention,
+    writable: bool,
     headers: Log,
     receipts: Log,
     bodies: Log,
@@ -125,7 +126,7 @@ impl History {
             return Err(Error::Damaged("the history's receipts are missing".into()));
         }
         let (tail, archives) = (Mutex::new(Tail::Closed), RwLock::default());
-        Ok(Self(Arc::new(Shared { disk, retention, headers, receipts, bodies, tail, archives })))
+        Ok(Self(Arc::new(Shared { disk, retention, writable, headers, receipts, bodies, tail, archives })))
     }
 
     fn logs(&self) -> [&Log; 3] {
@@ -188,8 +189,14 @@ impl History {
             true => log(&history.0).read(height),
             false => Ok(None),
         };
-        if let Some(bytes) = read(self)? {
-            return Ok(Some(bytes));
+        let is_old = || self.last().is_some_and(|last| height + EXPIRY_WINDOW + WINDOW_SLACK <= last);
+        match read(self) {
+            Ok(None) => {}
+            // No state needs it. Halting would cost the node its state, and all the rest of its history.
+            Err(Error::Damaged(reason)) if self.0.writable && is_old() => {
+                tracing::error!("{reason}, so that block counts as pruned; check the disk");
+            }
+            result => return result,
         }
         let archives = self.0.archives.read().clone();
         archives.iter().find_map(|archive| read(archive).transpose()).transpose().map_err(Error::in_archive)

@@ -20,7 +20,8 @@ pub(super) struct Lease {
 
 impl Peers {
     /// Leases the state at `preferred` if over a third of the peers asked have it, and otherwise the
-    /// latest, at `least` or above.
+    /// latest at `least` or above that so many have. Fewer may all be liars, who would offer a height for
+    /// ever and never serve it, so theirs is the last resort.
     pub(super) async fn lease(&self, preferred: Option<Height>, least: Height) -> Result<Lease> {
         let mut reason = String::from("there is no peer to ask");
         for peers in self.ranked(self.everyone()).chunks(LEASED_PEERS) {
@@ -28,7 +29,6 @@ impl Peers {
                 Some(_) => self.offers(peers, preferred, &mut reason).await,
                 None => Vec::new(),
             };
-            // So few may all be liars, who would offer that height for ever and never serve it.
             if offers.len() <= peers.len() / 3 {
                 let mut latest = self.offers(peers, None, &mut reason).await;
                 latest.retain(|(_, offer)| offer.height() >= least);
@@ -36,16 +36,26 @@ impl Peers {
                     offers = latest;
                 }
             }
-            let Some(offer) =
-                offers.iter().map(|(_, offer)| offer).max_by_key(|offer| offer.height()).cloned()
-            else {
-                continue;
-            };
-            // Those that were a block behind have often caught up by now.
-            let behind: Vec<_> =
-                offers.extract_if(.., |(_, it)| it.height() < offer.height()).map(|(peer, _)| peer).collect();
-            offers.extend(self.offers(&behind, Some(offer.height()), &mut reason).await);
-            return Ok(Lease { offer, holders: offers.into_iter().map(|(peer, _)| peer).collect() });
+            let answered: Vec<Peer> = offers.iter().map(|(peer, _)| *peer).collect();
+            let mut last_resort = None;
+            while let Some(latest) = offers.iter().map(|(_, offer)| offer).max_by_key(|it| it.height()) {
+                let (offer, height) = (latest.clone(), latest.height());
+                let level = offers.extract_if(.., |(_, it)| it.height() == height);
+                let mut holders: Vec<Peer> = level.map(|(peer, _)| peer).collect();
+                // Those that were a block behind have often caught up by now, and those ahead keep two states.
+                let others: Vec<Peer> =
+                    answered.iter().copied().filter(|peer| !holders.contains(peer)).collect();
+                holders.extend(
+                    self.offers(&others, Some(height), &mut reason).await.iter().map(|(peer, _)| peer),
+                );
+                if holders.len() > peers.len() / 3 {
+                    return Ok(Lease { offer, holders });
+                }
+                last_resort.get_or_insert(Lease { offer, holders });
+            }
+            if let Some(lease) = last_resort {
+                return Ok(lease);
+            }
         }
         Err(Error::Retry(format!("no peer offers a state at height {least} or later ({reason})")))
     }

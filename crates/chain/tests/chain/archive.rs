@@ -1,6 +1,6 @@
 //! An archive keeps H-1 to F while the rest is pruned.
 
-use crate::fixture::{CHAIN, H, LAST, Machine, RUNTIMES, advance, assert_state};
+use crate::fixture::{CHAIN, H, LAST, Machine, RUNTIMES, advance, assert_state, saved};
 use std::path::Path;
 use stepwise_chain::{Data, Error, Options, Retention, Snapshot};
 use tempfile::TempDir;
@@ -23,14 +23,14 @@ fn assert_archived(data: &Data, dir: &Path) {
 }
 
 #[test]
-fn an_archive_survives_pruning_restarts_and_a_discarded_state() {
+fn an_archive_survives_pruning_restarts_and_a_restore() {
     let (dir, machine) = (TempDir::new().unwrap(), Machine::at(100));
     for height in [H - 1, H, H + 2, LAST] {
         advance(&machine.open_with(options(dir.path())).unwrap(), height).unwrap();
     }
     let data = machine.open_with(options(dir.path())).unwrap();
     assert_archived(&data, dir.path());
-    data.discard_state().unwrap();
+    data.restore(&saved(4).1, true).unwrap();
     assert!(data.history().block(H).unwrap().is_some());
 }
 

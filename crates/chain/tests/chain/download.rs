@@ -212,6 +212,16 @@ fn one_peer_cannot_hold_a_sync_to_a_height_that_it_never_serves() {
 }
 
 #[test]
+fn the_only_peer_that_is_ahead_is_not_made_the_only_source() {
+    let (level, ahead) = (Machine::at(4).open().unwrap(), Machine::at(100).open().unwrap());
+    let data = Machine::default().open().unwrap();
+    simulate(0, async |host| {
+        let mixed = peers(host, [metered(host, &ahead, 0).0, honest(host, &level), honest(host, &level)]);
+        assert_state(&sync(&mixed, &data).await.unwrap(), 4);
+    });
+}
+
+#[test]
 fn an_interrupted_save_goes_on_with_its_lease_while_the_chain_moves() {
     let (source, dir) = (Machine::at(MIGRATING).open().unwrap(), TempDir::new().unwrap());
     simulate(0, async |host| {

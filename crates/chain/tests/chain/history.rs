@@ -204,3 +204,18 @@ fn headers_outlive_bodies() {
     }
     assert!(history.first() > Some(1100) && history.header(1).unwrap().is_some());
 }
+
+#[test]
+fn a_damaged_block_that_no_state_needs_is_missing_and_no_fault() {
+    let entries = entries(EXPIRY_WINDOW + 50, 100);
+    let (disk, history) = filled(&entries, Retention::default());
+    let bodies = disk.list().unwrap().into_iter().find(|name| name.starts_with("bodies")).unwrap();
+    for offset in [50, disk.read(&bodies).unwrap().len() as u64 - 1] {
+        assert!(disk.flip(&bodies, offset));
+    }
+    assert_eq!(read(&history, 1), Ok(None));
+    assert_eq!(read(&history, 2), Ok(Some(entries[1].clone())));
+    assert!(matches!(read(&history, EXPIRY_WINDOW + 50), Err(Error::Damaged(_))));
+    // An audit of a copy must hear of it.
+    assert!(matches!(read(&History::open_read_only(Arc::new(disk)).unwrap(), 1), Err(Error::Damaged(_))));
+}

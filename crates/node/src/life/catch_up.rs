@@ -1,20 +1,11 @@
-//! Opens a node's data, and brings it level with its peers.
+//! Brings a node level with its peers.
 
-use crate::{
-    Halt, Node, Storage,
-    condition::{Anchor, stale_after},
-    driver::Head,
-    pool::{self, Outcomes},
-};
+use crate::{Node, condition::stale_after};
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use stepwise_chain::{Data, Error, Peers, Result, Server, Transfer};
-use stepwise_engine::State;
-use stepwise_types::{Block, Height, Seal, limits::EXPIRY_WINDOW, quorum};
-
-/// The most blocks that are read for their outcomes at a start.
-const REMEMBERED_BLOCKS: Height = 5000;
+use stepwise_chain::{Data, Error, Peers, Result, Transfer};
+use stepwise_types::{Block, Height, Seal, quorum};
 
 /// The pause before peers are asked again. All may be asking all, so it grows with their number.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -24,77 +15,8 @@ const RETRY_PAUSE_PER_VALIDATOR: Duration = Duration::from_millis(2);
 const LOG_PAUSE: Duration = Duration::from_secs(5);
 
 impl Node {
-    /// Opens the data, and publishes its state if it has one.
-    pub(super) async fn open(&self) -> Result<Data> {
-        self.blocking(|node| {
-            let Storage { disks, options, runtimes, .. } = node.storage.clone();
-            let data = Data::open(disks, &node.genesis, runtimes, options)?;
-            if let Some(state) = data.state() {
-                node.install(&data, state)?;
-            }
-            Ok(node.opened.get_or_init(|| (data.clone(), Server::new(data))).0.clone())
-        })
-        .await
-    }
-
-    fn retry_pause(&self) -> Duration {
+    pub(super) fn retry_pause(&self) -> Duration {
         RETRY_PAUSE.max(RETRY_PAUSE_PER_VALIDATOR * self.genesis.validators.len() as u32)
-    }
-
-    /// Drops damaged data, once the peers have shown that they hold as much as it did.
-    pub(super) async fn drop_damaged(&self, peers: &Peers, height: Height) -> Result<()> {
-        while self.fresh_tip(peers).await.0 < height {
-            self.host.sleep(self.retry_pause()).await;
-        }
-        tracing::warn!("dropping damaged data, to fetch it again from peers");
-        self.blocking(move |node| {
-            Data::reset(&node.storage.disks)?;
-            // A restart from here on must resume the sync, and not drop it.
-            node.write_record(Halt::Fault {
-                height,
-                reason: "it dropped damaged data".to_owned(),
-                damaged: false,
-            });
-            Ok(())
-        })
-        .await
-    }
-
-    /// Continues from a state that this process did not reach block by block.
-    fn install(&self, data: &Data, state: State) -> Result<()> {
-        state.compile_ahead()?;
-        let outcomes = self.read_outcomes(data, state.height())?;
-        let mut forks = self.forks.lock();
-        forks.reset(Some(state.clone()));
-        self.messages.lock().finalized(&state);
-        self.head.send_replace(Some(Head::new(state.clone())));
-        let mut pool = self.pool.lock();
-        pool.jump(&state, outcomes);
-        let mut condition = self.condition.lock();
-        // Without this, a cluster that starts with its clocks behind would wait for them to catch up.
-        condition.anchor = Some(Anchor { time_ms: state.header().time_ms, seen: self.host.elapsed() });
-        condition.state = Some(state.clone());
-        drop(condition);
-        self.heights.send_replace(state.height());
-        Ok(())
-    }
-
-    fn read_outcomes(&self, data: &Data, last: Height) -> Result<Outcomes> {
-        let (history, mut outcomes) =
-            (data.history(), Outcomes::new(self.host.random(), pool::OUTCOME_BYTES));
-        let (mut blocks, mut count) = (Vec::new(), 0);
-        for height in (last.saturating_sub(REMEMBERED_BLOCKS) + 1..=last).rev() {
-            let is_wanted = count < pool::OUTCOME_COUNT || height + EXPIRY_WINDOW > last;
-            let Some(receipts) = is_wanted.then(|| history.receipts(height)).transpose()?.flatten() else {
-                break;
-            };
-            count += receipts.len();
-            blocks.push((height, outcomes.digest(&receipts, &[])));
-        }
-        for (height, block) in blocks.into_iter().rev() {
-            outcomes.add(height, block);
-        }
-        Ok(outcomes)
     }
 
     /// The highest sealed height that enough peers show now. For a validator that is a quorum with

@@ -5,6 +5,7 @@
 mod catch_up;
 mod cure;
 mod halt;
+mod open;
 mod warm;
 
 pub use halt::{MIN_FREE_BYTES, recorded_differences, remove_record};

@@ -2,6 +2,7 @@
 
 use crate::cluster::{BALANCE, BLOCK_TIME, Cluster, Folders, keys, simulate};
 use std::{sync::Arc, time::Duration};
+use stepwise_chain::History;
 use stepwise_consensus::{Ancestors, App, Committee};
 use stepwise_node::{Halt, Unavailable};
 use stepwise_state::Disk;
@@ -172,6 +173,44 @@ fn damaged_state_is_fetched_again() {
         cluster.until("served", || cluster.height(3).is_some()).await;
         assert_eq!(cluster.balance(3, "a7").await, Some(BALANCE));
         cluster.until("forgot", || cluster.sites[3].folders.home.read("halted.json").is_err()).await;
+    });
+}
+
+#[test]
+fn validators_that_all_report_damage_do_not_wait_for_each_other_for_ever() {
+    simulate(13, async |cluster| {
+        cluster.traffic(2, ALL).await;
+        cluster.settle(ALL).await;
+        let height = cluster.height(0).unwrap();
+        for &index in ALL {
+            cluster.node(index).fault(stepwise_chain::Error::Damaged("a bug, since fixed".to_owned()));
+        }
+        cluster.reach(height + 2, ALL).await;
+        cluster.settle(ALL).await;
+    });
+}
+
+#[test]
+fn data_that_does_not_open_is_kept_while_it_has_blocks_that_its_peers_lack() {
+    simulate(14, async |cluster| {
+        let backups = [0, 1].map(|index| cluster.sites[index].folders.copy());
+        cluster.traffic(3, ALL).await;
+        let header = cluster.node(3).serving().unwrap().header().clone();
+        for &index in ALL {
+            cluster.crash(index).await;
+            cluster.sites[index].machine.wipe_disk();
+        }
+        let Folders { state, history, .. } = cluster.sites[3].folders.clone();
+        state.list().unwrap().iter().for_each(|name| state.replace(name, b"noise").unwrap());
+        for (index, backup) in backups.into_iter().enumerate() {
+            cluster.sites[index].folders = backup;
+            cluster.start(index).await;
+        }
+        cluster.start(3).await;
+        cluster.until("halted", || matches!(halt(cluster, 3), Some(Halt::Fault { damaged: true, .. }))).await;
+        cluster.pass(100 * BLOCK_TIME).await;
+        let history = History::open_read_only(Arc::new(history)).unwrap();
+        assert_eq!(history.header(header.height).unwrap(), Some(header));
     });
 }
 

@@ -1,0 +1,99 @@
+//! Opens a node's data, or drops it if it is damaged.
+
+use crate::{
+    Halt, Node, Storage,
+    condition::Anchor,
+    driver::Head,
+    pool::{self, Outcomes},
+};
+use std::time::Duration;
+use stepwise_chain::{Data, Peers, Result, Server};
+use stepwise_engine::State;
+use stepwise_types::{Height, limits::EXPIRY_WINDOW};
+
+/// The most blocks that are read for their outcomes at a start.
+const REMEMBERED_BLOCKS: Height = 5000;
+
+/// How long a damaged node waits for peers that could replace its data, before it tries its own again.
+const DAMAGE_PATIENCE: Duration = Duration::from_secs(60);
+
+impl Node {
+    /// Opens the data, and publishes its state if it has one.
+    pub(super) async fn open(&self) -> Result<Data> {
+        self.blocking(|node| {
+            let Storage { disks, options, runtimes, .. } = node.storage.clone();
+            let data = Data::open(disks, &node.genesis, runtimes, options)?;
+            if let Some(state) = data.state() {
+                node.install(&data, state)?;
+            }
+            Ok(node.opened.get_or_init(|| (data.clone(), Server::new(data))).0.clone())
+        })
+        .await
+    }
+
+    /// Drops damaged data, if the peers soon show that they hold as much as it does.
+    ///
+    /// They may all be waiting too, for a bug that has been fixed since. Using the data again is safe:
+    /// damage is found by the read that meets it, which halts the node.
+    pub(super) async fn drop_damaged(&self, peers: &Peers, halted_at: Height) -> Result<()> {
+        let height = halted_at.max(self.blocking(|node| node.storage.disks.last_height()).await.unwrap_or(0));
+        let replaceable = async {
+            while self.fresh_tip(peers).await.0 < height {
+                self.host.sleep(self.retry_pause()).await;
+            }
+        };
+        if self.host.timeout(DAMAGE_PATIENCE, replaceable).await.is_none() {
+            tracing::warn!(height, "too few peers can replace the damaged data, so it is tried again");
+            return Ok(());
+        }
+        tracing::warn!("dropping damaged data, to fetch it again from peers");
+        self.blocking(move |node| {
+            Data::reset(&node.storage.disks)?;
+            // A restart from here on must resume the sync, and not drop it.
+            node.write_record(Halt::Fault {
+                height,
+                reason: "it dropped damaged data".to_owned(),
+                damaged: false,
+            });
+            Ok(())
+        })
+        .await
+    }
+
+    /// Continues from a state that this process did not reach block by block.
+    pub(super) fn install(&self, data: &Data, state: State) -> Result<()> {
+        state.compile_ahead()?;
+        let outcomes = self.read_outcomes(data, state.height())?;
+        let mut forks = self.forks.lock();
+        forks.reset(Some(state.clone()));
+        self.messages.lock().finalized(&state);
+        self.head.send_replace(Some(Head::new(state.clone())));
+        let mut pool = self.pool.lock();
+        pool.jump(&state, outcomes);
+        let mut condition = self.condition.lock();
+        // Without this, a cluster that starts with its clocks behind would wait for them to catch up.
+        condition.anchor = Some(Anchor { time_ms: state.header().time_ms, seen: self.host.elapsed() });
+        condition.state = Some(state.clone());
+        drop(condition);
+        self.heights.send_replace(state.height());
+        Ok(())
+    }
+
+    fn read_outcomes(&self, data: &Data, last: Height) -> Result<Outcomes> {
+        let (history, mut outcomes) =
+            (data.history(), Outcomes::new(self.host.random(), pool::OUTCOME_BYTES));
+        let (mut blocks, mut count) = (Vec::new(), 0);
+        for height in (last.saturating_sub(REMEMBERED_BLOCKS) + 1..=last).rev() {
+            let is_wanted = count < pool::OUTCOME_COUNT || height + EXPIRY_WINDOW > last;
+            let Some(receipts) = is_wanted.then(|| history.receipts(height)).transpose()?.flatten() else {
+                break;
+            };
+            count += receipts.len();
+            blocks.push((height, outcomes.digest(&receipts, &[])));
+        }
+        for (height, block) in blocks.into_iter().rev() {
+            outcomes.add(height, block);
+        }
+        Ok(outcomes)
+    }
+}
