@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 const WINDOW: usize = 8;
 
 /// The worst cost is at least this percent of the usual one.
-pub const MARGIN_PERCENT: u64 = 140;
+pub const MARGIN_PERCENT: u64 = 133;
 
 /// Samples count by the size of their block, since a small block says little about a large one, and an
 /// eighth less for each block of age.

@@ -80,24 +80,33 @@ impl Capacity {
         if lag >= MAX_LAG {
             return Plan { steps: 0, transactions: 0 };
         }
-        let transactions = waiting.min(self.lowest(peers, faults, |it| it.transactions));
-        // A machine half as fast takes twice as long over those too, which may leave it no time. Liars still leave a quarter,
-        // unless the block is full: that would keep a slow machine near its budget for a whole overload.
-        let beside = |rank, transactions| self.ranked(peers, rank, |it| it.steps(transactions));
-        let quarter = if transactions < waiting { 0 } else { beside(faults, transactions) / 4 };
-        let least = (beside(faults, transactions.saturating_mul(2)) / 2).max(quarter);
-        let steps = beside(0, transactions).max(least).min(self.steps(transactions));
         // One unfinalized ancestor is usual when blocks are short. Each further one halves the sweep.
-        Plan { steps: (steps >> lag.saturating_sub(1)).max(1), transactions }
+        let plan =
+            |steps: u32, transactions| Plan { steps: (steps >> lag.saturating_sub(1)).max(1), transactions };
+        let transactions = waiting.min(self.lowest(peers, faults, |it| it.transactions));
+        // The lowest floor may be short of the others', which leaves those more room for transactions.
+        let floor = self.lowest(peers, faults, |it| it.floor);
+        let beside_floor = waiting.min(self.ranked(peers, 0, |it| it.beside(floor)));
+        if beside_floor > transactions {
+            return plan(floor, beside_floor);
+        }
+        // A machine half as fast takes twice as long over the transactions too, which may leave it no time. Liars
+        // still leave a quarter, unless the block is full: that would keep a slow machine near its budget for long.
+        let steps = |rank, transactions| self.ranked(peers, rank, |it| it.steps(transactions));
+        let quarter = if transactions < waiting { 0 } else { steps(faults, transactions) / 4 };
+        let least = (steps(faults, transactions.saturating_mul(2)) / 2).max(quarter);
+        plan(steps(0, transactions).max(least).min(self.steps(transactions)), transactions)
     }
 
     /// The transactions that the slowest validator could take beside a plan's steps.
     pub(super) fn room(&self, peers: &[Capacity], faults: usize, plan: Plan) -> u32 {
-        let room = |it: &Capacity| match plan.steps <= it.floor.max(1) {
-            true => it.transactions,
-            false => it.beside_step.get(plan.steps as usize - 1).copied().unwrap_or(0),
-        };
-        self.lowest(peers, faults, room).max(plan.transactions)
+        self.lowest(peers, faults, |it| it.beside(plan.steps)).max(plan.transactions)
+    }
+
+    /// The transactions that fit beside this many steps.
+    fn beside(&self, steps: u32) -> u32 {
+        let measured = self.beside_step.get(steps.saturating_sub(1) as usize).copied().unwrap_or(0);
+        if steps <= self.floor.max(1) { measured.max(self.transactions) } else { measured }
     }
 
     /// A slow validator and a liar look alike. So the lowest f reports count only down to what a machine

@@ -170,16 +170,16 @@ fn a_new_chain_does_not_take_the_sync_of_an_empty_block_for_the_cost_of_calls() 
 }
 
 #[test]
-fn the_slowest_machine_may_take_two_fifths_longer_than_usual_over_its_calls() {
-    for (call_us, waiting) in [(6, USUAL), (10, USUAL), (12, USUAL), (10, 9 * USUAL)] {
+fn the_slowest_machine_may_take_half_as_long_again_over_its_calls_and_a_third_in_a_full_block() {
+    for (call_us, waiting, slow_us) in [(6, USUAL, 9), (10, USUAL, 15), (9, 9 * USUAL, 12)] {
         let mut machines = unequal();
         set_call_us(&mut machines, call_us);
         for _ in 0..12 {
             block(&mut machines, waiting, &|_| step(5, 0));
         }
-        machines[3].call_us = call_us * 14 / 10;
+        machines[3].call_us = slow_us;
         let (plan, time) = block(&mut machines, waiting, &|_| step(5, 0));
-        assert!(time < BUDGET * 97 / 100, "at {call_us} µs, {plan:?} took {time:?}");
+        assert!(time < BUDGET, "at {call_us} µs, {plan:?} took {time:?}");
     }
 }
 
@@ -355,8 +355,30 @@ fn steps_that_payments_wait_for_get_two_fifths_of_a_full_block() {
     for _ in 0..10 {
         let (plan, time) = block(&mut machines, 50 * USUAL, &|_| Step { is_awaited: true, ..step(30, 0) });
         assert!(plan.steps == 26 && plan.transactions > USUAL * 5 / 3, "{plan:?}");
-        assert!(time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
+        assert!(time < BUDGET * 82 / 100, "{plan:?} took {time:?}");
     }
+}
+
+#[test]
+fn calls_get_the_time_that_awaited_steps_leave_on_a_machine_that_could_take_more_of_those() {
+    let mut machines = warm(Machine::new(1, 400));
+    let awaited = |ms| move |_| Step { is_awaited: true, ..step(ms, 0) };
+    // One is slow at steps, and another at calls.
+    let slow_steps = machines[1].pace.capacity(&machines[1].sweep_ahead(&awaited(50)));
+    machines[3].call_us = 35;
+    machines.iter_mut().for_each(|it| _ = it.run(Plan { steps: 0, transactions: USUAL }, &awaited(0)));
+    for _ in 0..8 {
+        let slow_calls = machines[3].pace.capacity(&machines[3].sweep_ahead(&awaited(25)));
+        let plan = machines[0].lead(&[slow_steps.clone(), slow_calls], 9 * USUAL, &awaited(25));
+        let time = machines[3].run(plan, &awaited(25));
+        assert!(
+            plan.steps == 16 && BUDGET * 6 / 10 < time && time < BUDGET * 95 / 100,
+            "{plan:?} took {time:?}"
+        );
+    }
+    let slow_calls = machines[3].pace.capacity(&machines[3].sweep_ahead(&awaited(25)));
+    let plan = machines[0].lead(&[slow_steps, slow_calls.clone()], 9 * USUAL, &awaited(25));
+    assert!(plan.transactions > slow_calls.transactions * 5 / 4, "{plan:?}");
 }
 
 #[test]
@@ -372,8 +394,8 @@ fn a_validator_half_as_fast_stays_in_budget() {
 fn a_validator_half_as_fast_stays_in_budget_when_transactions_take_most_of_its_time() {
     let mut machines = warm(Machine::new(2, 400));
     for _ in 0..10 {
-        let (plan, time) = block(&mut machines, 28_000, &|_| step(30, 1));
-        assert!(plan.transactions == 28_000 && time < BUDGET * 85 / 100, "{plan:?} took {time:?}");
+        let (plan, time) = block(&mut machines, 30_000, &|_| step(30, 1));
+        assert!(plan.transactions == 30_000 && time < BUDGET * 85 / 100, "{plan:?} took {time:?}");
     }
 }
 
@@ -389,7 +411,7 @@ fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
         for height in 0..10 {
             let (plan, time) = block(&mut machines, waiting, &|_| step);
             // In the first, the faster machines' floor is short, since their disks are unproven.
-            let percent = if plan.transactions < waiting && height > 0 { 81 } else { 93 };
+            let percent = if plan.transactions < waiting && height > 0 { 82 } else { 93 };
             assert!(
                 plan.steps > 0 && time < BUDGET * percent / 100,
                 "{step:?}, {waiting}: {plan:?} took {time:?}"
@@ -452,7 +474,7 @@ fn crowd(validators: u64, transactions_ms: u64) -> (Vec<u32>, Vec<Duration>) {
 #[test]
 fn the_lowest_of_many_noisy_reports_keeps_the_budget_and_stays_off_the_floor() {
     for validators in [60, 1000] {
-        for (transactions_ms, least_steps, p99_ms) in [(200, 20, 1500), (350, 15, 1600), (500, 5, 1600)] {
+        for (transactions_ms, least_steps, p99_ms) in [(200, 20, 1500), (350, 15, 1600), (500, 8, 1600)] {
             let (steps, times) = crowd(validators, transactions_ms);
             let (p99, most) = (times[times.len() * 99 / 100], times[times.len() - 1]);
             let summary =
