@@ -174,10 +174,12 @@ impl<'a> Execution<'a> {
         let (mut fates, mut next) = (Vec::with_capacity(transactions.len()), batches.next());
         while let Some(batch) = next {
             let is_due = |fate: &Fate| goes_on(fate) && (fates.is_empty() || in_time());
+            let batch = batch?;
+            let end = fates.len() + batch.batch.len();
             let ran;
-            (ran, next) = rayon::join(|| self.run(batch?, is_due), || batches.next());
+            (ran, next) = rayon::join(|| self.run(batch, is_due), || batches.next());
             fates.extend(ran?);
-            if !fates.last().is_some_and(|(_, fate)| goes_on(fate)) || !in_time() {
+            if fates.len() < end || !fates.last().is_some_and(|(_, fate)| goes_on(fate)) || !in_time() {
                 break;
             }
         }

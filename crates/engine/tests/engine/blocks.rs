@@ -142,6 +142,16 @@ fn transactions_go_before_the_sweep_and_both_stay_within_the_weight() {
 }
 
 #[test]
+fn a_leader_stops_for_good_once_it_was_out_of_time() {
+    let mut chain = Chain::with_params(&accounts(2, 0), Params::for_devnet(Duration::from_secs(6), 1));
+    let transactions = Vec::from_iter((0..9000).map(|_| chain.sign(&transfer("a0", "a1", 1))));
+    let looks = std::sync::atomic::AtomicU32::new(0);
+    let in_time = || looks.fetch_add(1, std::sync::atomic::Ordering::Relaxed) != 10;
+    let proposal = chain.state.draft().unwrap().propose(0, 0, Vec::new(), transactions, &in_time).unwrap();
+    assert!((4096..4200).contains(&chain.finalize(proposal.block).len()));
+}
+
+#[test]
 fn calls_see_earlier_writes_though_their_items_were_read_ahead() {
     let mut chain = Chain::with_params(&accounts(9000, 0), Params::for_devnet(Duration::from_secs(6), 1));
     chain.prepare("marrow-v2");
