@@ -29,3 +29,6 @@ machine at a load of about 70 on 32 cores, in this order:
 
 The third row predicts its neighbours. The first is too high: it is the same command as the third, so a rehearsal needs an idle machine.
 At one thread, half the speed takes 4 to 7 times as long, which no constant would show.
+
+With the pace policy of 0.3.0, two threads gave 36 and 66 s, and one thread then took 78 s. So the model was 15% short in that one pair.
+For `marrow-v3` on two threads it warned that 3 of 24 blocks would be full at 3,000 transfers a second, and 18 of 94 at 6,000.

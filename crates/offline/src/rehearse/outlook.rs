@@ -22,6 +22,8 @@ pub struct Outlook {
     /// The blocks that left calls waiting, and the tightest of them as (room, calls arriving).
     crowded: u64,
     tightest: Option<(u32, u32)>,
+    /// The largest backlog, in blocks of traffic.
+    longest_queue: u32,
 }
 
 impl Outlook {
@@ -34,6 +36,7 @@ impl Outlook {
             backlog: 0,
             crowded: 0,
             tightest: None,
+            longest_queue: 0,
         }
     }
 
@@ -60,6 +63,7 @@ impl Outlook {
             self.blocks += 1;
             if plan.transactions < arriving {
                 self.crowded += 1;
+                self.longest_queue = self.longest_queue.max(self.backlog.div_ceil(arriving));
                 self.tightest = self.tightest.into_iter().chain([(plan.transactions, arriving)]).min();
             }
         }
@@ -76,8 +80,8 @@ impl Outlook {
         };
         Some(format!(
             "with a validator {machine}, the traffic does not fit in {} of {} blocks after H: one holds {room} of \
-             {arriving} calls. Payments would queue, and may expire",
-            self.crowded, self.blocks
+             {arriving} calls. Up to {} block(s) of payments would queue",
+            self.crowded, self.blocks, self.longest_queue
         ))
     }
 }
