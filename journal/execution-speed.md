@@ -42,6 +42,7 @@ It has three costs.
 - **Its makers call it alpha,** as they do the erasure coding that consensus already uses. A wrong "yes" would let a forged transfer
   through. It follows ZIP-215, as the single check does. Our tests compare the two on 1,200 combinations of small-order points,
   unreduced coordinates and unreduced scalars, and change each field of a transaction in batches of seven sizes.
+  We later [kept clients' signatures from it](dependencies-runtime.md).
 - **It verifies only framed messages:** a length, a namespace and the rest. Our signed bytes are fixed, and start with `s`, which
   read as a length is 115. So we hand it the next 115 bytes as the namespace. A call under 14 bytes is too short for that, and
   goes to the old library.
