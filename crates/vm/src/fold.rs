@@ -2,7 +2,7 @@
 //!
 //! They write to the caller's buffers, which a failed call leaves as they were.
 
-use crate::machine::EntryPoint;
+use crate::entry_point::EntryPoint;
 use crate::{Failure, Fault, Instance, Metered};
 use stepwise_abi as abi;
 

@@ -1,6 +1,7 @@
 //! The functions that a module may import. Each checks its arguments and pays before it acts.
 
-use crate::ledger::{Interrupt, Session};
+use crate::ledger::Interrupt;
+use crate::lent::LentSession;
 use crate::limits::{MAX_BODY_BYTES, MAX_KEY_BYTES};
 use crate::{Failure, Place, gas};
 use std::ops::Range;
@@ -50,7 +51,7 @@ pub(crate) struct Host {
     pub exports: Option<(Memory, Global)>,
     /// The parts of memory that the next reset restores, besides the cards that the module lists.
     pub written: Vec<Range<usize>>,
-    pub session: lent::LentSession,
+    pub session: LentSession,
 }
 
 /// An address and a length in the module's memory.
@@ -157,51 +158,5 @@ pub(crate) fn at_most(length: u32, limit: usize, what: &str) -> Result<(), Failu
         Ok(())
     } else {
         Err(Failure::Trapped(format!("{what} may have at most {limit} bytes")))
-    }
-}
-
-/// wasmtime's store can only hold `'static` data, but the ledger is borrowed for one call.
-#[allow(unsafe_code)]
-pub(crate) mod lent {
-    use super::{Failure, Host, Interrupt, Session};
-    use std::ptr::NonNull;
-    use wasmtime::Store;
-
-    /// The running call's session, if it has one.
-    #[derive(Default)]
-    pub(crate) struct LentSession(Option<NonNull<Session<'static>>>);
-
-    // SAFETY: it holds a pointer only during `lend`, which keeps the store on the lending thread.
-    unsafe impl Send for LentSession {}
-
-    /// Lets the host functions use `session` while `call` runs.
-    #[inline]
-    pub(crate) fn lend<T>(
-        store: &mut Store<Host>,
-        session: Option<&mut Session>,
-        call: impl FnOnce(&mut Store<Host>) -> T,
-    ) -> T {
-        struct Loan<'a>(&'a mut Store<Host>);
-        impl Drop for Loan<'_> {
-            fn drop(&mut self) {
-                self.0.data_mut().session.0 = None;
-            }
-        }
-        store.data_mut().session.0 = session.map(|session| NonNull::from(session).cast());
-        let loan = Loan(store);
-        call(loan.0)
-    }
-
-    impl LentSession {
-        pub(super) fn with<T>(
-            &mut self,
-            act: impl FnOnce(&mut Session) -> Result<T, Interrupt>,
-        ) -> Result<T, Interrupt> {
-            let mut session =
-                self.0.ok_or_else(|| Failure::trapped("this entry point cannot use the ledger"))?;
-            // SAFETY: `lend` holds the only reference to the session until it clears the pointer, even
-            // when unwinding. `act` must accept any lifetime, so it cannot rely on the false `'static`.
-            act(unsafe { session.as_mut() })
-        }
     }
 }

@@ -1,9 +1,10 @@
 //! The typed calls into a module. A module's output is checked like any other untrusted input.
 
+use crate::entry_point::EntryPoint;
 use crate::host::at_most;
 use crate::ledger::Session;
 use crate::limits::{MAX_BODY_BYTES, MAX_PLACES, MAX_TEXT_BYTES};
-use crate::machine::{EntryPoint, Machine};
+use crate::machine::Machine;
 use crate::{Failure, Fault, Ledger, Metered, Place, Runtime, Stop, Writes, holdings};
 use stepwise_abi as abi;
 use stepwise_types::{Layout, PublicKey};

@@ -10,6 +10,7 @@
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
 mod check;
+mod entry_point;
 mod fold;
 pub mod gas;
 mod holdings;
@@ -17,6 +18,7 @@ mod host;
 mod instance;
 mod instrument;
 mod ledger;
+mod lent;
 pub mod limits;
 mod machine;
 mod outcome;

@@ -8,9 +8,9 @@ mod function;
 
 pub(crate) use function::Function;
 
+use crate::entry_point::EntryPoint;
 use crate::host::IMPORTS;
 use crate::limits::*;
-use crate::machine::EntryPoint;
 use stepwise_abi as abi;
 use stepwise_types::Layout;
 use stepwise_types::limits::MAX_CODE_BYTES;

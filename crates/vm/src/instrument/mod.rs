@@ -8,8 +8,8 @@ mod body;
 pub(crate) mod cards;
 
 use crate::check::{Constant, Outline};
+use crate::entry_point::EntryPoint;
 use crate::limits::STACK_BYTES;
-use crate::machine::EntryPoint;
 use wasm_encoder::{
     CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection, GlobalSection, GlobalType,
     MemorySection, MemoryType, Module, RawSection, SectionId, TypeSection, ValType,

@@ -5,76 +5,17 @@ mod impure;
 #[cfg(test)]
 mod tests;
 
+use crate::entry_point::EntryPoint;
 use crate::host::{self, Host};
 use crate::instrument::{self, cards};
 use crate::ledger::{Interrupt, Session};
 use crate::limits::MAX_INPUT_BYTES;
-use crate::{Failure, Fault, Metered, Stop, gas};
+use crate::{Failure, Fault, Metered, Stop, gas, lent};
 use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::Arc;
 use stepwise_abi::Reply;
 use wasmtime::{Global, InstancePre, Store, Trap, TypedFunc};
-
-/// The functions that a module exports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum EntryPoint {
-    Prepare,
-    Execute,
-    Query,
-    Convert,
-    Holdings,
-    Import,
-    Export,
-    FoldBegin,
-    FoldStep,
-    FoldFinish,
-}
-
-impl EntryPoint {
-    pub const ALL: [Self; 10] = [
-        Self::Prepare,
-        Self::Execute,
-        Self::Query,
-        Self::Convert,
-        Self::Holdings,
-        Self::Import,
-        Self::Export,
-        Self::FoldBegin,
-        Self::FoldStep,
-        Self::FoldFinish,
-    ];
-
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Prepare => "prepare",
-            Self::Execute => "execute",
-            Self::Query => "query",
-            Self::Convert => "convert",
-            Self::Holdings => "holdings",
-            Self::Import => "import",
-            Self::Export => "export",
-            Self::FoldBegin => "fold_begin",
-            Self::FoldStep => "fold_step",
-            Self::FoldFinish => "fold_finish",
-        }
-    }
-
-    pub fn is_fold(self) -> bool {
-        matches!(self, Self::FoldBegin | Self::FoldStep | Self::FoldFinish)
-    }
-
-    pub fn gas_limit(self) -> u64 {
-        match self {
-            Self::Prepare => gas::PREPARE_LIMIT,
-            Self::Execute => gas::EXECUTE_LIMIT,
-            Self::Query => gas::QUERY_LIMIT,
-            Self::Convert | Self::FoldBegin | Self::FoldStep | Self::FoldFinish => gas::CONVERT_LIMIT,
-            Self::Holdings => gas::HOLDINGS_LIMIT,
-            Self::Import | Self::Export => gas::ROW_LIMIT,
-        }
-    }
-}
 
 /// Takes the input's address and length and the gas. Gives the reply and the gas left.
 type Wrapper = TypedFunc<(u32, u32, i64), (u64, i64)>;
@@ -145,7 +86,7 @@ impl Machine {
         let limit = entry.gas_limit();
         let budget = limit - gas::ENTRY - length as u64 / gas::COPIED_BYTES_PER_UNIT;
         let arguments = (address as u32, length as u32, budget as i64);
-        match host::lent::lend(&mut self.store, session, |store| wrapper.call(store, arguments)) {
+        match lent::lend(&mut self.store, session, |store| wrapper.call(store, arguments)) {
             Ok((reply, left)) => {
                 Ok(Metered { gas: limit - left as u64, result: self.output(Reply::unpack(reply)) })
             }

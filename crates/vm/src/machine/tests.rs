@@ -123,7 +123,7 @@ fn run_original(module: &wasmtime::InstancePre<Host>, input: &[u8]) -> (Option<u
     let mut ledger = OneBody;
     let mut session = Session::new(&mut ledger, true);
     let call = |store: &mut Store<Host>| main.call(store, (address as u32, input.len() as u32));
-    let reply = crate::host::lent::lend(&mut store, Some(&mut session), call).ok();
+    let reply = crate::lent::lend(&mut store, Some(&mut session), call).ok();
     (reply, session.into_writes(), memory.data(&store).to_vec())
 }
 

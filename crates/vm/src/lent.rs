@@ -1,0 +1,46 @@
+//! Lends the ledger to the host functions for one call. wasmtime's store can only hold `'static` data.
+
+#![allow(unsafe_code)]
+
+use crate::Failure;
+use crate::host::Host;
+use crate::ledger::{Interrupt, Session};
+use std::ptr::NonNull;
+use wasmtime::Store;
+
+/// The running call's session, if it has one.
+#[derive(Default)]
+pub(crate) struct LentSession(Option<NonNull<Session<'static>>>);
+
+// SAFETY: it holds a pointer only during `lend`, which keeps the store on the lending thread.
+unsafe impl Send for LentSession {}
+
+/// Lets the host functions use `session` while `call` runs.
+#[inline]
+pub(crate) fn lend<T>(
+    store: &mut Store<Host>,
+    session: Option<&mut Session>,
+    call: impl FnOnce(&mut Store<Host>) -> T,
+) -> T {
+    struct Loan<'a>(&'a mut Store<Host>);
+    impl Drop for Loan<'_> {
+        fn drop(&mut self) {
+            self.0.data_mut().session.0 = None;
+        }
+    }
+    store.data_mut().session.0 = session.map(|session| NonNull::from(session).cast());
+    let loan = Loan(store);
+    call(loan.0)
+}
+
+impl LentSession {
+    pub(crate) fn with<T>(
+        &mut self,
+        act: impl FnOnce(&mut Session) -> Result<T, Interrupt>,
+    ) -> Result<T, Interrupt> {
+        let mut session = self.0.ok_or_else(|| Failure::trapped("this entry point cannot use the ledger"))?;
+        // SAFETY: `lend` holds the only reference to the session until it clears the pointer, even
+        // when unwinding. `act` must accept any lifetime, so it cannot rely on the false `'static`.
+        act(unsafe { session.as_mut() })
+    }
+}
