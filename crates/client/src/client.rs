@@ -28,6 +28,8 @@ const MAX_ANSWER_BYTES: usize = 64 << 20;
 pub struct Client {
     http: reqwest::Client,
     url: Arc<str>,
+    /// The URL without a password, for errors and logs.
+    pub(crate) name: Arc<str>,
     timeout: Duration,
 }
 
@@ -61,7 +63,10 @@ impl Client {
             builder = builder.tls_certs_only([]);
         }
         let http = builder.build().map_err(|error| refuse(error.to_string()))?;
-        Ok(Self { http, url: parsed.as_str().trim_end_matches('/').into(), timeout: DEFAULT_TIMEOUT })
+        let mut name = parsed.clone();
+        name.set_password(None).map_err(|()| refuse("it has no host".to_owned()))?;
+        let [url, name] = [parsed, name].map(|url| url.as_str().trim_end_matches('/').into());
+        Ok(Self { http, url, name, timeout: DEFAULT_TIMEOUT })
     }
 
     /// The same client with another limit on one attempt. Time that a call asks to wait is added.
@@ -145,7 +150,7 @@ impl Client {
     ) -> Result<ProvenAnswer, Error> {
         let path = format!("/v1/proof?min_height={min_height}");
         let proven: ProvenAnswer = self.json(self.post_text(&path, request.to_owned())).await?;
-        let lie = |reason: String| Error::FalseProof { url: self.url.to_string(), reason };
+        let lie = |reason: String| Error::FalseProof { url: self.name.to_string(), reason };
         if proven.height < min_height || proven.query != request.trim_ascii() {
             return Err(lie("it is of another query, or of an earlier block".to_owned()));
         }
@@ -237,7 +242,7 @@ impl Client {
         let own = serde_json::from_slice(body).ok().filter(Problem::is_from_a_node);
         let problem = match (own, status.as_u16()) {
             (Some(problem), _) => problem,
-            (None, 408 | 429 | 500..) => Problem::new(Cause::Busy, format!("{} said {status}", self.url)),
+            (None, 408 | 429 | 500..) => Problem::new(Cause::Busy, format!("{} said {status}", self.name)),
             (None, _) => return self.unexpected(format!("it said {status}")),
         };
         Error::Refused(Problem { retry_after: retry_after.or(problem.retry_after), ..problem })
@@ -247,11 +252,11 @@ impl Client {
         while let Some(source) = error.source() {
             error = source;
         }
-        Error::Unreachable { url: self.url.to_string(), reason: error.to_string() }
+        Error::Unreachable { url: self.name.to_string(), reason: error.to_string() }
     }
 
     pub(crate) fn unexpected(&self, reason: String) -> Error {
-        Error::Unexpected { url: self.url.to_string(), reason }
+        Error::Unexpected { url: self.name.to_string(), reason }
     }
 }
 

@@ -40,20 +40,9 @@ impl Nodes {
         if clients.is_empty() {
             return Err(Error::Address("no node was named".to_owned()));
         }
-        let nodes = Self {
-            clients: clients.into(),
-            preferred: Arc::default(),
-            governed: Arc::default(),
-            deadline: Instant::now(),
-        };
-        Ok(nodes.with_patience(patience))
-    }
-
-    /// The same nodes with a new deadline, `patience` from now.
-    pub fn with_patience(&self, patience: Duration) -> Self {
         // Instants overflow long before durations do.
-        let patience = patience.min(Duration::from_secs(u32::MAX.into()));
-        Self { deadline: Instant::now() + patience, ..self.clone() }
+        let deadline = Instant::now() + patience.min(Duration::from_secs(u32::MAX.into()));
+        Ok(Self { clients: clients.into(), preferred: Arc::default(), governed: Arc::default(), deadline })
     }
 
     /// The nodes, in the order given.
@@ -81,7 +70,7 @@ impl Nodes {
                 }
                 Err(_) => {
                     let (url, reason) =
-                        (client.url().to_owned(), "none was final before the deadline".to_owned());
+                        (client.name.to_string(), "none was final before the deadline".to_owned());
                     return Err(last.unwrap_or(Error::Unreachable { url, reason }));
                 }
             };

@@ -20,6 +20,6 @@ impl Source for Client {
     }
 
     fn name(&self) -> String {
-        self.url().to_owned()
+        self.name.to_string()
     }
 }

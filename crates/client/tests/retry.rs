@@ -85,6 +85,15 @@ async fn the_deadline_ends_in_a_retryable_error() {
 }
 
 #[tokio::test]
+async fn an_error_names_the_node_without_its_password() {
+    for status in [401, 502] {
+        let url = node(vec![(status, String::new())]).await.0.url().replace("//", "//bank:secret@");
+        let error = Client::new(&url).unwrap().ready().await.unwrap_err().to_string();
+        assert!(error.contains("http://bank@127.0.0.1") && !error.contains("secret"), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn an_answer_below_the_minimum_height_is_an_error() {
     let (client, _) = node(vec![answer(4)]).await;
     assert!(matches!(query(vec![client], PATIENCE).await, Err(Error::Unexpected { .. })));
