@@ -19,19 +19,42 @@ class Network:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.folder = options, options.scratch / "net"
         self.nodes: list[subprocess.Popen[bytes]] = []
-        self.run("devnet", "up", "--dir", self.folder, "--genesis", options.genesis, "--block-time", f"{options.block_seconds}s")
+        self.run(
+            "devnet",
+            "up",
+            "--dir",
+            self.folder,
+            "--genesis",
+            options.genesis,
+            "--block-time",
+            f"{options.block_seconds}s",
+        )
         self.run("devnet", "down", "--dir", self.folder)
         self.api = json.loads((self.folder / "devnet.json").read_text())["nodes"][0]["api"]
 
     def run(self, *arguments: object) -> None:
         cores = ",".join(self.options.cores)
-        subprocess.run(["taskset", "-c", cores, self.options.binary[0], *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(
+            ["taskset", "-c", cores, self.options.binary[0], *map(str, arguments)],
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
 
     def start(self) -> None:
         for index, cores in enumerate(self.options.cores):
             binary = self.options.binary[index % len(self.options.binary)]
             with (self.options.scratch / f"{index}.log").open("a") as log:
-                command = ["taskset", "-c", cores, binary, "node", "--home", self.folder / f"node{index}", "--threads", "0"]
+                command = [
+                    "taskset",
+                    "-c",
+                    cores,
+                    binary,
+                    "node",
+                    "--home",
+                    self.folder / f"node{index}",
+                    "--threads",
+                    "0",
+                ]
                 self.nodes.append(subprocess.Popen(command, stdout=log, stderr=log))
 
     def kill(self) -> None:
@@ -73,7 +96,9 @@ def print_blocks(scratch: Path) -> None:
     print("height calls steps | total of each | the slow one's sweep, signatures, execution, commit")
     for height, nodes in sorted(blocks.items()):
         last = nodes[max(nodes)]
-        totals = " ".join(f"{it['total_ms']:>4}{'*' if it['led'] == 'true' else ' '}" for it in nodes.values())
+        totals = " ".join(
+            f"{it['total_ms']:>4}{'*' if it['led'] == 'true' else ' '}" for it in nodes.values()
+        )
         parts = " ".join(last[f"{part}_ms"] for part in ["sweep", "signatures", "execution", "commit"])
         print(f"{height:3} {last['transactions']:>6} {last['steps']:>3} | {totals} | {parts}")
 
@@ -98,8 +123,26 @@ def main() -> None:
     try:
         network.start()
         network.wait(3)
-        command = ["taskset", "-c", options.load_cores, options.binary[0], "load", "--json", "--dir", network.folder]
-        command += ["--snapshot", options.genesis, "--rate", str(options.rate), "--seed", "1", "--duration", "60m"]
+        command = [
+            "taskset",
+            "-c",
+            options.load_cores,
+            options.binary[0],
+            "load",
+            "--json",
+            "--dir",
+            network.folder,
+        ]
+        command += [
+            "--snapshot",
+            options.genesis,
+            "--rate",
+            str(options.rate),
+            "--seed",
+            "1",
+            "--duration",
+            "60m",
+        ]
         load = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         for phase in options.phases:
             print(phase, "after block", network.status()["height"], flush=True)
@@ -116,7 +159,12 @@ def main() -> None:
             network.wait({"start": 8, "restart": 12, "v2": 0, "v3": 14}[phase])
         load.send_signal(signal.SIGINT)
         report = json.loads(load.communicate()[0])
-        print({key: report[key] for key in ["block_ms", "over_budget_blocks", "finality_ms", "writes", "roots_agree"]})
+        print(
+            {
+                key: report[key]
+                for key in ["block_ms", "over_budget_blocks", "finality_ms", "writes", "roots_agree"]
+            }
+        )
     finally:
         network.kill()
         for process in [*rivals, *filter(None, [load])]:

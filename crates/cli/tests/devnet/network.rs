@@ -49,3 +49,16 @@ fn a_devnet_that_cannot_be_made_leaves_the_folder_as_it_was() {
     }
     assert!(!dir.path().join("net").exists() && dir.path().join("taken/keys").exists());
 }
+
+#[test]
+fn a_node_reads_its_state_into_memory_before_any_payment_needs_it() {
+    let network = Network::up(100_000);
+    let files = fs::read_dir(network.path().join("net/node0/state")).unwrap();
+    let state_bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    assert!(state_bytes > 10 << 20, "{state_bytes}");
+    eventually("the state to be read", || {
+        let counts = fs::read_to_string(format!("/proc/{}/io", network.pid(0))).unwrap();
+        let read_bytes: u64 = counts.lines().next()?.strip_prefix("rchar: ")?.parse().unwrap();
+        (read_bytes >= state_bytes).then_some(())
+    });
+}

@@ -41,9 +41,6 @@ const TELLING_PERCENT: u32 = 10;
 /// For this many blocks with traffic after a start or new code, costs fall, and only the last one's count.
 const WARMING_BLOCKS: u32 = 6;
 
-/// Until the first of those, a leader gives transactions this percent of their usual time, and no margin.
-const UNPROVEN_PERCENT: u64 = 90;
-
 /// However slow a machine is, a block may hold this many transactions.
 const MIN_TRANSACTIONS: u32 = 500;
 
@@ -187,8 +184,8 @@ impl Pace {
         // Calls that are dearer than usual here are as much dearer everywhere. So the slowest validator
         // has spent its room when this one has spent what that many usually take.
         let room = self.fixed_transactions() + u64::from(own.room(turn.reports, turn.faults, plan));
-        let percent =
-            if turn.is_enactment || self.warmed_blocks == 0 { UNPROVEN_PERCENT } else { MARGIN_PERCENT };
+        // Where no block has shown what they cost, the margin is kept for the slowest one's own noise.
+        let percent = if turn.is_enactment || self.warmed_blocks == 0 { 100 } else { MARGIN_PERCENT };
         let running_ns = room * self.execution_ns.usual() * self.running_percent.usual() / 100;
         Orders {
             plan,
