@@ -6,7 +6,8 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
-use std::{fs::File, io::BufReader, path::PathBuf};
+use std::path::PathBuf;
+use stepwise_client::files::{MAX_FILE_BYTES, read_text};
 use stepwise_devnet::digest::{Comparison, Digest};
 
 /// The nodes that are asked at once.
@@ -49,8 +50,9 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
 fn compare_files(paths: &[PathBuf], expect: Option<usize>, output: Output) -> Result<()> {
     let mut digests: Vec<Digest> = Vec::new();
     for path in paths {
-        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-        for list in serde_json::Deserializer::from_reader(BufReader::new(file)).into_iter::<Vec<Digest>>() {
+        for list in
+            serde_json::Deserializer::from_str(&read_text(path, MAX_FILE_BYTES)?).into_iter::<Vec<Digest>>()
+        {
             digests.extend(list.with_context(|| format!("{} does not hold digests", path.display()))?);
         }
     }

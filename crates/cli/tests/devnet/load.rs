@@ -24,7 +24,9 @@ fn a_script_is_judged_beside_foreign_traffic_and_a_changed_record_fails() {
         [2, 1, 2]
     );
     assert!(count(&report["foreign_transactions"]) > 0);
-    assert_eq!(others.finish()["foreign_transactions"], 2);
+    let others = others.finish();
+    assert_eq!(others["foreign_transactions"], 2);
+    assert!(others["notes"].to_string().contains("stopped early"));
 
     assert_eq!(network.start("load --judge record").wait().sound_report()["writes"], report["writes"]);
     let record = fs::read_to_string(network.path().join("record")).unwrap();

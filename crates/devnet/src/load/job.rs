@@ -99,7 +99,10 @@ impl Job {
             tokio::select! {
                 played = player => played?,
                 finished = finished, if self.until_finished => finished,
-                () = stop => Ok(()),
+                () = stop => {
+                    notes.push("The run was stopped early by a signal.".to_owned());
+                    Ok(())
+                }
             }
         };
         let trouble = load.during(sending).await.flatten().err();
