@@ -225,3 +225,27 @@ All come from reading.
 | Can a forged proof pass or panic? | The seal is checked first, nodes are found by their own tagged hashes, a missing node is an error, and prefixes are checked when decoded |
 | Can the feed skip or repeat a call? | A cursor names a place in a final block, and a missing block ends the page or is refused |
 | Can the assembler hold more than one seat? | There is one card for each name. Both its keys sign it, and its vote key's proof names its identity. It relies on every operator joining and comparing the chain id |
+
+## The review of the tools
+
+Another model read all of `cli`, `devnet` and `offline`. Each fix has a test under `crates/` that fails on 0.2.0, but for the first, which never ends there.
+
+| Fault | Fix | Test |
+|---|---|---|
+| `load --until-finished` never ended without an upgrade | It fails after 100 blocks with none pending and no sweep | `cli/tests/devnet/load.rs` |
+| A tester's pause failed `load`'s budget check | `--paused` gives the judge the event that `chaos` does. Inferring it from a node's silence was rejected: a real stall looks the same | The same |
+| `verify` logged timeouts. Nothing polled its prefetched requests while it converted or replayed | Each request is a task | `offline/src/verify/tests.rs` |
+| An export that met a damaged page left whole rows, which imported as a smaller ledger | It ends with a line that no import takes | `cli/tests/offline.rs` |
+| `runtime build --out` overwrote a key | It overwrites only a module | The same |
+| Three tables turned errors into exit codes, and some commands had none. So `proof get` gave 1 for a busy node | One table | The same |
+
+`ceremony join` with neither `--genesis` nor `--chain-id` let the assembler choose the balances, and is now refused.
+[rehearsal-time.md](rehearsal-time.md) has the rehearsal's estimate.
+
+| Left as it is | Why |
+|---|---|
+| Import only warns of an owner that is no usable key | The rows' format allows any 64 hex digits. The money is kept, and the result counts such accounts |
+| `snapshot save` takes the node's word for the chain unless told | It says so, and `restore` checks against the home's own genesis |
+| A motion is signed without a question when there is no terminal | Scripts rely on it |
+| An export that is killed leaves whole rows | Only its exit code can tell |
+| The judge's books repeat Marrow's rules, and import splits CSV itself | The books must be independent. The `csv` crate reads on after a stray quote |
