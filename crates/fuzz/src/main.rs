@@ -8,11 +8,15 @@
 #[path = "../../engine/tests/engine/chain.rs"]
 #[allow(dead_code, reason = "the engine's tests use the rest")]
 mod chain;
+#[path = "../../node/tests/node/cluster.rs"]
+#[allow(dead_code, reason = "the node's tests use the rest")]
+mod cluster;
 mod disks;
 #[path = "../../chain/tests/chain/fixture.rs"]
 #[allow(dead_code, reason = "the chain's tests use the rest")]
 mod fixture;
 mod ledger;
+mod links;
 mod peers;
 mod text;
 mod wasm;
@@ -34,13 +38,15 @@ struct Target {
     heap_mib: usize,
 }
 
-const TARGETS: [Target; 14] = [
+const TARGETS: [Target; 16] = [
     Target { name: "transaction", seeds: ledger::transactions, run: ledger::transaction, heap_mib: 4 },
     Target { name: "call", seeds: ledger::calls, run: ledger::call, heap_mib: 4 },
     Target { name: "block", seeds: ledger::blocks, run: ledger::block, heap_mib: 4 },
     Target { name: "governance", seeds: ledger::agendas, run: ledger::governance, heap_mib: 32 },
     Target { name: "peer", seeds: peers::messages, run: peers::message, heap_mib: 2 },
     Target { name: "sync", seeds: peers::exchanges, run: peers::exchange, heap_mib: 32 },
+    Target { name: "links", seeds: links::messages, run: links::message, heap_mib: 32 },
+    Target { name: "roll-call", seeds: links::answers, run: links::answer, heap_mib: 4 },
     Target { name: "chunk", seeds: peers::chunks, run: peers::chunk, heap_mib: 4 },
     Target { name: "proof", seeds: peers::proofs, run: peers::proof, heap_mib: 2 },
     Target { name: "home", seeds: disks::damages, run: disks::home, heap_mib: 32 },
