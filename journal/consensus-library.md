@@ -115,5 +115,5 @@ crash only as a whole, and cannot partition or reuse a port, so ours replace the
 ## Damage
 
 One byte flipped in a random file of the consensus folder made the library panic in 44 of 200 runs, always in its
-stores of blocks and certificates, and never in the vote record. So the cure, `discard_blocks`, keeps the record.
-Emptying the folder on any repeated panic would turn one bug that hits every validator into a chain that cannot restart.
+stores of blocks and certificates, and never in the vote record. So the first cure keeps the record.
+[It waits for the chain to move](dependencies-consensus.md#the-cure-could-stop-the-chain-for-good), or one bug that hits every validator would leave no blocks.

@@ -93,7 +93,7 @@ Test: `node/tests/node/serving.rs`, `a_members_large_calls_hold_nobody_up`.
 
 All peers shared one queue. It is now [shared fairly](thousand-validators.md#a-fair-inbox).
 
-Test: `consensus/src/inbox.rs`.
+Test: `consensus/src/network/inbox.rs`.
 
 ### Four weaknesses in recovery, first left as they were
 
@@ -207,7 +207,6 @@ Only the first was measured.
 | Anybody can keep all 64 places for demands taken, and slow a payment's job to one step in 64 | Each demand converts an account for good, so they run out |
 | The operators' call on a large account raises no demand, so its last approval waits for the cursor | Query the account first |
 | While the operators have paused the sweep, a repair does not reach a large parked account | Resume |
-| The simulation's item ceiling for a fold subtracts items from accounts, and sees no job's entries, so it misses most overruns | `the_brakes_hold_the_sweep_but_not_an_account_in_demand` pins exact counts for a job |
 
 ### Examined and found sound
 

@@ -162,6 +162,15 @@ fn a_fold_that_goes_wrong_or_keeps_the_wrong_account_waiting() {
 }
 
 #[test]
+fn one_item_past_a_folds_ceiling() {
+    // This seed folds under a ceiling on items.
+    catches_in(&simulate(1), "counters", |record| {
+        let folding = record.chain.iter_mut().filter(|entry| entry.layout == 3);
+        folding.max_by_key(|entry| entry.passed).unwrap().passed += 1;
+    });
+}
+
+#[test]
 fn a_wrong_root_after_the_migration_that_comes_before_a_fold() {
     catches_in(&FOLDED, "offline", |record| {
         near_enactment(record, -1).block.header.ledger_root = Hash::default();
