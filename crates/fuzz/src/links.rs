@@ -145,16 +145,18 @@ static ROLL_CALL: LazyLock<Session> = LazyLock::new(|| {
         let (node, first) = (cluster.node(0).health(), cluster.node(0).history().unwrap().header(0));
         let (mut network, _links) = cluster.connect(&cluster.sites[LIAR].machine.boot(), LIAR).await;
         let link = sim::roll_call(&mut network).clone();
+
+        // An answer holds the caller's own votes, so a true one is asked for under the caller's key.
+        let (mut network, _links) = cluster.connect(&cluster.sites[1].machine.boot(), 1).await;
+        cluster.pass(5 * BLOCK_TIME).await;
+        sim::roll_call(&mut network).send(identity(cluster, 0), vec![0; NONCE.end].into());
+        let seeds = vec![vec![0; NONCE.end], sim::roll_call(&mut network).recv().await.1.into()];
+        cluster.crash(1).await;
+
         cluster.sites[1].machine.wipe_disk();
         let (network, _links) = cluster.connect(&cluster.sites[1].machine.boot(), 1).await;
         let voter = network.vote(Arc::new(Idle), Floor::Genesis(first.unwrap().unwrap())).await.unwrap();
-
         let call = link.recv().await.1;
-        link.send(identity(cluster, 0), call.clone());
-        cluster.pass(BLOCK_TIME).await;
-        let mut seeds = drain(&link);
-        seeds.sort();
-        seeds.dedup();
 
         let turn = async |mut input: Vec<u8>| {
             input.get_mut(NONCE).into_iter().for_each(|nonce| nonce.copy_from_slice(&call[NONCE]));

@@ -2,10 +2,7 @@
 
 use crate::Final;
 use std::collections::BTreeSet;
-use stepwise_engine::{
-    Cursor, Job, State,
-    item::{Item, account_key},
-};
+use stepwise_engine::{Cursor, QueryError, State, item::Item};
 use stepwise_state::Range;
 use stepwise_types::{Block, Receipt};
 
@@ -29,31 +26,36 @@ pub fn scanned(parent: &State, block: &Block, receipts: Vec<Receipt>, state: &St
     entry
 }
 
-/// The headers that the cursor passed, and the entries that jobs took without being in demand. A job that
-/// begins and ends in one block leaves no trace, and neither does a retry of parked items.
+/// The headers that the cursor passed, and the entries that jobs took without being in demand. It misses a
+/// retry of parked items, and a job that begins and ends in block H.
 fn passed(parent: &State, state: &State) -> u64 {
-    let Some(after) = &state.system().migration else { return 0 };
+    let Some(after) = state.system().migration.as_ref().filter(|after| after.to == 3) else { return 0 };
     let before = parent.system().migration.as_ref().filter(|before| before.to == after.to);
     let is_behind =
         |cursor: &Cursor, key: &[u8]| !matches!(cursor, Cursor::Headers(next) if key >= &next[..]);
-    let headers = parent.tree().items(Range::Headers, &[]).map(|stored| stored.expect(SOUND).0);
-    let ahead = headers.filter(|key| before.is_none_or(|before| !is_behind(&before.cursor, key)));
-    let crossed = ahead.filter(|key| is_behind(&after.cursor, key)).count() as u64;
-
-    let earlier_jobs = before.map_or(&[][..], |before| before.jobs.all());
-    let accounts: BTreeSet<_> = earlier_jobs.iter().chain(after.jobs.all()).map(|job| &job.account).collect();
-    let was_demanded =
-        |account: &String| earlier_jobs.contains(&Job { account: account.clone(), is_demanded: true });
-    let taken = accounts.into_iter().filter(|account| !was_demanded(account));
-    crossed + taken.map(|account| entries_taken(parent, state, account)).sum::<u64>()
+    let needs_job = |account: &str| {
+        let request = serde_json::json!({"account": {"account": account}}).to_string();
+        after.jobs.all().iter().any(|job| job.account == account)
+            || matches!(parent.query(&request), Err(QueryError::Converting(_)))
+    };
+    let mut passed = 0;
+    for stored in parent.tree().items(Range::Headers, &[]) {
+        let (key, value) = stored.expect(SOUND);
+        let header = Item::parse(Range::Headers, &key, &value).expect(SOUND);
+        let was_ahead = before.is_none_or(|before| !is_behind(&before.cursor, &key));
+        passed += u64::from(was_ahead && is_behind(&after.cursor, &key));
+        let (account, taken) = (header.account().expect(SOUND).0, entries_taken(parent, state, &header));
+        if taken > 0 && before.is_none_or(|before| !before.jobs.is_demanded(account)) && needs_job(account) {
+            passed += taken;
+        }
+    }
+    passed
 }
 
 /// v3 makes one entry of each, under the account's next generation.
-fn entries_taken(parent: &State, state: &State, account: &str) -> u64 {
-    let key = account_key(account).0;
-    let header = |state: &State| state.tree().get(Range::Headers, &key).expect(SOUND).expect(SOUND);
-    let (old, new) = (header(parent), header(state));
-    let [old, new] = [&old, &new].map(|value| Item::parse(Range::Headers, &key, value).expect(SOUND));
+fn entries_taken(parent: &State, state: &State, old: &Item<'_>) -> u64 {
+    let new = state.tree().get(Range::Headers, old.account_key).expect(SOUND).expect(SOUND);
+    let new = Item::parse(Range::Headers, old.account_key, &new).expect(SOUND);
     let entries = |state: &State, generation| {
         let prefix = old.entry_prefix(generation).expect(SOUND);
         state.tree().totals_under(Range::Entries, &prefix).expect(SOUND).items
