@@ -56,6 +56,9 @@ by changing one thing in a true record.
 
 The weak spots are `never-stale`, `any-chunk` and `forget-votes`. The few seeds that CI runs could miss such a bug.
 
+A later one let a fold's job take one entry past the ceiling. `counters` caught it in 1 of seeds 0 to 39: most large accounts
+are in demand, which no ceiling holds up.
+
 ## Choices
 
 | Choice | Other option | Why |

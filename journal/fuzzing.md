@@ -66,3 +66,13 @@ A twelfth, an unguarded height in a request for headers, is untested: `sync` sto
 
 Our wrong guess was that comparing results tests the rewriter. A call that traps has no result, and the state that it
 leaves behind is exactly what the reset must undo.
+
+## The links and the roll call
+
+`links` and `roll-call` send each input to a simulated cluster that runs for the whole session, since starting one for each
+input would allow only a few a second. Each was tried with one planted bug, for 60 s of a core.
+
+| Planted bug | Result |
+|---|---|
+| The roll call takes a tip without checking its seal | Caught after about 12,000 inputs. The first seeds missed it: they answered another caller, and were refused before the tip was read |
+| A pace report's height overflows when 2 is added | Missed in 50,000 inputs. The running chain adds coverage of its own, which blunts the search. The simulation's liars set numbers to their maximum |
