@@ -75,4 +75,4 @@ input would allow only a few a second. Each was tried with one planted bug, for 
 | Planted bug | Result |
 |---|---|
 | The roll call takes a tip without checking its seal | Caught after about 12,000 inputs. The first seeds missed it: they answered another caller, and were refused before the tip was read |
-| A pace report's height overflows when 2 is added | Missed in 50,000 inputs. The running chain adds coverage of its own, which blunts the search. The simulation's liars set numbers to their maximum |
+| A pace report's height overflows when 2 is added | Missed in 50,000 inputs. The running chain adds coverage of its own, which blunts the search |
