@@ -43,7 +43,8 @@ fn passed(parent: &State, state: &State) -> u64 {
         let (key, value) = stored.expect(SOUND);
         let header = Item::parse(Range::Headers, &key, &value).expect(SOUND);
         let was_ahead = before.is_none_or(|before| !is_behind(&before.cursor, &key));
-        passed += u64::from(was_ahead && is_behind(&after.cursor, &key));
+        // The end of a migration moves the cursor past headers that it never read.
+        passed += u64::from(after.is_open() && was_ahead && is_behind(&after.cursor, &key));
         let (account, taken) = (header.account().expect(SOUND).0, entries_taken(parent, state, &header));
         if taken > 0 && before.is_none_or(|before| !before.jobs.is_demanded(account)) && needs_job(account) {
             passed += taken;
