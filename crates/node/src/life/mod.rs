@@ -2,13 +2,26 @@
 //!
 //! There is one way to recover: start again. A halt ends the run, and the next run reads why.
 
+/// Runs loops side by side until one of them ends. Most cannot.
+macro_rules! together {
+    ($first:expr, $($endless:expr),+ $(,)?) => {
+        tokio::select! {
+            biased;
+            result = $first => result,
+            $(never = $endless => match never {},)+
+        }
+    };
+}
+
 mod catch_up;
 mod cure;
 mod halt;
 mod open;
+mod validator;
 mod warm;
 
 pub use halt::{MIN_FREE_BYTES, recorded_differences, remove_record};
+pub use validator::Validator;
 
 use crate::{
     Halt, Node, Upstream,
@@ -18,10 +31,9 @@ use std::{
     convert::Infallible,
     future::pending,
     sync::{Arc, OnceLock},
-    time::Duration,
 };
-use stepwise_chain::{Data, Error, Peers, Result, Sealed, Source};
-use stepwise_consensus::{Floor, Keys, Links, Network, Voter};
+use stepwise_chain::{Data, Peers, Result, Source};
+use stepwise_consensus::Voter;
 use stepwise_types::Height;
 
 /// A node that commits this many blocks after catching up has recovered from its last fault.
@@ -33,29 +45,6 @@ pub enum Role {
     Validator(Box<Validator>),
     /// It reads finalized blocks from these nodes, and relays submissions to them.
     Follower(Vec<Arc<dyn Upstream>>),
-}
-
-/// A validator's keys and connections.
-pub struct Validator {
-    /// Its private keys.
-    pub keys: Keys,
-    /// From `Network::start`.
-    pub network: Network,
-    /// From `Network::start`.
-    pub links: Links,
-    /// How many runs in a row consensus has ended by a panic. After a few, its storage counts as damaged.
-    pub failed_runs: u32,
-}
-
-/// Runs loops side by side until one of them ends. Most cannot.
-macro_rules! together {
-    ($first:expr, $($endless:expr),+ $(,)?) => {
-        tokio::select! {
-            biased;
-            result = $first => result,
-            $(never = $endless => match never {},)+
-        }
-    };
 }
 
 impl Node {
@@ -132,79 +121,6 @@ impl Node {
         }
         self.host.sleep(pause).await;
         halt
-    }
-
-    async fn validate(
-        &self,
-        validator: Validator,
-        data: Data,
-        peers: Peers,
-        voter: &OnceLock<Voter>,
-    ) -> Result<Infallible> {
-        let Validator { keys, network, links, failed_runs } = validator;
-        let committee = network.committee().clone();
-        let patience = 2 * self.block_time() + Duration::from_secs(1);
-        let voting = async {
-            self.cure(&network, failed_runs).await?;
-            self.vote(network, &data, voter).await
-        };
-        let leading = async {
-            tokio::select! {
-                biased;
-                result = voting => result,
-                result = self.keep_up(&data, &peers, patience) => result,
-            }
-        };
-        together!(
-            leading,
-            self.sweep_ahead(|height, capacity| self.report(&committee, &links.pace, height, &capacity)),
-            self.receive_reports(&links.pace),
-            self.receive_messages(&links.governance),
-            self.receive_transactions(&links.transactions),
-            self.admit_due(),
-            self.forward(&committee, &links.transactions, &links.governance),
-            self.prepare_upgrades(Some(&keys.identity)),
-        )
-    }
-
-    /// Joins consensus as soon as there is a state, and lets it sign once the node has caught up.
-    async fn vote(&self, network: Network, data: &Data, voter: &OnceLock<Voter>) -> Result<Infallible> {
-        while self.condition.lock().state.is_none() {
-            self.host.sleep(self.tick()).await;
-        }
-        let floor = match data.sealed() {
-            Some(Sealed { header, seal }) => Floor::Sealed(header, seal),
-            None => {
-                Floor::Genesis(data.history().header(0)?.ok_or(Error::Fault("no block has a seal".into()))?)
-            }
-        };
-        let started = network
-            .vote(Arc::new(self.clone()), floor)
-            .await
-            .map_err(|error| Error::Fault(error.to_string()))?;
-        let voter = voter.get_or_init(|| started);
-        let mut first_tip = None;
-        loop {
-            let status = voter.status();
-            first_tip = first_tip.or(status.tip);
-            self.hear(status.tip.unwrap_or(0));
-            let (is_level, has_fetched) = {
-                let mut condition = self.condition.lock();
-                (condition.voting, condition.peers) = (status.signing, status.peers);
-                condition.dependable = status.dependable;
-                condition.view = condition.view.max(status.view);
-                let is_level =
-                    condition.caught_up.is_some() && first_tip.is_some_and(|tip| condition.height() >= tip);
-                (is_level, std::mem::take(&mut condition.has_fetched))
-            };
-            if has_fetched && let Some(Sealed { header, seal }) = data.sealed() {
-                voter.raise_floor(header, seal);
-            }
-            if is_level {
-                voter.caught_up();
-            }
-            self.host.sleep(self.tick()).await;
-        }
     }
 
     /// Waits until the node has caught up, and has committed a few blocks since.
