@@ -21,11 +21,13 @@ impl Node {
     /// and in a fold every payment reads them.
     pub(super) async fn keep_warm(&self) -> Infallible {
         let (mut heights, mut warmed_for) = (self.heights(), None);
+        self.pace.lock().set_cold(true);
         loop {
             let state = self.condition.lock().state.clone();
             let upgrade = state.map(|state| state.system().pending.as_ref().map(|it| it.sequence));
             if upgrade > warmed_for {
                 self.warm(warmed_for.is_none()).await;
+                self.pace.lock().set_cold(false);
                 warmed_for = upgrade;
             }
             // The node holds the sender, so this never fails.

@@ -41,6 +41,9 @@ const TELLING_PERCENT: u32 = 10;
 /// For this many blocks with traffic after a start or new code, costs fall, and only the last one's count.
 const WARMING_BLOCKS: u32 = 6;
 
+/// Cold caches are taken to multiply the assumed cost by this.
+const COLD_FACTOR: u64 = 3;
+
 /// However slow a machine is, a block may hold this many transactions.
 const MIN_TRANSACTIONS: u32 = 500;
 
@@ -61,6 +64,7 @@ pub struct Pace {
     budget: Duration,
     /// What a transaction is taken to cost, in all, where blocks show too little.
     assumed_ns: u64,
+    is_cold: bool,
     /// The blocks with traffic since the start or since new code, up to [`WARMING_BLOCKS`].
     warmed_blocks: u32,
     transactions: Estimate,
@@ -82,14 +86,15 @@ struct Costs {
 
 impl Pace {
     /// A model that has measured nothing. It assumes a slow machine with the cores that the genesis
-    /// provides for, and until its first block, cold caches that double the cost.
+    /// provides for, and until its first block, cold caches.
     pub fn new(params: &Params) -> Self {
         let cores = (params.block_weight / nanos(params.budget())).max(1);
         let assumed_ns = TYPICAL_TRANSACTION / 2 + 2 * TYPICAL_TRANSACTION / cores;
-        let (execution_ns, commit_ns) = split(2 * assumed_ns);
+        let (execution_ns, commit_ns) = split(COLD_FACTOR * assumed_ns);
         Self {
             budget: params.budget(),
             assumed_ns,
+            is_cold: false,
             warmed_blocks: 0,
             transactions: Estimate::default(),
             transaction_weight: Estimate::exactly(TYPICAL_TRANSACTION),
@@ -101,13 +106,18 @@ impl Pace {
         }
     }
 
+    /// Says whether the node is still reading its state into memory after a start.
+    pub fn set_cold(&mut self, is_cold: bool) {
+        self.is_cold = is_cold;
+    }
+
     /// Learns from a committed block.
     pub fn observe(&mut self, block: Measured) {
         let spent = block.signatures.unwrap_or_default() + block.execution + block.commit;
         let unspent = nanos(self.share(TELLING_PERCENT).saturating_sub(spent));
-        let filling = (unspent / self.assumed_ns).max(self.fixed_transactions());
-        let (count, (execution_ns, commit_ns)) =
-            (block.transactions + filling, split(filling * self.assumed_ns));
+        let assumed_ns = self.assumed_ns * if self.is_cold { COLD_FACTOR } else { 1 };
+        let filling = (unspent / assumed_ns).max(self.fixed_transactions());
+        let (count, (execution_ns, commit_ns)) = (block.transactions + filling, split(filling * assumed_ns));
         self.transaction_weight.observe((block.weight + filling * TYPICAL_TRANSACTION) / count, count);
         self.execution_ns.observe((nanos(block.execution) + execution_ns) / count, count);
         if let Some(signatures) = block.signatures {

@@ -170,6 +170,21 @@ fn a_new_chain_does_not_take_the_sync_of_an_empty_block_for_the_cost_of_calls() 
 }
 
 #[test]
+fn until_its_caches_are_warm_a_restarted_network_expects_dear_calls_even_after_an_empty_block() {
+    for empty_blocks in [0, 1] {
+        let mut machines = unequal();
+        // The slowest takes 300 µs a call and the leader 60, so its deadline comes too late.
+        (machines[0].call_us, machines[3].call_us) = (30, 60);
+        machines.iter_mut().for_each(|machine| machine.pace.set_cold(true));
+        for _ in 0..empty_blocks {
+            block(&mut machines, 0, &|_| step(10, 0));
+        }
+        let (plan, time) = block(&mut machines, 9 * USUAL, &|_| step(10, 0));
+        assert!(plan.transactions > FIRST_BATCH && time < BUDGET, "{plan:?} took {time:?}");
+    }
+}
+
+#[test]
 fn the_slowest_machine_may_take_half_as_long_again_over_its_calls_and_a_third_in_a_full_block() {
     for (call_us, waiting, slow_us) in [(6, USUAL, 9), (10, USUAL, 15), (9, 9 * USUAL, 12)] {
         let mut machines = unequal();
