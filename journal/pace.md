@@ -1,4 +1,4 @@
-# The pace: how many sweep steps a block takes
+# The pace: how many calls and sweep steps a block takes
 
 ## The problem
 
@@ -86,7 +86,7 @@ A low report is mostly true, since the sweep in it was measured. So the leader s
 
 Then a run on 52 two-core machines sat at the floor all the same. They differed threefold, and the slowest spent the whole target on
 transactions, while a quarter of every budget went unused. The fault was in each report: one target served both for comfort and for
-safety. Now the sweep may take up to 40% wherever the block would stay within 97% at the worst recent costs, which are taken as
+safety. Version 0.2.0 let the sweep take up to 40% wherever the block would stay within 97% at the worst recent costs, which are taken as
 at least a third above the median. Full blocks, bursts and block H keep the old margin.
 
 A replay of that run's logs promised 20 to 31 steps, and the slowest validator at 1,850 ms. The next run, on 60 such machines and
@@ -102,6 +102,9 @@ for transactions, and overruns once that passes 560 ms. The first release protec
 floor. No rule can tell the two apart. Liars now leave half the steps on a light chain and a quarter on a busy one.
 In the model that takes a half-speed machine to 92% of its budget just short of a full block. A review by another model found 95% throughout
 an overload, so a full block does not get the quarter. A liar that can make blocks full, by halving their transactions, can still hold the floor.
+
+We looked again for 0.3.0, and changed nothing. A higher bound comes straight out of an honest slow machine's budget: on four real validators, one at
+under half speed took 2,087 ms for a block with twice its usual steps. Liars can only delay a migration.
 
 ## Cold starts
 
@@ -122,11 +125,96 @@ So there the disk is most of it. Trusting a cold block less would be faster, but
 
 With Marrow's 120 µs an account, a block seemed to sweep for only half its budget. The other half was payments converting their own
 accounts, which is useful work. But the same run showed a fault. Block H took a full sweep at the old code's prices, and then had no
-weight or time for half its payments, so finality p99 reached 11.7 s. H now reserves two conversions a call, at the speed that its own
-steps show. The old code's costs are then forgotten, and the weight kept for calls follows what they have weighed.
+weight or time for half its payments, so finality p99 reached 11.7 s. In 0.2.0, H reserved two conversions a call, at the speed that its own
+steps showed. The old code's costs are then forgotten, and the weight kept for calls follows what they have weighed.
 
 Block H was still short after that. Its leader began to build at the old code's speed, missed the slot and lost the view, and the next
-leader had only part of the payments. It now begins earlier by one conversion a call. In one run each, H came 794 ms late, and then on time.
+leader had only part of the payments. Begun earlier by one conversion a call, H came on time where it had been 794 ms late, in one run each. It now begins half a budget early.
+
+## When the cost of a call jumps
+
+On 60 validators, block H of a fold passed the budget on 21 ([wide-area-faults.md](wide-area-faults.md#the-fourth-run)). Two conversions at the
+sweep's speed say little about a call: the sweep reads in order, and a call at random. And the leader's deadline was 88% of its own budget,
+which protects nobody slower. In the model, a fast leader whose calls were four times as dear as usual gave its slowest peer 5.4 s.
+
+| Option | Verdict |
+|---|---|
+| Assume a fixed multiple at H | Too much for `marrow-v2`, and too little for some other module. It does nothing for heavy calls in other blocks |
+| Every validator tries recent calls under the new code, and reports that | Up to a second of work in no block's total. A sample small enough overstates, and shows no commit |
+| Build, measure, and build again if it was too dear | The slowest leaders would miss their slot |
+| **The leader stops after the time that the slowest peer's room usually takes on its own machine** | Chosen. It needs no new message, so it works beside 0.2.0 |
+
+Only the last was built. The reports already say how many calls the slowest can take, and the leader knows what so many usually cost it. The
+clock reaches only the calls, and not the roots or the commit, so each node learns that share from the blocks that it follows. The engine
+looked at the clock once in 4,096 calls, which let a block be twice too large. It now looks after each call past the first batch.
+
+In an ordinary block the leader may use the whole margin, or its own noise would cut blocks. In H it may not, and H sweeps only the floor.
+On 60 validators, H then held 10,300 calls and took 904 ms at most. That was too careful, since a fold's jump is largest in the part that the
+clock sees, so the allowance went from 90% of the usual time to 100%.
+
+**The collapse to 4,862 calls after H was no over-correction.** The giant's steps had 35% of the budget, and 4,862 calls at the slowest machine's
+cold cost fill the rest. One real fault was near it. Each node reported the calls that fit beside its own floor, while the leader took only the lowest
+floor, so a node that was slow at calls and quick at steps kept time for steps that never came. The giant's share is now 40%. It waited 7 blocks
+where it had waited 10, in one run each, but the engine's job got faster in between.
+
+**The sweep stays at its floor in a backlog**, although it makes calls cheaper. In the run of `sixty.csv`, 12 steps would have displaced about 8,000 calls,
+and converted 0.6% of the state. Converting is about a third of a call, so that saves each later block some 50 calls, and pays back after 160 blocks. The backlog lasted 41. This is
+arithmetic, and we did not run it.
+
+## One margin
+
+0.2.0 had five shares of the budget for as many cases. But the steps are measured and only the calls and the commit are predicted, so one rule does: a block
+must fit 95% if those take a third longer than usual. The sweep also stops at 75%. We replayed 60 validators' logs to choose the third
+([experiments/pace-shocks](../experiments/pace-shocks)). Each cell gives the calls in a full block, and the slowest block on any validator.
+
+| Rule | Before the fold, 10 blocks | In its backlog, 29 blocks |
+|---|---|---|
+| 0.2.0: 80% at the second highest cost | 29,800, 1,757 ms | 24,100, 1,657 ms |
+| 1.2 | 30,300, 1,771 ms | 25,500, 1,727 ms |
+| **1.33** | 27,900, 1,676 ms | 24,100, 1,667 ms |
+| 1.4 | 26,700, 1,597 ms | 23,100, 1,602 ms |
+| 1.5 | 25,200, 1,497 ms | 21,800, 1,502 ms |
+
+We began with 1.4. But 20,000 calls arrive a block, so that drains a backlog a quarter more slowly, for 65 ms. The headroom comes from the sweep instead,
+which nobody waits for. In the model of 60 noisy machines whose slowest spends half its budget on calls, the median block has 12 steps where it had 14, and
+the slowest takes 1,660 ms where it took 1,778. With lighter traffic it has more steps than before: 29 against 24.
+
+No margin covers a stall. One validator took 1,920 ms for a block like its last five of about 1,050.
+
+These limits in the model's tests were loosened with the rule.
+
+| Test | Was | Is | Why |
+|---|---|---|---|
+| Steps on a machine whose calls take 58% of the budget | 12 | 10 | The headroom above |
+| A full block with awaited steps | 80 or 81% | 82% | More of it is measured steps, which need no margin |
+| The same on a half-speed machine, in the first block | 81% | 93%, and it takes 88% | The others' floor is short while their disks are unproven, so the bound on liars gives it more calls |
+| The first block after empty ones, on a fast machine | Over 18,000 calls | Over 13,500 | It now assumes a slow machine, and no longer depends on the sync's time |
+| Growth of the second block after a restart | 3 times | 2.5 times | The first is larger, and a full block has a margin |
+
+## Warming
+
+After a power loss, 60 validators took 32 blocks to clear a short backlog. The median node was idle, but the slowest was not, so the estimates were right.
+
+| Cause | Cure |
+|---|---|
+| The page cache is empty. A block touches some 20,000 of a million pages, so it fills over dozens of blocks | A node reads its state through, between blocks. That took 11 to 15 s for 4 GB |
+| A sweep leaves entries out of the page cache, and a fold's calls read them | The same before each upgrade |
+| First touches of memory cost those machines 3 ms a MB ([patches.md](patches.md)) | A node touches its heap at the start. We did not measure this apart from the first cure |
+| An empty block's sync was taken for the cost of 200 calls | A block under a tenth of the budget counts as filled up with calls at an assumed cost |
+
+We did not store the estimates. They describe warm caches, which is what a restart lacks.
+
+One run each on 60 two-core validators, in thousands of calls, with 20 offered. The engine's fold got faster between them too.
+
+| | Before (21078fa) | After (21e3605) |
+|---|---|---|
+| A new chain | 5, 16, 26 | 12, 22 |
+| A power loss in a fold | 3, 4, 9, 10, 13, 14, then 11 to 14.5 for the ten blocks until we stopped | 6, 5, 7, 9, 12, 14, 18, 19.5, 21 |
+
+The first block of that restart took 1,793 ms, so a node that is still warming now assumes three times the cost, where it assumed twice.
+
+Blocks still grow by only a third each. A block's time is far from proportional to its calls: on the median validator 9,500 took 590 ms, and 23,000 took 950.
+A model that knew this would save about two blocks, but it would be wrong for calls that are heavy by their gas. We left it.
 
 ## Payments waited for the sweep's writes
 
@@ -172,7 +260,8 @@ with four validators, 6 s blocks and the load generator on one AMD EPYC virtual 
 
 [upgrade-day.md](upgrade-day.md) has the later changes to the floor, the bound on slow reports and the margin, and runs on idle machines.
 
-- When transactions alone take about 70% of the budget on any validator, the sweep stays near its floor.
+- When transactions alone take about 70% of the budget on any validator, the sweep stays near its floor, and blocks hold no more of them.
+- A fold on two cores still builds a backlog while its giant is converted, and drains it by only 4,000 to 5,000 calls a block.
 - The policy cannot prevent a machine slowing threefold after the steps were timed. That run had 3 such heights in 40.
 - With the host at five times its cores, the limit on transactions fell to a third of the offered traffic, and blocks still passed the
   budget.

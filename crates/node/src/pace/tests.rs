@@ -235,7 +235,7 @@ fn the_backlog_after_a_restart_waits_until_one_block_has_been_timed() {
     let mut machines = vec![Machine::new(4, 100); 4];
     let blocks: Vec<_> = (0..4).map(|_| block(&mut machines, 4 * USUAL, &|_| step(30, 1))).collect();
     assert!(blocks.iter().all(|(_, time)| *time < BUDGET), "{blocks:?}");
-    assert!(blocks[1].1 > BUDGET * 6 / 10, "{blocks:?}");
+    assert!(blocks[1].0.transactions > blocks[0].0.transactions * 5 / 2, "{blocks:?}");
 }
 
 #[test]
@@ -293,7 +293,7 @@ fn a_heavy_conversion_on_access_takes_its_time_and_weight_from_the_sweep_from_th
 fn a_slow_machine_gives_the_sweep_what_the_margin_on_its_calls_leaves() {
     let mut machines = vec![Machine::new(3, 400); 4];
     let (plan, time) = (0..20).map(|_| block(&mut machines, USUAL, &|_| step(10, 0))).last().unwrap();
-    assert!(plan.steps >= 8 && time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
+    assert!(plan.steps >= 10 && time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
     let (plan, _) = block(&mut machines, 2 * USUAL, &|_| step(10, 0));
     assert_eq!(plan.steps, 3);
 }
@@ -305,10 +305,7 @@ fn blocks_grow_as_fast_as_caches_warm() {
         machines.iter_mut().for_each(|machine| machine.slowness = slowness);
         block(&mut machines, 9 * USUAL, &|_| step(3, 0)).0.transactions
     });
-    assert!(
-        sizes.is_sorted() && sizes[1..].is_sorted_by(|a, b| b * 4 > a * 5) && sizes[5] > 2 * USUAL,
-        "{sizes:?}"
-    );
+    assert!(sizes.is_sorted_by(|a, b| b * 4 > a * 5) && sizes[5] > 2 * USUAL, "{sizes:?}");
 }
 
 #[test]
