@@ -13,6 +13,9 @@ const MAX_STATE_BYTES: u64 = 6 << 30;
 const HEAP_BYTES: u64 = 512 << 20;
 const STATE_PER_HEAP: u64 = 2;
 
+/// Warming for an upgrade starts this long before it. A notice can be days, and idle pages do not stay.
+const LEAD_BLOCKS: u64 = 10;
+
 /// A block shares the machine with one piece at most.
 const PIECE_BYTES: u64 = 4 << 20;
 
@@ -24,7 +27,10 @@ impl Node {
         self.pace.lock().set_cold(true);
         loop {
             let state = self.condition.lock().state.clone();
-            let upgrade = state.map(|state| state.system().pending.as_ref().map(|it| it.sequence));
+            let upgrade = state.map(|state| {
+                let pending = state.system().pending.as_ref();
+                pending.filter(|it| it.upgrade.height <= state.height() + LEAD_BLOCKS).map(|it| it.sequence)
+            });
             if upgrade > warmed_for {
                 self.warm(warmed_for.is_none()).await;
                 self.pace.lock().set_cold(false);
