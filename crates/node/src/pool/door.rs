@@ -19,6 +19,9 @@ const WAITING_BYTES: usize = 32 << 20;
 const WAITING_REQUESTS: usize = 16_384;
 const BATCH_REQUESTS: usize = 2048;
 
+/// The most signatures that are checked for the last of the room. Refused clients may send far more.
+const CHECKED_AT_ONCE: usize = 1024;
+
 /// While requests overlap, each batch waits this long for more. A lone client never waits.
 const LINGER: Duration = Duration::from_millis(5);
 
@@ -98,11 +101,17 @@ impl Node {
 
     fn answer_batch(&self, mut batch: Vec<Submission>) {
         let counts: Vec<usize> = batch.iter().map(|submission| submission.transactions.len()).collect();
-        let transactions =
-            batch.iter_mut().flat_map(|submission| submission.transactions.drain(..)).collect();
-        let verdicts = self.serving().and_then(|state| self.admit_submitted(&state, transactions));
-        let refuse = |unavailable: Unavailable| vec![Err(unavailable.into()); counts.iter().sum()];
-        let mut verdicts = verdicts.unwrap_or_else(refuse).into_iter();
+        let mut transactions = batch.iter_mut().flat_map(|submission| submission.transactions.drain(..));
+        let mut verdicts = Vec::new();
+        while let slice = Vec::from_iter(transactions.by_ref().take(CHECKED_AT_ONCE))
+            && !slice.is_empty()
+        {
+            let count = slice.len();
+            let admitted = self.serving().and_then(|state| self.admit_submitted(&state, slice));
+            verdicts.extend(admitted.unwrap_or_else(|unavailable| vec![Err(unavailable.into()); count]));
+        }
+        drop(transactions);
+        let mut verdicts = verdicts.into_iter();
         for (submission, &count) in batch.into_iter().zip(&counts) {
             // A client that has gone needs no answer.
             let _ = submission.answer.send(verdicts.by_ref().take(count).collect());
