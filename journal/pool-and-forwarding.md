@@ -16,14 +16,44 @@ Copies and signature checks below are counts, not measurements. Only the last ro
 | Always the next two leaders | 2 | 3 | No delay |
 | **This view's leader, and the next once the proposal is late** | 1 | 2 | The next has it before the timeout |
 
-The node that accepted a transaction stays responsible. In every view it sends again all that its latest executed block has not run. That
-one rule covers lost messages, dead leaders and abandoned proposals, with no acknowledgements. A leader drops its copy after three blocks.
+The node that accepted a transaction stays responsible. In every view it sends again what its latest executed block has not run (under a
+backlog, only twice what blocks take of it). That one rule covers lost messages, dead leaders and abandoned proposals, with no acknowledgements. A leader drops its copy after three blocks.
 
 ## When to say no
 
 A count alone cannot work. One node must be able to take the whole load, so it needs room for a few blocks. Sixty nodes with three blocks
-each hold 180, which is past any expiry. So the door also closes by age: when blocks are at least half full, and this node's oldest
-transaction has waited three, or six while blocks are growing. Members that hold under a quarter of the average are still let in.
+each hold 180, which is past any expiry.
+
+The first answer closed the door when blocks were half full and this node's oldest transaction had waited three. On 60 unequal
+machines [57,010 accepted transactions expired](wide-area-faults.md#the-fourth-run). "Half full" was judged by the node's own capacity, and
+the slowest machines size blocks. So a fast node never closed, took the retries of all the others, and held three blocks' worth while
+it got a twentieth of each. That is our reading of the code. `node/tests/node/overload.rs` shows the same with 16 validators whose blocks
+hold under half of what they expect, offered three times that for 60 blocks, with retries down to 10 blocks left:
+
+| Door | Accepted | Expired | Longest wait |
+|---|---|---|---|
+| By capacity and age (0.2.0) | 5,580 | 2,201 | |
+| 7.5 times this node's mean in the last 4 blocks | 2,294 | 47 | |
+| **7.5 times its share of the last 8, less while waits pass 8** | 2,048 | 0 | 8 blocks |
+
+The second row was offered 4.6 times a block, through a wrong constant in the test. It failed in a way that we had not foreseen. Taking the oldest first
+runs one node's transactions in a lump. That node's mean jumped, it admitted a larger lump, and the whole backlog grew to 21 blocks.
+A mean over as many blocks as the wait cannot amplify a lump, and the wait itself is the one signal that all nodes share.
+
+The shares of all nodes add up to one, so the bound holds for any number of them without a message. Having validators report their backlogs was
+not built: it needs a new message to everyone, lets liars close doors, and tells a follower nothing. It would close the one gap left: a node
+feels an overload only after two blocks, and until then must be able to take the whole network's burst.
+
+## The order in a block
+
+| Order | A node's old backlog, when others flood later | A validator back-dates a flood |
+|---|---|---|
+| Oldest first | Runs first | It takes every block |
+| Oldest first, up to 1/(f+1) of a block a node (0.2.0) | Gets a twentieth of each block at 60 validators, and can expire | The others keep a share |
+| Nodes in turn | Gets a sixtieth | It gets its turn |
+| **Half by age, half in turn** | Gets half | The others keep their turns in half of it |
+
+These are counts. The turns also give the door a sound signal: a full block holds something of every node that has anything runnable.
 
 ## Parked transactions
 
@@ -33,6 +63,8 @@ congestion, or one parked account would close the door to everyone.
 
 ## What we got wrong
 
+- **A rest under a backlog never ended.** It moved a transaction to the back of the leader's order, where each block passed it over
+  again. Now only a block that ran something at least as young counts.
 - **Empty blocks during a backlog.** A run with 429s had two empty blocks and then one of 14,774. Our reading of the code: a full leader
   dropped a peer's early transactions, found room after a commit, and took its later ones. The peer read the gap as "parked" and let them
   rest. Now a leader that drops one ignores that peer for the rest of the view. The simulated overload test demands full blocks.

@@ -49,6 +49,8 @@ pub struct Condition {
     pub network_height: Height,
     /// Whether blocks have come by another way than consensus, which must be told.
     pub has_fetched: bool,
+    /// Until when a replay waits for the caches to be warmed.
+    pub warming_until: Duration,
     pub view: u64,
     pub voting: bool,
     pub dependable: bool,

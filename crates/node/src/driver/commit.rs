@@ -10,6 +10,7 @@ impl Node {
     /// Commits a finalized block, and says whether the node now holds its height durably. It does not
     /// if the node has halted, or lacks the blocks before.
     pub(crate) async fn finalize(&self, block: Arc<Block>, seal: Option<Seal>) -> bool {
+        self.warm_before(block.header.height).await;
         self.blocking(move |node| {
             node.commit(&block, seal.as_ref()).unwrap_or_else(|halt| {
                 node.halt(halt);

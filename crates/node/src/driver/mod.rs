@@ -149,6 +149,7 @@ impl Node {
         if block.header.time_ms < self.slot(&Head::new(parent)) {
             return Err(NoResult::Invalid("its stamp is before its slot".to_owned()));
         }
+        self.warm_before(block.header.height).await;
         self.blocking(move |node| {
             let result = node.forks.lock().execute(&block);
             match result {

@@ -4,7 +4,8 @@
 //! bring them into memory.
 
 use crate::Node;
-use std::{convert::Infallible, hint::black_box, io};
+use std::{convert::Infallible, hint::black_box, io, time::Duration};
+use stepwise_types::Height;
 
 /// A larger state is not read. It would only push out of memory what payments have brought in.
 const MAX_STATE_BYTES: u64 = 6 << 30;
@@ -19,7 +20,23 @@ const LEAD_BLOCKS: u64 = 10;
 /// A block shares the machine with one piece at most.
 const PIECE_BYTES: u64 = 4 << 20;
 
+/// The block times for which a replay waits for warm caches.
+const REPLAY_PATIENCE: u32 = 2;
+
 impl Node {
+    /// Lets the warming go before a block that the chain has left behind. Nobody waits for a vote on it,
+    /// and a replay leaves no pauses to warm in.
+    pub(crate) async fn warm_before(&self, height: Height) {
+        let is_early = || {
+            let condition = self.condition.lock();
+            condition.network_height > height.saturating_add(1)
+                && self.host.elapsed() < condition.warming_until
+        };
+        while is_early() {
+            self.host.sleep(self.tick()).await;
+        }
+    }
+
     /// Warms at the start, and again before each upgrade: a sweep leaves entries out of the page cache,
     /// and in a fold every payment reads them.
     pub(super) async fn keep_warm(&self) -> Infallible {
@@ -32,8 +49,11 @@ impl Node {
                 pending.filter(|it| it.upgrade.height <= state.height() + LEAD_BLOCKS).map(|it| it.sequence)
             });
             if upgrade > warmed_for {
+                self.condition.lock().warming_until =
+                    self.host.elapsed() + REPLAY_PATIENCE * self.block_time();
                 self.warm(warmed_for.is_none()).await;
                 self.pace.lock().set_cold(false);
+                self.condition.lock().warming_until = Duration::ZERO;
                 warmed_for = upgrade;
             }
             // The node holds the sender, so this never fails.

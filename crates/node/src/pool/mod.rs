@@ -1,5 +1,6 @@
 //! What waits for a block, and what became of it.
 
+mod admit;
 mod door;
 mod forwarded;
 mod messages;
