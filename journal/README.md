@@ -20,6 +20,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [coming-back.md](coming-back.md) | A restarted validator asks its peers before it trusts its own vote record |
 | [thousand-validators.md](thousand-validators.md) | Send certificates to a few peers, skip dead leaders at once, and repeat less as the network grows |
 | [pool-and-forwarding.md](pool-and-forwarding.md) | Forward transactions to leaders, and refuse an overload at the door |
+| [block-first.md](block-first.md) | Serving, checking and replaying wait for their turn, so that a block has both cores |
 | [http-api.md](http-api.md) | A node that is behind refuses, and each kind of request has room of its own |
 | [proofs-and-feed.md](proofs-and-feed.md) | Prove a read by running the query on proven pages, and give the feed a cursor that holds on every node |
 | [operating.md](operating.md) | Found a network from signed cards, and count each address's requests by the second |

@@ -34,7 +34,7 @@ hold under half of what they expect, offered three times that for 60 blocks, wit
 |---|---|---|---|
 | By capacity and age (0.2.0) | 5,580 | 2,201 | |
 | 7.5 times this node's mean in the last 4 blocks | 2,294 | 47 | |
-| **7.5 times its share of the last 8, less while waits pass 8** | 2,048 | 0 | 8 blocks |
+| **7.5 times its share of the last 8, less while waits pass 8** | 2,047 | 0 | 8 blocks |
 
 The second row was offered 4.6 times a block, through a wrong constant in the test. It failed in a way that we had not foreseen. Taking the oldest first
 runs one node's transactions in a lump. That node's mean jumped, it admitted a larger lump, and the whole backlog grew to 21 blocks.

@@ -64,13 +64,26 @@ def report(phase: str, first: int, note: str = "") -> None:
     busy = [block for block in blocks()[first:] if block["transactions"] > 2000]
     each = [1000 * block["total_ms"] / block["transactions"] for block in busy]
     slowest = max(block["total_ms"] for block in busy)
-    print(f"{phase}: {len(busy)} blocks, us a transaction median {statistics.median(each):.1f}"
-          f" worst {max(each):.1f}, slowest {slowest} ms {note}", flush=True)
+    print(
+        f"{phase}: {len(busy)} blocks, us a transaction median {statistics.median(each):.1f}"
+        f" worst {max(each):.1f}, slowest {slowest} ms {note}",
+        flush=True,
+    )
 
 
 args.scratch.mkdir(parents=True, exist_ok=True)
 shutil.rmtree(net, ignore_errors=True)
-start(args.client_cores, "devnet", "up", "--dir", net, "--genesis", args.genesis, "--validators", len(args.cores)).wait()
+start(
+    args.client_cores,
+    "devnet",
+    "up",
+    "--dir",
+    net,
+    "--genesis",
+    args.genesis,
+    "--validators",
+    len(args.cores),
+).wait()
 start(args.client_cores, "devnet", "down", "--dir", net).wait()
 for config in net.glob("node*/config.toml"):
     config.write_text(re.sub(r"threads = \d+", "threads = 2", config.read_text()))

@@ -91,9 +91,9 @@ fn nothing_accepted_expires_when_this_node_gets_a_twentieth_of_each_full_block()
     assert!(refused > 0);
 }
 
-/// Counts refusals while each block takes so many of this node's transactions. None may expire.
-fn refusals(offered_each: usize, taken: impl Iterator<Item = usize>) -> usize {
-    let (mut queue, mut number, mut refused) = (queue(), 0, 0);
+/// The refusals and the longest wait, while each block takes so many of this node's transactions. None may expire.
+fn refusals(offered_each: usize, taken: impl Iterator<Item = usize>) -> (usize, Height) {
+    let (mut queue, mut number, mut refused, mut longest) = (queue(), 0, 0, 0);
     for taken in taken {
         for _ in 0..offered_each {
             number += 1;
@@ -103,19 +103,28 @@ fn refusals(offered_each: usize, taken: impl Iterator<Item = usize>) -> usize {
         block.truncate(taken);
         block.resize(taken * VALIDATORS, Hash::default());
         assert_eq!(finalize(&mut queue, block), []);
+        longest =
+            queue.entries.values().map(|entry| queue.height + 1 - entry.arrived).fold(longest, Height::max);
     }
-    refused
+    (refused, longest)
 }
 
 #[test]
 fn the_door_stays_open_while_blocks_grow_after_a_start() {
-    assert_eq!(refusals(10, [2, 4, 4, 6, 8, 10, 12, 15, 15, 15].into_iter()), 0);
-    assert!(refusals(10, [2; 10].into_iter()) > 0);
+    assert_eq!(refusals(10, [2, 4, 4, 6, 8, 10, 12, 15, 15, 15].into_iter()).0, 0);
+}
+
+#[test]
+fn the_door_closes_two_blocks_into_an_overload_and_bounds_every_wait() {
+    assert_eq!(refusals(10, [2; 2].into_iter()).0, 0);
+    assert_eq!(refusals(10, [2; 3].into_iter()).0, 10);
+    let (_, longest) = refusals(10, [2; 100].into_iter());
+    assert!(longest <= 10, "one waited {longest} blocks");
 }
 
 #[test]
 fn nothing_accepted_expires_when_full_blocks_shrink_fourfold() {
-    assert!(refusals(30, [8; 30].into_iter().chain([2; 70])) > 0);
+    assert!(refusals(30, [8; 30].into_iter().chain([2; 70])).0 > 0);
 }
 
 #[test]
