@@ -122,7 +122,7 @@ def liar(answer):
             self.rfile.read(int(self.headers["Content-Length"]))
             self.send_response(200)
             self.end_headers()
-            self.wfile.write(json.dumps(answer).encode())
+            self.wfile.write(answer if isinstance(answer, bytes) else json.dumps(answer).encode())
 
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -178,6 +178,13 @@ def test_a_true_proof_of_the_wrong_thing_is_refused(migrating, tmp_path):
     (tmp_path / "genesis.json").write_text(json.dumps(other_chain))
     check = ["proof", "check", migrating.folder / "before.json", "--genesis", tmp_path / "genesis.json"]
     assert attempt(*check).returncode == 3
+
+
+def test_a_node_that_is_still_opening_its_data_is_worth_asking_again():
+    unavailable = b"\0"
+    with liar(unavailable) as url:
+        ended = attempt("proof", "get", ACCOUNT, "--node", url, "--timeout=1s", "--chain-id", "0" * 64)
+    assert ended.returncode == 4
 
 
 def test_a_bank_learns_of_a_currency_and_reconciles_from_the_feed(migrating):

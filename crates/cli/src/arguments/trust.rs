@@ -6,7 +6,10 @@ use serde::Serialize;
 use std::path::PathBuf;
 use stepwise_chain::{Request, Response};
 use stepwise_client::{Client, Error, Nodes};
-use stepwise_types::{Genesis, Hash};
+use stepwise_types::{
+    Genesis, Hash,
+    api::{Cause, Problem},
+};
 
 /// Says which chain is meant, so that no node need be trusted.
 #[derive(clap::Args)]
@@ -59,6 +62,9 @@ pub async fn served_genesis(nodes: &Nodes, expected: Option<Hash>) -> Result<Gen
                 format!("is on chain {}, not {expected}", genesis.chain_id())
             }
             (Response::Genesis(genesis), _) => return Ok(*genesis),
+            (Response::Unavailable, _) => {
+                return Err(Problem::new(Cause::Syncing, "it has not opened its data").into());
+            }
             _ => "did not give its genesis document".to_owned(),
         };
         // This error moves on to the next node.
