@@ -84,6 +84,87 @@ In the first run, the block after the flip had about 25 more releases of a missi
 overtaken placements that a full pool had refused. The second run, which refused nothing, had no such excess. Order holds
 within one node's pool, so a client that needs one call to follow another must still wait for the first.
 
+The second run sent 499,824 transactions, all final, and `verify` passed. Its sweep ended 71 blocks after H, once the traffic had stopped.
+
+## Why a call cost 95 µs on 60 validators
+
+In [the fourth wide-area run](wide-area-faults.md#the-fourth-run) a call took four times as long after H as before. We guessed that
+each first touch rewrote a page of 16 KB. **That was wrong.** Such changes are patches, and a fold block writes 44 to 70 MB, as one of v2 does.
+
+`crates/offline/examples/upgrade_blocks.rs` runs fixed blocks of 19,800 standard calls on 20 million accounts. With the state in the page
+cache, 0.2.0 took 28 µs a call in a fold and 14 in v2. With none of it there, block H took 107 to 122 µs. A block meets some 15,000 old accounts, and each
+waited for its page of entries alone, while headers were read thousands at a time. That run's H came seven blocks after a power loss.
+
+### The profile
+
+Processor seconds by `perf`, for 4 plain blocks and 24 of a fold with 8 steps each, on two threads with a warm page cache.
+
+| Work | 0.2.0 | After the first three changes below |
+|---|---|---|
+| Editing and hashing both tries | 12.0 | 7.0 |
+| Finding the old accounts' entries: branches, page reads, their hashes | 5.2 | 2.8 |
+| Reading headers and named entries | 4.7 | 3.5 |
+| Folding small accounts on access: Wasm, resets and holdings | 1.3 | 0.8 |
+| Preparing and running the calls | 4.0 | 2.6 |
+| The block's own bookkeeping | 2.4 | 1.4 |
+| The giant's job, of which Wasm is about 40% | 4.3 | 3.2 |
+| The sweep, the same | 3.3 | 2.4 |
+| Commit, and the cleaner | 4.8, 0.6 | 3.4, 0.4 |
+| Elsewhere, mostly the allocator | 5.0 | 3.6 |
+
+Read the columns as shares. The machine was shared, and code that had not changed ran 25 to 35% faster in the second. We first
+took that for a gain of the sweep. The conversion itself is 3% of the work, and a block's calls already kept both cores busy.
+
+### The options
+
+| Option | Result |
+|---|---|
+| **Read all accounts' entries in waves** (`Tree::few_under`), and keep the pages that will be edited | Chosen. Most of the gain on a cold cache |
+| **Edit a page as bytes**, and find its patch by runs | Chosen. Before, every item was decoded, copied and encoded again |
+| **Room for 20,480 long records, not 5,120** | Chosen. A block edits about 6,000 pages of entries, which were read and hashed twice. Hashing in edits' reads fell from 0.41 to 0.06 s |
+| **Give a folded entry a slot only when a call names it** | Chosen. It matters for accounts of thousands of holds |
+| **Hand a job's steps to the other core in one buffer** | Kept on weak evidence. 40 steps took 492 to 740 ms against 501 to 955 on the shared machine, and the idle one shows no gain |
+| Reuse each step's own buffers; or align the two threads' data | No gain that we could tell from noise. Dropped |
+| Remember which pages lack an account, or have passed their hash | Not built. A projected 8 to 10%, and nothing in the first blocks, when it is needed |
+| A checksum of each page in its parent, in place of its hash | Not built. A new format and a weaker check, for a projected 8% |
+| Hash several pages at once | The library at hand does so only for equal lengths |
+| Spare calls into Wasm | Their gas is part of the weight, so each must run |
+
+### Against 0.2.0
+
+Milliseconds on two pinned cores of an idle machine: each run's median, three runs of each build in turn. All header hashes were equal.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| Calls in v2 | 274, 287, 291 | 251, 263, 271 |
+| Calls in the fold's block H | 579, 575, 634 | 526, 576, 449 |
+| Calls during the job | 510, 549, 575 | 426, 505, 415 |
+| Calls after it | 488, 501, 491 | 399, 441, 405 |
+| Cold: the fold's block H | 2,211, 2,233, 1,955 | 868, 960, 991 |
+| Cold: H + 2 | 1,105, 1,390, 1,088 | 771, 812, 787 |
+| Cold: v2's block H | 482, 466, 519 | **544, 528, 541** |
+| 8 steps of the job | 194, 226, 230 | 217, 227, 199 |
+| 8 steps of the fold's sweep | 193, 235, 195 | 189, 237, 189 |
+
+We aimed at 1.5 times a block of v2. With 8 steps and the commit, a block during the job now takes 705 ms against 477, which is 1.48. The calls
+alone take 1.6 times as long. **The job and the sweep did not get faster.** We did not find out why v2's cold block is a tenth slower.
+
+### The leader's deadline
+
+A payout to accounts of 2,000 holds ran far past the deadline. A batch converted 16 steps' weight of accounts, the next batch was under way
+too, and storing them took as long as converting. A batch now ends at 3 steps. What it did not reach is prepared again, so the next batch
+is offered only twice the calls that this one kept.
+
+| `Draft::propose` on two threads, three runs, in ms | Before | After |
+|---|---|---|
+| With no time at all (one run) | 463 | 76 |
+| With a deadline of 500 | 770 to 812 | 614 to 694 |
+| With one of 1,500, where the block's weight ends most runs | 2,641 to 3,663 | 1,570 to 1,870 |
+
+Storing now takes at most half as long as what came before it. That is less than with standard traffic, so the pace needs no signal of its own for it.
+
+A repair still does not reach a large parked account during a pause. Either cure, more steps or a demand for a parked account, makes blocks that 0.2.0 refuses.
+
 ## Planted bugs
 
 Each was run against the engine's 11 tests of folds and seeds 0 to 29, of which 12 fold.

@@ -197,7 +197,7 @@ Test: `engine/tests/engine/fold.rs`, `a_leader_that_is_out_of_time_converts_few_
 
 ### Not fixed
 
-Only the first was measured.
+Only the first was measured. The first and the fifth were [fixed later](fold.md#the-leaders-deadline).
 
 | Weakness | Bound or cure |
 |---|---|
