@@ -150,7 +150,8 @@ looked at the clock once in 4,096 calls, which let a block be twice too large. I
 
 In an ordinary block the leader may use the whole margin, or its own noise would cut blocks. In H it may not, and H sweeps only the floor.
 On 60 validators, H then held 10,300 calls and took 904 ms at most. That was too careful, since a fold's jump is largest in the part that the
-clock sees, so the allowance went from 90% of the usual time to 100%.
+clock sees, so the allowance went from 90% of the usual time to 100%. Under another leader H then held 6,500, in 796 ms: its first calls are its dearest.
+That adds a few thousand calls to the backlog, once.
 
 **The collapse to 4,862 calls after H was no over-correction.** The giant's steps had 35% of the budget, and 4,862 calls at the slowest machine's
 cold cost fill the rest. One real fault was near it. Each node reported the calls that fit beside its own floor, while the leader took only the lowest
@@ -164,7 +165,7 @@ arithmetic, and we did not run it.
 ## One margin
 
 0.2.0 had five shares of the budget for as many cases. But the steps are measured and only the calls and the commit are predicted, so one rule does: a block
-must fit 95% if those take a third longer than usual. The sweep also stops at 75%. We replayed 60 validators' logs to choose the third
+must fit 95% if those take a third longer than usual. It must also fit 75% at the usual costs. We replayed 60 validators' logs to choose the third
 ([experiments/pace-shocks](../experiments/pace-shocks)). Each cell gives the calls in a full block, and the slowest block on any validator.
 
 | Rule | Before the fold, 10 blocks | In its backlog, 29 blocks |
@@ -179,6 +180,9 @@ We began with 1.4. But 20,000 calls arrive a block, so that drains a backlog a q
 which nobody waits for. In the model of 60 noisy machines whose slowest spends half its budget on calls, the median block has 12 steps where it had 14, and
 the slowest takes 1,660 ms where it took 1,778. With lighter traffic it has more steps than before: 29 against 24.
 
+At first only the sweep stopped at 75%, so a full block with the giant's steps reached 81%. A slow validator that had just restarted, and had reported nothing,
+took 1,911 ms for one. That limit now holds for every block, which costs the calls beside the giant's steps about a seventh.
+
 No margin covers a stall. One validator took 1,920 ms for a block like its last five of about 1,050.
 
 These limits in the model's tests were loosened with the rule.
@@ -186,8 +190,8 @@ These limits in the model's tests were loosened with the rule.
 | Test | Was | Is | Why |
 |---|---|---|---|
 | Steps on a machine whose calls take 58% of the budget | 12 | 10 | The headroom above |
-| A full block with awaited steps | 80 or 81% | 82% | More of it is measured steps, which need no margin |
-| The same on a half-speed machine, in the first block | 81% | 93%, and it takes 88% | The others' floor is short while their disks are unproven, so the bound on liars gives it more calls |
+| Calls beside awaited steps | 30,000 | 27,000 | Those steps get more, and the block less |
+| Such a block on a half-speed machine, only the first time | 81% | 93%, and it takes 87% | The others' floor is short while their disks are unproven, so the bound on liars gives it more calls |
 | The first block after empty ones, on a fast machine | Over 18,000 calls | Over 13,500 | It now assumes a slow machine, and no longer depends on the sync's time |
 | Growth of the second block after a restart | 3 times | 2.5 times | The first is larger, and a full block has a margin |
 

@@ -22,7 +22,8 @@ pub const MAX_STEPS: usize = 1000;
 /// The percent of the budget that a block may take at the worst costs.
 const LIMIT_PERCENT: u32 = 95;
 
-/// The sweep fills a block up to this percent at the usual costs.
+/// The percent that it may take at the usual costs. A validator that is away has measured no step, and
+/// must run the block all the same.
 const TARGET_PERCENT: u32 = 75;
 
 /// The percent that the sweep gets however busy a block is, so that a migration ends. It always gets one step.
@@ -169,11 +170,11 @@ impl Pace {
         let (steps, floor) = self.floor(done.iter());
         // However slow a step is, transactions keep a share.
         let floor = Step { time: floor.time.min(self.budget / 2), ..floor };
-        let fit = |percent, cost| self.fit(percent, floor, self.costs(cost)).unwrap_or(0);
         let doubled = u32::try_from(self.transactions.last() * 2).unwrap_or(u32::MAX);
-        let recovered = doubled.min(fit(RECOVERY_PERCENT, Estimate::last));
+        let recovered =
+            doubled.min(self.fit(RECOVERY_PERCENT, floor, self.costs(Estimate::last)).unwrap_or(0));
         Capacity {
-            transactions: fit(LIMIT_PERCENT, Estimate::worst).max(recovered).max(MIN_TRANSACTIONS),
+            transactions: self.room()(floor).unwrap_or(0).max(recovered).max(MIN_TRANSACTIONS),
             floor: steps as u32,
             beside_step: self.beside_each(done.iter()),
         }
@@ -218,10 +219,14 @@ impl Pace {
 
     /// No block shows yet what transactions cost under new code, so its first one leaves them all the room.
     fn beside_each<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> Vec<u32> {
-        let (usual, worst) = (self.costs(Estimate::usual), self.costs(Estimate::worst));
-        let room = |sum| self.fit(TARGET_PERCENT, sum, usual).min(self.fit(LIMIT_PERCENT, sum, worst));
-        let proven_bytes = self.proven_bytes();
+        let (room, proven_bytes) = (self.room(), self.proven_bytes());
         sums(steps).take_while(|sum| !sum.is_enactment && sum.bytes <= proven_bytes).map_while(room).collect()
+    }
+
+    /// Gives the transactions that fit beside a sweep, if the sweep itself fits.
+    fn room(&self) -> impl Fn(Step) -> Option<u32> {
+        let (usual, worst) = (self.costs(Estimate::usual), self.costs(Estimate::worst));
+        move |sweep| self.fit(TARGET_PERCENT, sweep, usual).min(self.fit(LIMIT_PERCENT, sweep, worst))
     }
 
     fn costs(&self, read: fn(&Estimate) -> u64) -> Costs {

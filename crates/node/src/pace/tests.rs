@@ -366,8 +366,8 @@ fn steps_that_payments_wait_for_get_two_fifths_of_a_full_block() {
     let mut machines = warm(Machine::new(1, 400));
     for _ in 0..10 {
         let (plan, time) = block(&mut machines, 50 * USUAL, &|_| Step { is_awaited: true, ..step(30, 0) });
-        assert!(plan.steps == 26 && plan.transactions > USUAL * 5 / 3, "{plan:?}");
-        assert!(time < BUDGET * 82 / 100, "{plan:?} took {time:?}");
+        assert!(plan.steps == 26 && plan.transactions > USUAL * 3 / 2, "{plan:?}");
+        assert!(time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
     }
 }
 
@@ -423,7 +423,7 @@ fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
         for height in 0..10 {
             let (plan, time) = block(&mut machines, waiting, &|_| step);
             // In the first, the faster machines' floor is short, since their disks are unproven.
-            let percent = if plan.transactions < waiting && height > 0 { 82 } else { 93 };
+            let percent = if plan.transactions < waiting && height > 0 { 81 } else { 93 };
             assert!(
                 plan.steps > 0 && time < BUDGET * percent / 100,
                 "{step:?}, {waiting}: {plan:?} took {time:?}"
