@@ -27,6 +27,8 @@ A node that goes stale instead keeps its storage and tries again. The price: if 
 at once, a damaged one waits for another to return, or for a person. The rule moved from the command into the node, so the
 simulation now runs it, and also runs it after failed writes.
 
+On a devnet with 1 s blocks, a validator with every consensus file spoilt went through both cures and signed after 32 s (one run).
+
 Tests: `node/tests/node/faults.rs`, `a_failure_of_consensus_on_every_validator_makes_none_discard_its_storage` and the next.
 
 ### A verdict could be lost
