@@ -40,6 +40,10 @@ The second row was offered 4.6 times a block, through a wrong constant in the te
 runs one node's transactions in a lump. That node's mean jumped, it admitted a larger lump, and the whole backlog grew to 21 blocks.
 A mean over as many blocks as the wait cannot amplify a lump, and the wait itself is the one signal that all nodes share.
 
+Run once with 60 validators and blocks of 370, for 36 blocks, the same test had none of 16,051 expire and a longest wait of 9. With blocks
+over twice the size that nodes expected, none expired but one waited 24, probably because a leader then has room for only part of what it is sent.
+A leader's own pace rules that out, unless a chain's block weight is small.
+
 The shares of all nodes add up to one, so the bound holds for any number of them without a message. Having validators report their backlogs was
 not built: it needs a new message to everyone, lets liars close doors, and tells a follower nothing. It would close the one gap left: a node
 feels an overload only after two blocks, and until then must be able to take the whole network's burst.
