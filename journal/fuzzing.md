@@ -76,3 +76,16 @@ input would allow only a few a second. Each was tried with one planted bug, for 
 |---|---|
 | The roll call takes a tip without checking its seal | Caught after about 12,000 inputs. The first seeds missed it: they answered another caller, and were refused before the tip was read |
 | A pace report's height overflows when 2 is added | Missed in 50,000 inputs. The running chain adds coverage of its own, which blunts the search |
+
+## A short run that repeats
+
+With a fixed seed, 8 of 14 targets still tried other inputs in each run, so CI could fail on a commit that had changed nothing.
+Coverage chooses the inputs, and it varies with threads, addresses and hash keys.
+
+| Option | Result |
+|---|---|
+| Run on one thread, and fix the standard library's hash keys | Two more targets repeated, and five did not. `rows` deadlocked |
+| **Make the short run's inputs from the seeds and a counter alone** | The seeds were the same in two runs. Each target covered 96% to 107% of the edges that a guided run of that length did |
+
+Six of the bugs above were planted again, and the new run caught each: the bad signature, the seal, the chunk's hash, the globals,
+history's checksums and the leading zero.

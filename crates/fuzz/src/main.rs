@@ -18,11 +18,19 @@ mod fixture;
 mod ledger;
 mod links;
 mod peers;
+mod script;
 mod text;
 mod wasm;
 
 use peak_alloc::PeakAlloc;
-use std::{env, fs, path::Path, sync::LazyLock};
+use std::{
+    env, fs,
+    path::Path,
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
@@ -80,6 +88,19 @@ libfuzzer_sys::fuzz_target!(init: LazyLock::force(&TARGET), |input: &[u8]| {
     let taken = HEAP.peak_usage().saturating_sub(before);
     let allowed = (TARGET.heap_mib << 20) + HEAP_PER_BYTE * input.len();
     assert!(taken <= allowed, "{} bytes of input took {taken} bytes of heap", input.len());
+});
+
+// With `FUZZ_SCRIPTED`, the next input is the script's, whatever libFuzzer picked to change.
+libfuzzer_sys::fuzz_mutator!(|data: &mut [u8], size: usize, max_size: usize, _seed: u32| {
+    static SEEDS: LazyLock<Option<Vec<Vec<u8>>>> =
+        LazyLock::new(|| env::var_os("FUZZ_SCRIPTED").map(|_| (TARGET.seeds)()));
+    static NEXT: AtomicU64 = AtomicU64::new(0);
+    let Some(seeds) = &*SEEDS else { return libfuzzer_sys::fuzzer_mutate(data, size, max_size) };
+    let mut input = script::input(seeds, NEXT.fetch_add(1, Ordering::Relaxed));
+    // libFuzzer takes an empty input for a failed mutation.
+    input.resize(input.len().clamp(1, max_size), 0);
+    data[..input.len()].copy_from_slice(&input);
+    input.len()
 });
 
 /// Decodes Borsh, which must accept only the one encoding of a value: hashes and ids rely on that.
