@@ -155,8 +155,10 @@ That adds a few thousand calls to the backlog, once.
 
 **The collapse to 4,862 calls after H was no over-correction.** The giant's steps had 35% of the budget, and 4,862 calls at the slowest machine's
 cold cost fill the rest. One real fault was near it. Each node reported the calls that fit beside its own floor, while the leader took only the lowest
-floor, so a node that was slow at calls and quick at steps kept time for steps that never came. The giant's share is now 40%. It waited 7 blocks
-where it had waited 10, in one run each, but the engine's job got faster in between.
+floor, so a node that was slow at calls and quick at steps kept time for steps that never came.
+
+With a share of 35% the giant waited 10 blocks, which is the most that Marrow allows. With 40% it waited 7, or 8 with 19 validators killed, or 10 with power lost
+on all just after H. Each is one run on 60 validators. So the share is 45%. The other calls get less in each of fewer blocks.
 
 **The sweep stays at its floor in a backlog**, although it makes calls cheaper. In the run of `sixty.csv`, 12 steps would have displaced about 8,000 calls,
 and converted 0.6% of the state. Converting is about a third of a call, so that saves each later block some 50 calls, and pays back after 160 blocks. The backlog lasted 41. This is
@@ -190,7 +192,7 @@ These limits in the model's tests were loosened with the rule.
 | Test | Was | Is | Why |
 |---|---|---|---|
 | Steps on a machine whose calls take 58% of the budget | 12 | 10 | The headroom above |
-| Calls beside awaited steps | 30,000 | 27,000 | Those steps get more, and the block less |
+| Calls beside awaited steps | 30,000 | 22,500 | Those steps get more, and the block less |
 | Such a block on a half-speed machine, only the first time | 81% | 93%, and it takes 87% | The others' floor is short while their disks are unproven, so the bound on liars gives it more calls |
 | The first block after empty ones, on a fast machine | Over 18,000 calls | Over 13,500 | It now assumes a slow machine, and no longer depends on the sync's time |
 | Growth of the second block after a restart | 3 times | 2.5 times | The first is larger, and a full block has a margin |
@@ -265,7 +267,7 @@ with four validators, 6 s blocks and the load generator on one AMD EPYC virtual 
 [upgrade-day.md](upgrade-day.md) has the later changes to the floor, the bound on slow reports and the margin, and runs on idle machines.
 
 - When transactions alone take about 70% of the budget on any validator, the sweep stays near its floor, and blocks hold no more of them.
-- A fold on two cores still builds a backlog while its giant is converted, and drains it by only 4,000 to 5,000 calls a block.
+- A fold on two cores still builds a backlog while its giant is converted, and drains it by only 2,000 to 5,000 calls a block. Payments then wait up to a minute.
 - The policy cannot prevent a machine slowing threefold after the steps were timed. That run had 3 such heights in 40.
 - With the host at five times its cores, the limit on transactions fell to a third of the offered traffic, and blocks still passed the
   budget.

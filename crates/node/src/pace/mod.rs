@@ -30,7 +30,7 @@ const TARGET_PERCENT: u32 = 75;
 const FLOOR_PERCENT: u32 = 5;
 
 /// The floor for steps that payments wait for.
-const AWAITED_PERCENT: u32 = 40;
+const AWAITED_PERCENT: u32 = 45;
 
 /// Whatever earlier blocks cost, transactions may fill this percent at the last one's speed, and double its count.
 const RECOVERY_PERCENT: u32 = 55;

@@ -362,11 +362,11 @@ fn an_overload_is_cut_and_leaves_the_floor() {
 }
 
 #[test]
-fn steps_that_payments_wait_for_get_two_fifths_of_a_full_block() {
+fn steps_that_payments_wait_for_get_nearly_half_the_budget_of_a_full_block() {
     let mut machines = warm(Machine::new(1, 400));
     for _ in 0..10 {
         let (plan, time) = block(&mut machines, 50 * USUAL, &|_| Step { is_awaited: true, ..step(30, 0) });
-        assert!(plan.steps == 26 && plan.transactions > USUAL * 3 / 2, "{plan:?}");
+        assert!(plan.steps == 30 && plan.transactions > USUAL * 5 / 4, "{plan:?}");
         assert!(time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
     }
 }
@@ -384,7 +384,7 @@ fn calls_get_the_time_that_awaited_steps_leave_on_a_machine_that_could_take_more
         let plan = machines[0].lead(&[slow_steps.clone(), slow_calls], 9 * USUAL, &awaited(25));
         let time = machines[3].run(plan, &awaited(25));
         assert!(
-            plan.steps == 16 && BUDGET * 6 / 10 < time && time < BUDGET * 95 / 100,
+            plan.steps == 18 && BUDGET * 6 / 10 < time && time < BUDGET * 95 / 100,
             "{plan:?} took {time:?}"
         );
     }
