@@ -46,7 +46,8 @@ impl Node {
     }
 
     fn send(&self, leader: PublicKey, head: &Head, sent: &mut Sent, transactions: &Link, governance: &Link) {
-        let (batch, next) = self.outgoing(head, *sent);
+        let window = self.pool.lock().queue.window();
+        let (batch, next) = self.outgoing(head, *sent, window);
         if batch.is_empty() || transactions.send(leader, encode(&batch).into()) {
             *sent = next;
         }

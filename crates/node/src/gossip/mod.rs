@@ -32,8 +32,8 @@ impl Node {
     }
 
     /// The next batch of clients' transactions that `head` has not run, each with the height since
-    /// which it waits, and what will have been sent after it.
-    fn outgoing(&self, head: &Head, mut sent: Sent) -> (Vec<(Height, Transaction)>, Sent) {
+    /// which it waits, and what will have been sent after it. It stops at `window` fresh ones in all.
+    fn outgoing(&self, head: &Head, mut sent: Sent, window: usize) -> (Vec<(Height, Transaction)>, Sent) {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         let pool = self.pool.lock();
         if sent.head != head.hash {
@@ -42,7 +42,6 @@ impl Node {
                 earlier.filter(|(_, admitted, is_fresh)| *is_fresh && admitted.can_follow(&head.state));
             (sent.head, sent.fresh) = (head.hash, waiting.count());
         }
-        let window = pool.queue.window();
         for (number, admitted, is_fresh) in pool.queue.outgoing(sent.transactions) {
             if bytes >= BATCH_BYTES || batch.len() == BATCH_COUNT || sent.fresh >= window {
                 break;

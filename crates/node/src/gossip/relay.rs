@@ -71,7 +71,7 @@ impl Node {
             upstream.govern(message).await?;
         }
         sent.messages = next;
-        let (transactions, next) = self.outgoing(&head, *sent);
+        let (transactions, next) = self.outgoing(&head, *sent, usize::MAX);
         if !transactions.is_empty() {
             upstream.submit(transactions.into_iter().map(|(_, transaction)| transaction).collect()).await?;
         }

@@ -17,6 +17,10 @@ const BATCH_BYTES: usize = 4 << 20;
 /// Past this size, batches are checked even while the node works on a block.
 const PATIENT_BYTES: usize = 32 << 20;
 
+/// A peer with more invalid transactions than this in a batch is ignored for the view. They take no room,
+/// so nothing else bounds their checks. An honest peer may have a few, after a change of members or code.
+const MAX_INVALID: usize = 64;
+
 /// Transactions that are not checked yet.
 #[derive(Default)]
 pub struct Forwarded {
@@ -104,6 +108,7 @@ impl Node {
         let (origins, transactions): (Vec<_>, _) = batch.into_iter().unzip();
         let verdicts =
             self.admit(&head.state, transactions, origins.iter().map(|&(peer, since)| (Some(peer), since)));
+        let mut invalid = BTreeMap::<PublicKey, usize>::new();
         // An error has halted the node.
         for ((peer, _), verdict) in origins.into_iter().zip(verdicts.unwrap_or_default()) {
             match verdict {
@@ -113,7 +118,14 @@ impl Node {
                     tracing::warn!(%peer, "ignoring a validator that forwarded a bad signature");
                     forwarded.ignore(peer, u64::MAX);
                 }
-                _ => {}
+                Err(Refused::Invalid(Rejection::Expired { .. })) | Ok(_) => {}
+                Err(_) => {
+                    let count = invalid.entry(peer).or_default();
+                    *count += 1;
+                    if *count > MAX_INVALID {
+                        forwarded.ignore(peer, view);
+                    }
+                }
             }
         }
     }

@@ -194,6 +194,35 @@ fn a_validator_that_back_dates_a_flood_cannot_keep_others_out() {
     });
 }
 
+#[test]
+fn a_validator_that_forwards_many_invalid_transactions_is_ignored_for_the_view() {
+    simulate(10, async |cluster| {
+        cluster.crash(3).await;
+        let (_network, links) = cluster.connect(&cluster.sites[3].machine.boot(), 3).await;
+        let (chain_id, stranger) = (cluster.genesis.chain_id(), SecretKey::from_seed([9; 32]));
+        let call = transfer("a2", "a3", 1).to_string();
+        let sign = |nonce: u128| {
+            Transaction::sign(&chain_id, &stranger, 90, Nonce(nonce.to_be_bytes()), call.clone())
+        };
+        let flood = encode(&Vec::from_iter((0..4096).map(|nonce| (0u64, sign(nonce)))));
+        cluster.reach(cluster.height(0).unwrap() + 3, &[0, 1, 2]).await;
+        for (is_flooding, has_run) in [(true, false), (false, true)] {
+            cluster.reach(cluster.height(0).unwrap() + 1, &[0, 1, 2]).await;
+            cluster.pass(BLOCK_TIME / 4).await;
+            if is_flooding {
+                links.transactions.broadcast(flood.clone().into());
+            }
+            let valid = cluster.sign(90, transfer("a2", "a3", 1));
+            let id = valid.id(&chain_id);
+            // A whole batch, so that it is checked in this view.
+            links.transactions.broadcast(encode(&vec![(0u64, valid); 4096]).into());
+            cluster.reach(cluster.height(0).unwrap() + 4, &[0, 1, 2]).await;
+            let status = cluster.node(0).transaction(&id);
+            assert_eq!(matches!(status, Ok(TransactionStatus::Succeeded { .. })), has_run);
+        }
+    });
+}
+
 /// Has a new member send 37 MiB of the largest calls to every node.
 async fn flood_with_large_calls(cluster: &Cluster) -> SecretKey {
     let flooder = SecretKey::from_seed([9; 32]);
