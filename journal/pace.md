@@ -182,6 +182,9 @@ We began with 1.4. But 20,000 calls arrive a block, so that drains a backlog a q
 which nobody waits for. In the model of 60 noisy machines whose slowest spends half its budget on calls, the median block has 12 steps where it had 14, and
 the slowest takes 1,660 ms where it took 1,778. With lighter traffic it has more steps than before: 29 against 24.
 
+On 60 validators at 0791a1f, twelve blocks of `marrow-v2` had a median of 16 steps and took 1,546 ms at most. An earlier set of machines had 21 and 1,881 under
+0.2.0. That projects to nearly 80 blocks for 40 million items, against 60, which is more than we meant to give up.
+
 At first only the sweep stopped at 75%, so a full block with the giant's steps reached 81%. A slow validator that had just restarted, and had reported nothing,
 took 1,911 ms for one. That limit now holds for every block, which costs the calls beside the giant's steps about a seventh.
 
@@ -217,7 +220,9 @@ One run each on 60 two-core validators, in thousands of calls, with 20 offered. 
 | A new chain | 5, 16, 26 | 12, 22 |
 | A power loss in a fold | 3, 4, 9, 10, 13, 14, then 11 to 14.5 for the ten blocks until we stopped | 6, 5, 7, 9, 12, 14, 18, 19.5, 21 |
 
-The first block of that restart took 1,793 ms, so a node that is still warming now assumes three times the cost, where it assumed twice.
+In `marrow-v2`, at 0791a1f, a power loss was followed by blocks of 4, 6, 9, 14, 26 and 32 thousand. Its backlog cleared in 11 blocks, where 0.2.0's had taken 32.
+
+The first block of the restart in a fold took 1,793 ms, so a node that is still warming now assumes three times the cost, where it assumed twice.
 
 Blocks still grow by only a third each. A block's time is far from proportional to its calls: on the median validator 9,500 took 590 ms, and 23,000 took 950.
 A model that knew this would save about two blocks, but it would be wrong for calls that are heavy by their gas. We left it.
