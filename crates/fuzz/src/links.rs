@@ -108,7 +108,12 @@ static LINKS: LazyLock<Session> = LazyLock::new(|| {
 });
 
 pub fn messages() -> Vec<Vec<u8>> {
-    LINKS.seeds.clone()
+    // Random changes seldom set a whole number to its maximum.
+    let extremes = LINKS.seeds.iter().flat_map(|seed| {
+        (1..seed.len().saturating_sub(7).min(32))
+            .map(|at| [&seed[..at], &[0xff; 8], &seed[at + 8..]].concat())
+    });
+    LINKS.seeds.iter().cloned().chain(extremes).collect()
 }
 
 /// The first byte picks a link. The other three validators go on finalizing and serving.
