@@ -74,8 +74,8 @@ input would allow only a few a second. Each was tried with one planted bug, for 
 
 | Planted bug | Result |
 |---|---|
-| The roll call takes a tip without checking its seal | Caught after about 12,000 inputs. The first seeds missed it: they answered another caller, and were refused before the tip was read |
-| A pace report's height overflows when 2 is added | Missed in 50,000 inputs. The running chain adds coverage of its own, which blunts the search |
+| The roll call takes a tip without checking its seal | Caught after about 12,000 inputs. The first seeds missed it: they answered another caller, and were refused before the tip was read. The short run catches it too |
+| A pace report's height overflows when 2 is added | Missed in 50,000 inputs. The running chain adds coverage of its own, which blunts the search. The seeds now include numbers at their maximum, which catch it. They were added for this bug, so that is no blind test |
 
 ## A short run that repeats
 
