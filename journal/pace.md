@@ -188,8 +188,6 @@ On 60 validators at 0791a1f, twelve blocks of `marrow-v2` had a median of 16 ste
 At first only the sweep stopped at 75%, so a full block with the giant's steps reached 81%. A slow validator that had just restarted, and had reported nothing,
 took 1,911 ms for one. That limit now holds for every block, which costs the calls beside the giant's steps about a seventh.
 
-No margin covers a stall. One validator took 1,920 ms for a block like its last five of about 1,050.
-
 These limits in the model's tests were loosened with the rule.
 
 | Test | Was | Is | Why |
@@ -223,6 +221,18 @@ One run each on 60 two-core validators, in thousands of calls, with 20 offered. 
 In `marrow-v2`, at 0791a1f, a power loss was followed by blocks of 4, 6, 9, 14, 26 and 32 thousand. Its backlog cleared in 11 blocks, where 0.2.0's had taken 32.
 
 The first block of the restart in a fold took 1,793 ms, so a node that is still warming now assumes three times the cost, where it assumed twice.
+
+On one idle machine the gain is unclear. `run.py` ran commits dff2c34 and a5cc6de alternately, with 10 million accounts, 3,500 transfers a second, 2 cores a
+validator and 4 s blocks. That traffic nearly fills the slow validator even when it is warm.
+
+| Three runs each | Before | After |
+|---|---|---|
+| Calls in the ten blocks after the restart, in thousands | 105, 99, 116 | 121, 132, 97 |
+| Slowest block, of a budget of 1,333 ms | 1,130, 1,250, 1,207 | 1,285, **1,454**, 1,132 |
+
+**The overrun shows a gap that remains.** The slow validator was killed before it had committed a block, and ran it after the restart. So a block that was sized for
+warm caches met cold ones, and took 1.5 times as long. Under 0.2.0 such a block took 1,920 ms where its like took 1,050. Warming first would avoid it, and would
+keep a restarted network down for 11 to 15 s more. We did not try that. In the run with the fewest calls, a slow first commit held the next block to 1,868.
 
 Blocks still grow by only a third each. A block's time is far from proportional to its calls: on the median validator 9,500 took 590 ms, and 23,000 took 950.
 A model that knew this would save about two blocks, but it would be wrong for calls that are heavy by their gas. We left it.
