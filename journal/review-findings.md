@@ -248,3 +248,20 @@ Another model read all of `cli`, `devnet` and `offline`. Each fix has a test und
 | A motion is signed without a question when there is no terminal | Scripts rely on it |
 | An export that is killed leaves whole rows | Only its exit code can tell |
 | The judge's books repeat Marrow's rules, and import splits CSV itself | The books must be independent. The `csv` crate reads on after a stray quote |
+
+## The review of the changes for 0.3.0
+
+A model that had written none of them read the changes to `node`, `chain` and `server`, and another those to `engine` and `state`. Neither
+found a wrong answer or a loss. All of this comes from reading.
+
+| Fixed | How |
+|---|---|
+| One faulty validator could queue 32 MiB of signed but invalid transactions, which every leader checked before it proposed | A peer with over 64 in a batch is ignored for the view |
+| A follower's relay obeyed the window meant for leaders | It relays its whole backlog |
+| A leader could build a block that others refuse, if its clock said "out of time" and then "in time" | The first answer stands |
+
+| Not fixed | Bound or cure |
+|---|---|
+| 64 colluding validators can each stay under that count | It needs a network of about 200 |
+| An honest node that holds over 64 calls which new code finds malformed is throttled too | Until they are set aside or expire |
+| A request for a chunk holds one of four answering slots while it waits for a gap between blocks | Other answers wait about 1 s, of the 5 s that they are allowed |
