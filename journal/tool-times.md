@@ -73,4 +73,15 @@ outside the runtime.
 An account's holds are imported in order, since each changes its header. So the giant account runs on one core. Splitting it
 would need an entry point that joins two headers, which released runtimes lack.
 
-The waits that need a network have no figures at 20 million accounts. That run was stopped at 330 s, and its output was lost.
+## Figures of 0.2.0 that were not renewed
+
+At 2 million accounts, at commit af60563 on the shared machine, in seconds, cores and MiB: `verify` of 145,711 calls 6.7, 5.7, 1,135;
+`snapshot status` under 0.1, 8.6, 140; `snapshot restore` 0.4, 2.1, 240; `export` of a mid-migration snapshot 0.8, 13.5, 583.
+On an 8-core machine, `verify` of the first run on 60 validators took 77 s, for 20 million accounts and 1.6 million calls.
+
+## A restart at 20 million accounts
+
+**A validator is ready 2.4 to 3.8 s after its start**, against a limit of 20 s and a goal of 10 s. This was timed apart from the
+benchmark, just before commit c08aa9e, on the shared machine at a load of about 31. A devnet with 6 s blocks carried 3,000
+transfers a second for 102 blocks, which fills the window of recent outcomes. In mid-migration one validator was then killed three
+times with `kill -9`. Each time its files were dropped from the page cache, and it was started on two cores and polled at `/readyz`.
