@@ -193,9 +193,9 @@ These limits in the model's tests were loosened with the rule.
 | Test | Was | Is | Why |
 |---|---|---|---|
 | Steps on a machine whose calls take 58% of the budget | 12 | 10 | The headroom above |
-| Calls beside awaited steps | 30,000 | 22,500 | Those steps get more, and the block less |
-| Such a block on a half-speed machine, only the first time | 81% | 93%, and it takes 87% | The others' floor is short while their disks are unproven, so the bound on liars gives it more calls |
-| The first block after empty ones, on a fast machine | Over 18,000 calls | Over 13,500 | It now assumes a slow machine, and no longer depends on the sync's time |
+| Calls beside awaited steps | 30,000 | 23,400 | Those steps get more, and the block less |
+| Such a block on a half-speed machine, only the first time | 81% | 90% | The others' floor is short while their disks are unproven, so the bound on liars gives it more calls |
+| The first block after empty ones, on a fast machine | Over 18,000 calls | Over 16,200 | It now assumes a slow machine, and no longer depends on the sync's time |
 | Growth of the second block after a restart | 3 times | 2.5 times | The first is larger, and a full block has a margin |
 
 ## Warming

@@ -265,3 +265,21 @@ found a wrong answer or a loss. All of this comes from reading.
 | 64 colluding validators can each stay under that count | It needs a network of about 200 |
 | An honest node that holds over 64 calls which new code finds malformed is throttled too | Until they are set aside or expire |
 | A request for a chunk holds one of four answering slots while it waits for a gap between blocks | Other answers wait about 1 s, of the 5 s that they are allowed |
+
+## The review of the changed tests
+
+A model that had written none of them compared each with its form in 0.2.0. None of the pace's five old limits passes under today's policy.
+Each of those tests holds every block under the budget, which the first did only for one.
+
+| Changed | Judgement | Now |
+|---|---|---|
+| Consensus tests call `Network::discard` | As strict. Three of the twelve damaged bytes need the cure | Unchanged |
+| The simulation runs the node's cure | The rule for excusing a stall is the same. Seeds 10000 to 10599 had no failure and 12 excused stalls. The cure ran in one of those, long after the stall began | Unchanged |
+| A fold's ceiling in `counters` | Weaker in part: it no longer saw the last block's headers, or a retry of parked accounts | The old count of accounts applies too |
+| `load --paused` | It excuses only the named node's time on the named blocks, as `chaos` does. Naming every node also excuses a block that none timed | Unchanged |
+| The books follow `batch`, and each release's data shares one test | Stricter: a batch was unchecked, and the count of writes is exact | Unchanged |
+| Pace: 10 steps, from 12 | Policy: the margin comes out of the sweep. It takes 10 | Every block's time is checked |
+| Pace: calls beside awaited steps | Policy: their share is 45%. It takes 23,961 | 23,400, from 22,500 |
+| Pace: a full block at half speed | A real loss of headroom, 89.7% of the budget, from the policy on floors. But the exception covered every first block | 90%, and only for awaited steps |
+| Pace: the block after empty ones | Policy: it assumes a slow machine. It takes 16,441 calls | 16,200, from 13,500 |
+| Pace: growth after a restart | Policy: the second block is already at 71% of the budget. It grows 2.58 times | Unchanged |

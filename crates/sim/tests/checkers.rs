@@ -162,11 +162,17 @@ fn a_fold_that_goes_wrong_or_keeps_the_wrong_account_waiting() {
 }
 
 #[test]
-fn one_item_past_a_folds_ceiling() {
+fn a_fold_that_passes_its_ceiling() {
     // This seed folds under a ceiling on items.
-    catches_in(&simulate(1), "counters", |record| {
+    let record = simulate(1);
+    catches_in(&record, "counters", |record| {
         let folding = record.chain.iter_mut().filter(|entry| entry.layout == 3);
         folding.max_by_key(|entry| entry.passed).unwrap().passed += 1;
+    });
+    // The last block converts too many accounts, which the cursor does not show.
+    catches_in(&record, "counters", |record| {
+        let before_last = record.chain.iter_mut().rfind(|entry| entry.old_items > 0).unwrap();
+        before_last.old_accounts.extend((0..1000).map(|number| format!("extra{number}")));
     });
 }
 

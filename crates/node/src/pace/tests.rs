@@ -255,7 +255,7 @@ fn empty_blocks_do_not_show_that_transactions_are_free() {
         machines.iter_mut().for_each(|machine| machine.pace.observe(Measured::default()));
     }
     let (plan, time) = block(&mut machines, 50 * USUAL, &|_| step(30, 1));
-    assert!(plan.transactions > USUAL * 3 / 4 && time < BUDGET, "{plan:?} took {time:?}");
+    assert!(plan.transactions > USUAL * 9 / 10 && time < BUDGET, "{plan:?} took {time:?}");
 }
 
 #[test]
@@ -292,10 +292,10 @@ fn a_heavy_conversion_on_access_takes_its_time_and_weight_from_the_sweep_from_th
 #[test]
 fn a_slow_machine_gives_the_sweep_what_the_margin_on_its_calls_leaves() {
     let mut machines = vec![Machine::new(3, 400); 4];
-    let (plan, time) = (0..20).map(|_| block(&mut machines, USUAL, &|_| step(10, 0))).last().unwrap();
-    assert!(plan.steps >= 10 && time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
-    let (plan, _) = block(&mut machines, 2 * USUAL, &|_| step(10, 0));
-    assert_eq!(plan.steps, 3);
+    let blocks = [(); 20].map(|()| block(&mut machines, USUAL, &|_| step(10, 0)));
+    assert!(blocks[19].0.steps >= 10 && blocks.iter().all(|(_, time)| *time < BUDGET * 8 / 10), "{blocks:?}");
+    let (plan, time) = block(&mut machines, 2 * USUAL, &|_| step(10, 0));
+    assert!(plan.steps == 3 && time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
 }
 
 #[test]
@@ -366,7 +366,7 @@ fn steps_that_payments_wait_for_get_nearly_half_the_budget_of_a_full_block() {
     let mut machines = warm(Machine::new(1, 400));
     for _ in 0..10 {
         let (plan, time) = block(&mut machines, 50 * USUAL, &|_| Step { is_awaited: true, ..step(30, 0) });
-        assert!(plan.steps == 30 && plan.transactions > USUAL * 5 / 4, "{plan:?}");
+        assert!(plan.steps == 30 && plan.transactions > USUAL * 13 / 10, "{plan:?}");
         assert!(time < BUDGET * 8 / 10, "{plan:?} took {time:?}");
     }
 }
@@ -422,8 +422,9 @@ fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
         let mut machines = warm(Machine::new(2, 400));
         for height in 0..10 {
             let (plan, time) = block(&mut machines, waiting, &|_| step);
-            // In the first, the faster machines' floor is short, since their disks are unproven.
-            let percent = if plan.transactions < waiting && height > 0 { 81 } else { 93 };
+            // In the first, the faster machines' floor of awaited steps is short, since their disks are unproven.
+            let when_full = if step.is_awaited && height == 0 { 90 } else { 81 };
+            let percent = if plan.transactions < waiting { when_full } else { 93 };
             assert!(
                 plan.steps > 0 && time < BUDGET * percent / 100,
                 "{step:?}, {waiting}: {plan:?} took {time:?}"

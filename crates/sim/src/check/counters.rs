@@ -15,8 +15,11 @@ pub fn check(record: &Record) -> Result<()> {
         let is_last = pair[1].layout == record.scenario.release().layout;
         let ceiling = if is_last { record.scenario.ceiling } else { Ceiling::default() };
         // A fold's counters take an account's items together, when the last of them is converted.
+        let accounts = pair[0].old_accounts.len().saturating_sub(pair[1].old_accounts.len()) as u64;
+        let accounts = accounts.saturating_sub(now.on_access.saturating_sub(before.on_access));
         let passed = match is_last && record.scenario.folds {
-            true => pair[1].passed,
+            // Only the count of accounts sees the last block's headers, and a retry of parked ones.
+            true => pair[1].passed.max(accounts),
             false => now.swept.saturating_sub(before.swept),
         };
         let rules = [
