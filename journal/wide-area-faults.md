@@ -132,7 +132,47 @@ cause. Caches that warm slowly, and the limit on growth over recent blocks, may 
 
 ## The fourth run
 
-60 two-core validators, 20 million accounts, no ceiling, and two upgrades. The docs page has its figures. Three things were new in the test.
+60 two-core validators, 20 million accounts, no ceiling, and two upgrades. Commit `af60563` ran blocks 1 to 73, and `725ea2b` the rest.
+Faults came at fixed times, so some overlap. **It failed two checks**: 16 blocks passed the budget, and accepted transactions expired.
+
+| Promise | Result |
+|---|---|
+| 1. A final transaction is never lost or reverted | Held for `load`'s 4,175,611. The checker's 6,366 were all found unchanged after the faults |
+| An accepted transaction that is resent runs before it expires | **Failed**: 57,010 of `load`'s 4,232,621, and 97 of the checker's 6,831 never ran |
+| 2. One state root at each height | Held: `digest` on 60 nodes and 253 heights |
+| 3. Only the authorized code runs, from exactly its height | Held, at 17 and 131 |
+| 4. Every block keeps its budget | **Failed** on 36 of 13,133 node times, in 16 blocks. No pause explains any |
+| 4. A read is right or a retryable refusal | Held for 1,267,619 reads by `load` and 304,495 by the checker. `load` gave up 2,295 after 20 s |
+| 5. The result equals the offline migration | Held for v2, by `verify`. **Unproven for v3**, which did not finish |
+| A restarted node neither answers nor votes before it has caught up | Held. Voting is judged by each node's own word |
+| A node refuses reads after 30 s without a block | Held. The oldest answer had been superseded for 24 s |
+| The feed misses and repeats no call | Held for 236 blocks, with each page from a random node |
+| A proven read is right | Held for 583. Four times `proof get` exited with 1, where 4 was due |
+| Recovery needs no person | Held. Nothing was done but to undo the fault and start killed processes |
+
+| Blocks | Fault | Longest interval | Back |
+|---|---|---|---|
+| 15 to 22 | 19 killed for 45 s, across v2's H | 6.2 s | 16 s |
+| 28 | One disk emptied, but for its keys and settings | 6.3 s | 39 s |
+| 28 | One disk put back to block 15, votes included | 6.3 s | 32 s |
+| 30 to 38 | Region C cut off for 45 s | 6.3 s | 13 s |
+| 44 to 50 | 17 paused for 40 s | 7.4 s | 16 s |
+| 56 | A and B split from C and D for 40 s | 46 s | 4 s |
+| 73 | Power lost on all, just after an answer | 17 s | 2 s |
+| 120 to 123 | During v3's notice: 19 killed, one of them emptied, then power lost on all | 17 s | 12 s, but for the emptied one |
+| 132 to 136 | While the giant account was converted: 19 killed, then power lost on all | 11 s | 16 s, but for the emptied one |
+
+| | v2: blocks 17 to 120 | v3: blocks 131 to 236 |
+|---|---|---|
+| Progress | 40 million items in 676 s | 10% in the 72 blocks with traffic |
+| Block time on a node: median, 99th percentile, slowest | 925, 1,605 and 2,242 ms | 793, 1,760 and 2,872 ms |
+| Blocks over the budget of 2,000 ms | 4, each on one node | 12: H on 21 nodes, and the others on one |
+| Finality, 99th percentile | About 7.3 s between faults, and 55 s with them | About 300 s |
+
+The giant account waited 12 blocks. Of 20,000 transactions offered, blocks held 4,800 straight after v3's H, 11,000 after 28 blocks and
+20,000 after about 85. A node took at most 1.9 GB of memory and 5.2 GB of disk.
+
+Three things were new in the test.
 
 - **A checker of its own.** `load` shares its types, client and signing with the node, so one mistake could sit in both. The
   [outside checker](../experiments/outside-checker) was written from the documents. On a devnet it caught the `swap-owner`
@@ -167,3 +207,52 @@ Its rules were not changed after the run. It exited with 3.
   right place. So v3 began only seven blocks after a power loss, with a small backlog, which may have made block H worse.
 - `verify` read from a validator during blocks 120 to 150, and a snapshot was saved from 20 of them from block 192. Both added to their work.
 - Once `load` had drained, the sweep passed about 500,000 items a block. The machines were given up at 51%, so `verify` never judged v3.
+
+## Five trials before the fifth run
+
+They ran on the fifth run's machines while the fold, the pace and the pool were being changed, and each was stopped early. The first four
+began on a genesis that `migrate` had made for v2, which saved ten minutes each. Only the second was judged. No block passed the budget.
+
+| Commit | Upgrade and faults | The giant's job | Calls a block, of 20,000 offered | Slowest block |
+|---|---|---|---|---|
+| `21078fa` | v3. Power lost on all at H + 47, then an emptied disk | 10 blocks | 9,500 during the job. The backlog cleared at H + 41. After the power loss, 17,400 at most in 23 blocks | 1,960 ms |
+| `21e3605` | v3. Power lost on all at H + 19, an emptied disk, a snapshot | 7 | 8,600 to 12,400 during the job, and 24,600 at H + 16. Over 20,000 again 9 blocks after the power loss | 1,835 |
+| `9582f54` | v3. 19 killed during the job, one of them emptied | 8 | 6,500 to 13,500 during the job, and 24,000 at H + 13 | 1,911 |
+| `b73f37a` | v3. Power lost on all at H + 1 | 10 | 2,700 to 11,300 during the job, and 21,900 at H + 18 | 1,585 |
+| `0791a1f` | v2. Power lost on all at H + 12 | | The backlog cleared in 11 blocks | 1,771 |
+
+In the second, all 1,227,304 transactions became final and no answer was wrong. The checker, which now keeps what `proof get` says, showed
+why that command exited with 1: a node that had just started did not give its genesis document. That was fixed before the fifth run.
+
+Every trial of v3 got past 20,000 calls a block at some point, but the later ones by only 10 to 25%. We took that for a slow recovery. It was
+also the whole margin, and the fifth run lost it.
+
+## The fifth run
+
+The docs page has its figures. The faults and the checker's rules were fixed beforehand, and no rule was changed afterwards. The checker had gained
+rules for new logic by its behaviour, the giant's wait, a split and a final export. It caught 28 of 28 bugs planted in a devnet's record.
+It now tells a payment that never ran from one that changed, accepts `expired` once that is true, and asks a follower for pruned blocks.
+
+| Found | Evidence |
+|---|---|
+| Two or three slow machines hold a fold below the offered traffic, for good | From block 186 to 293 the slowest took 1,150 to 1,970 ms for 12,000 to 18,800 calls, and the median 860 ms. One sample of the two slowest showed 18% and 5% of the processor stolen, against 0.2% on a fast one. The sweep stayed at one step, so calls stayed dear |
+| The budget was kept in that overload, and `load` had nothing accepted expire | Both failed in the fourth run. The price was 1,649,761 of 5,515,241 transactions refused at least once, over the whole run |
+| Blocks just after a partition can pass the budget | Block 82 had 24 steps, against about 15 while the slowest node reported. Block 90 had 27. Block 91 had 30,220 calls, and one node took 1,604 ms to run them |
+| `rehearse` did not warn of the lasting overload | For v3 it passed, and warned of a queue of 2 blocks. Only its time to plan with was of the right size: 3.3 hours, against about 2 at the live pace |
+| Its time to plan with is unsteady | For v2 it gave 1,020 s in a trial and 3,618 s in the run, on the same machine, from times of 198 and 288 s |
+| `load` can pass with most of a run unchecked | From a mid-fold snapshot it left 418,099 of 506,876 outcomes unchecked, and said so in a note. One account that the run touched had no starting row, probably a large one not yet converted. We think that the doubt spread from it through the giant |
+
+| The checker flagged | Times | Cause |
+|---|---|---|
+| A payment never ran | 1,637 | All were signed in blocks 179 to 262. A node said `expired` for three, signed at 262, so it had accepted those |
+| Over budget | 3 | As above |
+| A refusal that cannot be retried | 6 | `slow-request`. The three that we looked at came near block 302. Probably the checker's own stall: it had a thread for each of 1,600 payments that it was still resending, and blocks 306 to 308 hold none of its calls |
+
+### Mistakes in the test
+
+- The gate between faults took the first block after the split for a sign that the backlog had cleared. So the power loss came two
+  blocks later, and their effects cannot be told apart.
+- That gate never opened in v3, and we looked only after nine minutes. The plan was to stop the traffic later, if at all. It was stopped at block 293
+  so that `verify` could judge the fold, and the second power loss came at half the rate. No power was cut during the giant's job, as it was in the fourth trial.
+- The checker does not note a 202, and goes on resending after the expiry. Its stall may have raised its own count of payments that never ran.
+- v2.1 and v3 were rehearsed on the migrated genesis, and not on a snapshot of the live chain.
