@@ -8,6 +8,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import statistics
 import subprocess
 import sys
@@ -16,13 +17,14 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import heavy
 import plot
 import waits
+from network import VALIDATORS
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "release"
 CODE = ROOT / "runtimes/dist/marrow-v2.wasm"
-VALIDATORS = 4
 FIGURES = ("migration_seconds", "block_ms", "over_budget_blocks", "finality_ms", "writes", "problems")
 
 
@@ -85,15 +87,29 @@ def upgrade(options: argparse.Namespace, scratch: Path) -> bool:
     ):
         if options.cores:
             separate(demo, cores[:count], cores[count:] or cores)
-    logs = [log.read_text().splitlines() for log in sorted(scratch.rglob("node.log"))]
     if demo.returncode:
-        for number, lines in enumerate(logs):
+        for number, lines in enumerate(logs_in(scratch)):
             print(f"-- validator {number}", *lines[-200:], sep="\n", file=sys.stderr)
     if demo.returncode not in (0, 3):
         sys.exit(f"the demo ended with {demo.returncode}: {(options.out / 'upgrade.json').read_text()}")
     show(options.out / "upgrade.json", options.out)
-    show_parts([line for lines in logs for line in lines])
+    show_parts(scratch)
     return demo.returncode == 0
+
+
+def marrow(options: argparse.Namespace, scratch: Path) -> bool:
+    """the same with Marrow's density and conversion cost, projected to its size"""
+    cores = options.cores or max(len(os.sched_getaffinity(0)) // VALIDATORS, 1)
+    with contextlib.ExitStack() as cleanup:
+        network = heavy.Marrow(Path(program(options)), cores, scratch, cleanup)
+        if options.cgroup:
+            network.limit_memory(options.cgroup, heavy.MEMORY_LIMIT)
+        report, figures = network.measure(options.accounts, options.rate)
+    (options.out / "marrow.json").write_text(json.dumps(report))
+    show(options.out / "marrow.json", options.out)
+    show_parts(scratch)
+    show_figures(figures)
+    return not figures["failed_checks"]
 
 
 def listed(cores: list[int]) -> str:
@@ -126,8 +142,13 @@ def is_stray(task: int, cores: list[int]) -> bool:
     return False
 
 
-def show_parts(log: list[str]) -> None:
+def logs_in(scratch: Path) -> list[list[str]]:
+    return [log.read_text().splitlines() for log in sorted(scratch.rglob("node.log"))]
+
+
+def show_parts(scratch: Path) -> None:
     """Prints the median milliseconds of each part of a block that swept."""
+    log = [line for lines in logs_in(scratch) for line in lines]
     blocks = [dict(re.findall(r"(\w+)=(\w+)", line)) for line in log if " committed " in line]
     for role, led in (("follower", "false"), ("leader", "true")):
         if own := [block for block in blocks if block["steps"] != "0" and block["led"] == led]:
@@ -152,12 +173,16 @@ def show(path: Path, out: Path) -> None:
     if report["finish_height"] and report["enactment_height"]:
         blocks = report["finish_height"] - report["enactment_height"] + 1
         figures = {"items_per_block": report["items"]["total"] // blocks, **figures}
-    for name, value in figures.items():
-        print(f"{name:20}{json.dumps(value)}")
+    show_figures(figures)
     print(f"{'plot':20}{out / path.stem}.png")
 
 
-PARTS = {part.__name__: part for part in (calls, store, tools, nodes, upgrade)}
+def show_figures(figures: dict[str, object]) -> None:
+    for name, value in figures.items():
+        print(f"{name:20}{json.dumps(value)}")
+
+
+PARTS = {part.__name__: part for part in (calls, store, tools, nodes, upgrade, marrow)}
 
 
 def main() -> int:
@@ -167,11 +192,12 @@ def main() -> int:
         epilog="parts:\n" + "\n".join(f"  {name:9}{part.__doc__}" for name, part in PARTS.items()),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
-    parser.add_argument("parts", nargs="*", metavar="PART", help="what to run (default: every part)")
+    parser.add_argument("parts", nargs="*", metavar="PART", help="what to run (default: all but marrow)")
     parser.add_argument("--accounts", type=int, default=2_000_000, help="accounts (%(default)s)")
     parser.add_argument("--profile", default="standin", help="of tools and nodes (%(default)s)")
     parser.add_argument("--rate", type=int, default=3000, help="transfers a second (%(default)s)")
     parser.add_argument("--cores", type=int, help="give each validator this many cores of its own")
+    parser.add_argument("--cgroup", type=Path, help="a memory cgroup, under which marrow limits each node")
     parser.add_argument("--binary", type=Path, help="another `stepwise` to run, for comparison")
     parser.add_argument("--scratch", type=Path, help="a folder on the disk to measure (the temporary one)")
     parser.add_argument("--out", type=Path, default=BUILT.parent / "bench", help="for reports and plots")
@@ -187,13 +213,17 @@ def main() -> int:
         parser.error(f"{options.binary} is not a file")
     if options.scratch and not options.scratch.is_dir():
         parser.error(f"{options.scratch} is not a folder")
+    if "marrow" in options.parts and not options.plot:
+        free = shutil.disk_usage(options.scratch or tempfile.gettempdir()).free
+        if (needed := options.accounts * heavy.DISK_PER_ACCOUNT) > free:
+            parser.error(f"marrow needs {needed / 1e9:.0f} GB of disk for that many --accounts")
 
     options.out.mkdir(parents=True, exist_ok=True)
     if options.plot:
         show(options.plot, options.out)
         return 0
     held = True
-    for name in options.parts or PARTS:
+    for name in options.parts or [name for name in PARTS if name != "marrow"]:
         print(f"== {name}: {PARTS[name].__doc__}", flush=True)
         with tempfile.TemporaryDirectory(prefix="stepwise-bench-", dir=options.scratch) as scratch:
             held &= PARTS[name](options, Path(scratch).resolve())

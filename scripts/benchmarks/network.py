@@ -1,0 +1,180 @@
+"""Four validators on one Linux machine, each on cores of its own, and the commands that drive them."""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+import urllib.request
+from collections.abc import Callable, Iterable, Iterator
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+VALIDATORS = 4
+STALL_SECONDS = 120
+
+Process = subprocess.Popen[bytes]
+
+
+class Network:
+    """Runs `binary` in `folder`, on the ledger in its `genesis`. `cleanup` ends every process."""
+
+    def __init__(self, binary: Path, each: int, folder: Path, cleanup: contextlib.ExitStack) -> None:
+        self.binary, self.folder, self.cleanup = binary, folder, cleanup
+        cores = sorted(os.sched_getaffinity(0))
+        self.validator_cores = [cores[index * each : (index + 1) * each] for index in range(VALIDATORS)]
+        self.client_cores = cores[VALIDATORS * each :] or cores
+        self.log = cleanup.enter_context((folder / "stderr.log").open("w"))
+        self.apis: list[str] = []
+        self.homes: list[Path] = []
+        self.validators: list[Process] = []
+        self.cgroups: list[Path] = []
+
+    def limit_memory(self, parent: Path, limit_bytes: int) -> None:
+        """Gives each validator a new cgroup under `parent`. The limit includes its page cache."""
+        try:
+            for number in range(VALIDATORS):
+                group = parent / f"stepwise-{os.getpid()}-{number}"
+                group.mkdir()
+                self.cleanup.callback(group.rmdir)
+                limits = [group / name for name in ("memory.max", "memory.limit_in_bytes")]
+                if not (limit := next(filter(Path.exists, limits), None)):
+                    sys.exit(f"{parent} is not a cgroup whose children have the memory controller")
+                limit.write_text(str(limit_bytes))
+                self.cgroups.append(group)
+        except OSError as error:
+            sys.exit(f"cannot limit memory under {parent}: {error}")
+
+    def spawn(self, command: Iterable[object], cores: Iterable[int], **streams: Any) -> Process:
+        pin = ["taskset", "-c", ",".join(map(str, cores))]
+        streams = {"stdout": subprocess.PIPE, "stderr": self.log, **streams}
+        process = subprocess.Popen([*pin, *map(str, command)], cwd=self.folder, **streams)
+        self.cleanup.callback(process.wait)
+        self.cleanup.callback(process.kill)
+        return process
+
+    def spawn_as(self, validator: int, command: Iterable[object], **streams: Any) -> Process:
+        """Starts a command on a validator's cores, and under its memory limit."""
+        if self.cgroups:
+            command = [
+                "sh",
+                "-c",
+                'echo $$ >"$0"/cgroup.procs && exec "$@"',
+                self.cgroups[validator],
+                *command,
+            ]
+        return self.spawn(command, self.validator_cores[validator], **streams)
+
+    def start(self, line: str, *more: object, cores: Iterable[int] | None = None) -> Process:
+        return self.spawn([self.binary, "--json", *line.split(), *more], cores or self.client_cores)
+
+    def finish(self, process: Process) -> Any:
+        """A command's JSON. One whose check failed still gives its report."""
+        output, _ = process.communicate()
+        if process.returncode not in (0, 3):
+            sys.exit(f"{process.args!r} ended with {process.returncode}: {output.decode()}")
+        return json.loads(output)
+
+    def call(self, line: str, *more: object, cores: Iterable[int] | None = None) -> Any:
+        return self.finish(self.start(line, *more, cores=cores or os.sched_getaffinity(0)))
+
+    def found(self) -> None:
+        """Writes the validators' homes."""
+        # A devnet sizes its threads and its block weight by the cores that it sees.
+        cores = [core for own in self.validator_cores for core in own]
+        nodes = self.call("devnet up --dir net --genesis genesis", cores=cores)["nodes"]
+        self.call("devnet down --dir net")
+        os.sync()
+        self.apis, self.homes = [node["api"] for node in nodes], [Path(node["home"]) for node in nodes]
+
+    def spawn_validators(self) -> None:
+        self.validators = []
+        for number, home in enumerate(self.homes):
+            log = self.cleanup.enter_context((home / "node.log").open("a"))
+            command = [self.binary, "node", "--home", home, "--stop-with-stdin"]
+            self.validators.append(
+                self.spawn_as(number, command, stdin=subprocess.PIPE, stdout=log, stderr=log)
+            )
+        for api in self.apis:
+            wait(f"{api}/v1/node", lambda node: node["voting"])
+
+    def load(self, rate: int, seed: int, *more: object) -> Process:
+        return self.start(f"load --dir net --snapshot genesis --rate {rate} --seed {seed}", *more)
+
+    def authorize(self, code: Path) -> int:
+        """Schedules an upgrade, and gives its height."""
+        return int(self.finish(self.start("devnet upgrade --dir net --code", code))["height"])
+
+    def blocks(self) -> Iterator[Any]:
+        """Each block from now on, as it becomes final."""
+        for height in count(wait(f"{self.apis[0]}/v1/status")["height"] + 1):
+            yield wait(f"{self.apis[0]}/v1/blocks/{height}?wait=20")
+
+    def sample(self, block: Any) -> dict[str, int]:
+        nodes = [wait(f"{api}/v1/node") for api in self.apis]
+        return {
+            "height": block["height"],
+            "disk": max(map(folder_bytes, self.homes)),
+            "history": folder_bytes(self.homes[0] / "history"),
+            "rss": max(node["peak_rss_bytes"] for node in nodes),
+            "pool": max(node["pool_transactions"] for node in nodes),
+        }
+
+    def audit(self) -> Any:
+        """Runs `verify` against the first validator. The others go, to make room on the disk."""
+        for process, home in zip(self.validators[1:], self.homes[1:], strict=True):
+            process.kill()
+            process.wait()
+            shutil.rmtree(home)
+        return self.call(f"verify --snapshot genesis --node {self.apis[0]}")
+
+
+def failed_checks(report: Any, audit: Any) -> list[str]:
+    return [
+        *(f"{problem['check']}: {problem['detail']}" for problem in report["problems"]),
+        *audit["problems"],
+    ]
+
+
+def peak_disk(samples: list[dict[str, int]], enactment_height: int) -> int:
+    """The largest home, apart from its history from before the enactment."""
+    before = [sample for sample in samples if sample["height"] < enactment_height][-1]
+    return max(sample["disk"] for sample in samples) - before["history"]
+
+
+def get(url: str) -> Any:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with direct.open(url, timeout=30) as answer:
+        return json.load(answer)
+
+
+def wait(url: str, is_ready: Callable[[Any], object] = bool) -> Any:
+    """The first answer that is ready. A node that is away or refuses is asked again."""
+    deadline = time.monotonic() + STALL_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError):
+            if is_ready(answer := get(url)):
+                return answer
+        time.sleep(0.2)
+    sys.exit(f"the chain made no progress for {STALL_SECONDS} s")
+
+
+def folder_bytes(folder: Path) -> int:
+    """The disk that a folder takes, while its files come and go."""
+    total = 0
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                total += os.stat(os.path.join(parent, name)).st_blocks * 512
+    return total
+
+
+def evict(folder: Path) -> None:
+    """Drops a folder's files from the page cache, as a reboot would."""
+    os.sync()
+    for path in filter(Path.is_file, folder.rglob("*")):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
