@@ -29,6 +29,8 @@ pub const MARKED: &str = "marked";
 /// The headers and entries of [`ledger`].
 pub const ITEMS: u64 = 202 + 300;
 
+const BLOCK_TIME: Duration = Duration::from_secs(60);
+
 pub fn key(number: u8) -> SecretKey {
     SecretKey::from_seed([number; 32])
 }
@@ -130,32 +132,41 @@ pub struct Chain {
 
 impl Chain {
     pub fn new() -> Self {
-        Self::on(ledger(), Options::default())
+        Self::on(ledger(), Options::default(), BLOCK_TIME)
     }
 
     /// Served by an archive follower that keeps as little other history as it can.
     pub fn archived() -> Self {
         let ledger = ledger();
         let archive = Some(ledger.root.path().join("archive"));
-        Self::on(ledger, Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive })
+        Self::on(
+            ledger,
+            Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive },
+            BLOCK_TIME,
+        )
     }
 
     /// With a large account, after the whole migration to v2.
     pub fn on_v2() -> Self {
-        let mut chain = Self::on(ledger_with_a_large_account(), Options::default());
+        Self::on_v2_at(BLOCK_TIME)
+    }
+
+    /// The same. Shorter blocks have smaller steps.
+    pub fn on_v2_at(block_time: Duration) -> Self {
+        let mut chain = Self::on(ledger_with_a_large_account(), Options::default(), block_time);
         chain.authorize(crate::MARROW_V2);
         chain.decide(Action::Pace(Ceiling::default()));
         chain.sweep();
         chain
     }
 
-    fn on(ledger: Ledger, options: Options) -> Self {
+    fn on(ledger: Ledger, options: Options, block_time: Duration) -> Self {
         let snapshot = Snapshot::open(&ledger.path, crate::runtimes()).unwrap();
         let validators: Vec<_> = (20..24).map(|number| Keys::from_seed([number; 32])).collect();
         let genesis = Genesis {
             operators: (10..13).map(|number| key(number).public()).collect(),
             validators: validators.iter().map(Keys::validator).collect(),
-            params: Params::for_devnet(Duration::from_secs(60), 2),
+            params: Params::for_devnet(block_time, 2),
             ..snapshot.genesis().clone()
         };
         let disks = Disks::at(&ledger.root.path().join("node")).unwrap();

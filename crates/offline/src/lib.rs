@@ -26,6 +26,7 @@ pub use genesis::{
     generate::{Profile, Recipe, generate},
     import::{import, read_rows},
 };
+pub use ledger::lookup::look_up;
 pub use meter::Meter;
 pub use migrate::{
     Migrated, migrate,

@@ -96,3 +96,21 @@ fn a_network_goes_through_v2_new_rules_and_a_fold_and_newcomers_follow_it() {
         verify(&network, &format!("archive/archive/{}", height - 1), &url);
     }
 }
+
+#[test]
+fn a_load_that_begins_before_a_large_account_is_converted_checks_everything() {
+    let network = Network::up(ACCOUNTS);
+    upgrade(&network, "marrow-v2", "", 1);
+    finished(&network);
+    upgrade(&network, "marrow-v3", "--steps-per-block 1 --items-per-block 10", 1);
+    network.run(&format!("snapshot save --node {} --out mid-fold", network.api(0)));
+    let converted = |status: &Status| status.migration.progress.on_access + status.migration.progress.swept;
+    assert!(converted(&network.status_when(0, "a status", |_| true)) < ACCOUNTS / 10);
+
+    let mut load = network.start("load --dir net --snapshot mid-fold --rate 100 --until-finished");
+    load.wait_for("block ");
+    network.status_when(0, "the busiest account", |status| converted(status) > ACCOUNTS / 10);
+    network.run("devnet pace --dir net --items-per-block 20000");
+    let report = load.wait().sound_report();
+    assert!(report["finality_ms"]["giant_during_p99"].is_number(), "no call met the busiest account");
+}

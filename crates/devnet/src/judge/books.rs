@@ -9,6 +9,10 @@ use stepwise_types::PublicKey;
 
 const MAX_OTHER_CURRENCIES: usize = 32;
 
+/// Doubt spreads with every payment, so one such account can leave most of a run unchecked.
+pub const LOST_TRACK: &str =
+    "is unchecked: an account has no starting row, or changed in a way that the books could not follow";
+
 #[derive(Default)]
 pub struct Books {
     rows: HashMap<Item, Row>,

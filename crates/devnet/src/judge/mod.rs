@@ -193,8 +193,14 @@ fn conclude(report: &mut Report) {
     if writes.unresolved > 0 {
         report.fail(Check::Coverage, format!("{} accepted transactions had not ended", writes.unresolved));
     }
+    let checked = writes.finalized - writes.unchecked + reads.checked;
+    let missed =
+        writes.unchecked + writes.never_accepted + writes.set_aside + reads.unchecked + reads.unanswered;
     if writes.finalized + reads.checked == 0 {
         report.fail(Check::Coverage, "no transaction became final, and no read was checked");
+    } else if checked < missed {
+        let detail = format!("only {checked} of {} transactions and reads were checked", checked + missed);
+        report.fail_unchecked(detail);
     }
     if report.foreign_transactions > 0 {
         let count = report.foreign_transactions;
@@ -203,10 +209,9 @@ fn conclude(report: &mut Report) {
             .push(format!("Others sent {count} transactions since the snapshot. The books followed them."));
     }
     if writes.unchecked + reads.unchecked > 0 {
+        let (outcomes, reads) = (writes.unchecked, reads.unchecked);
         report.notes.push(format!(
-            "{} outcomes and {} reads are unchecked: they involve calls that the books do not know, items that were \
-             parked in the snapshot, or blocks outside the record.",
-            writes.unchecked, reads.unchecked
+            "{outcomes} outcomes and {reads} reads are unchecked: the books cannot predict them."
         ));
     }
     if writes.never_accepted + reads.unanswered > 0 {

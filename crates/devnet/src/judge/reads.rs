@@ -1,7 +1,7 @@
 //! Checks each read against the books at the height that its answer names.
 
 use super::{
-    books::Books,
+    books::{Books, LOST_TRACK},
     rows::{Item, Names, Row},
 };
 use crate::{
@@ -70,6 +70,7 @@ impl Reads {
         for Answered { node, item, row } in self.by_height.remove(&height).unwrap_or_default() {
             let Some(expected) = books.row(item) else {
                 report.reads.unchecked += 1;
+                report.fail_unchecked(format!("at block {height}, {} {LOST_TRACK}", item.request(names)));
                 continue;
             };
             report.reads.checked += 1;

@@ -465,15 +465,36 @@ fn a_retryable_refusal_is_counted_and_is_no_fault() {
 }
 
 #[test]
-fn foreign_traffic_is_followed_and_an_unknown_call_leaves_its_accounts_unchecked() {
+fn foreign_traffic_is_followed_and_losing_track_of_an_account_fails_the_run() {
     let report = after(|run| drop(run.sent.remove(0)));
     assert!(report.passed);
     assert_eq!((report.foreign_transactions, report.reads.checked), (1, 3));
 
     let report =
         after(|run| run.blocks[3].results.push((signed(json!({"merge": {"accounts": ["a"]}})), true)));
-    assert!(report.passed && report.notes.iter().any(|note| note.contains("unchecked")));
+    let report = caught(report, Check::Coverage, r#"in block 5, issuing 9 to "a" is unchecked"#);
+    assert!(report.notes.iter().any(|note| note.contains("unchecked")));
     assert_eq!((report.reads.checked, report.reads.unchecked, report.writes.unchecked), (2, 1, 2));
+    assert_eq!(report.problem_count, 3);
+}
+
+#[test]
+fn a_run_passes_only_if_at_least_half_of_it_was_checked() {
+    // The honest run has 6 outcomes and 3 reads.
+    let other_queries =
+        |count| after(|run| run.extra.extend(vec![read(2, json!({"holds": {}}), json!([])); count]));
+    let report = other_queries(9);
+    assert!(report.passed && report.notes[0].contains("9 reads are unchecked"), "{report}");
+    caught(other_queries(10), Check::Coverage, "only 9 of 19");
+
+    let never_accepted = (100..110).flat_map(|amount| {
+        let (ids, answer) = (vec![transfer(amount).id(&CHAIN)], Answer::Refused("busy".into()));
+        [
+            Event::Signed { due: 0, transaction: transfer(amount) },
+            Event::Submitted { at: 0, node: 0, ids, answer },
+        ]
+    });
+    caught(after(|run| run.extra.extend(never_accepted)), Check::Coverage, "only 9 of 19");
 }
 
 #[test]

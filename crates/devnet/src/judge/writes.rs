@@ -1,7 +1,7 @@
 //! Checks on transactions: each runs at most once, in time, as the books predict, and stays final.
 
 use super::{
-    books::Books,
+    books::{Books, LOST_TRACK},
     calls::Op,
     rows::{Item, Name, Names},
 };
@@ -163,6 +163,11 @@ impl Writes {
                 );
             }
             match books.apply(&write.signer, &write.op, succeeded) {
+                None if ours && !matches!(write.op, Op::Unknown { .. }) => {
+                    report.writes.unchecked += 1;
+                    let call = write.op.describe(names);
+                    report.fail_unchecked(format!("in block {height}, {call} {LOST_TRACK} ({id})"));
+                }
                 None => report.writes.unchecked += u64::from(ours),
                 Some(expected) if expected.is_ok() == succeeded => {}
                 Some(expected) => {

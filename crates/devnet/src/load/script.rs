@@ -7,7 +7,7 @@ use serde_json::{Value, value::RawValue};
 use std::{collections::HashMap, io::Read, time::Duration};
 use stepwise_client::files::Lines;
 use stepwise_engine::State;
-use stepwise_offline::traffic::account_query;
+use stepwise_offline::{look_up, traffic::account_query};
 use stepwise_types::{PublicKey, limits::MAX_CALL_BYTES};
 
 #[derive(Deserialize)]
@@ -29,7 +29,7 @@ enum Wait {
 
 /// The owner of an account in `state`, if it exists there.
 pub fn owner_in(state: &State, account: &str) -> Option<PublicKey> {
-    let row = state.query(&account_query(account)).ok()?;
+    let row = look_up(state, &account_query(account)).ok()??;
     serde_json::from_str::<Value>(&row).ok()?["owner"].as_str()?.parse().ok()
 }
 

@@ -5,13 +5,14 @@ use crate::{
     record::{self, Event, Recorder},
     report::Report,
 };
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result};
 use rayon::prelude::*;
 use std::{
     fs::File,
     path::{Path, PathBuf},
 };
-use stepwise_engine::{QueryError, State};
+use stepwise_engine::State;
+use stepwise_offline::look_up;
 
 /// Judges the records of runs on one chain that have ended, as if one client had made them all.
 pub fn judge_records(paths: &[PathBuf], pauses: &[Pause]) -> Result<Report> {
@@ -33,14 +34,16 @@ fn read_records(paths: &[PathBuf]) -> Result<Judge> {
 /// adds those to the record, which then stands alone.
 pub fn judge_run(record: &Path, opening: &State) -> Result<Report> {
     let mut judge = read_records(&[record.to_owned()])?;
-    let look_up = |request: &String| match opening.query(request) {
-        Ok(row) => Ok(Some(Event::Opening { request: request.clone(), row: serde_json::from_str(&row)? })),
-        Err(QueryError::Parked(_) | QueryError::Converting(_) | QueryError::Rejected(_)) => Ok(None),
-        Err(QueryError::Fault(fault)) => Err(anyhow!(fault).context("cannot read the snapshot")),
+    let starting_row = |request: &String| {
+        let Some(row) = look_up(opening, request).context("cannot read the snapshot")? else {
+            return Ok(None);
+        };
+        Ok(Some(Event::Opening { request: request.clone(), row: serde_json::from_str(&row)? }))
     };
     let (recorder, recording) = Recorder::start(File::options().append(true).open(record)?);
     for requests in judge.missing_openings().chunks(1 << 14) {
-        for event in requests.par_iter().map(look_up).collect::<Result<Vec<_>>>()?.into_iter().flatten() {
+        for event in requests.par_iter().map(starting_row).collect::<Result<Vec<_>>>()?.into_iter().flatten()
+        {
             recorder.add(event.clone());
             judge.observe(event);
         }

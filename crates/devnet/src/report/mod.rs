@@ -200,4 +200,11 @@ impl Report {
             self.problems.push(Problem { check, detail: detail.to_string() });
         }
     }
+
+    /// Fails the run for something that was not checked, unless a wrong answer has failed it and explains the gap.
+    pub(crate) fn fail_unchecked(&mut self, detail: impl Display) {
+        if self.problems.iter().all(|problem| problem.check != Check::Answers) {
+            self.fail(Check::Coverage, detail);
+        }
+    }
 }
