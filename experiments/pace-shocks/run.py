@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Takes four validators, one of them slow, through a first load, a restart of all on cold caches, and two upgrades."""
+"""Takes four validators, one of them slow, through a first load, outages, restarts on cold caches, and upgrades."""
 
 import argparse
 import json
@@ -85,6 +85,55 @@ class Network:
     def upgrade(self, name: str) -> None:
         self.run("devnet", "upgrade", "--dir", self.folder, "--code", ROOT / f"runtimes/dist/{name}.wasm")
 
+    def pause(self, *indexes: int) -> None:
+        """Waits for a gap between blocks, since a block that is paused counts the whole pause."""
+        self.wait(1)
+        time.sleep(self.options.block_seconds / 3)
+        for index in indexes:
+            self.nodes[index].send_signal(signal.SIGSTOP)
+
+    def resume(self, index: int, after_blocks: float) -> None:
+        time.sleep(after_blocks * self.options.block_seconds)
+        self.nodes[index].send_signal(signal.SIGCONT)
+
+    def restart(self) -> None:
+        self.kill()
+        self.drop_caches()
+        time.sleep(2 * self.options.block_seconds)
+        self.start()
+
+    def play(self, phase: str) -> None:
+        match phase:
+            case "start":
+                self.wait(8)
+            case "restart":
+                self.restart()
+                self.wait(12)
+            case "v2" | "v3":
+                self.upgrade(f"marrow-{phase}")
+                while self.status()["migration"]["phase"] != "migrating":
+                    self.wait(1)
+                self.wait(5)
+            case "finish":
+                while self.status()["migration"]["phase"] == "migrating":
+                    self.wait(1)
+            case "away":  # The slow one misses seven blocks.
+                self.pause(3)
+                self.resume(3, after_blocks=7)
+                self.wait(6)
+            case "split":  # No quorum, and then the slow one is the last to be back.
+                self.pause(2, 3)
+                self.resume(2, after_blocks=7)
+                self.resume(3, after_blocks=2)
+                self.wait(3)
+            case "cut":  # All lose power, and the slow one has not run the last block.
+                self.pause(3)
+                self.wait(1)
+                self.restart()
+                self.wait(10)
+            case _:
+                raise SystemExit(f"no phase is called {phase}")
+
 
 def print_blocks(scratch: Path) -> None:
     blocks: dict[int, dict[int, dict[str, str]]] = defaultdict(dict)
@@ -111,13 +160,14 @@ def main() -> None:
     parser.add_argument("--cores", nargs=4, required=True, help="each validator's cores, as for taskset")
     parser.add_argument("--load-cores", required=True)
     parser.add_argument("--rivals", default="", help="the cores that get a busy loop each, such as 6,7")
+    parser.add_argument("--rival-nice", default="0", help="0 halves a core's speed, and 3 takes a third")
     parser.add_argument("--rate", type=int, default=3000)
     parser.add_argument("--block-seconds", type=int, default=6)
-    parser.add_argument("--phases", nargs="+", default=["start", "restart", "v2", "v3"])
+    parser.add_argument("--phases", nargs="+", default=["start", "restart", "v2", "finish", "v3", "start"])
     options = parser.parse_args()
     options.scratch.mkdir(parents=True)
     network = Network(options)
-    spin = ["sh", "-c", "while :; do :; done"]
+    spin = ["nice", "-n", options.rival_nice, "sh", "-c", "while :; do :; done"]
     rivals = [subprocess.Popen(["taskset", "-c", core, *spin]) for core in options.rivals.split(",") if core]
     load = None
     try:
@@ -146,17 +196,7 @@ def main() -> None:
         load = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         for phase in options.phases:
             print(phase, "after block", network.status()["height"], flush=True)
-            if phase == "restart":
-                network.kill()
-                network.drop_caches()
-                time.sleep(2 * options.block_seconds)
-                network.start()
-            elif phase != "start":
-                network.upgrade(f"marrow-{phase}")
-                network.wait(12)
-            while phase == "v2" and network.status()["migration"]["phase"] == "migrating":
-                network.wait(1)
-            network.wait({"start": 8, "restart": 12, "v2": 0, "v3": 14}[phase])
+            network.play(phase)
         load.send_signal(signal.SIGINT)
         report = json.loads(load.communicate()[0])
         print(

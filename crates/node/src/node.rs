@@ -3,8 +3,8 @@
 use crate::{
     Failure, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work,
     condition::Condition,
-    driver::{Forks, Head, Reports},
-    pace::Pace,
+    driver::{Forks, Head},
+    pace::{Pace, Peers},
     pool::{Door, Forwarded, Messages, Pool},
 };
 use parking_lot::Mutex;
@@ -56,7 +56,7 @@ pub struct Shared {
     pub(crate) pool: Mutex<Pool>,
     pub(crate) messages: Mutex<Messages>,
     pub(crate) pace: Mutex<Pace>,
-    pub(crate) reports: Mutex<Reports>,
+    pub(crate) peers: Mutex<Peers>,
     pub(crate) condition: Mutex<Condition>,
 }
 
@@ -85,7 +85,7 @@ impl Node {
             pool: Mutex::new(Pool::new(host.random(), genesis.validators.len())),
             messages: Mutex::default(),
             pace: Mutex::new(Pace::new(&genesis.params)),
-            reports: Mutex::default(),
+            peers: Mutex::new(Peers::new(identity, genesis.validators.iter().map(|it| it.identity))),
             condition: Mutex::default(),
             host,
             genesis,

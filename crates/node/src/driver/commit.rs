@@ -10,7 +10,7 @@ impl Node {
     /// Commits a finalized block, and says whether the node now holds its height durably. It does not
     /// if the node has halted, or lacks the blocks before.
     pub(crate) async fn finalize(&self, block: Arc<Block>, seal: Option<Seal>) -> bool {
-        self.warm_before(block.header.height).await;
+        self.warm_before(&block).await;
         self.blocking(move |node| {
             node.commit(&block, seal.as_ref()).unwrap_or_else(|halt| {
                 node.halt(halt);
@@ -89,15 +89,17 @@ impl Node {
         // Under the pool's lock, so that no client sees an outcome without its state, or the reverse.
         let mut pool = self.pool.lock();
         pool.finalized(state, receipts, block_capacity, is_enactment);
+        let mut peers = self.peers.lock();
         let mut condition = self.condition.lock();
         // After a long silence this block may be one of many, so the peers must be asked again.
         if condition.is_stale(self.host.elapsed(), self.block_time()) {
             condition.caught_up = None;
+            peers.stall(state.height());
         }
         condition.anchor = Some(Anchor { time_ms: state.header().time_ms, seen: self.host.elapsed() });
         condition.is_storing = true;
         let previous = condition.state.replace(state.clone());
-        drop((condition, pool));
+        drop((condition, peers, pool));
         self.heights.send_replace(state.height());
         drop(previous);
     }

@@ -6,7 +6,6 @@ mod propose;
 mod sweep;
 
 pub use forks::{Executed, Forks, timed};
-pub use propose::Reports;
 
 use crate::Node;
 use futures::{FutureExt, future::BoxFuture};
@@ -149,7 +148,7 @@ impl Node {
         if block.header.time_ms < self.slot(&Head::new(parent)) {
             return Err(NoResult::Invalid("its stamp is before its slot".to_owned()));
         }
-        self.warm_before(block.header.height).await;
+        self.warm_before(&block).await;
         self.blocking(move |node| {
             let result = node.forks.lock().execute(&block);
             match result {

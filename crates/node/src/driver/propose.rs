@@ -4,20 +4,14 @@ use super::{Head, timed};
 use crate::{
     Node, Work,
     condition::Anchor,
-    pace::{Orders, Report, Turn},
+    pace::{Capacity, Orders, Report, Step, Turn},
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 use stepwise_engine::{Fault, State};
-use stepwise_types::{Block, Hash, Height, PublicKey, Transaction, limits::MAX_TRANSACTIONS_BYTES};
-
-/// A report counts for this many blocks after the one that it was made for.
-const REPORT_BLOCKS: Height = 2;
+use stepwise_types::{Block, Hash, Height, Transaction, limits::MAX_TRANSACTIONS_BYTES};
 
 /// A leader's clock may be this far ahead of its peers', whose reports took time to come.
 const CLOCK_TOLERANCE_MS: u64 = 250;
-
-/// Each peer's latest report, and when it came.
-pub type Reports = BTreeMap<PublicKey, (Report, Duration)>;
 
 /// The transactions that a leader may propose, in order, each with the time that admitting it took.
 #[derive(Default)]
@@ -54,8 +48,8 @@ impl Node {
     /// How far this node's clock is ahead of most peers'. They would not vote for its stamp in time.
     fn clock_early_ms(&self, height: Height) -> u64 {
         let (own, now) = (self.time_ms(), self.host.elapsed());
-        let mut clocks =
-            self.reported(height, |report, seen| Anchor { time_ms: report.time_ms, seen }.at(now));
+        let clock = |(report, seen): (&Report, _)| Anchor { time_ms: report.time_ms, seen }.at(now);
+        let mut clocks: Vec<u64> = self.peers.lock().fresh(height).map(clock).collect();
         clocks.push(own);
         // Among fewer, the middle one could be a liar's.
         if clocks.len() <= 2 * self.faults() {
@@ -87,7 +81,7 @@ impl Node {
             is_enactment: ahead.draft.enacts(),
             waiting: transactions.len() as u32,
             checking: checking.iter().map(|(_, time)| *time).sum(),
-            reports: &self.reported(state.height() + 1, |report, _| report.capacity.clone()),
+            reports: &self.capacities(state.height() + 1, &ahead.steps),
             faults,
             lag,
         };
@@ -127,10 +121,24 @@ impl Node {
         candidates
     }
 
-    /// Reads each report that counts for a height, with the time at which it came.
-    fn reported<T>(&self, height: Height, read: impl Fn(&Report, Duration) -> T) -> Vec<T> {
-        let reports = self.reports.lock();
-        let fresh = reports.values().filter(|(report, _)| report.height.abs_diff(height) <= REPORT_BLOCKS);
-        fresh.map(|(report, seen)| read(report, *seen)).collect()
+    /// What the other validators can take in the block at `height`, which this one has run `steps` for.
+    fn capacities(&self, height: Height, steps: &[Step]) -> Vec<Capacity> {
+        // The sweep may not have come as far as its report.
+        let capacity = self.pace.lock().capacity(steps);
+        self.own_report(height, capacity);
+        let mut peers = self.peers.lock();
+        if self.condition.lock().is_stale(self.host.elapsed(), self.block_time()) {
+            peers.stall(height);
+        }
+        peers.capacities(height)
+    }
+
+    /// Makes this node's report, and keeps it to compare others with.
+    pub(crate) fn own_report(&self, height: Height, capacity: Capacity) -> Report {
+        let report = Report { height, time_ms: self.time_ms(), capacity };
+        if let Some(identity) = self.identity {
+            self.peers.lock().hear(identity, report.clone(), self.host.elapsed());
+        }
+        report
     }
 }

@@ -4,16 +4,13 @@ use super::{BATCH_COUNT, Sent};
 use crate::{
     Node,
     driver::Head,
-    pace::{Capacity, MAX_STEPS, Report},
+    pace::{Capacity, MAX_STEPS, MEMORY_BLOCKS, Report},
     pool::MESSAGE_BATCH,
 };
 use borsh::BorshDeserialize;
 use std::{collections::BTreeMap, convert::Infallible, io, iter};
 use stepwise_consensus::{Committee, Link};
 use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
-
-/// The leaders that get a pace report: this view's, and those that follow if it fails.
-const REPORT_LEADERS: usize = 3;
 
 /// The most messages that one blocking call takes from a link.
 const TAKEN_AT_ONCE: usize = 256;
@@ -86,14 +83,15 @@ impl Node {
         .await
     }
 
-    pub(crate) fn report(&self, committee: &Committee, link: &Link, height: Height, capacity: &Capacity) {
-        let report = Report { height, time_ms: self.time_ms(), capacity: capacity.clone() };
+    /// Tells this view's leader, and all who would have to size a block for this node if it now fell silent.
+    pub(crate) fn report(&self, committee: &Committee, link: &Link, height: Height, capacity: Capacity) {
+        let report = encode(&self.own_report(height, capacity));
         let view = self.condition.lock().view;
         let leaders = (view..).take(committee.members().len()).map(|view| committee.leader(view));
         let is_up = |leader: &PublicKey| Some(*leader) == self.identity || link.is_connected(leader);
-        for leader in leaders.filter(is_up).take(REPORT_LEADERS) {
+        for leader in leaders.filter(is_up).take(MEMORY_BLOCKS) {
             if Some(leader) != self.identity {
-                link.send(leader, encode(&report).into());
+                link.send(leader, report.clone().into());
             }
         }
     }
@@ -102,7 +100,7 @@ impl Node {
         loop {
             let (peer, report) = receive::<Report>(link).await;
             if report.capacity.beside_step.len() <= MAX_STEPS {
-                self.reports.lock().insert(peer, (report, self.host.elapsed()));
+                self.peers.lock().hear(peer, report, self.host.elapsed());
             }
         }
     }

@@ -45,7 +45,7 @@ impl Node {
         };
         together!(
             leading,
-            self.sweep_ahead(|height, capacity| self.report(&committee, &links.pace, height, &capacity)),
+            self.sweep_ahead(|height, capacity| self.report(&committee, &links.pace, height, capacity)),
             self.receive_reports(&links.pace),
             self.receive_messages(&links.governance),
             self.receive_transactions(&links.transactions),

@@ -5,7 +5,7 @@
 
 use crate::Node;
 use std::{convert::Infallible, hint::black_box, io, time::Duration};
-use stepwise_types::Height;
+use stepwise_types::Block;
 
 /// A larger state is not read. It would only push out of memory what payments have brought in.
 const MAX_STATE_BYTES: u64 = 6 << 30;
@@ -21,16 +21,18 @@ const LEAD_BLOCKS: u64 = 10;
 const PIECE_BYTES: u64 = 4 << 20;
 
 /// The block times for which a replay waits for warm caches.
-const REPLAY_PATIENCE: u32 = 2;
+const REPLAY_PATIENCE: u32 = 4;
 
 impl Node {
     /// Lets the warming go before a block that the chain has left behind. Nobody waits for a vote on it,
-    /// and a replay leaves no pauses to warm in.
-    pub(crate) async fn warm_before(&self, height: Height) {
+    /// and a replay leaves no pauses to warm in. It also goes before a block that was sized for warm caches.
+    pub(crate) async fn warm_before(&self, block: &Block) {
         let is_early = || {
+            let is_large = self.pace.lock().needs_warmth(block.body.transactions.len());
             let condition = self.condition.lock();
-            condition.network_height > height.saturating_add(1)
-                && self.host.elapsed() < condition.warming_until
+            let is_left_behind = condition.network_height > block.header.height.saturating_add(1);
+            let is_new = block.header.height > condition.height();
+            is_new && (is_large || is_left_behind) && self.host.elapsed() < condition.warming_until
         };
         while is_early() {
             self.host.sleep(self.tick()).await;

@@ -5,9 +5,11 @@
 //! Where they cost more than predicted, the leader notices as it runs them, and stops for its slowest peer.
 
 mod estimate;
+mod peers;
 mod plan;
 mod work;
 
+pub use peers::{MEMORY_BLOCKS, Peers};
 pub use plan::{Capacity, Orders, Plan, Report, Turn};
 pub use work::{Measured, Step};
 
@@ -110,6 +112,11 @@ impl Pace {
     /// Says whether the node is still reading its state into memory after a start.
     pub fn set_cold(&mut self, is_cold: bool) {
         self.is_cold = is_cold;
+    }
+
+    /// Whether a block is too large for this node until it has warmed its caches.
+    pub fn needs_warmth(&self, transactions: usize) -> bool {
+        self.is_cold && transactions > self.capacity(&[]).transactions as usize
     }
 
     /// Learns from a committed block.

@@ -74,6 +74,16 @@ impl Capacity {
         self.floor.max(self.beside_step.iter().take_while(|&&room| room >= transactions).count() as u32)
     }
 
+    /// That of a machine with these percents of the speed, at calls and at steps, but with the same floor.
+    pub(super) fn slowed(&self, calls: u64, steps: u64) -> Self {
+        let fewer = |room: u32| (u64::from(room) * calls.min(100) / 100) as u32;
+        // Its first steps take as long as so many more do here.
+        let beside =
+            |count: u64| self.beside_step.get((count * 100).div_ceil(steps.clamp(1, 100)) as usize - 1);
+        let beside_step = (1..).map_while(beside).map(|&room| fewer(room)).collect();
+        Self { transactions: fewer(self.transactions), floor: self.floor, beside_step }
+    }
+
     /// Plans a block. `waiting` transactions go first, and the sweep takes what is left. `lag` counts
     /// the unfinalized ancestors, and `faults` is how many validators may lie.
     pub fn plan(&self, peers: &[Capacity], faults: usize, waiting: u32, lag: u64) -> Plan {

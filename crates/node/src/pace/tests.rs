@@ -1,3 +1,5 @@
+mod silence;
+
 use super::{plan::MAX_LAG, *};
 
 const BUDGET: Duration = Duration::from_secs(2);
@@ -182,6 +184,17 @@ fn until_its_caches_are_warm_a_restarted_network_expects_dear_calls_even_after_a
         let (plan, time) = block(&mut machines, 9 * USUAL, &|_| step(10, 0));
         assert!(plan.transactions > FIRST_BATCH && time < BUDGET, "{plan:?} took {time:?}");
     }
+}
+
+#[test]
+fn a_restarted_node_warms_its_caches_before_a_block_that_was_sized_for_warm_ones() {
+    let mut restarted = vec![Machine::new(4, 100); 4];
+    restarted.iter_mut().for_each(|machine| machine.pace.set_cold(true));
+    let mut pace = restarted[3].pace.clone();
+    let cold = block(&mut restarted, 9 * USUAL, &|_| step(10, 0)).0.transactions;
+    assert!(pace.needs_warmth(USUAL as usize) && !pace.needs_warmth(cold as usize));
+    pace.set_cold(false);
+    assert!(!pace.needs_warmth(USUAL as usize));
 }
 
 #[test]
