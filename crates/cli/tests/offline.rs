@@ -247,9 +247,6 @@ fn rehearse_migrate_and_a_live_network_reach_one_root() {
         serde_json::from_slice(&fs::read(desk.path().join("net/devnet.json")).unwrap()).unwrap();
     let node = devnet["nodes"][0]["api"].as_str().unwrap();
     let verify = format!("verify --snapshot genesis --node {node}");
-    // The same node, by an address that does not say that it is on this machine.
-    let unpinned = desk.json(1, &verify.replace("127.0.0.1", "0.0.0.0"));
-    assert!(unpinned["error"].as_str().unwrap().contains("give --chain-id"));
     assert_eq!(desk.json(3, &verify)["offline_root_matches"], false);
 
     let height =
@@ -264,5 +261,11 @@ fn rehearse_migrate_and_a_live_network_reach_one_root() {
     let audit = desk.json(0, &verify);
     assert_eq!((&audit["ledger_root"], &audit["enactment_height"]), (&root, &height));
     assert_eq!(audit["migrations"][0]["offline_root"], root);
+
+    // With no home of that chain here, the loopback address could be a tunnel to anybody's node.
+    let documents = [0, 1, 2, 3].map(|node| desk.path().join(format!("net/node{node}/genesis.json")));
+    documents.iter().for_each(|path| fs::rename(path, path.with_extension("away")).unwrap());
+    assert!(desk.json(1, &verify)["error"].as_str().unwrap().contains("give --chain-id"));
+    desk.run(0, &format!("{verify} --chain-id {}", devnet["chain_id"].as_str().unwrap()));
     assert_eq!(desk.names(), ["dist", "genesis", "net", "v2"]);
 }

@@ -79,11 +79,6 @@ impl Client {
         &self.url
     }
 
-    /// Whether the node is on this machine.
-    pub fn is_local(&self) -> bool {
-        Url::parse(&self.url).is_ok_and(|url| is_loopback(&url))
-    }
-
     /// Succeeds if the node is up to date and answers clients.
     pub async fn ready(&self) -> Result<(), Error> {
         self.send(self.get("/readyz")).await.map(drop)

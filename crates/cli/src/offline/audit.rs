@@ -2,7 +2,7 @@
 
 use crate::{
     arguments::Pace,
-    files::{read_code, read_genesis},
+    files::read_code,
     output::{Exit, Output},
 };
 use serde::Serialize;
@@ -61,19 +61,7 @@ pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
 }
 
 pub async fn verify(Verify { snapshot, node, options }: Verify, output: Output) -> anyhow::Result<()> {
-    // Anybody can found a chain on the same accounts with validators of their own, and it would pass.
-    let names_no_chain =
-        read_genesis(&snapshot.join("genesis.json")).is_ok_and(|it| it.validators.is_empty());
-    anyhow::ensure!(
-        !names_no_chain || options.chain_id.is_some() || node.is_local(),
-        "a genesis folder does not name its chain, and {} is not on this machine; give --chain-id from \
-         your own records",
-        node.url()
-    );
     let report = stepwise_offline::verify(&snapshot, Arc::new(node), &options).await?;
-    if output.json && report.passed && !report.chain_id_pinned {
-        eprintln!("{}", report.verdict());
-    }
     conclude(output, &report, report.passed, &report.problems)
 }
 

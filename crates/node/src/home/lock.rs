@@ -1,14 +1,15 @@
 //! Keeps a second process out of a home, and says which process is in it.
 
-use super::{Home, HomeError, at};
+use super::{GENESIS, Home, HomeError, at};
 use std::{
-    fs::{File, OpenOptions, TryLockError},
+    fs::{self, File, OpenOptions, TryLockError},
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
-    path::Path,
+    path::{Path, PathBuf},
     process, thread,
     time::Duration,
 };
+use stepwise_types::{Genesis, Hash};
 
 const FILE: &str = "node.pid";
 
@@ -51,4 +52,13 @@ pub fn running_pid(dir: &Path) -> io::Result<Option<u32>> {
         Err(TryLockError::WouldBlock) => Ok(io::read_to_string(file)?.trim().parse().ok()),
         Err(TryLockError::Error(error)) => Err(error),
     }
+}
+
+/// The chains of the nodes that run on this machine, as far as this user may look into their processes.
+pub fn running_chains() -> Vec<Hash> {
+    let entries = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    let open_files = entries("/proc".into()).flat_map(|process| entries(process.join("fd")));
+    let locks = open_files.filter_map(|file| file.read_link().ok()).filter(|file| file.ends_with(FILE));
+    let documents = locks.filter_map(|lock| fs::read(lock.with_file_name(GENESIS)).ok());
+    documents.filter_map(|text| Some(serde_json::from_slice::<Genesis>(&text).ok()?.chain_id())).collect()
 }

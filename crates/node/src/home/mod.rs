@@ -10,7 +10,7 @@ pub use ceremony::{Card, CeremonyError, Charter};
 pub use config::Config;
 pub use founding::{Site, found, split_address};
 pub use keys::{read_keys, write_keys};
-pub use lock::{Lock, running_pid};
+pub use lock::{Lock, running_chains, running_pid};
 
 use crate::{Storage, life::remove_record};
 use keys::KEYS;

@@ -24,12 +24,13 @@ use std::{
     sync::Arc,
 };
 use stepwise_chain::{Snapshot, Source};
+use stepwise_node::home::running_chains;
 use stepwise_types::{Hash, Header, Height};
 
 /// The settings of [`verify`].
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct VerifyOptions {
-    /// Fail unless the node serves this chain. Needed for a genesis folder and a node on another machine
+    /// Fail unless the node serves this chain. Needed for a genesis folder, unless you run a node of the chain on this machine
     #[arg(long, value_name = "HASH")]
     pub chain_id: Option<Hash>,
     /// Where to keep working copies, 2.5 times the snapshot's size [default: beside the snapshot]
@@ -57,12 +58,20 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
             migration.enacted_at
         )));
     }
-    let is_adopted = !snapshot.genesis().validators.is_empty();
+    // Anybody can found a chain on the same accounts with validators of their own, and it would pass.
+    let is_named = !snapshot.genesis().validators.is_empty() || options.chain_id.is_some();
+    if !is_named && !running_chains().contains(&genesis.chain_id()) {
+        return Err(Error::Refused(
+            "a genesis folder does not name its chain, and you run no node of the served one on this machine; \
+             give --chain-id from your own records"
+                .to_owned(),
+        ));
+    }
     let mut report = Audit {
         passed: false,
         problems: Vec::new(),
         chain_id: genesis.chain_id(),
-        chain_id_pinned: is_adopted || options.chain_id.is_some(),
+        chain_id_pinned: true,
         snapshot_height: state.height(),
         checked_height: state.height(),
         tip_height: state.height(),

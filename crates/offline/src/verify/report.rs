@@ -18,7 +18,7 @@ pub struct Audit {
     pub problems: Vec<String>,
     /// The hash of `genesis`. It is all that the audit trusts.
     pub chain_id: Hash,
-    /// Whether the snapshot or the caller named that id. If not, it came from the node.
+    /// Always true: the snapshot, the caller or a node's home on this machine named that id.
     pub chain_id_pinned: bool,
     /// Where the audit began.
     pub snapshot_height: Height,
@@ -137,16 +137,11 @@ impl fmt::Display for Audit {
             writeln!(f, "{what} at height {height}, approved by {} operators{effect}", approvals.len())?;
         }
         self.migrations.iter().try_for_each(|migration| write!(f, "{migration}"))?;
-        if self.passed { f.write_str(&self.verdict()) } else { show_verdict(f, &self.problems) }
-    }
-}
-
-impl Audit {
-    /// What a pass means. Anybody can found a chain on the same accounts, and it would pass too.
-    pub fn verdict(&self) -> String {
-        let caveat = ", but only the node vouches that this is your chain: compare the id with your records";
-        let caveat = if self.chain_id_pinned { "" } else { caveat };
-        format!("PASSED for chain {} up to height {}{caveat}", self.chain_id, self.checked_height)
+        if self.passed {
+            write!(f, "PASSED for chain {} up to height {}", self.chain_id, self.checked_height)
+        } else {
+            show_verdict(f, &self.problems)
+        }
     }
 }
 

@@ -10,9 +10,13 @@ use stepwise_chain::{Part, Request, Response, SourceError};
 use stepwise_types::governance::Action;
 use tokio::sync::Semaphore;
 
+fn pinned(chain: &Chain) -> VerifyOptions {
+    VerifyOptions { scratch: None, chain_id: Some(*chain.state.chain_id()) }
+}
+
 async fn audit_of(chain: &Chain, snapshot: &Path, node: Arc<dyn Source>) -> Audit {
     let scratch = tempfile::tempdir_in(chain.ledger.root.path()).unwrap();
-    let options = VerifyOptions { scratch: Some(scratch.path().to_owned()), chain_id: None };
+    let options = VerifyOptions { scratch: Some(scratch.path().to_owned()), ..pinned(chain) };
     let audit = verify(snapshot, node, &options).await.unwrap();
     assert_eq!(scratch.path().read_dir().unwrap().count(), 0, "scratch space is given back");
     audit
@@ -52,10 +56,13 @@ async fn an_honest_migration_passes_from_any_snapshot_before_it() {
         let audit = audit_of(&chain, snapshot, chain.node()).await;
         assert!(audit.passed && audit.offline_root_matches, "{audit}");
         assert_eq!((audit.enactment_height, audit.finish_height), (Some(enactment), Some(finish)));
-        assert_eq!(audit.chain_id_pinned, *snapshot != chain.ledger.path);
+        let unnamed = verify(snapshot, chain.node(), &VerifyOptions::default()).await;
+        match *snapshot == chain.ledger.path {
+            true => assert!(unnamed.unwrap_err().to_string().contains("give --chain-id")),
+            false => assert!(unnamed.unwrap().passed),
+        }
         let verdict = audit.to_string().lines().last().unwrap().to_owned();
         assert!(verdict.starts_with("PASSED") && verdict.contains(&audit.chain_id.to_string()), "{audit}");
-        assert_eq!(verdict.contains("only the node vouches"), !audit.chain_id_pinned);
         assert_eq!(audit.blocks_replayed, finish - audit.snapshot_height);
         assert_eq!(audit.upgrades[0].code_hash, Hash::of(MARROW_V2));
         assert_eq!(audit.upgrades[0].authorization.approvals.len(), 3);
@@ -73,7 +80,7 @@ async fn an_honest_migration_passes_from_any_snapshot_before_it() {
         assert_eq!(migration.headers.len(), 2);
         assert!(committee.verify(&migration.headers[1], migration.seal.as_ref().unwrap()));
     }
-    let options = VerifyOptions::default();
+    let options = pinned(&chain);
     let refusal = verify(&inside, chain.node(), &options).await.unwrap_err();
     assert!(refusal.to_string().contains("inside a migration"), "{refusal}");
 }
@@ -90,7 +97,7 @@ async fn an_archive_is_enough_once_the_migration_has_been_pruned() {
     assert_eq!((audit.enactment_height, audit.finish_height), (Some(enactment), Some(finish)));
     assert_eq!(audit.checked_height, chain.state.height());
 
-    let options = VerifyOptions::default();
+    let options = pinned(&chain);
     let from_genesis = verify(&chain.ledger.path, chain.node(), &options).await;
     assert!(matches!(from_genesis, Err(Error::Pruned(_))), "the blocks before H are gone");
 }
@@ -159,7 +166,7 @@ async fn only_blocks_after_the_finish_may_be_pruned() {
         "{audit}"
     );
 
-    let options = VerifyOptions::default();
+    let options = pinned(&chain);
     let refusal = verify(&chain.ledger.path, keeping(last_kept - 3), &options).await;
     assert!(matches!(refusal, Err(Error::Pruned(_))));
 }
