@@ -38,6 +38,10 @@ def test_only_a_client_with_a_certificate_gets_through(devnet, tmp_path):
         chain = json.loads(curl("--cert", "client.crt", "--key", "client.key").stdout)["chain_id"]
         assert curl().returncode != 0
         assert curl("--cert", "node.crt", "--key", "node.key").returncode != 0
+        for host, status in [("localhost", b"200"), ("page.example", b"403")]:
+            ask = ["curl", "--silent", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}"]
+            url = f"http://127.0.0.1:{inner}/v1/status"
+            assert subprocess.check_output([*ask, "-H", f"Host: {host}:{inner}", url]) == status
 
         node, code = f"--node=127.0.0.1:{inner}", RUNTIMES / "marrow-v2-padded.wasm"
         sent = devnet.run("tx", "send", '{"open": {"account": "alice"}}', "--key=genesis/keys/0.key", node)

@@ -72,8 +72,12 @@ impl Net {
     }
 
     fn http(&self, node: usize, method: &str, path: &str, body: &str) -> Reply {
+        self.http_to("test", node, method, path, body)
+    }
+
+    fn http_to(&self, host: &str, node: usize, method: &str, path: &str, body: &str) -> Reply {
         let mut stream = TcpStream::connect(self.nodes[node].trim_start_matches("http://")).unwrap();
-        let head = format!("Host: test\r\nConnection: close\r\nContent-Length: {}", body.len());
+        let head = format!("Host: {host}\r\nConnection: close\r\nContent-Length: {}", body.len());
         stream.write_all(format!("{method} {path} HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes()).unwrap();
         let mut answer = String::new();
         stream.read_to_string(&mut answer).unwrap();
@@ -217,6 +221,10 @@ fn each_element_of_an_array_gets_its_own_answer(net: &Net) {
 
 fn bad_requests_get_problems(net: &Net) {
     let query = json!({ "account": { "account": "alice" } });
+    // What a page sends once its name points at the visitor's machine.
+    for (method, path) in [("POST", "/v1/query"), ("POST", "/v1/sync"), ("GET", "/v1/feed"), ("GET", "/")] {
+        net.http_to("page.example:7700", 0, method, path, &query.to_string()).refused(403, "wrong-host");
+    }
     net.get("/v1/nothing").refused(404, "not-found");
     net.get("/v1/query").refused(405, "wrong-method");
     net.post("/livez", &query).refused(405, "wrong-method");

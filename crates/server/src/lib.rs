@@ -6,6 +6,7 @@
 
 mod connections;
 mod extract;
+mod hosts;
 mod lanes;
 mod metrics;
 mod openapi;
@@ -16,6 +17,7 @@ mod routes;
 mod turns;
 mod views;
 
+use hosts::Hosts;
 use metrics::Metrics;
 use recent::Recent;
 use refusal::Refusal;
@@ -35,7 +37,13 @@ use turns::Turns;
 const ARRAY_ELEMENTS: usize = 10 * MAX_BATCH;
 
 /// Serves `node`'s API until the future is dropped. One address may make `requests_per_second` of each kind.
-pub async fn serve(node: Node, listener: TcpListener, requests_per_second: NonZeroU32) -> io::Result<()> {
+/// `names` are the public names by which clients may address it.
+pub async fn serve(
+    node: Node,
+    listener: TcpListener,
+    requests_per_second: NonZeroU32,
+    names: Vec<String>,
+) -> io::Result<()> {
     connections::widen_backlog(&listener)?;
     let limit = connections::limit();
     let app = Arc::new(App {
@@ -52,7 +60,8 @@ pub async fn serve(node: Node, listener: TcpListener, requests_per_second: NonZe
         array_elements: Semaphore::new(ARRAY_ELEMENTS),
         node,
     });
-    let router = routes::router(app.clone(), requests_per_second);
+    let hosts = Hosts::new(listener.local_addr()?.ip(), names);
+    let router = routes::router(app.clone(), requests_per_second, hosts);
     tokio::join!(recent::follow(&app), connections::accept(listener, router, limit));
     Ok(())
 }

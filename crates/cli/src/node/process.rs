@@ -60,7 +60,8 @@ pub fn run(home: Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<
         let role = role(&host, &home).await?;
         tracing::info!(%api, chain = %node.chain_id(), "started");
         let rate = home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND);
-        let server = api_threads.spawn(stepwise_server::serve(node.clone(), listener, rate));
+        let names = home.config().api_hosts.clone();
+        let server = api_threads.spawn(stepwise_server::serve(node.clone(), listener, rate, names));
         api_threads.spawn(tell_systemd(node.clone()));
         let runner = tokio::spawn({
             let node = node.clone();

@@ -9,6 +9,9 @@ pub struct Settings {
     /// Where the HTTP API listens
     #[arg(long, env = "STEPWISE_API", value_name = "IP:PORT")]
     api: Option<SocketAddr>,
+    /// The public names by which clients may address the API
+    #[arg(long, env = "STEPWISE_API_HOSTS", value_delimiter = ',', value_name = "NAME")]
+    api_hosts: Option<Vec<String>>,
     /// Where a validator listens for its peers
     #[arg(long, env = "STEPWISE_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -37,6 +40,7 @@ impl Settings {
     pub fn open(self, dir: &Path) -> Result<Home, HomeError> {
         Home::open_with(dir, |file| Config {
             api: self.api.unwrap_or(file.api),
+            api_hosts: self.api_hosts.unwrap_or(file.api_hosts),
             listen: self.listen.unwrap_or(file.listen),
             upstream: self.upstream.unwrap_or(file.upstream),
             archive: self.archive.unwrap_or(file.archive),

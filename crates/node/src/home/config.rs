@@ -11,6 +11,9 @@ use stepwise_types::PublicKey;
 pub struct Config {
     /// Where the HTTP API listens.
     pub api: SocketAddr,
+    /// The public names by which clients may address the API.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub api_hosts: Vec<String>,
     /// Where a validator listens for its peers.
     pub listen: SocketAddr,
     /// The URLs of the nodes that a follower reads from and relays to.
@@ -47,6 +50,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             api: ([127, 0, 0, 1], 7700).into(),
+            api_hosts: Vec::new(),
             listen: ([127, 0, 0, 1], 7701).into(),
             upstream: Vec::new(),
             archive: false,

@@ -8,6 +8,7 @@ mod ledger;
 
 use crate::{
     App,
+    hosts::{self, Hosts},
     lanes::{self, Lane, Limits},
     openapi,
     refusal::Refusal,
@@ -43,7 +44,7 @@ const COPYING: Limits = Limits { requests: 32, body_bytes: stepwise_chain::MAX_R
 const GOVERNING: Limits = Limits { requests: 256, memory_bytes: 32 << 20, reserved: true, ..SUBMITTING };
 const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
 
-pub fn router(app: Arc<App>, requests_per_second: NonZeroU32) -> Router {
+pub fn router(app: Arc<App>, requests_per_second: NonZeroU32, hosts: Hosts) -> Router {
     let (router, document) = routes(requests_per_second).split_for_parts();
     let document = Bytes::from(openapi::finish(document));
     router
@@ -51,6 +52,7 @@ pub fn router(app: Arc<App>, requests_per_second: NonZeroU32) -> Router {
         .fallback(async |request| refuse(request, Cause::NotFound))
         .method_not_allowed_fallback(async |request| refuse(request, Cause::WrongMethod))
         .layer(DefaultBodyLimit::disable())
+        .layer(middleware::from_fn_with_state(Arc::new(hosts), hosts::check))
         .layer(middleware::from_fn_with_state(app.clone(), count))
         .with_state(app)
 }

@@ -36,6 +36,7 @@ causes! {
     Expired, "expired", 400, "The expiry height has passed";
     ExpiryTooFar, "expiry-too-far", 400, "The expiry height is too far ahead";
     NotMember, "not-member", 403, "The signer is not a member";
+    WrongHost, "wrong-host", 403, "The node is not known by this name";
     NotFound, "not-found", 404, "There is nothing at this address";
     WrongMethod, "wrong-method", 405, "The route does not take this method";
     SlowRequest, "slow-request", 408, "The request's body came too slowly";
