@@ -1,6 +1,7 @@
-"""Kills a node the moment it first answers at a new height, and later asks whether it still holds that block.
+"""Kills a node the moment it first answers at a given height, and later asks whether it still holds that block.
 
-Run `kill` beside every validator, cut the power, start each one with no peers in reach, and run `check`.
+Run `kill URL NOTE PID HEIGHT` beside every validator, cut the power, start each one with no peers in reach,
+and run `check URL NOTE`.
 """
 
 import json
@@ -19,9 +20,13 @@ def ask(path: str, body: bytes | None = None) -> Any:
     return json.load(urllib.request.urlopen(URL + path, body, timeout=20))
 
 
-def kill(process: int) -> None:
-    height = ask("/v1/node")["applied_height"] + 1
-    answer = ask(f"/v1/query?min_height={height}&wait=15", QUERY)
+def kill(process: int, height: int) -> None:
+    while True:
+        try:
+            answer = ask(f"/v1/query?min_height={height}&wait=15", QUERY)
+            break
+        except OSError:  # A stale node refuses at once.
+            time.sleep(0.02)
     os.kill(process, signal.SIGKILL)
     NOTE.write_text(json.dumps({"at": time.time(), **answer}))
 
@@ -40,4 +45,4 @@ def check() -> None:
 
 if __name__ == "__main__":
     URL, NOTE = sys.argv[2], Path(sys.argv[3])
-    kill(int(sys.argv[4])) if sys.argv[1] == "kill" else check()
+    kill(*map(int, sys.argv[4:])) if sys.argv[1] == "kill" else check()

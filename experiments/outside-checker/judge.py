@@ -95,6 +95,8 @@ def finality(events: Events) -> Problems:
             yield "an outcome changed or was lost", event
     asked = {event["asked"] for event in events["again"]}
     rejected = {event["id"] for event in events["rejected"]}
+    accepted = {event["id"] for event in events["accepted"]}
+    yield from (("an accepted payment never ran", name) for name in sorted(accepted - ran.keys()))
     for call in events["signed"]:
         if call["id"] in ran and call["id"] not in asked:
             yield "not found after the faults", call
@@ -220,7 +222,9 @@ def answers(events: Events, rows: Path) -> Problems:
 
 def budget(events: Events, limit: float) -> Problems:
     """Promise 4: no node reports more than the budget. A pause is no excuse here."""
-    times = {(block["height"], block["node"]): block["work"] for block in events["block"] if block["work"]}
+    timed = [block for block in events["block"] if block["work"]]
+    timed.sort(key=lambda block: block["work"]["total_ms"])  # If a block ran twice, the worse counts.
+    times = {(block["height"], block["node"]): block["work"] for block in timed}
     for (height, node), work in sorted(times.items()):
         if work["total_ms"] > limit:
             yield "over budget", {"height": height, "node": node, **work}

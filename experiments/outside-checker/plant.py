@@ -78,6 +78,7 @@ BUGS: dict[str, Callable[[Events], None]] = {
     "an outcome changed or was lost": edit("again", height=1),
     "not found after the faults": edit("again", asked="0"),
     "a payment never ran": edit("signed", id="0"),
+    "an accepted payment never ran": edit("accepted", id="0"),
     "ran twice": lambda events: events["twice"].append({}),
     "final without a quorum": finalize_in_split,
     "new logic before its height": answer_early,

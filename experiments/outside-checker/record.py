@@ -1,21 +1,24 @@
 """A client that shares no code with Stepwise. It writes down what nodes tell it, and judges nothing."""
 
 import argparse
+import asyncio
+import contextlib
 import hashlib
 import http.client
+import io
 import itertools
 import json
 import multiprocessing
 import os
 import random
+import resource
 import signal
 import subprocess
-import threading
 import time
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -27,6 +30,7 @@ QUIET = [f"outside-quiet-{number}" for number in range(8)]
 BATCHED = [f"outside-batched-{number}" for number in range(3)]
 OWN = BUSY + QUIET + BATCHED
 FINAL = ("succeeded", "failed", "expired")
+PATIENCE = 8  # Seconds of silence, after which a node counts as away.
 Json = dict[str, Any]
 
 
@@ -40,36 +44,60 @@ class Node:
 
     def __init__(self, url: str | None = None) -> None:
         self.url = url or random.choice(URLS)
-        self.connection = http.client.HTTPConnection(self.url.removeprefix("http://"), timeout=8)
+        self.streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
         self.refused = ""
 
-    def ask(self, path: str, body: Json | None = None, least: int = 0) -> Any:
+    def close(self) -> None:
+        if self.streams:
+            self.streams[1].transport.abort()
+        self.streams = None
+
+    def __del__(self) -> None:
+        with contextlib.suppress(RuntimeError):  # The event loop may have ended.
+            self.close()
+
+    async def exchange(self, path: str, body: Json | None) -> tuple[int, str | None, Any]:
+        """Gives the status, `Retry-After` and the body. Python has no asynchronous HTTP client of its own."""
+        place, text = urlsplit(self.url), json.dumps(body) if body else ""
+        async with asyncio.timeout(PATIENCE):
+            self.streams = self.streams or await asyncio.open_connection(place.hostname, place.port)
+        reader, writer = self.streams
+        line = f"{'POST' if body else 'GET'} {path} HTTP/1.1"
+        writer.write(f"{line}\r\nHost: {place.netloc}\r\nContent-Length: {len(text)}\r\n\r\n{text}".encode())
+        head = io.BytesIO(await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), PATIENCE))
+        status, headers = int(head.readline().split()[1]), http.client.parse_headers(head)
+        answer = await asyncio.wait_for(reader.readexactly(int(headers["Content-Length"])), PATIENCE)
+        if headers["Connection"] == "close":
+            self.close()
+        return status, headers["Retry-After"], json.loads(answer)
+
+    async def ask(self, path: str, body: Json | None = None, least: int = 0) -> Any:
         """Gives the answer, or notes why there was none. The node is known to have reached `least`."""
         sent, self.refused = time.time(), ""
         try:
-            self.connection.request("POST" if body else "GET", path, json.dumps(body) if body else None)
-            response = self.connection.getresponse()
-            answer = json.loads(response.read())
-        except (OSError, http.client.HTTPException) as error:
-            self.connection.close()
+            status, retry, answer = await self.exchange(path, body)
+        except (OSError, EOFError) as error:
+            self.close()
             note("down" if isinstance(error, ConnectionRefusedError) else "silent", node=self.url, sent=sent)
             return None
-        if response.status < 300:
+        except (ValueError, TypeError):  # No length, or no JSON. The judge flags it as a refusal for good.
+            self.close()
+            status, retry, answer = 599, None, {"type": "garbled"}
+        if status < 300:
             return answer
-        self.refused, retry = answer["type"].removeprefix("urn:stepwise:"), response.getheader("Retry-After")
+        self.refused = answer["type"].removeprefix("urn:stepwise:")
         request = {"node": self.url, "path": path, "body": body, "least": least}
-        note("refusal", status=response.status, type=self.refused, retry=retry, **request)
+        note("refusal", status=status, type=self.refused, retry=retry, **request)
         return None
 
-    def read(self, query: Json, least: int = 0) -> None:
+    async def read(self, query: Json, least: int = 0) -> None:
         sent = time.time()
-        if answer := self.ask(f"/v1/query?min_height={least}", query, least):
+        if answer := await self.ask(f"/v1/query?min_height={least}", query, least):
             note("read", node=self.url, sent=sent, query=query, least=least, **answer)
 
-    def block(self, height: int) -> bool:
-        if answer := self.ask(f"/v1/blocks/{height}"):
+    async def block(self, height: int) -> None:
+        if answer := await self.ask(f"/v1/blocks/{height}"):
             note("block", node=self.url, **answer)
-        return bool(answer)
 
 
 def any_query() -> Json:
@@ -85,30 +113,30 @@ def newer_query() -> Json:
     return {"hold_counts": {"account": random.choice([GIANT] * 5 + OWN)}}
 
 
-def watch(url: str) -> None:
+async def watch(url: str) -> None:
     """Takes a node's condition and a read four times a second, and each of its blocks."""
     node, seen = Node(url), 0
     while True:
         sent = time.time()
-        if state := node.ask("/v1/node"):
+        if state := await node.ask("/v1/node"):
             height, condition = state["applied_height"], state["condition"]
             note("node", node=url, sent=sent, height=height, condition=condition, voting=state["voting"])
-            node.read(any_query())
+            await node.read(any_query())
             if height > seen:
-                node.block(seen := max(seen + 1, height - 30))
-                node.read(newer_query(), seen)
-        time.sleep(max(0, sent + 0.25 - time.time()))
+                await node.block(seen := max(seen + 1, height - 30))
+                await node.read(newer_query(), seen)
+        await asyncio.sleep(max(0, sent + 0.25 - time.time()))
 
 
-def latest() -> tuple[Node, Json]:
-    while not (status := (node := Node()).ask("/v1/status")):
-        time.sleep(0.5)
+async def latest() -> tuple[Node, Json]:
+    while not (status := await (node := Node()).ask("/v1/status")):
+        await asyncio.sleep(0.5)
     return node, status
 
 
-def pay(key: Ed25519PrivateKey, call: Json) -> None:
-    """Signs once, and sends the same bytes to one node after another until one gives a final outcome."""
-    (node, status), text, nonce = latest(), json.dumps(call), os.urandom(16)
+async def pay(key: Ed25519PrivateKey, call: Json) -> None:
+    """Signs once, and sends the same bytes to one node after another until it is final or too late."""
+    (node, status), text, nonce = await latest(), json.dumps(call), os.urandom(16)
     signer, expires = key.public_key().public_bytes_raw(), status["height"] + 50
     head = b"stepwise-tx-v1" + bytes.fromhex(status["chain_id"]) + signer
     signed = head + expires.to_bytes(8, "big") + nonce + text.encode()
@@ -120,17 +148,22 @@ def pay(key: Ed25519PrivateKey, call: Json) -> None:
     while True:
         if time.time() > END.value + 120:
             return  # The judge will miss it.
-        accepted |= bool(node.ask("/v1/transactions", body, least))
+        if await node.ask("/v1/transactions", body, least):
+            accepted = True
+            note("accepted", node=node.url, id=name)
         if node.refused == "bad-call" and not accepted:
             return note("rejected", id=name)
-        outcome = node.ask(f"/v1/transactions/{name}?wait=7")
+        too_late = node.refused == "expired"
+        outcome = await node.ask(f"/v1/transactions/{name}?wait=7")
         if outcome and outcome["status"] in FINAL:
             break
-        time.sleep(0 if outcome else 0.5)
+        if outcome and too_late:
+            return  # The feed tells the judge whether it ran.
+        await asyncio.sleep(0 if outcome else 0.5)
         node, least = Node(), 0
     note("outcome", node=node.url, **outcome)
-    Node().ask("/v1/transactions", body)  # A repeat must not run again.
-    Node().read(any_query(), outcome["height"] or 0)
+    await Node().ask("/v1/transactions", body)  # A repeat must not run again.
+    await Node().read(any_query(), outcome["height"] or 0)
 
 
 def any_call() -> Json:
@@ -150,7 +183,7 @@ def any_call() -> Json:
     )
 
 
-def payments() -> None:
+async def payments() -> None:
     """Opens and funds the accounts, and then makes five calls a second. Some are bound to fail."""
     key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(OPTIONS.key.read_text()))
     holds = itertools.product(QUIET, "123")
@@ -163,20 +196,20 @@ def payments() -> None:
         ],
     ]
     for calls in stages:
-        with ThreadPoolExecutor(len(calls)) as pool:
-            list(pool.map(lambda call: pay(key, call), calls))
-    while time.time() < END.value:
-        threading.Thread(target=pay, args=(key, any_call())).start()
-        time.sleep(0.2)
+        await asyncio.gather(*(pay(key, call) for call in calls))
+    async with asyncio.TaskGroup() as open_payments:
+        while time.time() < END.value:
+            open_payments.create_task(pay(key, any_call()))
+            await asyncio.sleep(0.2)
 
 
-def feed() -> None:
+async def feed() -> None:
     """Takes each page from another node. Keeps the calls on watched accounts, and counts the rest."""
     cursor, names = "1", set[str]()
     counts: dict[int, int] = {}
     while int(cursor.split(".")[0]) <= LAST.value:
-        if not (page := Node().ask(f"/v1/feed?from={cursor}&limit=10000&wait=6")):
-            time.sleep(0.2)
+        if not (page := await Node().ask(f"/v1/feed?from={cursor}&limit=10000&wait=6")):
+            await asyncio.sleep(0.2)
             continue
         for call in page["calls"]:
             counts[call["height"]] = counts.get(call["height"], 0) + 1
@@ -191,56 +224,53 @@ def feed() -> None:
         cursor = page["next"]
 
 
-def proofs() -> None:
+async def proofs() -> None:
     """Checking a proof takes Stepwise's own program. The proven answer is then judged as any read."""
-    chain = latest()[1]["chain_id"]
+    chain = (await latest())[1]["chain_id"]
     while True:
         url, query, sent = random.choice(URLS), any_query(), time.time()
         command = [OPTIONS.stepwise, "--json", "proof", "get", json.dumps(query), "--chain-id", chain]
-        ran = subprocess.run([*command, "--node", url, "--timeout", "3s"], capture_output=True, check=False)
+        command += ["--node", url, "--timeout", "3s"]
+        ran = await asyncio.to_thread(subprocess.run, command, capture_output=True, check=False)
         note("proof", node=url, exit=ran.returncode, said=ran.stderr.decode()[-200:])
         if ran.returncode == 0:
             answer = json.loads(ran.stdout)
             fields = {field: answer[field] for field in ("height", "result", "state_root")}
             note("read", node=url, sent=sent, query=query, least=0, **fields)
-        time.sleep(1)
+        await asyncio.sleep(1)
 
 
-def watch_all() -> None:
-    with ThreadPoolExecutor(len(URLS)) as pool:
-        list(pool.map(watch, URLS))
+async def watch_all() -> None:
+    await asyncio.gather(*map(watch, URLS))
 
 
-def ask_again(url: str, calls: list[Json], heights: range) -> None:
+async def ask_again(url: str, calls: list[Json], heights: range) -> None:
     """Asks one node for these blocks, and for these outcomes by id and by place in the feed."""
     node, archive = Node(url), Node(OPTIONS.archive)
     for height in heights:
-        node.block(height)
+        await node.block(height)
     for call in calls:
-        outcome = node.ask(f"/v1/transactions/{call['id']}")
+        outcome = await node.ask(f"/v1/transactions/{call['id']}")
         if outcome and outcome["status"] in FINAL:
             note("outcome", node=url, **outcome)
         for source in (node, archive):  # Validators prune old blocks.
-            if page := source.ask(f"/v1/feed?from={call['height']}.{call['index']}&limit=1"):
+            if page := await source.ask(f"/v1/feed?from={call['height']}.{call['index']}&limit=1"):
                 note("again", node=source.url, asked=call["id"], **page["calls"][0])
                 break
 
 
-def recheck() -> None:
+async def recheck() -> None:
     events = [json.loads(line) for line in OPTIONS.record.open() if '"kind": "call"' in line]
-    calls, tip = [call for call in events if "outside-" in call["call"]], latest()[1]["height"]
-    shares = list(itertools.product(URLS, (range(first, tip + 1, 4) for first in range(1, 5))))
-    with ThreadPoolExecutor(len(shares)) as pool:
-        jobs = [
-            pool.submit(ask_again, url, calls[at :: len(shares)], heights)
-            for at, (url, heights) in enumerate(shares)
-        ]
-        for job in jobs:
-            job.result()
+    calls, tip = [call for call in events if "outside-" in call["call"]], (await latest())[1]["height"]
+    lanes = max(4, 240 // len(URLS))
+    shares = list(itertools.product(URLS, (range(first + 1, tip + 1, lanes) for first in range(lanes))))
+    await asyncio.gather(
+        *(ask_again(url, calls[at :: len(shares)], heights) for at, (url, heights) in enumerate(shares))
+    )
 
 
-def start(job: Callable[[], None]) -> multiprocessing.Process:
-    process = multiprocessing.Process(target=job)
+def start(job: Callable[[], Coroutine[None, None, None]]) -> multiprocessing.Process:
+    process = multiprocessing.Process(target=lambda: asyncio.run(job()))
     process.start()
     return process
 
@@ -256,13 +286,17 @@ if __name__ == "__main__":
     OPTIONS = parser.parse_args()
     URLS, END = OPTIONS.urls.read_text().split(), multiprocessing.Value("d", time.time() + OPTIONS.seconds)
     signal.signal(signal.SIGINT, lambda *_: setattr(END, "value", time.time()))
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
     RECORD = os.open(OPTIONS.record, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND)
     LAST = multiprocessing.Value("q", 2**62)  # The last block that the feed is to cover.
     watchers, reader = [start(watch_all), start(proofs)], start(feed)
-    start(payments).join()
+    (payer := start(payments)).join()
+    crashed = bool(payer.exitcode) or not all(watcher.is_alive() for watcher in watchers)
     for watcher in watchers:
         watcher.terminate()
-    LAST.value = latest()[1]["height"] + 1
+    LAST.value = asyncio.run(latest())[1]["height"] + 1
     reader.join()
-    recheck()
+    asyncio.run(recheck())
+    if crashed or reader.exitcode:
+        raise SystemExit("a part of the checker crashed, so the record is incomplete")
     note("end")
