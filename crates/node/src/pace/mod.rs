@@ -13,7 +13,7 @@ pub use peers::{MEMORY_BLOCKS, Peers};
 pub use plan::{Capacity, Orders, Plan, Report, Turn};
 pub use work::{Measured, Step};
 
-use estimate::{Estimate, MARGIN_PERCENT};
+use estimate::{Estimate, MARGIN_PERCENT, Swing};
 use std::time::Duration;
 use stepwise_engine::weight::TYPICAL_TRANSACTION;
 use stepwise_types::Params;
@@ -78,6 +78,8 @@ pub struct Pace {
     running_percent: Estimate,
     commit_ns_per_mib: Estimate,
     sweep_bytes: Estimate,
+    /// That of a transaction's whole cost.
+    swing: Swing,
 }
 
 /// One reading of the estimates.
@@ -85,6 +87,13 @@ pub struct Pace {
 struct Costs {
     transaction_ns: u64,
     commit_ns_per_mib: u64,
+}
+
+impl Costs {
+    /// What a transaction costs with its part of the commit.
+    fn each_ns(self) -> u64 {
+        self.transaction_ns + writing_ns(self.commit_ns_per_mib, TRANSACTION_BYTES)
+    }
 }
 
 impl Pace {
@@ -106,6 +115,7 @@ impl Pace {
             running_percent: Estimate::exactly(75),
             commit_ns_per_mib: Estimate::exactly((commit_ns << 20) / TRANSACTION_BYTES),
             sweep_bytes: Estimate::default(),
+            swing: Swing::new(),
         }
     }
 
@@ -121,6 +131,7 @@ impl Pace {
 
     /// Learns from a committed block.
     pub fn observe(&mut self, block: Measured) {
+        let before = self.costs(Estimate::last).each_ns();
         let spent = block.signatures.unwrap_or_default() + block.execution + block.commit;
         let unspent = nanos(self.share(TELLING_PERCENT).saturating_sub(spent));
         let assumed_ns = self.assumed_ns * if self.is_cold { COLD_FACTOR } else { 1 };
@@ -160,6 +171,8 @@ impl Pace {
             [transaction_weight, signature_ns, execution_ns, running_percent, commit_ns_per_mib]
                 .into_iter()
                 .for_each(Estimate::forget_earlier);
+        } else {
+            self.swing.observe(before, self.costs(Estimate::last).each_ns());
         }
     }
 
@@ -232,11 +245,11 @@ impl Pace {
 
     /// Gives the transactions that fit beside a sweep, if the sweep itself fits.
     fn room(&self) -> impl Fn(Step) -> Option<u32> {
-        let (usual, worst) = (self.costs(Estimate::usual), self.costs(Estimate::worst));
+        let (usual, worst) = (self.costs(Estimate::usual), self.costs(|it| it.worst(self.swing)));
         move |sweep| self.fit(TARGET_PERCENT, sweep, usual).min(self.fit(LIMIT_PERCENT, sweep, worst))
     }
 
-    fn costs(&self, read: fn(&Estimate) -> u64) -> Costs {
+    fn costs(&self, read: impl Fn(&Estimate) -> u64) -> Costs {
         Costs {
             transaction_ns: read(&self.signature_ns) + read(&self.execution_ns),
             commit_ns_per_mib: read(&self.commit_ns_per_mib),
@@ -260,8 +273,7 @@ impl Pace {
     fn fit(&self, percent: u32, sweep: Step, costs: Costs) -> Option<u32> {
         let sweep_ns = nanos(sweep.time) + writing_ns(costs.commit_ns_per_mib, sweep.bytes);
         let room = nanos(self.share(percent)).checked_sub(sweep_ns)?;
-        let each = costs.transaction_ns + writing_ns(costs.commit_ns_per_mib, TRANSACTION_BYTES);
-        let count = (room / each.max(1)).checked_sub(self.fixed_transactions())?;
+        let count = (room / costs.each_ns().max(1)).checked_sub(self.fixed_transactions())?;
         Some(u32::try_from(count).unwrap_or(u32::MAX))
     }
 }

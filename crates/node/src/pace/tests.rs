@@ -345,6 +345,19 @@ fn a_backlog_stays_in_budget_on_machines_that_are_a_third_slower_now_and_then() 
 }
 
 #[test]
+fn a_few_calm_blocks_do_not_make_an_unsteady_machine_trusted() {
+    let mut machines = warm(Machine::new(1, 400));
+    for call_us in [[22, 30]; 12].into_iter().flatten().chain([22; 8]).chain([34]) {
+        machines[3].call_us = call_us;
+        let (plan, time) = block(&mut machines, 50 * USUAL, &|_| step(30, 1));
+        assert!(time < BUDGET, "{plan:?} took {time:?}");
+    }
+    machines[3].call_us = 22;
+    let (plan, time) = (0..20).map(|_| block(&mut machines, 50 * USUAL, &|_| step(30, 1))).last().unwrap();
+    assert!(time > BUDGET * 7 / 10, "once it is steady, {plan:?} took {time:?}");
+}
+
+#[test]
 fn full_blocks_leave_room_for_a_machine_that_is_often_half_as_fast() {
     let mut machines = warm(Machine::new(1, 400));
     for height in 0..30 {
