@@ -150,3 +150,15 @@ fn a_liar_gains_nothing_by_falling_silent() {
     let silent = network.block(USUAL, 5..7).0;
     assert!(lying.steps > 5 && silent == lying, "{silent:?} after {lying:?}");
 }
+
+#[test]
+fn dead_validators_do_not_count_as_a_liars_accomplices() {
+    let mut network = Network::new([7; 7], USUAL, Some(step(4, 0)));
+    for _ in 0..8 {
+        let capacity = Capacity { transactions: 0, floor: 0, beside_step: Vec::new() };
+        let report = Report { height: network.height + 1, time_ms: 0, capacity };
+        network.peers.hear(key(4), report, Duration::ZERO);
+        let plan = network.block(USUAL, 4..7).0;
+        assert!(plan.transactions == USUAL && plan.steps >= 4, "{plan:?}");
+    }
+}
