@@ -27,7 +27,7 @@ def fixed(margin: float) -> Rule:
     return lambda costs, _: worst(margin)(window(costs))
 
 
-def learnt(rank: int, above: float, most: float) -> Rule:
+def surprised(rank: int, above: float, most: float) -> Rule:
     """The margin is somewhat above the highest or second highest surprise of 32 blocks."""
 
     def read(costs: list[float], surprises: list[float]) -> float:
@@ -73,6 +73,6 @@ def run(crowd: list[tuple[float, float]], lasting: float, rule: Rule) -> str:
 
 if __name__ == "__main__":
     rules = {f"margin {margin}": fixed(margin) for margin in [1.33, 1.5]}
-    rules |= {"surprise": learnt(2, 1.125, 1.6), "highest": highest(2, 1.2), "swing": swinging}
+    rules |= {"surprise": surprised(2, 1.125, 1.6), "highest": highest(2, 1.2), "swing": swinging}
     for name, rule in rules.items():
         print(f"{name:12}", " | ".join(f"{title}: {run(*crowd, rule)}" for title, crowd in CROWDS.items()))
