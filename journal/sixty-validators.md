@@ -13,6 +13,26 @@ Both runs had 20 million accounts, 3,000 transfers a second, 2-core machines and
 | Refused writes | 187,426 | 0 |
 | Worst 10-block finality p99 | 47.7 s | 17.8 s, before the enactment |
 
+## The second run against the targets
+
+Round trips were 25 to 210 ms, and the slowest machines took about 2.5 times as long as the fastest. One validator was killed in the
+sixth block of the migration and stayed down.
+
+| Measure | Must | Goal | Measured |
+|---|---|---|---|
+| Enactment to finish | 10 min | 5 min | 6 min, 60 blocks |
+| Items a block, against the Polkadot SDK's 83,000 | 5 times | 10 times | 667,000: 8.0 times |
+| Block work, over every validator and block of the migration | 2 s at most | p99 1.5 s | 1,881 ms at most, p99 1,601, median 1,005 |
+| Finality p99 during the migration, with that validator dead | 10 s | 8.5 s | 7.31 s, and the same for the giant account |
+| Against the ten blocks before it | Within 10% | Within 5% | Each block's p99 was 7.05 to 7.58 s, against 7.08 to 7.39 s |
+| Refused transfers, refused reads | 0 | 0 | 0 of 1,644,043, and 0 of 493,263 |
+| A node's peak memory | 3 GiB | 1.5 GiB | 1.32 GiB |
+| Peak disk without history, over the final size | 1.5 | 1.25 | 1.06, on one node sampled every 30 s |
+| Kill to ready, on three nodes just after the finish | 20 s | 10 s | 2.0 to 2.3 s |
+
+The roots agreed, nothing was lost or wrong, and `verify` matched the offline root. The median block spent 354 ms on the sweep,
+368 on execution, 203 on the commit and 67 on signatures. The 17.8 s came in the chain's first ten blocks, which grow only as their cost is measured.
+
 ## What the first run showed
 
 Its first blocks were held to 8,000 to 15,000 calls of the 20,000 offered, though the slowest machine took only 1,100 ms. The
@@ -27,7 +47,8 @@ from a loop device to the root disk. And the enactment came 23 blocks after the 
 
 ## The rehearsal was wrong by half
 
-On a spare machine of the same kind, `rehearse` predicted 30 blocks, and the run took 60. From the live logs, a median validator
+On a spare machine of the same kind, `rehearse` at commit d68cc71 predicted 30 blocks, and the run took 60. Its peak disk of 4.19 GB was
+within 6%. From the live logs, a median validator
 alone would have needed about 35. So most of the gap is the slowest peer, which one machine cannot know. We did not try it on
 the slowest machine. [rehearsal-time.md](rehearsal-time.md) has what came of it.
 
