@@ -24,6 +24,8 @@ pub struct Cluster {
     pub effects: Effects,
     /// Each machine's condition at the last tick.
     pub health: Vec<Option<Health>>,
+    /// Whether a fault came before the chain began, and so may have kept a validator out of its start.
+    pub was_struck_at_founding: bool,
     addresses: BTreeMap<PublicKey, String>,
     /// For each validator that is catching up: the height to reach, and its votes so far.
     catching_up: BTreeMap<usize, (Height, usize)>,
@@ -51,6 +53,7 @@ impl Cluster {
         Self {
             health: vec![None; sites.len()],
             effects: Effects::default(),
+            was_struck_at_founding: false,
             catching_up: BTreeMap::new(),
             past: VecDeque::new(),
             sim,

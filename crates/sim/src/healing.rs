@@ -52,8 +52,8 @@ pub async fn recover(
 }
 
 impl Cluster {
-    /// Whether the chain stands still after it began without some validators, which have not been able
-    /// to vote since, and which with the liars that forged a block make more than f.
+    /// Whether the chain stands still after a fault made it begin without some validators, which have not
+    /// been able to vote since, and which with the liars that forged a block make more than f.
     pub fn is_past_bound(&self) -> bool {
         let (validators, votes) = (&self.sites[..self.world.scenario.validators], self.sim.votes());
         let voters: BTreeSet<_> =
@@ -64,7 +64,8 @@ impl Cluster {
                 || site.identity().is_some_and(|identity| !voters.contains(&identity))
         };
         let mut idle = self.health.iter().flatten().filter_map(|health| health.since_last_block);
-        voters.len() >= quorum(validators.len())
+        self.was_struck_at_founding
+            && voters.len() >= quorum(validators.len())
             && validators.iter().filter(is_faulty).count() > faults(validators.len())
             && idle.all(|idle| idle > PATIENCE / 2)
     }

@@ -15,8 +15,11 @@ pub const MARGIN: u64 = 2;
 /// How long a peer's word that it is stuck counts.
 const FRESH: Duration = Duration::from_secs(5);
 
-/// How long a new chain waits for validators beyond a quorum.
+/// How long a new chain waits for further answers, once a quorum has answered.
 const FOUNDING_WAIT: Duration = Duration::from_secs(2);
+
+/// How long it waits, from the same moment, for those that have answered to make their records.
+const RECORD_WAIT: Duration = Duration::from_secs(10);
 
 /// A vote of ours for a block. Votes to give up a view need no record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +66,8 @@ pub struct Rules {
     patience: Duration,
     memory: Memory,
     replies: BTreeMap<usize, Reply>,
+    /// When a quorum had first answered.
+    answered_at: Option<Duration>,
     /// The highest view in which we are known to have voted for a block.
     voted: u64,
     /// The last view in which an earlier run may have voted, once that is known.
@@ -81,6 +86,7 @@ impl Rules {
             patience,
             memory,
             replies: BTreeMap::new(),
+            answered_at: None,
             voted,
             through: None,
             resumed: false,
@@ -149,9 +155,12 @@ impl Rules {
     pub fn permit(&mut self, situation: &Situation) -> Permit {
         let informed = self.replies.values().filter(|reply| reply.informed).count();
         let bound = (situation.certified + MARGIN).max(self.voted);
-        let founding = bound == MARGIN
-            && self.is_answered()
-            && (self.replies.len() + 1 == self.validators || situation.now >= FOUNDING_WAIT);
+        self.answered_at = self.answered_at.or(self.is_answered().then_some(situation.now));
+        let waited = self.answered_at.map_or(Duration::ZERO, |at| situation.now.saturating_sub(at));
+        let is_new = bound == MARGIN;
+        let founding = is_new && (self.replies.len() + 1 == self.validators || waited >= FOUNDING_WAIT);
+        // The first certificate would shut out a peer that has yet to find the chain new.
+        let is_too_early = is_new && (!founding || informed < self.replies.len() && waited < RECORD_WAIT);
         self.resumed |= self.memory.complete_from.is_some()
             && informed + 1 >= self.quorum()
             && situation.caught_up
@@ -163,7 +172,7 @@ impl Rules {
             return Permit::default();
         };
         let complete_from = *self.memory.complete_from.get_or_insert(through + 1);
-        if !situation.caught_up {
+        if !situation.caught_up || is_too_early {
             return Permit::default();
         }
         let view = situation.view;
@@ -219,6 +228,24 @@ mod tests {
         rules.reply(5, Reply { informed: true, stuck_at: None });
         assert_eq!(rules.permit(&AT_TIP), Permit { from: Some(23), nullify: None });
         assert_eq!(rules.permit(&Situation { view: 31, certified: 30, ..AT_TIP }).from, Some(23));
+    }
+
+    #[test]
+    fn a_new_chain_waits_a_while_for_each_peer_that_answers_to_have_a_record() {
+        let new = |now| Situation { now, view: 1, certified: 0, ..AT_TIP };
+        let gathered = || {
+            let mut rules = Rules::new(4, PATIENCE, Memory::default());
+            (0..3).for_each(|peer| rules.reply(peer, Reply { informed: peer > 0, stuck_at: None }));
+            assert_eq!((rules.permit(&new(PATIENCE)), rules.complete_from()), (CLOSED, Some(3)));
+            rules
+        };
+        let open = Permit { from: Some(3), nullify: Some(1) };
+        let mut rules = gathered();
+        assert_eq!(rules.permit(&new(PATIENCE + 2 * FOUNDING_WAIT)), CLOSED);
+        rules.reply(0, Reply { informed: true, stuck_at: None });
+        assert_eq!(rules.permit(&new(PATIENCE + 2 * FOUNDING_WAIT)), open);
+        assert_eq!(gathered().permit(&new(PATIENCE + RECORD_WAIT)), open);
+        assert_eq!(gathered().permit(&Situation { certified: 1, ..new(PATIENCE) }), open);
     }
 
     #[test]

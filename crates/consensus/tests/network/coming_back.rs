@@ -34,6 +34,34 @@ fn a_new_chain_starts_promptly_with_up_to_f_absent() {
     }
 }
 
+/// The liar answers two validators, which could begin at once with it, and not the third. Then it stops.
+#[test]
+fn a_liar_cannot_keep_a_validator_out_of_the_founding() {
+    for (seed, head_start) in [(0, Duration::ZERO), (1, MINUTE)] {
+        run(seed, 4, BLOCK_TIME, async |cluster| {
+            cluster.start([0, 1]);
+            cluster.sleep(head_start).await;
+            cluster.partition(&[2], &[3]);
+            cluster.start([2]);
+            cluster.sleep(SECOND).await;
+            cluster.start([3]);
+            cluster.advance(1).await;
+            cluster.crash([2]).await;
+            cluster.advance(3).await;
+        });
+    }
+}
+
+#[test]
+fn a_validator_that_never_makes_a_record_only_delays_the_founding() {
+    run(2, 4, BLOCK_TIME, async |cluster| {
+        // It hears one peer, and so no quorum.
+        cluster.partition(&[3], &[1, 2]);
+        cluster.start(0..4);
+        assert!(cluster.advance(1).await < 3 * BLOCK_TIME);
+    });
+}
+
 #[test]
 fn nothing_is_signed_without_a_quorums_answer_or_before_catching_up() {
     run_started(2, 4, async |cluster| {

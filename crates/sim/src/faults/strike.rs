@@ -125,6 +125,9 @@ impl Cluster {
         let time = world.up_to(world.block_time() * world.pick(&[1, 1, 5, 5, 25]));
         tracing::info!(?fault, site, ?time, "FAULT");
         world.count(fault.name());
+        // A vote above view 1 follows the first certificate, with which the chain has begun.
+        self.was_struck_at_founding |=
+            !matches!(fault, Fault::Twins) && self.sim.votes().iter().all(|vote| vote.view == 1);
         self.inject(fault, site, time, &backups[site]).await;
         self.update_effects();
         true
