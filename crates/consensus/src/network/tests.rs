@@ -32,3 +32,38 @@ fn one_address_that_never_finishes_its_handshakes_keeps_no_validator_out() {
         assert_eq!(listener.sync.peers().len(), 3);
     });
 }
+
+/// A peer that knows only the numbers sends each one on its own channel.
+#[test]
+fn the_channels_numbers_are_pinned() {
+    let (keys, genesis) = founded(4);
+    sim::run(1, |sim| async move {
+        let machines = Vec::from_iter(keys.iter().map(|_| sim.machine()));
+        let places = keys.iter().zip(&machines);
+        let peers = places.map(|(keys, at)| (keys.identity.public(), at.address().to_string())).collect();
+        let (network, links) =
+            Network::start(&machines[0].boot(), &keys[0], &genesis, machines[0].address(), &peers)
+                .await
+                .unwrap();
+
+        let (host, committee) = (machines[1].boot(), network.committee());
+        let config = config(&keys[1], committee, machines[1].address(), &Timeouts::new(committee));
+        let (mut bare, mut oracle) = lookup::Network::new(host.context().unwrap().child("p2p"), config);
+        oracle.track(0, addresses(committee, &keys[1].identity.public(), &peers).unwrap());
+        let mut ends =
+            Vec::from_iter((0..=10).map(|number| bare.register(number, Quota::per_second(NZU32!(8)))));
+        let _running = bare.start();
+        sim.host().sleep(Duration::from_secs(3)).await;
+        for (number, (sender, _)) in (0u8..).zip(&mut ends) {
+            commonware_p2p::Sender::send(sender, Recipients::All, vec![number], false);
+        }
+        sim.host().sleep(Duration::from_secs(1)).await;
+
+        let Channels { votes, certificates, certificate_repair, shards, block_repair } = network.channels;
+        let library = [votes, certificates, certificate_repair, shards, block_repair].map(|(_, inbox)| inbox);
+        let own = [network.roll_call, links.transactions, links.governance, links.pace, links.sync];
+        let inboxes = library.into_iter().chain(own.map(|link| link.inbox));
+        let received = inboxes.map(|inbox| inbox.try_pop().unwrap().1.as_ref()[0]);
+        assert_eq!(Vec::from_iter(received), [0, 1, 2, 3, 4, 5, 7, 8, 9, 10]);
+    });
+}
