@@ -18,7 +18,7 @@ use stepwise_consensus::Link;
 use stepwise_types::{PublicKey, encode};
 use tokio::sync::oneshot;
 
-/// The requests answered at once. Each may hold a few MiB.
+/// The requests answered at once, in each lane. Each may hold a few MiB.
 const ANSWERING: usize = 4;
 
 /// The requests that one peer may have waiting.
@@ -33,6 +33,25 @@ enum Envelope {
 
 /// Who waits for each peer's answer to each request.
 type Asked = BTreeMap<(PublicKey, u64), oneshot::Sender<Vec<u8>>>;
+
+/// Peers' requests, in order. Chunks have a lane of their own, since they wait for a gap between blocks.
+#[derive(Default)]
+struct Lanes {
+    waiting: VecDeque<(PublicKey, u64, Request)>,
+    answering: [usize; 2],
+}
+
+fn lane(request: &Request) -> usize {
+    matches!(request, Request::Chunk(..)).into()
+}
+
+impl Lanes {
+    /// Takes the first request whose lane has room.
+    fn start(&mut self) -> Option<(PublicKey, u64, Request)> {
+        let index = self.waiting.iter().position(|(.., it)| self.answering[lane(it)] < ANSWERING)?;
+        self.waiting.remove(index).inspect(|(.., request)| self.answering[lane(request)] += 1)
+    }
+}
 
 /// This validator's end of the sync link.
 pub struct Exchange {
@@ -58,17 +77,22 @@ impl Exchange {
 
     /// Answers peers, and hands their answers to those who asked.
     pub async fn serve(&self, node: &Node) -> Infallible {
-        let mut waiting: VecDeque<(PublicKey, u64, Request)> = VecDeque::new();
+        let mut lanes = Lanes::default();
         let mut answering = FuturesUnordered::new();
         loop {
-            while answering.len() < ANSWERING
-                && let Some((peer, number, request)) = waiting.pop_front()
-            {
-                answering.push(async move { self.answer(peer, number, &node.answer(request).await) });
+            while let Some((peer, number, request)) = lanes.start() {
+                answering.push(async move {
+                    let lane = lane(&request);
+                    self.answer(peer, number, &node.answer(request).await);
+                    lane
+                });
             }
             let (peer, envelope) = tokio::select! {
                 biased;
-                Some(()) = answering.next() => continue,
+                Some(lane) = answering.next() => {
+                    lanes.answering[lane] -= 1;
+                    continue;
+                }
                 received = receive(&self.link) => received,
             };
             match envelope {
@@ -79,6 +103,7 @@ impl Exchange {
                     }
                 }
                 Envelope::Request(number, bytes) => {
+                    let waiting = &mut lanes.waiting;
                     let held = waiting.iter().filter(|(from, ..)| *from == peer).count();
                     match Request::decode(&bytes) {
                         Ok(request) if held < WAITING_PER_PEER => waiting.push_back((peer, number, request)),
@@ -130,6 +155,17 @@ impl Source for Peer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn chunks_that_wait_hold_up_no_other_request() {
+        let chunk =
+            Request::Chunk(1, borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap());
+        let requests = std::iter::repeat_n(chunk, 10).chain([Request::Tip]);
+        let waiting = (0..).zip(requests).map(|(number, it)| (PublicKey([1; 32]), number, it)).collect();
+        let mut lanes = Lanes { waiting, ..Lanes::default() };
+        let started = std::iter::from_fn(|| lanes.start()).map(|(_, number, _)| number);
+        assert_eq!(Vec::from_iter(started), [0, 1, 2, 3, 10]);
+    }
 
     #[test]
     fn envelopes_are_pinned() {
