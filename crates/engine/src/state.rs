@@ -251,30 +251,7 @@ impl State {
     /// Checks what a pool must: size, expiry, membership, signature and the call's form. Gives each
     /// transaction's id. Whatever depends on the accounts is decided in a block.
     pub fn admit(&self, transactions: &[Transaction]) -> Result<Vec<Result<Hash, Rejection>>, Fault> {
-        self.admit_batch(transactions, all_submitted_signed(&self.chain_id, transactions))
-    }
-
-    /// The same, faster, for transactions that another validator has admitted.
-    pub fn admit_forwarded(
-        &self,
-        transactions: &[Transaction],
-    ) -> Result<Vec<Result<Hash, Rejection>>, Fault> {
-        self.admit_batch(transactions, all_signed(&self.chain_id, transactions))
-    }
-
-    fn admit_batch(
-        &self,
-        transactions: &[Transaction],
-        is_batch_signed: bool,
-    ) -> Result<Vec<Result<Hash, Rejection>>, Fault> {
-        let check = |transaction: &Transaction| {
-            self.check_envelope(transaction)?;
-            let is_signed = is_batch_signed || transaction.is_signed(&self.chain_id);
-            is_signed.then(|| transaction.id(&self.chain_id)).ok_or(Rejection::BadSignature)
-        };
-        let mut verdicts: Vec<_> =
-            transactions.par_iter().with_min_len(CALLS_PER_THREAD).map(check).collect();
-
+        let mut verdicts = self.identify(transactions, all_submitted_signed(&self.chain_id, transactions));
         let signed = transactions.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
         let calls: Vec<_> = signed.map(|(transaction, _)| transaction.call.as_str()).collect();
         let flaws = for_each_call(&self.runtime()?, &calls, |instance, call| {
@@ -286,6 +263,21 @@ impl State {
             }
         }
         Ok(verdicts)
+    }
+
+    /// The same, faster, for transactions that another validator has admitted. It leaves out the call's form:
+    /// the code may have changed since, and then a block fails the call.
+    pub fn admit_forwarded(&self, transactions: &[Transaction]) -> Vec<Result<Hash, Rejection>> {
+        self.identify(transactions, all_signed(&self.chain_id, transactions))
+    }
+
+    fn identify(&self, transactions: &[Transaction], is_batch_signed: bool) -> Vec<Result<Hash, Rejection>> {
+        let check = |transaction: &Transaction| {
+            self.check_envelope(transaction)?;
+            let is_signed = is_batch_signed || transaction.is_signed(&self.chain_id);
+            is_signed.then(|| transaction.id(&self.chain_id)).ok_or(Rejection::BadSignature)
+        };
+        transactions.par_iter().with_min_len(CALLS_PER_THREAD).map(check).collect()
     }
 
     /// Whether the next block can hold this message.

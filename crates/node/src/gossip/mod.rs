@@ -23,6 +23,8 @@ struct Sent {
     /// The fresh transactions among them that `head` has not run.
     fresh: usize,
     head: Hash,
+    /// The finalized height when they were sent.
+    height: Height,
 }
 
 impl Node {
@@ -36,11 +38,14 @@ impl Node {
     fn outgoing(&self, head: &Head, mut sent: Sent, window: usize) -> (Vec<(Height, Transaction)>, Sent) {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         let pool = self.pool.lock();
-        if sent.head != head.hash {
+        if (sent.head, sent.height) != (head.hash, pool.queue.height()) {
+            // A leader is often served before the block that ends a wait is final.
+            let resumed = pool.queue.first_resumed(sent.height);
+            sent.transactions = sent.transactions.min(resumed.unwrap_or(u64::MAX));
             let earlier = pool.queue.outgoing(0).take_while(|(number, ..)| *number < sent.transactions);
             let waiting =
                 earlier.filter(|(_, admitted, is_fresh)| *is_fresh && admitted.can_follow(&head.state));
-            (sent.head, sent.fresh) = (head.hash, waiting.count());
+            (sent.head, sent.height, sent.fresh) = (head.hash, pool.queue.height(), waiting.count());
         }
         for (number, admitted, is_fresh) in pool.queue.outgoing(sent.transactions) {
             if bytes >= BATCH_BYTES || batch.len() == BATCH_COUNT || sent.fresh >= window {

@@ -18,9 +18,11 @@ impl Node {
     ) -> Result<Verdicts, Unavailable> {
         let mut origins = origins.peekable();
         let is_forwarded = origins.peek().is_some_and(|(peer, _)| peer.is_some());
-        let check = if is_forwarded { State::admit_forwarded } else { State::admit };
-        let (verdicts, time) =
-            aside(transactions.len(), || timed(&self.host, || check(state, &transactions)));
+        let check = || match is_forwarded {
+            true => Ok(state.admit_forwarded(&transactions)),
+            false => state.admit(&transactions),
+        };
+        let (verdicts, time) = aside(transactions.len(), || timed(&self.host, check));
         let verdicts = verdicts.map_err(|fault| self.fault(fault))?;
         let checking = time / transactions.len().max(1) as u32;
         let admitted = verdicts.iter().zip(&transactions);

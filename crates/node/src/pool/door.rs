@@ -4,7 +4,7 @@ use super::admit::Verdicts;
 use crate::{Node, Refused, Unavailable};
 use std::{convert::Infallible, iter, sync::Arc, time::Duration};
 use stepwise_engine::State;
-use stepwise_types::Transaction;
+use stepwise_types::{Height, Transaction};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 /// The size of the transactions that may wait to be checked.
@@ -101,12 +101,15 @@ impl Node {
         }
     }
 
-    /// Refuses what has no room before paying for its signature, unless it is a repeat.
+    /// Refuses what has no room or no time left before paying for its signature, unless it is a repeat.
     fn admit_submitted(
         &self,
         state: &State,
         transactions: Vec<Transaction>,
     ) -> Result<Verdicts, Unavailable> {
+        // From the middle of its time on, the next block's leader may have chosen what goes in.
+        let middle = state.header().time_ms.saturating_add(self.genesis.params.block_time_ms / 2);
+        let closed = state.height() + Height::from(self.until(middle).is_zero());
         let wanted: Vec<bool> = {
             let pool = self.pool.lock();
             let is_repeat = |transaction: &Transaction| {
@@ -114,7 +117,7 @@ impl Node {
                 pool.queue.contains(&id) || state.has_run(&id, transaction.expires)
             };
             let is_wanted = |transaction: &Transaction| {
-                pool.queue.has_room(transaction, None)
+                transaction.expires > closed && pool.queue.has_room(transaction, None)
                     || transaction.expires <= state.height()
                     || is_repeat(transaction)
             };

@@ -18,7 +18,7 @@ const BATCH_BYTES: usize = 4 << 20;
 const PATIENT_BYTES: usize = 32 << 20;
 
 /// A peer with more invalid transactions than this in a batch is ignored for the view. They take no room,
-/// so nothing else bounds their checks. An honest peer may have a few, after a change of members or code.
+/// so nothing else bounds their checks. An honest peer has some only if it is a block ahead or behind.
 const MAX_INVALID: usize = 64;
 
 /// Transactions that are not checked yet.

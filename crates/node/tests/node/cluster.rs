@@ -17,7 +17,7 @@ use stepwise_engine::{Runtimes, State, item};
 use stepwise_node::{Node, Role, Storage, TransactionStatus, Upstream, Validator};
 use stepwise_state::{MemDisk, Range};
 use stepwise_types::{
-    Genesis, Hash, Height, Nonce, Params, Phase, SecretKey, Transaction,
+    Genesis, Hash, Height, Nonce, Params, Phase, SecretKey, Transaction, encode,
     governance::{Action, Ceiling, Message, Motion, Upgrade},
 };
 use tempfile::TempDir;
@@ -120,6 +120,8 @@ pub struct Cluster {
     pub accepted: Vec<Transaction>,
     /// What it takes a follower to fetch one block.
     pub fetch_time: Arc<Mutex<Duration>>,
+    /// A transaction that is lost whenever it is forwarded.
+    pub lost: Arc<Mutex<Option<Transaction>>>,
     nonce: u128,
 }
 
@@ -141,8 +143,8 @@ pub fn simulate_with(validators: usize, seed: u64, test: impl AsyncFnOnce(&mut C
         .found(&snapshot)
         .unwrap();
     sim::run(seed, |sim| async move {
-        let (sites, accepted, fetch_time) = Default::default();
-        let mut cluster = Cluster { sim, genesis, sites, accepted, fetch_time, nonce: 0 };
+        let (sites, accepted, fetch_time, lost) = Default::default();
+        let mut cluster = Cluster { sim, genesis, sites, accepted, fetch_time, lost, nonce: 0 };
         for _ in 0..validators {
             cluster.add(seeded.copy());
         }
@@ -185,7 +187,13 @@ impl Cluster {
         let node = Node::new(host.clone(), self.genesis.clone(), identity, site.folders.storage());
         let role = match keys {
             Some(keys) => {
-                let (network, links) = self.connect(&host, index).await;
+                let (network, mut links) = self.connect(&host, index).await;
+                let lost = self.lost.clone();
+                sim::rewrite_sent(&mut links.transactions, move |message| {
+                    let mut batch: Vec<(Height, Transaction)> = borsh::from_slice(&message).unwrap();
+                    batch.retain(|(_, transaction)| Some(transaction) != lost.lock().as_ref());
+                    encode(&batch).into()
+                });
                 Role::Validator(Box::new(Validator { keys, network, links, failed_runs: site.failed_runs }))
             }
             None => {

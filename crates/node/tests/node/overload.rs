@@ -1,9 +1,10 @@
 //! More traffic than blocks hold, on enough validators that each has a small share of a block.
 
-use crate::cluster::{BLOCK_TIME, Cluster, simulate_with, transfer};
-use std::mem;
+use crate::cluster::{BLOCK_TIME, Cluster, simulate, simulate_with, transfer};
+use std::{mem, time::Duration};
+use stepwise_consensus::Committee;
 use stepwise_node::{Refused, TransactionStatus};
-use stepwise_types::{Hash, Height, Transaction};
+use stepwise_types::{Hash, Height, Transaction, encode};
 
 const VALIDATORS: usize = 16;
 
@@ -98,5 +99,67 @@ fn bursts_beside_busy_traffic_are_not_refused() {
         }
         assert_eq!(clients.refusals, 0);
         clients.longest_wait(cluster).await;
+    });
+}
+
+/// Across a wide area, a node turns to the next leader before it has committed the block that ends a rest.
+#[test]
+fn a_transaction_that_has_rested_runs_in_the_next_block() {
+    simulate_with(VALIDATORS, 4, async |cluster| {
+        cluster.sim.set_delay(Duration::from_millis(150)..=Duration::from_millis(200));
+        let (committee, own) =
+            (Committee::new(&cluster.genesis).unwrap(), cluster.genesis.validators[0].identity);
+        // It would run the transaction in its own next turn.
+        cluster.until("its turn", || committee.leader(cluster.node(0).health().view) == own).await;
+        cluster.traffic(2, &[0]).await;
+        let height = cluster.height(0).unwrap();
+        let transaction = cluster.sign(height + 50, transfer("a2", "a3", 1));
+        *cluster.lost.lock() = Some(transaction.clone());
+        let id = cluster.node(0).submit(vec![transaction]).await.remove(0).unwrap();
+        cluster.traffic(4, &[0]).await;
+        *cluster.lost.lock() = None;
+        assert_eq!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Pending));
+        cluster.traffic(6, &[0]).await;
+        // The first, second and fourth block left it out, and it then rested for three.
+        assert_eq!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Succeeded { height: height + 8 }));
+    });
+}
+
+/// As after new code has started, which no longer knows calls that a node accepted before.
+#[test]
+fn forwarded_calls_that_are_malformed_fail_in_a_block() {
+    simulate(6, async |cluster| {
+        cluster.crash(3).await;
+        let (_network, links) = cluster.connect(&cluster.sites[3].machine.boot(), 3).await;
+        cluster.until("connected", || links.transactions.peers().len() == 3).await;
+        let height = cluster.height(0).unwrap();
+        let mut sent =
+            Vec::from_iter((0..100).map(|_| (height, cluster.sign(height + 50, r#"{"mint":{}}"#))));
+        sent.push((height, cluster.sign(height + 50, transfer("a0", "a1", 1))));
+        let ids = [0, 100].map(|index| sent[index].1.id(&cluster.genesis.chain_id()));
+        let outcomes = || ids.map(|id| cluster.node(0).transaction(&id));
+        for _ in 0..3 {
+            links.transactions.broadcast(encode(&sent).into());
+            cluster.pass(BLOCK_TIME).await;
+        }
+        use TransactionStatus::{Failed, Succeeded};
+        assert!(matches!(outcomes(), [Ok(Failed { .. }), Ok(Succeeded { .. })]), "{:?}", outcomes());
+    });
+}
+
+#[test]
+fn with_one_block_left_a_transaction_is_accepted_only_while_it_can_make_that_block() {
+    simulate(5, async |cluster| {
+        cluster.sim.set_delay(Duration::from_millis(50)..=Duration::from_millis(100));
+        let mut taken = Vec::new();
+        for _ in 0..200 {
+            let transaction = cluster.sign(cluster.height(0).unwrap() + 1, transfer("a0", "a1", 1));
+            taken.extend(cluster.node(0).submit(vec![transaction]).await.remove(0));
+            cluster.pass(BLOCK_TIME / 20).await;
+        }
+        cluster.pass(2 * BLOCK_TIME).await;
+        let has_run = |id| matches!(cluster.node(0).transaction(id), Ok(TransactionStatus::Succeeded { .. }));
+        assert_eq!(taken.iter().filter(|id| !has_run(id)).count(), 0);
+        assert!(taken.len() >= 20, "only {} were taken", taken.len());
     });
 }

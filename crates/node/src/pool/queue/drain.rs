@@ -29,6 +29,11 @@ const SHARES_HELD: usize = 10;
 /// If transactions have lately waited longer than this, the room shrinks in proportion.
 const TARGET_WAIT: usize = 8;
 
+/// In an overload, the room grows by up to one part in four over the last 16 blocks in which a transaction can
+/// be accepted. Otherwise it would all go to the clients that retry fastest, however long others had tried.
+const URGENT_PART: usize = 4;
+const URGENT_BLOCKS: Height = 16;
+
 /// On a busy chain, a transaction must outlive its expected wait this many times, since blocks may shrink.
 const MARGIN: usize = 3;
 
@@ -80,11 +85,13 @@ impl Drain {
         self.overloaded == MEMORY_BLOCKS
     }
 
-    /// The most that may wait.
-    pub fn room(&self) -> usize {
+    /// The most that may wait before a transaction that has `spare` blocks more than it needs.
+    pub fn room(&self, spare: Height) -> usize {
         let blocks = self.capacity * BLOCKS_HELD;
         let shares = (self.own_in(SHARES_HELD) * TARGET_WAIT).div_ceil(self.longest_wait().max(TARGET_WAIT));
-        if self.overloaded > 0 { blocks.min(shares.max(2)) } else { blocks }
+        let (room, urgency) = (blocks.min(shares.max(2)), URGENT_BLOCKS.saturating_sub(spare) as usize);
+        let extra = (room * urgency).div_ceil(URGENT_PART * URGENT_BLOCKS as usize);
+        if self.overloaded > 0 { room + extra } else { blocks }
     }
 
     /// The blocks that a transaction must have left, to be accepted behind `backlog` others.

@@ -1,9 +1,9 @@
 //! Transactions on a large account that is being converted.
 //!
 //! They are neither forwarded nor offered, so they take no time from the conversion. Once it is final they
-//! go on at once, in their old order.
+//! go on at once, in their old places, and so before whatever came later.
 
-use super::{Admitted, Entry, Queue};
+use super::{Admitted, Queue};
 use stepwise_types::{Hash, Height};
 
 impl Queue {
@@ -25,14 +25,10 @@ impl Queue {
 
     /// Lets go what waits for any other account than those that are `still_awaited`.
     pub fn release(&mut self, still_awaited: impl Fn(&str) -> bool) {
-        let is_due =
-            |_: &u64, entry: &mut Entry| entry.awaits.as_deref().is_some_and(|it| !still_awaited(it));
-        // New numbers, since the leader has been sent everything up to the newest.
-        for (_, Entry { admitted, .. }) in Vec::from_iter(self.entries.extract_if(.., is_due)) {
-            self.numbers.insert(admitted.id, self.next_number);
-            let entry = Entry { admitted, arrived: self.height, passed_over: 0, resumes: 0, awaits: None };
-            self.entries.insert(self.next_number, entry);
-            self.next_number += 1;
+        for entry in self.entries.values_mut() {
+            if entry.awaits.take_if(|account| !still_awaited(account)).is_some() {
+                (entry.arrived, entry.passed_over, entry.resumes) = (self.height, 0, self.height);
+            }
         }
     }
 }

@@ -126,10 +126,10 @@ impl Queue {
             return self.forwarded.has_room(peer, size, room(self.drain.capacity * BLOCKS_HELD));
         }
         let backlog = self.local.count().saturating_sub(self.local_passed_over);
+        let spare = transaction.expires.checked_sub(self.height + self.drain.blocks_needed(backlog));
         // Most members can use three quarters of the room.
-        let count = self.drain.room() + self.local_passed_over * 4 / 3;
-        transaction.expires >= self.height + self.drain.blocks_needed(backlog)
-            && self.local.has_room(&transaction.signer, size, room(count))
+        let count = spare.map(|spare| self.drain.room(spare) + self.local_passed_over * 4 / 3);
+        count.is_some_and(|count| self.local.has_room(&transaction.signer, size, room(count)))
     }
 
     /// Adds a transaction, and says whether it is now held.
@@ -162,6 +162,18 @@ impl Queue {
         (self.entries.range(from..))
             .filter(|(_, entry)| entry.admitted.peer.is_none() && entry.resumes <= self.height)
             .map(|(&number, entry)| (number, &entry.admitted, entry.is_fresh()))
+    }
+
+    /// The finalized height.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// The first arrival number of those that have come back on offer after `height`.
+    pub fn first_resumed(&self, height: Height) -> Option<u64> {
+        let is_resumed = |entry: &Entry| (height + 1..=self.height).contains(&entry.resumes);
+        let mut local = self.entries.iter().filter(|(_, entry)| entry.admitted.peer.is_none());
+        local.find(|(_, entry)| is_resumed(entry)).map(|(&number, _)| number)
     }
 
     /// Rests transactions that this node's own proposal could not run.

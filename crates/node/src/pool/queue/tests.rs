@@ -302,8 +302,44 @@ fn what_is_held_back_takes_no_room_and_then_goes_first_in_its_order() {
         queue.release(|account| account == "giant");
     }
     queue.insert(Admitted { since: queue.height, ..admitted(0, 6000, 50) });
-    let sent = queue.next_number;
+    assert_eq!(queue.first_resumed(queue.height - 1), None);
     queue.release(|_| false);
     assert_eq!(offered(&queue), held.clone().chain([6000]).map(id).collect::<Vec<_>>());
-    assert_eq!(queue.outgoing(sent).count(), held.count());
+    let resent = queue.outgoing(queue.first_resumed(queue.height - 1).unwrap());
+    assert_eq!((resent.count(), queue.first_resumed(queue.height)), (held.count() + 1, None));
+}
+
+#[test]
+fn what_was_held_back_is_forwarded_before_the_backlog_that_came_later() {
+    let mut queue = queue();
+    queue.insert(admitted(0, 0, 50));
+    queue.hold_back([(id(0), Some("giant".to_owned()))]);
+    (1..100).for_each(|number| assert!(queue.insert(admitted(0, number, 50))));
+    queue.release(|_| false);
+    assert_eq!(queue.outgoing(0).next().unwrap().1.id, id(0));
+}
+
+/// Six blocks' worth of quick clients wait at the door, and each that gets in is replaced. The slow ones
+/// try once a block, always after the quick ones have taken the room that it freed.
+#[test]
+fn a_client_that_retries_slowly_gets_in_before_it_is_too_late() {
+    const TAKEN: usize = 20;
+    let (mut queue, mut numbers) = (queue(), 0..);
+    let (mut quick, mut slow) = (Vec::new(), Vec::new());
+    for round in 0..200 {
+        let expires = queue.height + 50;
+        let mut sign = || (numbers.next().unwrap(), expires);
+        quick.resize_with(6 * TAKEN, &mut sign);
+        quick.sort_by_key(|&(number, _)| id(number * 1000 + round));
+        slow.push(sign());
+        for waiting in [&mut quick, &mut slow] {
+            waiting.retain(|&(number, expires)| !queue.insert(admitted(0, number, expires)));
+            assert!(waiting.iter().all(|&(_, expires)| expires > queue.height), "one never got in");
+        }
+        let mut block = offered(&queue);
+        block.truncate(TAKEN);
+        block.resize(CAPACITY, Hash::default());
+        assert_eq!(finalize(&mut queue, block), []);
+    }
+    assert!(!slow.is_empty(), "the door never closed");
 }
