@@ -30,11 +30,12 @@ chain is sure to outlast f faults only once every validator has voted.
 
 The first answer was to forge no block until then. That also stopped testing safety in a chain's first views.
 
-The excuse covers more than a late start. At a5cc6de it was used in 48 of 2,500 seeds, against 32 of 10,000 at 94e7bdf. Version 0.2.0
+The excuse hid a real bug for two releases. At a5cc6de it was used in 48 of 2,500 seeds, against 32 of 10,000 at 94e7bdf. Version 0.2.0
 does the same, with 4 of 184 seeds against 3 of 186. In seed 10001 all four validators started together, with no fault but the liar.
 Three began the chain 0.15 s before the fourth, which then knew of a certificate and waited for view 7. The liar's invalid block stalled the chain
-before that. The likely cause is a garbled answer to its roll call, since a validator that lacks one answer waits 2 s. It is not fixed.
-Nothing is lost, but such a chain has to be founded again.
+before that. A validator that lacks the liar's answer waits 2 s, and the others did not wait for it. [Now they do](coming-back.md#a-liar-at-the-founding),
+and a stall is excused only if a fault struck before the first certificate. Under that rule seeds 10000 to 10499 had 7 failures and 2 excused
+stalls before the fix, and none and 1 after it.
 
 ## Planted bugs
 

@@ -41,6 +41,7 @@ q = n - f. The code is `crates/consensus/src/comeback/rules.rs`, which has no cl
    notarized and nothing more is given up too, but only once it has outlasted all its deadlines.
 5. **Nobody votes for a block in views 1 and 2**, so anybody may nullify them. If q - 1 others answer, none knows a
    certificate or a vote of ours, and we know none, then T = 2. We wait 2 s for the rest first.
+6. While we know no certificate, we sign nothing until every peer that has answered has a record, or for 10 s after a quorum answered.
 
 While it may sign nothing, a validator relays no certificates, so peers skip its turns at once.
 
@@ -102,6 +103,32 @@ last final view past the evidence.
 A validator with no record needs the others to pass T. If more than f have none, the chain stays stopped. Letting them
 nullify when all n answer would be safe unless someone lies, but they already exceed the fault bound, so we do not.
 
+### A liar at the founding
+
+Before rule 6, one liar of four could stop a new chain. It answered two validators, which had all three answers and began at
+once. It withheld its answer from the third, which waited its 2 s. By then the liar and the two had made a certificate, so the third
+got T above 2 and no record for the views up to it. The liar then stopped voting.
+
+| Option | Safety | Liveness |
+|---|---|---|
+| The late one counts only the answers that showed no certificate | Weaker: a certificate that comes within the 2 s no longer stops an emptied disk | Fixed |
+| Begin only when all n have a record | The same | Any one validator can prevent the founding |
+| **The early ones wait for those that have answered** | The same | Fixed. A liar can delay the founding by 10 s |
+
+Only the last was built. **It is safe** because it only withholds signatures: T and S are computed as before, from no fewer answers.
+The 2 s now count from a quorum's answers and not from the process's start, which only lengthens that wait. Otherwise two validators that had
+been up for long would begin as soon as the liar came, a moment before the fourth.
+
+**It is live** if each honest validator answers the others within 2 s of their hearing a quorum, and hears a quorum itself within 8 s. Every certificate needs an
+honest signer. That signer has every honest validator's answer, and waits until each says that it has a record, which it says only once
+the mark is synced. Until then no certificate exists, so no liar can show one, and each finds the chain new and writes S = 3. A liar speaks only for
+itself. The first certificate ends the wait, so validators of 0.3.0, which do not wait, leave a mixed founding as it was.
+
+**A validator that really misses the founding cannot be helped.** Say that A, B and a liar have begun, view w is notarized and stalls, and D comes with an empty disk. In a second
+history D took part, voted to finalize w, and was emptied. Only the liar got that vote. A and B need hold no other of D's either, since the three made every
+certificate. D sees the same in both. The first needs its nullify in w, and in the second that is a double vote. Only a word from outside the disk,
+"this key has never signed", could tell them apart, and it would be restored or repeated by mistake like the flag below.
+
 ### Readiness
 
 `/readyz` first meant only "answers clients", and the manual said to wait for `voting` as well. An outside client emptied
@@ -124,6 +151,7 @@ No test has a peer that forges or withholds answers; only unit tests cover the t
 | A new chain needs no quorum | An emptied disk is not taken for a new chain |
 | Never resume | 10 tests, by stalling |
 | Resume fully | At first by none: peers' nullify votes arrived before the second proposal. A test now checks the doubtful views' votes |
+| Nobody waits for a record | A liar cannot keep a validator out of the founding |
 | No muting | An abstainer's views cost no time |
 
 ## Wrong guesses

@@ -77,6 +77,26 @@ congestion, or one parked account would close the door to everyone.
   about that, which gains it priority under overload and nothing else.
 - **Checking forwarded transactions as they came** cost the leader its sweep: see [pace.md](pace.md).
 
+## Who lost in the fifth run
+
+[That run](wide-area-faults.md#the-fifth-run) had 1,637 payments that never ran. Its client did not note a 202, so the causes below are our reading. Each is now
+set up in a test that fails without its fix, in `pool/queue/tests.rs` or `node/tests/node/overload.rs`.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A client that retried every 7 s lost half, and one payment on the giant account | The door was a race. Each block freed some room, and the fastest retries took it. Having waited counted for nothing | The room grows by up to a quarter over a transaction's last 16 blocks at the door |
+| Three were accepted and expired | All three were signed at block 262, the last block from which any was lost. So the door opened with one block left for them, and took them after that block was built. In the test, 10 expired so on an idle chain | With one block left, it is refused from the middle of that block's time |
+| The giant's payments ran as late as H + 29 | When its job ended, they went to the back of their node's queue, so that the leader would be sent them. Under a backlog a leader is sent only the front | They keep their places, and a node goes back in what it has sent whenever a wait ends |
+
+The door goes by expiry because it is signed, and the same on every node. Remembering refused ids would work only for a client that returns to
+the same node. A client can gain the extra room by signing a nearer expiry, at the price of fewer blocks in which to try. If clients offer more than
+blocks hold for good, and never slow down, all of them reach that room and it is a race again. What it then accepts has the least margin, three times its wait.
+
+We left the order in a block alone. It already gives half to the oldest across nodes, and the door makes sure of the time left.
+
+A wrong guess: across a wide area a node turns to the next leader before it commits the block that ends a rest, so we expected a rested transaction
+never to be sent again. It was only a block late, since the leader after that is served before the next rest begins. Going back fixes that too.
+
 ## Outcomes by id
 
 A hash map of full ids and outcomes would take over 60 bytes a transaction. We keep sorted runs of 20-byte records: 96 bits of a salted hash

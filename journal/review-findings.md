@@ -263,8 +263,12 @@ found a wrong answer or a loss. All of this comes from reading.
 | Not fixed | Bound or cure |
 |---|---|
 | 64 colluding validators can each stay under that count | It needs a network of about 200 |
-| An honest node that holds over 64 calls which new code finds malformed is throttled too | Until they are set aside or expire |
-| A request for a chunk holds one of four answering slots while it waits for a gap between blocks | Other answers wait about 1 s, of the 5 s that they are allowed |
+| An honest node is ignored for a view too, if it forwards over 64 calls that a leader one block behind finds too early or of no member | It sends them again in the next |
+
+| Fixed in 0.4.0 | How |
+|---|---|
+| An honest node that held over 64 calls which new code found malformed was throttled, and those calls expired | A leader no longer checks a forwarded call's form. It takes room like any other, and fails in a block |
+| A request for a chunk held one of four answering slots while it waited for a gap between blocks. Other answers waited about 1 s for each syncing peer, of the 5 s allowed | Chunks have four slots of their own |
 
 ## The review of the changed tests
 
