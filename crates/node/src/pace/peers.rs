@@ -115,8 +115,8 @@ impl Peers {
         let capacity = |key| match self.heard.get(key) {
             Some(heard) if is_present(heard) => Some(heard.latest.capacity.clone()),
             Some(heard) if heard.latest.height.abs_diff(height) <= MEMORY_BLOCKS as u64 => {
-                let Some(calls) = calls.percent(heard) else { return stranger() };
-                Some(usual.stand_in(calls, steps.percent(heard).unwrap_or(calls)))
+                let Some(calls) = calls.percent(heard, height) else { return stranger() };
+                Some(usual.stand_in(calls, steps.percent(heard, height).unwrap_or(calls)))
             }
             _ => stranger(),
         };
@@ -144,10 +144,18 @@ impl<'a> Comparison<'a> {
         Self { present, read, medians: BTreeMap::new() }
     }
 
-    /// Its speed, as a percent of their median.
-    fn percent(&mut self, silent: &Heard) -> Option<u64> {
+    /// Its speed in the block at `height`, as a percent of their median. A fresh report is not outvoted by
+    /// older ones, since a validator that has just slowed down is the one that reports late.
+    fn percent(&mut self, silent: &Heard, height: Height) -> Option<u64> {
+        let usual = self.over(silent, COMPARED_REPORTS)?;
+        let latest = self.over(silent, 1).filter(|_| silent.is_fresh(height));
+        Some(usual.min(latest.unwrap_or(usual)))
+    }
+
+    /// The median of that over its last `reports`.
+    fn over(&mut self, silent: &Heard, reports: usize) -> Option<u64> {
         let Self { present, read, medians } = self;
-        median(silent.speeds.iter().rev().take(COMPARED_REPORTS).filter_map(|(height, speed)| {
+        median(silent.speeds.iter().rev().take(reports).filter_map(|(height, speed)| {
             let theirs = || median(present.iter().filter_map(|it| read(it.speeds.get(height)?)));
             (100 * read(speed)?).checked_div((*medians.entry(*height).or_insert_with(theirs))?)
         }))

@@ -162,3 +162,26 @@ fn dead_validators_do_not_count_as_a_liars_accomplices() {
         assert!(plan.transactions == USUAL && plan.steps >= 4, "{plan:?}");
     }
 }
+
+/// Its steps show a slowdown at once. Its calls show it only in the reports after two full blocks.
+#[test]
+fn a_validator_that_slows_down_is_heeded_though_its_reports_come_a_block_late() {
+    let data = &|_| step(4, 0);
+    for (waiting, unheeded) in [(USUAL, 0), (9 * USUAL, 2)] {
+        let mut network = Network::new([7; 7], waiting, Some(step(4, 0)));
+        network.machines[6].slowness = 13;
+        network.block(waiting, NOBODY);
+        for round in 0..6 {
+            let mut late = network.machines[6].clone();
+            let (plan, _) = network.block(waiting, 6..7);
+            let capacity = late.pace.capacity(&late.sweep_ahead(data));
+            network.peers.hear(
+                key(6),
+                Report { height: network.height, time_ms: 0, capacity },
+                Duration::ZERO,
+            );
+            let time = late.run(plan, data);
+            assert!(round < unheeded || time < BUDGET, "{round}: {plan:?} took {time:?}");
+        }
+    }
+}
