@@ -111,7 +111,7 @@ pub struct Reader<'a> {
 
 /// A unit in the layout that gives it its meaning, with the code that reads that layout.
 pub struct Opened<'a> {
-    account: &'a str,
+    pub account: &'a str,
     unit: &'a Unit,
     instance: &'a mut Instance,
     /// Whether it is old and was not converted.
@@ -147,15 +147,23 @@ impl Reader<'_> {
 impl Opened<'_> {
     /// The rows of those items for which the runtime has one.
     pub fn rows(&mut self) -> Result<Vec<String>, Error> {
-        let (account, mut rows) = (self.account, Vec::new());
+        let account = self.account;
+        self.exported()?.map_err(|failure| {
+            Error::Fault(format!("the runtime cannot export an item of account {account:?}: {failure}"))
+        })
+    }
+
+    /// The same, or why the runtime fails on one of the items.
+    pub fn exported(&mut self) -> Result<Result<Vec<String>, String>, Error> {
+        let mut rows = Vec::new();
         for item in self.unit.items() {
             let item = item?;
-            let row = (self.instance.export(account, item.entry, item.body)?.result).map_err(|failure| {
-                Error::Fault(format!("the runtime cannot export an item of account {account:?}: {failure}"))
-            })?;
-            rows.extend(Some(row).filter(|row| !row.is_empty()));
+            match self.instance.export(self.account, item.entry, item.body)?.result {
+                Ok(row) => rows.extend(Some(row).filter(|row| !row.is_empty())),
+                Err(failure) => return Ok(Err(failure.to_string())),
+            }
         }
-        Ok(rows)
+        Ok(Ok(rows))
     }
 
     /// The answer to a query that reads this unit alone, which saves looking it up again. Nothing if the

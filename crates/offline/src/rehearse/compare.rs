@@ -15,8 +15,11 @@ use crate::{
     },
     meter::Meter,
 };
-use serde_json::{Map, Value};
-use std::collections::{BTreeMap, BTreeSet};
+use serde_json::{Map, Value, json};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::identity,
+};
 use stepwise_engine::{Proposal, QueryError, State};
 use stepwise_types::{Outcome, Transaction};
 
@@ -88,7 +91,14 @@ impl<'a> Comparison<'a> {
                 let (mut was, mut is) = (old_reader.open(unit)?, new_reader.open(unit)?);
                 let rows = was.rows()?;
                 if !is.is_parked {
-                    found.same_rows(&rows, &is.rows()?);
+                    match is.exported()? {
+                        Ok(new_rows) => found.same_rows(&rows, &new_rows),
+                        Err(failure) => found.rows.push(Finding {
+                            account: is.account.to_owned(),
+                            item: "row".to_owned(),
+                            reason: format!("the new code's `export` fails: {failure}"),
+                        }),
+                    }
                 }
                 for (address, _) in addressed(&rows) {
                     let request = address.request();
@@ -98,7 +108,8 @@ impl<'a> Comparison<'a> {
                     // Before a repair, the code of the old layout speaks for a parked item.
                     let was = ask(&mut was, old)?;
                     let is = if is.is_parked { None } else { ask(&mut is, new)? };
-                    found.judge(address, was, is, false);
+                    let item = || address.named("query");
+                    found.judge(address.subject(), &address.account, item, was, is);
                 }
             }
             meter.add(items_in(&units));
@@ -124,8 +135,8 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    /// Runs the same calls on forks of both states. Compares their outcomes, and then the accounts that
-    /// they named.
+    /// Runs the same calls on forks of both states. Compares their outcomes, and then the accounts and
+    /// holds that they named.
     fn same_calls(&mut self, old: &State, new: &State, calls: Vec<Transaction>) -> Result<(), Error> {
         // Either side may leave some out, for a parked item or for lack of room. A call whose new outcome
         // is accepted is left out too, so that it hides no other change in the accounts that it names.
@@ -161,15 +172,35 @@ impl<'a> Comparison<'a> {
             }
             accounts.extend(named);
         }
-        for account in accounts {
-            let address = Address { account, hold: None };
-            let [was, is] = [&before, &after].map(|side| answer(&side.applied.state, &address.request()));
-            self.judge(address, was?, is?, true);
+        let holds = calls.iter().filter_map(|call| Address::of_hold_in(&call.call)).collect();
+        self.same_after_calls([&before.applied.state, &after.applied.state], accounts, holds)
+    }
+
+    /// Rules that keep holds under new keys can place, remove or list them under the old ones, and still
+    /// leave every balance right.
+    fn same_after_calls(
+        &mut self,
+        sides: [&State; 2],
+        accounts: BTreeSet<String>,
+        holds: Vec<Address>,
+    ) -> Result<(), Error> {
+        let listed: BTreeSet<String> = holds.iter().map(|hold| hold.account.clone()).collect();
+        let mut compare = |account: &str, item: &str, request: String, shown: fn(String) -> String| {
+            let [was, is] =
+                sides.map(|state| Ok::<_, Error>(answer(state, &request)?.map(|it| it.map(shown))));
+            self.judge("after-calls", account, || format!("{item} after one block of calls"), was?, is?);
+            Ok::<_, Error>(())
+        };
+        for address in accounts.into_iter().map(|account| Address { account, hold: None }).chain(holds) {
+            compare(&address.account, &address.named("query"), address.request(), identity)?;
+        }
+        for account in listed {
+            compare(&account, "list of holds", json!({"holds": {"account": account}}).to_string(), ids_only)?;
         }
         Ok(())
     }
 
-    fn judge(&mut self, address: Address, was: Answer, is: Answer, after_calls: bool) {
+    fn judge(&mut self, subject: &str, account: &str, item: impl Fn() -> String, was: Answer, is: Answer) {
         self.refused += u64::from(is.is_none());
         let (Some(was), Some(is)) = (was, is) else { return };
         self.checked += 1;
@@ -184,14 +215,8 @@ impl<'a> Comparison<'a> {
                 whole("-answered", format!("is now answered, and was rejected: {reason}"))
             }
         };
-        let (subject, when) =
-            if after_calls { ("after-calls", " after one block of calls") } else { (address.subject(), "") };
         if let Some(reason) = self.unaccepted(subject, differences) {
-            self.answers.push(Finding {
-                item: address.named("query") + when,
-                account: address.account,
-                reason,
-            });
+            self.answers.push(Finding { item: item(), account: account.to_owned(), reason });
         }
     }
 }
@@ -209,6 +234,13 @@ fn new_outcome(was: &Outcome, is: &Outcome) -> Option<(String, String)> {
     }
 }
 
+/// A page of holds with only their ids. Their other fields are compared hold by hold.
+fn ids_only(page: String) -> String {
+    let parsed: Value = serde_json::from_str(&page).unwrap_or_default();
+    let Some(holds) = parsed["holds"].as_array() else { return page };
+    json!({"holds": Vec::from_iter(holds.iter().map(|row| &row["hold"]))}).to_string()
+}
+
 /// The rows of accounts and holds.
 fn addressed(rows: &[String]) -> impl Iterator<Item = (Address, &str)> {
     rows.iter().filter_map(|row| Some((serde_json::from_str(row).ok()?, row.as_str())))
@@ -222,6 +254,12 @@ struct Address {
 }
 
 impl Address {
+    /// The hold that a call places or releases.
+    fn of_hold_in(call: &str) -> Option<Self> {
+        let call: BTreeMap<String, Self> = serde_json::from_str(call).ok()?;
+        call.into_values().find(|address| address.hold.is_some())
+    }
+
     fn subject(&self) -> &'static str {
         if self.hold.is_some() { "hold" } else { "account" }
     }
