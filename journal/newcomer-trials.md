@@ -1,7 +1,7 @@
-# Two trials from the docs alone
+# Three trials from the docs alone
 
-A language model did both, with the packaged program, outside the checkout, before it had read any of the repository's
-source. No person has tried them. Everything ran on one machine, over loopback.
+A language model did each, with the packaged program, outside the checkout, before it had read any of the repository's
+source, apart from what `runtime new` puts in a project. No person has tried them. Everything ran on one machine, over loopback.
 
 ## An author
 
@@ -39,6 +39,32 @@ call with an accepted outcome is left out, and both sides run the block again.
 chain that wastes a round of signatures. `upgrade propose` and `devnet upgrade` now refuse it first.
 
 The guide also lacked how to change a setting's type, how to go from `Upgrade` to `Fold`, and where a migrated state's keys are.
+
+## An author who re-keys
+
+A fold after `marrow-v2` moves each hold under a prefix, adds an entry that ranks it by amount, and ends each account with an entry
+of totals. The entry type became an enum. It compiled at the first try, and had the same hash from a clone at a path with a space and an `ü`.
+
+On 5,000 generated accounts and four validators, at 100 transfers a second and 400 items a block, it took 13 blocks. All 2,548 writes
+became final, none of 765 reads was wrong, and `verify` held. The largest account's totals and top rank equalled those computed from an
+export. On a second devnet, a panic outside the validators' sample parked one account, the good module repaired it, and `verify` held.
+
+| Mistake | Caught at first by | Now |
+|---|---|---|
+| A panic in `step`; two entries with one key; nine entries from a step; dropped money | `runtime check` and `rehearse`, with the account and the cause. The panic had its text and line | |
+| The wrong starting layout | `runtime check`, with a remedy | |
+| A memo inside a key | Nothing on `standin`, whose memos are short. `rehearse` on `marrow` | The guide names that profile |
+| `export` reads the old key (not planted) | The project's tests. `rehearse` stopped with exit 1 and no report, and did not say whose code failed | A finding in the report, and exit 3 |
+| No `find_hold` | The tests and `rehearse` | |
+| No `store_hold`: a new hold cannot be found | **Nothing** | The project's tests and `rehearse` |
+| No `remove_hold`: a released hold stays | **Only a test of the author's own** | The same |
+| No `next_hold`: listings break | **Nothing** | The same |
+| A release does not lower the total | A test of the author's own | The guide says that a rehearsal cannot see added data |
+
+**Three broken modules passed their rehearsal.** `Book`'s methods default to the old key, so they compiled. The conversion was right,
+and after the first block's calls `rehearse` compared only accounts, whose balances were right too. It now also asks for each hold that those calls
+placed or released, and for the first page of that account's holds. It compares only the page's ids, so that accepting a changed memo does not hide a broken
+listing. Methods without defaults would let the compiler catch this. That was not tried, since it changes the source of released modules.
 
 ## An operator
 

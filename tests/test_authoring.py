@@ -160,3 +160,45 @@ def test_a_panic_reaches_the_rehearsals_report(states, module, state):
     ended = attempt("rehearse", "--snapshot", states / state, "--code", code, "--rate=0")
     assert ended.returncode == 3, ended
     assert re.search(r"cannot convert 424242 cents \(\S+/src/lib.rs:\d+\)", ended.stdout), ended.stdout
+
+
+@pytest.fixture(scope="module")
+def rekeyed(tmp_path_factory):
+    """A generated state under marrow-v3, which keeps holds under more than their id."""
+    folder = tmp_path_factory.mktemp("rekeyed")
+    stepwise("genesis", "generate", "--accounts=300", "--out=v1", cwd=folder)
+    for old, new in [("v1", "v2"), ("v2", "v3")]:
+        code = RUNTIMES / f"marrow-{new}.wasm"
+        stepwise("migrate", "--snapshot", old, "--code", code, "--out", new, cwd=folder)
+    return folder / "v3"
+
+
+@pytest.mark.parametrize(
+    ("right", "wrong", "finding"),
+    [
+        (
+            "write_hold(id, hold, |key, entry| ledger.set_entry(account, key, entry))",
+            "ledger.set_entry(account, id, hold)",
+            r"query of hold \S+ after one block of calls: was \{.*, and is null",
+        ),
+        (
+            "remove_entry(account, &key(currency.as_bytes(), id))",
+            "remove_entry(account, id)",
+            r"query of hold \S+ after one block of calls: was null, and is \{",
+        ),
+        ("next_key(account, &key(code, after))", "next_key(account, after)", "list of holds after one block"),
+        ("HoldId::from_key(id)", "HoldId::from_key(key)", "the new code's `export` fails: .*has 8 bytes"),
+    ],
+    ids=["place", "release", "list", "export"],
+)
+def test_rules_that_use_a_holds_old_key_fail_their_tests_and_their_rehearsal(
+    tmp_path, env, rekeyed, right, wrong, finding
+):
+    stepwise("runtime", "new", tmp_path, "--name=slip", "--from=marrow-v3", "--convert=accounts")
+    replace(tmp_path / "src/layout.rs", right, wrong)
+    command = ["cargo", "test", "--release"]
+    tested = subprocess.run(command, cwd=tmp_path, env=env, capture_output=True, text=True, check=False)
+    assert "2 passed; 1 failed" in tested.stdout, tested
+    stepwise("runtime", "build", tmp_path, env=env)
+    ended = attempt("rehearse", "--snapshot", rekeyed, "--code", tmp_path / "dist/slip.wasm", "--rate=100")
+    assert (ended.returncode, bool(re.search(finding, ended.stdout))) == (3, True), ended
