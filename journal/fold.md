@@ -125,7 +125,7 @@ took that for a gain of the sweep. The conversion itself is 3% of the work, and 
 | **Give a folded entry a slot only when a call names it** | Chosen. It matters for accounts of thousands of holds |
 | **Hand a job's steps to the other core in one buffer** | Kept on weak evidence. 40 steps took 492 to 740 ms against 501 to 955 on the shared machine, and the idle one shows no gain |
 | Reuse each step's own buffers; or align the two threads' data | No gain that we could tell from noise. Dropped |
-| Remember which pages lack an account, or have passed their hash | Not built. A projected 8 to 10%, and nothing in the first blocks, when it is needed |
+| Remember which pages lack an account, or have passed their hash | A projected 8 to 10%. The first was [built later](#filters-and-a-reserve-of-memory), and gained less |
 | A checksum of each page in its parent, in place of its hash | Not built. A new format and a weaker check, for a projected 8% |
 | Hash several pages at once | The library at hand does so only for equal lengths |
 | Spare calls into Wasm | Their gas is part of the weight, so each must run |
@@ -164,6 +164,70 @@ is offered only twice the calls that this one kept.
 Storing now takes at most half as long as what came before it. That is less than with standard traffic, so the pace needs no signal of its own for it.
 
 A repair still does not reach a large parked account during a pause. Either cure, more steps or a demand for a parked account, makes blocks that 0.2.0 refuses.
+
+## Why 60 validators still fell short
+
+In [the fifth wide-area run](wide-area-faults.md#the-fifth-run), 0.3.0's fold carried 15,200 of 20,000 calls a block. We suspected the fold again, and
+profiled 0.3.0 live on four quiet two-core machines, with 20 million accounts and 3,000 transfers a second. **They carried all of it.**
+
+| A block of 20,000 calls | |
+|---|---|
+| Signatures | 40 ms |
+| Execution | 230 to 460 ms |
+| Commit | 110 to 200 ms |
+| The sweep beside them | 45 to 55 steps, about a million items |
+| Page cache lost | None |
+
+So the slowest of the 60 machines were about three to four times slower than these, and the slowest set a block's size.
+We found nothing wrong in the fold. That is an inference from two runs: those machines were not profiled.
+
+### Filters and a reserve of memory
+
+We built two more savings, and **kept neither**. [experiments/fold-speed](../experiments/fold-speed) has them as patches.
+
+- **Filters.** Two accounts in three have no entries, and each costs a read and a hash of 16 KB to find that out. A Bloom filter of 64 bytes
+  for each page spares those. A node learns them between blocks before H, which took 0.8 to 1.3 s.
+- **A reserve.** Many virtual machines hand free memory back to their host, and writing a file through such memory is slow.
+  So the node touched 128 MiB between blocks, and freed it just before each commit.
+
+Four validators ran three folds to H + 21, with 20 million accounts and 3,000 transfers a second. Each had two cores, which `load` shared, of one
+busy AMD EPYC virtual machine that hands memory back. Two validators had filters, another pair in each run, so both kinds ran the same blocks.
+All four had the reserve for four blocks, and then not for four. Their roots agreed, and no answer was wrong.
+
+| Without, then with | First run | Second | Third |
+|---|---|---|---|
+| Filters: median µs a call, from H on | 27.8, 27.1 | 15.6, 14.7 | 16.0, 15.0 |
+| The same in H to H + 4 | 33.7, 29.5 | 16.4, 15.6 | 19.9, 19.1 |
+| The same before H, where they do nothing | 17.6, 17.3 | 10.0, 10.6 | 10.4, 10.4 |
+| Filters: peak memory in MiB, each pair's mean | 1,357, 1,411 | 1,333, 1,373 | 1,373, 1,410 |
+| Reserve: median commit after H, ms | 169, 164 | 178, 163 | 188, 162 |
+| Reserve: worst commit | 298, 229 | 342, **475** | 296, **402** |
+| Reserve: median steps in those blocks | 14, 14 | 46, 47 | 47, 39 |
+
+In the third run, block 3 passed the budget on all four, before either change was in use. Their commits took 1.8 to 1.9 s and ended in the same
+2 ms, so the disk that they shared had probably stalled. We discarded an earlier run whose transfers all failed for want of keys.
+
+`upgrade_blocks` ran 16 blocks of a fold with each variant side by side, three times, changing cores each time. All header hashes were equal.
+
+| Milliseconds for the calls | No filters | Learnt as pages are read | Learnt before H |
+|---|---|---|---|
+| Block H | 551, 626, 447 | 590, 550, 534 | 604, 604, 602 |
+| Median of the next 4 | 461, 409, 441 | 504, 434, 428 | 403, 369, 422 |
+| Median of the last 11 | 390, 362, 422 | 385, 363, 379 | 396, 380, 411 |
+| On a busier machine: block H | 795, 746, 530 | 792, 593, 691 | 749, **1,464**, **1,360** |
+| The next 4 | 632, 528, 597 | 586, 529, 528 | 617, 515, 548 |
+| Cold: block H | 869, 962, 923 | 912, 1,344, 935 | 1,019, 1,184, 710 |
+| The next 4 | 776, 763, 692 | 849, 708, 765 | 646, 727, 693 |
+
+**The filters save 3 to 6% of a call**, or about 20 ms of a block of 1,400. The 60 validators needed a third more calls. They cost about 44 MiB, and
+would add a way to get a wrong root. Block H, which most needs help, gained nothing in `upgrade_blocks`. We did not find out why two of its runs took twice as long.
+
+**The reserve saved 5 to 26 ms of a median commit**, the most where its blocks also swept less, and its worst commit was worse in two runs.
+That is not worth 128 MiB. The validators shared a kernel with each other and with builds, whose freed memory may have hidden a gain. It was not measured on separate machines.
+
+The filters were sound, as far as we could tell. Each is held under its page's hash, so forks, the cleaner and reused locations cannot make it stale, and a restart
+forgets it. Accounts whose bits collide only cost a read, and proofs do not use filters. They take 25 MB, or up to 51 once their tables have doubled.
+Their tests caught all seven planted bugs, among them an edit that adds no keys, another page's filter, and one absent account hiding the others.
 
 ## Planted bugs
 
