@@ -4,7 +4,7 @@ use super::{
     BlockCost, Writes,
     calls::{check_twins, twins},
     compare::shortened,
-    outlook::{Outlook, SLOWDOWN},
+    outlook::Trace,
     waits::{Waits, demands},
 };
 use crate::{Error, Finding, Findings, ledger::reader::Names};
@@ -42,8 +42,14 @@ pub struct Leader {
     waiting: VecDeque<Vec<Transaction>>,
     twins: Vec<Transaction>,
     pub tally: Tally,
-    /// For a validator like this machine, and for a slower one.
-    pub outlooks: [Outlook; 2],
+    pub trace: Trace,
+}
+
+/// What admitting one call takes.
+struct Admission {
+    leading: Duration,
+    /// The others check a block's signatures in one go.
+    voting: Duration,
 }
 
 /// What the blocks so far add up to.
@@ -62,7 +68,7 @@ impl Leader {
     pub fn new(state: State, store: Store, history: History) -> Self {
         Self {
             pace: Pace::new(state.params()),
-            outlooks: [1, SLOWDOWN].map(|slowdown| Outlook::new(state.params(), slowdown)),
+            trace: Trace::new(*state.params()),
             state,
             store,
             history,
@@ -93,7 +99,7 @@ impl Leader {
         self.admit(arriving)?;
         let (draft, steps) = self.sweep()?;
 
-        let (orders, candidates, signatures) = self.plan(&steps, draft.enacts())?;
+        let (orders, candidates, admission) = self.plan(&steps, draft.enacts())?;
         let time_ms = self.state.header().time_ms + self.state.params().block_time_ms;
         let taking = draft.leaving_room(orders.plan.steps, orders.weight);
         let (is_enactment, started) = (draft.enacts(), Instant::now());
@@ -107,15 +113,16 @@ impl Leader {
         let commit = self.commit(&proposal)?;
         drop(draft);
 
-        self.outlooks.iter_mut().for_each(|it| it.follow(&steps, block.header.sweep_steps, offered));
+        self.trace.follow(&steps, block.header.sweep_steps, offered);
         let taken = &steps[..block.header.sweep_steps as usize];
         let sweep = taken.iter().map(|step| step.time).sum::<Duration>();
         let transactions = applied.receipts.len() as u64;
+        let signatures = admission.leading * orders.plan.transactions;
         let sweep_bytes = taken.iter().map(|step| step.bytes).sum();
         let weight = block.header.weight - applied.sweep_weight;
         self.observe(Measured {
             transactions,
-            signatures: None,
+            signatures: Some(admission.voting * transactions as u32),
             execution,
             running: None,
             weight,
@@ -148,29 +155,30 @@ impl Leader {
 
     fn observe(&mut self, block: Measured) {
         self.pace.observe(block);
-        self.outlooks.iter_mut().for_each(|outlook| outlook.observe(block));
+        self.trace.observe(block);
     }
 
-    /// Chooses the block's steps and calls, and gives the time that admitting those calls took.
+    /// Chooses the block's steps and calls, and times their admission.
     fn plan(
         &mut self,
         steps: &[Step],
         is_enactment: bool,
-    ) -> Result<(Orders, Vec<Transaction>, Duration), Error> {
+    ) -> Result<(Orders, Vec<Transaction>, Admission), Error> {
         let report = self.pace.capacity(steps);
         let waiting = self.waiting.iter().flatten().take(report.transactions as usize);
         let mut calls: Vec<_> = waiting.cloned().collect();
-        let (checking, count) = (self.admission_time(&calls)?, calls.len() as u32);
+        let (admission, count) = (self.admission(&calls)?, calls.len() as u32);
+        let checking = admission.leading * count;
         let turn =
             Turn { steps, is_enactment, waiting: count, checking, reports: &[report], faults: 1, lag: 0 };
         let orders = self.pace.lead(&turn);
         calls.truncate(orders.plan.transactions as usize);
-        Ok((orders, calls, checking * orders.plan.transactions / count.max(1)))
+        Ok((orders, calls, admission))
     }
 
     /// A leader pays more than the others: it checks its own clients' calls a few at a time as they
     /// come, and has the runtime look at every call.
-    fn admission_time(&mut self, calls: &[Transaction]) -> Result<Duration, Error> {
+    fn admission(&mut self, calls: &[Transaction]) -> Result<Admission, Error> {
         self.sign_twins(calls);
         let (chain_id, runtime) = (self.state.chain_id(), self.state.runtime()?);
         let validators = self.state.genesis_document().validators.len().max(DEFAULT_VALIDATORS);
@@ -180,12 +188,14 @@ impl Leader {
         for batch in own.chunks(own.len().div_ceil(batches as usize).max(1)) {
             check_twins(chain_id, batch)?;
         }
+        let at_the_door = started.elapsed();
         check_twins(chain_id, forwarded)?;
+        let voting = (started.elapsed() - at_the_door) / forwarded.len().max(1) as u32;
         calls.par_chunks(PREPARE_BATCH).try_for_each(|calls| {
             let mut instance = runtime.instance()?;
             calls.iter().try_for_each(|it| instance.prepare(&it.call).map(drop))
         })?;
-        Ok(started.elapsed())
+        Ok(Admission { leading: started.elapsed() / calls.len().max(1) as u32, voting })
     }
 
     fn sign_twins(&mut self, transactions: &[Transaction]) {

@@ -27,7 +27,7 @@ use crate::{
 use calls::Calls;
 use compare::Comparison;
 use leader::{Leader, Tally};
-use outlook::Outlook;
+use outlook::{Outlook, Trace};
 use std::{
     num::NonZeroUsize,
     path::{Path, PathBuf},
@@ -101,7 +101,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let history = History::open(scratch.disk("history")?, Retention::default())?;
 
     // The blocks run first, so that the checks' memory does not count as theirs.
-    let Live { last, costs, first_calls, tally, outlooks } =
+    let Live { last, costs, first_calls, tally, trace } =
         run_live(&snapshot, enacting, options, threads, &scratch, &history)?;
     scratch.remove("live")?;
     let comparison = Comparison::of(old, &enacting(old)?, first_calls, &options.accepted)?;
@@ -111,13 +111,14 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let peak_disk_bytes = tally.peak_disk_bytes + running_bytes(&snapshot, &tally);
     let slots = costs.iter().map(|cost| cost.total_ms.max(params.block_time_ms as f64));
     let migration_seconds = slots.sum::<f64>() / 1000.0;
+    let Outlook { headroom, planning_seconds, planning_traffic_percent, warnings } = trace.outlook();
     let untried = (tally.writes.submitted == 0)
         .then(|| "there was no traffic, so no call was tried on the new code".to_owned());
     let worst = costs.iter().max_by(|a, b| a.total_ms.total_cmp(&b.total_ms));
     let report = Rehearsal {
         passed: false,
         problems: Vec::new(),
-        warnings: outlooks.iter().find_map(Outlook::warning).into_iter().chain(untried).collect(),
+        warnings: warnings.into_iter().chain(untried).collect(),
         code_hash: logic.current.hash(),
         threads: threads.get(),
         block_time_ms: params.block_time_ms,
@@ -126,7 +127,9 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         finish_height: is_finished.then_some(last.height),
         blocks: costs.len() as u64,
         migration_seconds,
-        planning_seconds: migration_seconds.max((outlooks[1].blocks * params.block_time_ms) as f64 / 1000.0),
+        planning_seconds: planning_seconds.max(migration_seconds),
+        planning_traffic_percent,
+        headroom,
         work_seconds: costs.iter().map(|cost| cost.total_ms).sum::<f64>().round() / 1000.0,
         items: last.migration,
         block_ms: Spread::of(costs.iter().map(|cost| cost.total_ms).collect()).unwrap_or_default(),
@@ -192,7 +195,7 @@ struct Live {
     costs: Vec<BlockCost>,
     first_calls: Vec<Transaction>,
     tally: Tally,
-    outlooks: [Outlook; 2],
+    trace: Trace,
 }
 
 /// Runs blocks on a copy until the sweep has nothing more to do.
@@ -230,7 +233,7 @@ fn run_live(
         meter.set(last.migration.done() + last.migration.parked);
         let is_over = last.migration != earlier || costs.len() >= LOGIC_ONLY_BLOCKS;
         if last.migration.phase != Phase::Migrating && is_over {
-            return Ok(Live { last, costs, first_calls, tally: leader.tally, outlooks: leader.outlooks });
+            return Ok(Live { last, costs, first_calls, tally: leader.tally, trace: leader.trace });
         }
         arriving = calls.arriving(last.height + 1)?;
     }

@@ -4,85 +4,144 @@
 //! more than twice the time. This puts each block's costs, multiplied, to the node's own [`Pace`].
 
 use indicatif::HumanCount;
-use stepwise_node::pace::{Measured, Pace, Step};
+use stepwise_node::pace::{Capacity, Measured, Pace, Step};
 use stepwise_types::Params;
 
 /// How many times as long the slowest validator is taken to need. Among 60 machines of one kind it needed
 /// about twice the median's time, and a live node also serves clients and votes.
-pub const SLOWDOWN: u32 = 2;
+const SLOWDOWN: f64 = 2.0;
 
-/// The blocks that a network would make for the same work.
-pub struct Outlook {
-    slowdown: u32,
-    pace: Pace,
-    pub blocks: u64,
-    /// The steps that those blocks have done beyond the rehearsed ones.
-    ahead: u32,
-    backlog: u32,
-    /// The blocks that left calls waiting, and the tightest of them as (room, calls arriving).
-    crowded: u64,
-    tightest: Option<(u32, u32)>,
-    /// The largest backlog, in blocks of traffic.
-    longest_queue: u32,
+/// Less is thin. The slowest of those machines needed up to this many times as long as a quiet one.
+const SOUND_HEADROOM: f64 = 4.0;
+
+/// Headroom is sought in tenths, up to this many.
+const MOST_TENTHS: u32 = 200;
+
+/// What each rehearsed block cost.
+pub struct Trace {
+    params: Params,
+    /// Those before the first block too.
+    measured: Vec<Measured>,
+    blocks: Vec<Block>,
 }
 
-impl Outlook {
-    pub fn new(params: &Params, slowdown: u32) -> Self {
-        Self {
-            slowdown,
-            pace: Pace::new(params),
-            blocks: 0,
-            ahead: 0,
-            backlog: 0,
-            crowded: 0,
-            tightest: None,
-            longest_queue: 0,
+struct Block {
+    /// How much of `measured` came before it.
+    known: usize,
+    steps: Vec<Step>,
+    taken: u32,
+    arriving: u32,
+}
+
+/// The projections of a [`Rehearsal`](super::Rehearsal).
+#[derive(Debug)]
+pub struct Outlook {
+    pub headroom: Option<f64>,
+    pub planning_seconds: f64,
+    pub planning_traffic_percent: u32,
+    pub warnings: Vec<String>,
+}
+
+impl Trace {
+    pub fn new(params: Params) -> Self {
+        Self { params, measured: Vec::new(), blocks: Vec::new() }
+    }
+
+    /// Notes a block that this machine has committed.
+    pub fn observe(&mut self, block: Measured) {
+        self.measured.push(block);
+    }
+
+    /// Notes that the next block took the first `taken` of `steps`, while `arriving` calls came.
+    pub fn follow(&mut self, steps: &[Step], taken: u32, arriving: u32) {
+        self.blocks.push(Block { known: self.measured.len(), steps: steps.to_vec(), taken, arriving });
+    }
+
+    pub fn outlook(&self) -> Outlook {
+        let headroom = self.headroom();
+        let thin = headroom.filter(|&headroom| headroom < SOUND_HEADROOM);
+        let percent = thin.map_or(100, |headroom| (20.0 * headroom / SOUND_HEADROOM) as u32 * 5);
+        let lasting = thin.map(|headroom| {
+            format!(
+                "thin headroom: one validator that needs over {headroom:.1} times as long as this machine would hold \
+                 blocks below the traffic. Payments would queue and expire, and the sweep would crawl. Cut the \
+                 traffic to {percent}% for the migration, or use faster machines"
+            )
+        });
+        let slower = || self.queue(SLOWDOWN, "half as fast").filter(|_| thin.is_none());
+        let queue = self.queue(1.0, "like this machine").or_else(slower);
+        Outlook {
+            headroom,
+            planning_seconds: (self.planning_blocks() * self.params.block_time_ms) as f64 / 1000.0,
+            planning_traffic_percent: percent,
+            warnings: lasting.into_iter().chain(queue).collect(),
         }
     }
 
-    /// Learns from a block that this machine has committed.
-    pub fn observe(&mut self, block: Measured) {
-        self.pace.observe(Measured {
-            signatures: block.signatures.map(|time| time * self.slowdown),
-            execution: block.execution * self.slowdown,
-            running: block.running.map(|time| time * self.slowdown),
-            commit: block.commit * self.slowdown,
-            ..block
-        });
+    /// How many times as long a validator may need, and still have room for the calls in three blocks of four.
+    fn headroom(&self) -> Option<f64> {
+        let busy = self.blocks.iter().filter(|block| block.arriving > 0).count();
+        let fits = |tenths: &u32| {
+            let capacities = self.capacities(f64::from(*tenths) / 10.0);
+            capacities.filter(|(block, capacity)| capacity.transactions < block.arriving).count() * 4 <= busy
+        };
+        (busy > 0).then(|| Vec::from_iter(1..=MOST_TENTHS).partition_point(fits) as f64 / 10.0)
     }
 
-    /// Makes blocks, each with `arriving` new calls, until they have done the first `taken` of `steps`.
-    pub fn follow(&mut self, steps: &[Step], taken: u32, arriving: u32) {
-        let slower = |step: &Step| Step { time: step.time * self.slowdown, ..*step };
-        let (capacity, taken) = (self.pace.capacity(&Vec::from_iter(steps.iter().map(slower))), taken.max(1));
-        while self.ahead < taken {
-            self.backlog = self.backlog.saturating_add(arriving);
-            let plan = capacity.plan(&[], 0, self.backlog, 0);
-            self.backlog -= plan.transactions;
-            self.ahead += plan.steps.clamp(1, taken);
-            self.blocks += 1;
-            if plan.transactions < arriving {
-                self.crowded += 1;
-                self.longest_queue = self.longest_queue.max(self.backlog.div_ceil(arriving));
-                self.tightest = self.tightest.into_iter().chain([(plan.transactions, arriving)]).min();
+    /// The blocks that the slow validator needs, beside no more calls than leave a sound headroom. Beside
+    /// more, its sweep would get the small difference of two large and noisy times.
+    fn planning_blocks(&self) -> u64 {
+        let blocks = self.capacities(SLOWDOWN).map(|(block, capacity)| {
+            let sound = f64::from(capacity.transactions) * SLOWDOWN / SOUND_HEADROOM;
+            block.stretch(capacity.steps(block.arriving.min(sound as u32)))
+        });
+        blocks.sum::<f64>().ceil() as u64
+    }
+
+    /// Says so if calls would queue. One short block is no news: the next one makes up for it.
+    fn queue(&self, slowdown: f64, machine: &str) -> Option<String> {
+        let (mut backlog, mut longest, mut crowded) = (0u32, 0, Vec::new());
+        for (block @ &Block { arriving, .. }, capacity) in self.capacities(slowdown) {
+            for _ in 0..block.stretch(capacity.steps(arriving)).round() as u32 {
+                backlog = backlog.saturating_add(arriving).saturating_sub(capacity.transactions);
+                if capacity.transactions < arriving {
+                    longest = longest.max(backlog.div_ceil(arriving));
+                    crowded.push([capacity.transactions, arriving]);
+                }
             }
         }
-        self.ahead -= taken;
+        let tightest = crowded.iter().min().filter(|_| crowded.len() > 1 || backlog > 0)?;
+        let [room, arriving] = tightest.map(|calls| HumanCount(calls.into()));
+        Some(format!(
+            "with a validator {machine}, the traffic does not fit in {} block(s) after H: one holds {room} of \
+             {arriving} calls. Up to {longest} block(s) of payments would queue",
+            crowded.len()
+        ))
     }
 
-    /// Says so if the traffic does not fit. One short block is no news: the next one makes up for it.
-    pub fn warning(&self) -> Option<String> {
-        let (room, arriving) = self.tightest.filter(|_| self.crowded > 1 || self.backlog > 0)?;
-        let [room, arriving] = [room, arriving].map(|calls| HumanCount(calls.into()));
-        let machine = match self.slowdown {
-            1 => "like this machine".to_owned(),
-            times => format!("that needs {times} times as long"),
-        };
-        Some(format!(
-            "with a validator {machine}, the traffic does not fit in {} of {} blocks after H: one holds {room} of \
-             {arriving} calls. Up to {} block(s) of payments would queue",
-            self.crowded, self.blocks, self.longest_queue
-        ))
+    /// What a validator that needs `slowdown` times as long could take in each block.
+    fn capacities(&self, slowdown: f64) -> impl Iterator<Item = (&Block, Capacity)> {
+        let (mut pace, mut known) = (Pace::new(&self.params), 0);
+        self.blocks.iter().map(move |block| {
+            for measured in &self.measured[std::mem::replace(&mut known, block.known)..block.known] {
+                pace.observe(Measured {
+                    signatures: measured.signatures.map(|time| time.mul_f64(slowdown)),
+                    execution: measured.execution.mul_f64(slowdown),
+                    running: measured.running.map(|time| time.mul_f64(slowdown)),
+                    commit: measured.commit.mul_f64(slowdown),
+                    ..*measured
+                });
+            }
+            let slower = |step: &Step| Step { time: step.time.mul_f64(slowdown), ..*step };
+            (block, pace.capacity(&Vec::from_iter(block.steps.iter().map(slower))))
+        })
+    }
+}
+
+impl Block {
+    /// How many blocks this one becomes, if each has room for only so many of its steps.
+    fn stretch(&self, steps: u32) -> f64 {
+        (f64::from(self.taken) / f64::from(steps.max(1))).max(1.0)
     }
 }
 
@@ -91,41 +150,53 @@ mod tests {
     use super::*;
     use std::time::Duration;
 
-    /// Thirty blocks of 20,000 calls under a budget of 2 s. Each has as many steps of 20 ms as fit here.
-    fn outlook(slowdown: u32, microseconds_a_call: u64) -> Outlook {
-        let execution = Duration::from_micros(20_000 * microseconds_a_call);
-        let block = Measured { transactions: 20_000, execution, ..Measured::default() };
+    /// Forty blocks of 20,000 calls under a budget of 2 s. Each has as many steps of 20 ms as fit here.
+    /// `microseconds` gives the cost of a call in each block.
+    fn outlook(microseconds: impl Fn(u32) -> u64) -> Outlook {
+        let params = Params::for_devnet(Duration::from_secs(6), 2);
+        let (mut pace, mut trace) = (Pace::new(&params), Trace::new(params));
         let steps = [Step { time: Duration::from_millis(20), ..Step::default() }; 100];
-        let [mut here, mut outlook] =
-            [1, slowdown].map(|times| Outlook::new(&Params::for_devnet(Duration::from_secs(6), 2), times));
-        here.observe(block);
-        outlook.observe(block);
-        for _ in 0..30 {
-            let taken = here.pace.capacity(&steps).plan(&[], 0, 20_000, 0).steps;
-            outlook.follow(&steps, taken, 20_000);
-            here.observe(block);
-            outlook.observe(block);
+        for block in 0..40 {
+            let execution = Duration::from_micros(20_000 * microseconds(block));
+            let measured = Measured { transactions: 20_000, execution, ..Measured::default() };
+            pace.observe(measured);
+            trace.observe(measured);
+            trace.follow(&steps, pace.capacity(&steps).steps(20_000), 20_000);
         }
-        outlook
+        trace.outlook()
     }
 
     #[test]
-    fn half_the_speed_takes_more_than_twice_the_blocks_beside_traffic() {
-        let [same, slow] = [1, 2].map(|slowdown| outlook(slowdown, 15));
-        assert_eq!(same.blocks, 30);
-        assert!((61..120).contains(&slow.blocks), "{}", slow.blocks);
-        assert_eq!((same.warning(), slow.warning()), (None, None));
+    fn half_the_speed_takes_more_than_twice_the_time_beside_traffic() {
+        let outlook = outlook(|_| 15);
+        assert!((481.0..720.0).contains(&outlook.planning_seconds), "{outlook:?}");
+        assert_eq!((outlook.headroom, outlook.planning_traffic_percent), (Some(4.4), 100));
+        assert_eq!(outlook.warnings, [""; 0]);
+    }
+
+    /// Half as fast, a validator still carries these calls.
+    #[test]
+    fn a_conversion_that_makes_calls_dear_leaves_thin_headroom() {
+        let outlook = outlook(|block| if block < 15 { 30 } else { 15 });
+        assert_eq!((outlook.headroom, outlook.planning_traffic_percent), (Some(2.2), 55));
+        let [warning] = &outlook.warnings[..] else { panic!("{outlook:?}") };
+        assert!(warning.contains("over 2.2 times as long") && warning.contains("to 55%"), "{warning}");
     }
 
     #[test]
-    fn traffic_that_does_not_fit_is_named_for_the_machine_that_it_overloads() {
-        assert_eq!(outlook(1, 55).warning(), None);
-        assert!(outlook(2, 55).warning().unwrap().contains("2 times as long"));
-        assert!(
-            outlook(1, 200)
-                .warning()
-                .unwrap()
-                .contains("like this machine, the traffic does not fit in 30 of 30")
-        );
+    fn the_time_does_not_leap_where_calls_would_fill_the_slow_validator() {
+        for microseconds in 17..40 {
+            let seconds = outlook(|_| microseconds).planning_seconds;
+            assert!((1.5..3.2).contains(&(seconds / 240.0)), "{microseconds}: {seconds}");
+        }
+    }
+
+    #[test]
+    fn a_short_overload_keeps_the_headroom_and_is_named_for_the_machine_that_has_it() {
+        for (microseconds, machine) in [(55, "half as fast"), (200, "like this machine")] {
+            let outlook = outlook(|block| if block < 2 { microseconds } else { 15 });
+            let [warning] = &outlook.warnings[..] else { panic!("{outlook:?}") };
+            assert!(warning.contains(machine) && outlook.planning_traffic_percent == 100, "{outlook:?}");
+        }
     }
 }

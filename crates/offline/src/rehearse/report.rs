@@ -40,6 +40,10 @@ pub struct Rehearsal {
     pub migration_seconds: f64,
     /// The same if one needs twice as long for everything. This is the figure to plan with.
     pub planning_seconds: f64,
+    /// The percent of the rehearsed traffic for which that holds. It is 100 unless the headroom is thin.
+    pub planning_traffic_percent: u32,
+    /// How many times as long as this machine a validator may need, and still carry the traffic, if there was any.
+    pub headroom: Option<f64>,
     /// What they took here, back to back.
     pub work_seconds: f64,
     /// The counters after the last block.
@@ -181,8 +185,18 @@ impl fmt::Display for Rehearsal {
         let finish = self.finish_height.map_or("no F".to_owned(), |height| format!("F = {height}"));
         writeln!(f, "rehearsed code {} on {threads} threads", self.code_hash)?;
         writeln!(f, "  blocks       {blocks}: H = {}, {finish}", self.enactment_height)?;
+        if let Some(headroom) = self.headroom {
+            writeln!(
+                f,
+                "  headroom     the traffic fits if no validator needs over {headroom:.1} times as long as this machine"
+            )?;
+        }
         let (best, planned) = (self.migration_seconds, self.planning_seconds);
-        writeln!(f, "  time         plan for {planned:.0} s, with a validator half as fast as this machine")?;
+        write!(f, "  time         plan for {planned:.0} s, with a validator half as fast as this machine")?;
+        match self.planning_traffic_percent {
+            100 => writeln!(f)?,
+            percent => writeln!(f, ", and ONLY {percent}% of this traffic")?,
+        }
         writeln!(
             f,
             "               {best:.0} s at best, with none slower; both projected at {block_time_ms} ms a block"

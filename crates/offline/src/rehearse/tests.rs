@@ -57,6 +57,7 @@ fn good_code_passes_and_changes_no_file() {
     );
     // The ceiling binds, so a slower validator needs no more blocks.
     assert_eq!((report.planning_seconds, &report.warnings[..]), (report.migration_seconds, &[][..]));
+    assert_eq!((report.headroom, report.planning_traffic_percent), (Some(20.0), 100));
     assert!(report.reads.checked > ITEMS && report.writes.failed == 0, "{report}");
 }
 
@@ -68,8 +69,18 @@ fn without_traffic_the_root_is_that_of_migrate() {
     let migrated = migrate(&ledger.path, MARROW_V2, &out).unwrap();
     assert!(report.passed && migrated.passed, "{report}\n{migrated}");
     assert!(report.to_string().contains("WARNING: there was no traffic"), "{report}");
-    assert_eq!(report.ledger_root, migrated.ledger_root);
+    assert_eq!((report.headroom, report.ledger_root), (None, migrated.ledger_root));
     assert_eq!(Some(open(&out).tree().ledger_root()), migrated.ledger_root);
+}
+
+/// With the headroom that avoids the warning, each call would take under a microsecond, signature included.
+#[test]
+fn a_costly_conversion_under_traffic_that_no_machine_carries_is_warned_of() {
+    let ledger = ledger();
+    let options =
+        RehearseOptions { rate: MAX_RATE, block_time: Some(Duration::from_millis(50)), ..options() };
+    let report = rehearse(&ledger.path, &faulty("slow"), &options).unwrap().to_string();
+    assert!(report.contains("WARNING: thin headroom") && report.contains("% of this traffic"), "{report}");
 }
 
 #[test]
