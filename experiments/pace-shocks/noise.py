@@ -61,7 +61,9 @@ def run(crowd: list[tuple[float, float]], lasting: float, rule: Rule) -> str:
     calls, over = 0.0, 0
     for _ in range(BLOCKS):
         usual = [below_top(window(costs), 2) for costs, _ in pasts]
-        size = min((TARGET_MS - FLOOR_MS) / max(usual), (LIMIT_MS - FLOOR_MS) / max(rule(*it) for it in pasts))
+        size = min(
+            (TARGET_MS - FLOOR_MS) / max(usual), (LIMIT_MS - FLOOR_MS) / max(rule(*it) for it in pasts)
+        )
         for index, ((cost, deviation), (costs, surprises)) in enumerate(zip(crowd, pasts, strict=True)):
             noises[index] = noises[index] * lasting + draw.gauss(0, deviation * math.sqrt(1 - lasting**2))
             costs.append(cost * math.exp(noises[index]))
