@@ -198,6 +198,32 @@ These limits in the model's tests were loosened with the rule.
 | The first block after empty ones, on a fast machine | Over 18,000 calls | Over 16,200 | It now assumes a slow machine, and no longer depends on the sync's time |
 | Growth of the second block after a restart | 3 times | 2.5 times | The first is larger, and a full block has a margin |
 
+## Unsteady machines
+
+Eight samples of an unsteady machine are often calm by chance. [`noise.py`](../experiments/pace-shocks/noise.py) is a model, not a measurement: it draws
+20,000 full blocks on ten machines. Each cell gives a block's calls, in the model's units, and the overruns in 1,000 blocks.
+
+| The margin is | All calm | Three noisy | Noisy in spells |
+|---|---|---|---|
+| 1.33, as in 0.3.0 | 1,319, 0.5 | 1,091, 21.9 | 1,081, 12.3 |
+| 1.5 | 1,170, 0 | 982, 4.0 | 966, 2.0 |
+| Above the second highest surprise of 32 blocks | 1,276, 0.2 | 974, 4.7 | 977, 3.5 |
+| Above the second highest cost of 32 blocks | 1,250, 0.1 | 973, 3.1 | 980, 1.9 |
+| **1.33 to 1.55, by the mean change from block to block** | 1,307, 0.5 | 969, 3.7 | 1,051, 8.5 |
+
+The node uses the last. It costs calm machines 1%, and does not take a cost that has fallen for a high one. But it is the weakest of the four against
+spells, in which neighbouring blocks are alike. At its limit a full block holds 1.33 / 1.55 of the calls, which is 14% fewer.
+
+## Validators that do not report
+
+0.3.0 sized a block for those that had reported, so a slow one that was away could pass the budget as it replayed. Its last report is about other
+data, but how it compared with its peers still holds. So a leader now gives it their present median, scaled by that.
+[operations.md](../docs/operations.md#the-budget-and-the-pace) has the rule, and `pace/tests/silence.rs` the cases.
+
+At first the comparison was always the median of four reports, also for a validator that was only a block late. But the one that has just slowed down is the one
+that reports late. In the model, one that became 1.9 times slower took 2.3 s for two blocks that 0.3.0's rule kept at 1.9 s. A fresh report now counts alone if it is
+lower, and they take 1.7 s. In full blocks it still overruns for as long as under 0.3.0's rule, since only committed blocks show what calls cost.
+
 ## Warming
 
 After a power loss, 60 validators took 32 blocks to clear a short backlog. The median node was idle, but the slowest was not, so the estimates were right.
@@ -230,9 +256,9 @@ validator and 4 s blocks. That traffic nearly fills the slow validator even when
 | Calls in the ten blocks after the restart, in thousands | 105, 99, 116 | 121, 132, 97 |
 | Slowest block, of a budget of 1,333 ms | 1,130, 1,250, 1,207 | 1,285, **1,454**, 1,132 |
 
-**The overrun shows a gap that remains.** The slow validator was killed before it had committed a block, and ran it after the restart. So a block that was sized for
-warm caches met cold ones, and took 1.5 times as long. Under 0.2.0 such a block took 1,920 ms where its like took 1,050. Warming first would avoid it, and would
-keep a restarted network down for 11 to 15 s more. We did not try that. In the run with the fewest calls, a slow first commit held the next block to 1,868.
+**The overrun showed a gap in 0.3.0.** The slow validator was killed before it had committed a block, and ran it after the restart. So a block that was sized for
+warm caches met cold ones, and took 1.5 times as long. Under 0.2.0 such a block took 1,920 ms where its like took 1,050. Warming first, as 0.4.0 does, can
+keep a restarted network down for 11 to 15 s more. In the run with the fewest calls, a slow first commit held the next block to 1,868.
 
 Blocks still grow by only a third each. A block's time is far from proportional to its calls: on the median validator 9,500 took 590 ms, and 23,000 took 950.
 A model that knew this would save about two blocks, but it would be wrong for calls that are heavy by their gas. We left it.

@@ -287,3 +287,44 @@ Each of those tests holds every block under the budget, which the first did only
 | Pace: a full block at half speed | A real loss of headroom, 89.7% of the budget, from the policy on floors. But the exception covered every first block | 90%, and only for awaited steps |
 | Pace: the block after empty ones | Policy: it assumes a slow machine. It takes 16,441 calls | 16,200, from 13,500 |
 | Pace: growth after a restart | Policy: the second block is already at 71% of the budget. It grows 2.58 times | Unchanged |
+
+## The review of the changes for 0.4.0
+
+A model that had written none of them read the changes to `consensus`, `node`, `engine`, `server`, `load` and `verify` up to afea37b. It found no wrong answer, loss or stall.
+
+| Fixed | Test |
+|---|---|
+| [A late pace report was outvoted by older ones](pace.md#validators-that-do-not-report), so a validator that slowed down passed the budget for longer than under 0.3.0 | `node/src/pace/tests/silence.rs` |
+
+These come from reading, and were not reproduced.
+
+| Not fixed | Bound or cure |
+|---|---|
+| A call that new code no longer knows still expires if a follower accepted it. A follower relays through the API, which checks the form | It never runs, and holds up nothing |
+| A follower's relay starts again at any transaction that is refused with 429, as one near its expiry can be. Until that expires, a try gets only the next request's worth through. It was so in 0.3.0 | Send heavy traffic to validators |
+| A silent validator is given a part of the steps that its peers ran. Under a ceiling they stop early, so the sweep can lose a fifth although all have time | 32 blocks |
+| If no honest report is fresh, f liars make the median, and so the stand-ins. They can then empty a block | Until honest reports come |
+
+| Changed test or judge | Judgement |
+|---|---|
+| The simulation's excuse for a stall | Stricter: it has one more condition |
+| What was held back is sent again (`pool/queue/tests.rs`) | As strict, but only together with `a_transaction_that_has_rested_runs_in_the_next_block`. The going back has moved to `gossip`, and with it removed only that test fails |
+| The node tests' cluster can lose a forwarded transaction | Unchanged for the tests that name none |
+| The chunk lane, the founding and the pace | Only new tests. No limit changed |
+| The judge's foreign traffic, and its coverage | Stricter: a run that passed must now fail. A gap goes unreported only if a wrong answer has failed the run already |
+| The offline fixture's block time | Still 60 s for every older test |
+| `verify` without a chain id | Stricter: a refusal, where there was a caveat |
+| The outside checker | Stricter. It stops resending an expired payment, which the judge still reports as one that never ran |
+
+### 0.3.0 beside 0.4.0
+
+Four local validators were founded with 0.3.0, on 200,000 accounts with 2 s blocks, under `load` at 400 transfers a second. One at a time they changed to 0.4.0, two of them
+back and forth, while the chain migrated to v2 and folded to v3. Four times one lost its state and history, and fetched them from three of the other version: twice in each
+direction, and three times inside a migration. Each version read a snapshot that the other had saved, and `verify` of both passed.
+
+| Run | Final writes | Checked reads | Lost or wrong | Blocks over the budget of 666 ms |
+|---|---|---|---|---|
+| eb1f60e, beside compilers and the simulation, at a load average of 50 to 70 on 16 cores | 113,345 | 34,007 | 0 | **4**, up to 788 ms, so `load` failed. Two were on each version |
+| afea37b, with a follower of each version, as the machine grew quiet | 110,039 | 33,015 | 0 | 0. The slowest took 322 ms |
+
+No founding by mixed versions was run. Seeds 40000 to 40599 and 41000 to 41999 of the simulation had no failure, and 3 excused stalls.
