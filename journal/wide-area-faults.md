@@ -229,7 +229,64 @@ also the whole margin, and the fifth run lost it.
 
 ## The fifth run
 
-The docs page has its figures. The faults and the checker's rules were fixed beforehand, and no rule was changed afterwards. The checker had gained
+60 two-core validators and 20 million accounts at commit `0ce81cc`, released as 0.3.0, from v1 through v2 and v2.1 to v3. No answer was wrong, nothing
+final was lost, and `verify` passed for all three upgrades. **It failed in two ways**: the fold to v3 could not carry the traffic, and three blocks
+passed the budget, each on one validator just after a partition.
+
+The standard traffic was stopped at block 293. Half of it ran from block 311 to 360, and after that only the checker's five calls a second.
+
+| Promise | Result |
+|---|---|
+| 1. A final transaction is never lost or reverted | Held for `load`'s 5,991,972. The checker's 10,906 were all found unchanged after the faults |
+| No block is final without a quorum | Held |
+| A payment that is resent runs before it expires | Held through v2 and v2.1. **Failed in v3**: `load` gave up 30,145 that no node accepted, and 1,637 of the checker's never ran |
+| An accepted one does not expire | Held for `load`. **Failed** for 3 of those 1,637 |
+| 2. One state root at each height | Held, on 60 validators and 3 followers up to block 441. No node had cause to stop |
+| 3. Only the authorized code runs, from exactly its height | Held at 45, 155 and 176, by hash and by which calls and queries worked. No node was restarted for an upgrade |
+| 4. Every block keeps its budget | **Failed** on 3 of 29,325 validator times: 2,250, 2,047 and 2,012 ms |
+| 4. A read is right or a retryable refusal | Held for 1,715,048 reads by `load` and 630,682 by the checker. `load` gave up 1,377 after 20 s |
+| 5. The result equals the offline migration | Held for v2 and v3, by `verify`. The giant's 2 million holds in a final export equalled the checker's books |
+| 5. Each item is converted once, and progress resumes | Held. The counters added up in every block, and never went back |
+| Transfers are no slower during a migration | Held for v2. **Failed for v3** |
+| The giant account waits 10 blocks at most | Held, just: it was read at H + 9 and paid at H + 10. Of the checker's 66 payments from those blocks, 65 ran by H + 29 and **one never did** |
+| A restarted node neither answers nor votes before it has caught up | Held, also with an old or an empty disk. Voting is judged by each node's own word |
+| A node refuses reads after 30 s without a block | Held |
+| The feed misses and repeats no call, and a proven read is right | Held, with each page and each of 1,214 attempts at a proof from a random node |
+| A new node joins, and an archive replays from genesis | Held. The first was ready in 59 s. The second ran 318 blocks in 185 s on 4 cores, and followed to the end |
+| Recovery needs no person | Held. Nothing was done but to undo the fault and start killed processes |
+
+| Blocks | Fault | Longest interval | Back | Slowest payment |
+|---|---|---|---|---|
+| 43 to 50 | 19 killed for 45 s, across v2's H | 6.4 s | 16 s | 9 s |
+| 68 | One disk emptied, and one put back to block 43, votes included | 6.1 s | 50 s | 8 s |
+| 77 to 85 | Region C cut off for 45 s | 7.5 s | 24 s | 39 s |
+| 89 | A and B split from C and D for 40 s | 45 s | 5 s | |
+| 91 | Power lost on all, on top of the split's backlog | 18 s | 2 s | 172 s |
+| 153 to 160 | 17 paused for 40 s, across v2.1's H | 6.2 s | 13 s | 14 s |
+| 177 to 180 | While the giant account was converted: 19 killed for 18 s, one of them emptied | 6.2 s | 76 s | Minutes |
+| 318 | Power lost on all, at half the traffic | 12 s | 18 s | 42 s |
+
+At block 91, 29 validators were killed as they gave their first answer at that height. Then the power was cut, and each was started with
+no peer in reach. All 29 still held the block. The backlog of the split and the power loss cleared at block 120.
+
+| | v2: blocks 45 to 145 | v3: blocks 176 to 426 |
+|---|---|---|
+| Enactment to finish, for 40 million items | 658 s | 1,511 s, with the traffic cut |
+| Items a block, between faults | 505,000 headers or 720,000 holds | 34,000 at full traffic, 148,000 at half and 400,000 with none |
+| Block time on a validator: median, 99th percentile, slowest | 1,012, 1,543 and 2,250 ms | 890, 1,472 and 1,973 ms |
+| Finality before H: the median of each block's 99th percentile | 7.4 s | 7.4 s |
+| The same between faults | 7.4 s, and 10.2 s in the worst block | 202 s at full traffic, and 7.1 s at half |
+| `rehearse`: its time, and the time to plan with | 288 s and 3,618 s | 912 s and 11,718 s |
+| `verify`, on 8 cores | 164 s, with v2.1 | 234 s |
+
+A validator took at most 2.2 GB of memory and 5.3 GB of disk. The rehearsals ran on two threads of a machine that also held a follower.
+That of v3 passed, and put the giant's wait at 6 blocks.
+
+Of 20,000 transactions offered a block, blocks held 7,500 during the giant's job and 15,200 in the next 108, with no further fault. The checker
+waited 7 s between attempts, and lost about half of its payments from those blocks. `load` lost about one in eighty. The 2,250 ms came as a slow node
+replayed a block that was sized while it was cut off. The other two were the first blocks after the split. The archive follower took 5 s at each migration's H, to copy its state.
+
+The faults and the checker's rules were fixed beforehand, and no rule was changed afterwards. The checker had gained
 rules for new logic by its behaviour, the giant's wait, a split and a final export. It caught 28 of 28 bugs planted in a devnet's record.
 It now tells a payment that never ran from one that changed, accepts `expired` once that is true, and asks a follower for pruned blocks.
 
