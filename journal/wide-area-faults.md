@@ -313,3 +313,34 @@ It now tells a payment that never ran from one that changed, accepts `expired` o
   so that `verify` could judge the fold, and the second power loss came at half the rate. No power was cut during the giant's job, as it was in the fourth trial.
 - The checker does not note a 202, and goes on resending after the expiry. Its stall may have raised its own count of payments that never ran.
 - v2.1 and v3 were rehearsed on the migrated genesis, and not on a snapshot of the live chain.
+
+## The sixth and seventh runs
+
+Both ran 0.4.0 at commit `ca6e4e8`, and [docs/wide-area.md](../docs/wide-area.md) has their figures. The machines that we could afford did not
+cover another fold on 60 validators. So the sixth took four 4-core validators through all three upgrades, and the seventh repeated the fifth's faults on 60
+for v2 alone. They cost 11 and 40 core-hours. The checker's rules were fixed beforehand, and it flagged nothing in either. It had caught 29 of 29 bugs planted in a local record.
+
+| The fifth run, on v2 | The seventh |
+|---|---|
+| Three blocks over budget, after partitions | None reported. The slowest time was 1,766 ms during the cut, and 1,512 ms on the first block after the split. The second has no time |
+| Blocks of 24 and 27 steps while validators were silent | 16 at most during the cut, as before it, and 11 after the split |
+| A backlog of 29 blocks, and a slowest payment of 172 s | 28 blocks, and 130 s |
+| 505,000 headers or 720,000 holds a block, and 658 s | 488,000 or 612,000, and 711 s |
+
+The step counts suggest that allowing for silent validators works. The absence of overruns says less, since the hosts were quieter: 1.2% of the
+processor was stolen at most over the run, against samples of 5 and 18% in the fifth.
+
+| Found | Evidence |
+|---|---|
+| A state sync from far away is slow | Region D fetched 3,309 MiB in 181 s, at a steady 17 MiB a second while the chain ran, and about 25 while it stood. Region B took 69 s in all. We suspect the limit of 16 chunks on their way, and tried no change |
+| A few payments wait far longer than their neighbours after an outage | In the sixth, the backlog of the stop had cleared by block 132, yet block 139 held a payment of 132 s. In the seventh, blocks 96 and 97 held some of 107 to 111 s, with medians under 9 s. All ran before they expired. We did not trace them |
+| After a power loss, two-core blocks start small | Blocks 71 to 75 held 2,912, 5,951, 11,901, 19,987 and 20,947 calls, and later ones about 28,500. On four cores the fourth block held 45,292 |
+
+### Mistakes in the test
+
+- `cut.py` hit all 60 validators, where it had hit 29 and 38 before. That made the check of durability complete, but left nobody to time the block, so
+  `load` failed `coverage`. A local rehearsal had shown that this could happen, and we kept the schedule. A few validators should be spared next time.
+- The sixth run's faults came at fixed heights. v2 finished sooner than we expected, so the emptied disk met its last block and not its middle. In v3 the
+  emptied validator was not back when the cut began, so that cut tested a lost quorum and not a lost validator.
+- No pause landed inside a block, so `load --judge --paused` had nothing to explain.
+- No upgrade was rehearsed on these machines, so the runs say nothing about `rehearse`'s projections.
