@@ -78,3 +78,64 @@ Each figure for the SDK is the best of three runs. The second row is of commit 8
 | A spare 2-core machine of the 60-validator run | 57,000 | 667,000 | 11.7 |
 
 The targets keep the higher 83,000, which came from a faster machine.
+
+## The store of 0.2.0
+
+One run of the `blocks` example with 20 million accounts, on a 2-core machine with 8 GB. The record cache was 80 MiB smaller than today's.
+
+| Phase | Block, median / worst | Of that: reads, edits, commit | Processor a block | Written a block | Disk over live, median / worst |
+|---|---|---|---|---|---|
+| Traffic | 346 / 581 ms | 77, 149, 116 ms | 684 ms | 34 MB | 1.08 / 1.12 |
+| Traffic and 800,000 items swept | 572 / 792 ms | 65, 138, 191 ms | 1,049 ms | 113 MB | 1.13 / 1.16 |
+| Traffic after the sweep | 317 / 437 ms | 67, 144, 90 ms | 577 ms | 34 MB | 1.10 / 1.12 |
+
+With 120 million accounts (12.8 GB of headers) on 8 cores, a limit of 4.4 GiB that includes the page cache, and cold caches,
+the same traffic took a median of 248 and 282 ms a block in two runs of 15 blocks, and 434 ms at worst. Reads were 159 and 179 ms of that.
+The process held 510 MB, and opening took 2 ms.
+
+## The tools of 0.3.0
+
+One run each on a 32-core machine. Cells give seconds, cores and MiB.
+`standin` had the machine to itself, but perhaps for four idle validators. `marrow` had 24 cores while other jobs kept the load at 40 to 60,
+so its times are high and noisy.
+
+| Command | `standin`, 20 million | `marrow`, 20,000 | 200,000 |
+|---|---|---|---|
+| `genesis generate` | 13.2, 11.2, 833 | 2.3, 2.1, 483 | 6.1, 3.0, 599 |
+| `export`, JSON Lines | 3.0, 27.5, 747 | 1.0, 2.4, 619 | 2.5, 4.1, 704 |
+| `export`, CSV | 4.8, 29.2, 610 | 1.2, 3.0, 591 | 1.9, 5.0, 632 |
+| `genesis import`, JSON Lines | 17.4, 10.0, 1,083 | 1.7, 2.1, 705 | 11.5, 2.2, 1,090 |
+| The same, shuffled | 19.0, 9.7, 1,077 | 2.2, 2.4, 690 | 10.2, 2.5, 1,084 |
+| `genesis import`, CSV | 17.1, 8.3, 1,139 | 2.0, 1.8, 699 | 6.3, 2.5, 1,150 |
+| The same, shuffled | 23.1, 7.4, 1,223 | 2.6, 2.2, 742 | 9.4, 2.5, 1,094 |
+| `migrate` | 8.6, 14.9, 796 | 1.9, 1.7, 505 | 4.6, 3.2, 619 |
+| `rehearse` | 43.1, 18.1, 2,654 | 8.7, 2.2, 854 | 21.7, 3.7, 1,668 |
+
+Another `genesis generate` of 20 million, the first on that machine, took 21.3 s.
+
+Four validators with 2 s blocks and 20 million `standin` accounts shared one otherwise idle machine with these commands.
+
+| Wait | |
+|---|---|
+| `devnet up` | 13.2, 4.7, 415 |
+| `node seed` | 2.0, 5.8, 200 |
+| `load --duration 1s`, from start to report | 4.1, 3.4, 831 |
+| `snapshot save`, in mid-migration under load | 10.4, 4.4, 1,252 |
+| State sync of an empty follower, likewise | 14.2, 3.9, 1,799 |
+| A validator's restart after `kill -9`, likewise, with a warm page cache | 1.2, 1.7, 479 |
+| `load --judge`, 668,347 calls | 3.6, 2.0, 831 |
+
+Two blocks of that run passed the budget of 666 ms, the first with 1,018 ms on one node. Every other check held.
+
+The run met a time limit during `verify`.
+
+Reads were timed in mid-migration at 3,000 transfers a second: 300 over one connection, and 5 commands. Cells give milliseconds.
+
+| Read | Query: HTTP median, p99 | `query` | Proof: HTTP median, p99 | `proof get` |
+|---|---|---|---|---|
+| A random account | 0.5, 4.7 | 12 | 4.5, 7.2 | 576 |
+| The giant account | 0.5, 2.2 | 11 | 4.3, 10.7 | 583 |
+| One of its hold ids, present or not | 0.5, 1.9 | 13 | 5.0, 12.1 | 572 |
+| A page of 100 of its holds | 4.9, 12.8 | 19 | 13.9, 21.6 | 611 |
+
+`proof get` compiles the runtime each time. A page of 1,000 calls of the feed takes 4.9 ms, 11.9 ms at p99, and 54 ms by command.
