@@ -32,7 +32,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | File | Findings of |
 |---|---|
 | [first-version.md](first-version.md) | Timing the first version, which later ones are measured against |
-| [earlier-runs.md](earlier-runs.md) | Benchmarks of earlier versions: Marrow's size, high rates and the Polkadot SDK |
+| [earlier-runs.md](earlier-runs.md) | Benchmarks of earlier versions: Marrow's size, high rates, the Polkadot SDK, the store and the tools |
 | [upgrade-day.md](upgrade-day.md) | Staging an upgrade on real processes, with timed scenarios |
 | [sixty-validators.md](sixty-validators.md) | Migrating 20 million accounts on 60 two-core machines |
 | [bugs-found-by-simulation.md](bugs-found-by-simulation.md) | Simulating whole clusters from a seed |

@@ -4,6 +4,12 @@
 [first-version.md](first-version.md) and [sixty-validators.md](sixty-validators.md) have more. The machines were AMD EPYC virtual machines.
 Between separate ones, packets were up to 60,000 bytes and an fsync took under a millisecond, and both flatter latency.
 
+## 0.4.0 against 0.3.0
+
+The two ran alternately on an idle 32-core machine, at 9c06af7 and 25806d7, with `scripts/bench upgrade --accounts 4000000 --cores 2`.
+The current page has 0.4.0's row. 0.3.0 had 533,000 to 666,000 items a block, a slowest block of 1,558 ms, and finality p99 of 7.8 to 10.7 s before
+the migration and 7.0 to 8.8 s during it. Every check held. That machine took three times as long for signatures as others did.
+
 ## 0.3.0 against 0.2.0
 
 The two ran alternately on an idle machine, with `scripts/bench upgrade --accounts 4000000 --cores 2`.
