@@ -49,16 +49,35 @@ On equal machines the padded conversion took two thirds of the time, at about 55
 
 ## Marrow's size, on one machine
 
-`scripts/bench marrow --accounts 700000 --cores 8` projected about twice the hours of those runs. To tell the code from the machine,
+`scripts/bench marrow --accounts 700000 --cores 8` with 0.4.0: four validators on 8 cores each of one 32-core machine, cold, with one disk, no memory limit
+and the load on their cores. In the first two runs the cores waited for the host 12 and 19% as long as they ran. The third was on another, quiet machine.
+
+| | First run | Second run | Third run |
+|---|---|---|---|
+| Enactment to finish | 234 s | 252 s | 276 s |
+| Blocks of headers, blocks of holds | 18, 21 | 21, 21 | 24, 22 |
+| **Marrow, projected by bytes** | **11.6 h** | **12.5 h** | **13.7 h** |
+| Marrow, projected by accounts | 11.1 h | 12.0 h | 13.1 h |
+| Slowest block | 1,727 ms | 1,919 ms | 1,572 ms |
+| Finality p99: during the migration, in the worst ten blocks | 6.7, 7.0 s | 6.9, 7.8 s | 7.4, 9.4 s |
+| A node's peak memory | 2.0 GB | 2.1 GB | 2.0 GB |
+| Peak disk without history | 5.8 GB | 5.8 GB | 6.0 GB |
+| Bytes written for each byte of state, history included | 1.35 | 1.37 | 1.40 |
+| `stepwise migrate` on the same 8 cores | 21 s | 22 s | 21 s |
+| Reading, hashing with SHA-256, writing and syncing the same files | 3.2 s | 4.8 s | 5.6 s |
+
+The roots agreed, `verify` passed, no block passed the budget, and nothing was refused, lost or wrong.
+
+That is about twice the hours of the runs above. To tell the code from the machine,
 it ran with `--binary`, once for each version. Every check held.
 
 | Version | Machine | Enactment to finish | Blocks of headers, blocks of holds | Projected by bytes |
 |---|---|---|---|---|
-| 0.2.0 | That of the current page's third run, just before it | 276 s | 17, 29 | 13.7 h |
+| 0.2.0 | That of the third run, just before it | 276 s | 17, 29 | 13.7 h |
 | 0.3.0 | Another, which ran nothing else | 186 s | 17, 14 | 9.2 h |
 
 So on one machine 0.2.0 and 0.4.0 took equally long. One pair does not rule out a slower sweep of headers:
-0.4.0 took 24 blocks for them there, and 18 and 21 elsewhere.
+0.4.0 took 24 blocks for them there, and 18 and 21 elsewhere. On separate machines 0.4.0 then projected 8.1 hours, inside the earlier range.
 
 ## 15,000 transfers a second, on separate machines
 
