@@ -93,6 +93,21 @@ So on one machine 0.2.0 and 0.4.0 took equally long. One pair does not rule out 
 
 Nothing was lost or wrong, and `verify` passed. The rate held, but transfers were about a fifth slower at p99.
 
+0.4.0 did not carry it. We had blamed that on a shared machine, wrongly: it failed on separate ones too, before the enactment as well.
+To look for a cause, d68cc71 and 0.4.0 ran alternately on one idle machine, with no upgrade: 72 s at 15,000 a second on 4 million accounts.
+Each validator was pinned to 7 cores after its start, and the load to 4. Every check held.
+
+| Three runs each | d68cc71 | 0.4.0 |
+|---|---|---|
+| Block work for each call, median, µs | 14.1, 8.2, 10.1 | 9.8, 11.4, 11.0 |
+| Block work, median, ms | 1,102, 923, 1,114 | 816, 984, 991 |
+| Slowest block, ms | 1,924, 1,848, 1,689 | 1,621, 1,838, 1,752 |
+| Largest block, thousands of calls | 97, 126, 123 | 116, 102, 94 |
+| Refused attempts | 255,073, 0, 0 | 0, 0, 0 |
+
+A call's cost lies inside the old range, so the runs show no slower code. In two pairs of three the old commit built larger blocks, which fits
+the [wider margin](pace.md) that came since. The noise is too large to prove it. We kept the margin: without it blocks passed the budget under faults.
+
 ## On one busy machine
 
 Each row is one run of `scripts/bench upgrade` at commit 6090a67. The validators shared one disk, and other work kept the 32 cores at a
