@@ -17,6 +17,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 from network import VALIDATORS, Network, evict, failed_checks, get, peak_disk
 
@@ -63,19 +64,21 @@ EXTRAS = {
 PREDICTABLE = {"steady", "large-items", "giant", "slow-gas", "heavy"}
 
 
-def parts_of(work):
+def parts_of(work: Any) -> str:
     return "+".join(f"{work[f'{part}_ms']:.0f}" for part in ("sweep", "signatures", "execution", "commit"))
 
 
 class Run(Network):
     """One scenario's folder and processes."""
 
-    def __init__(self, name, options, folder, cleanup):
+    def __init__(
+        self, name: str, options: argparse.Namespace, folder: Path, cleanup: contextlib.ExitStack
+    ) -> None:
         super().__init__(options.binary, options.cores, folder, cleanup)
         self.name, self.options = name, options
         self.code = ROOT / "runtimes/dist" / MODULES.get(name, "marrow-v2.wasm")
 
-    def make_genesis(self):
+    def make_genesis(self) -> None:
         scale = self.options.scale * self.options.cores
         if self.name == "large-items":
             self.import_rows(int(500_000 * scale), int(80_000 * self.options.scale), LARGEST_MEMO)
@@ -94,7 +97,7 @@ class Run(Network):
             accounts = int({"slow-gas": 250_000, "overload": 1_000_000}.get(self.name, 2_000_000) * scale)
             self.call(f"genesis generate --profile standin --accounts {accounts} --seed 1 --out genesis")
 
-    def import_rows(self, accounts, holds, memo_bytes):
+    def import_rows(self, accounts: int, holds: int, memo_bytes: int) -> None:
         """Accounts without holds, and one with them all."""
         self.call("keys new --count 200 --out keys")
         owners, source = (self.folder / "keys/public.txt").read_text().split(), random.Random(1)
@@ -109,7 +112,7 @@ class Run(Network):
         (self.folder / "rows.jsonl").unlink()
         (self.folder / "keys").rename(self.folder / "genesis/keys")
 
-    def rehearse(self):
+    def rehearse(self) -> Any:
         """Rehearses on every validator's cores at once, since they will share the disk and the caches too."""
         line = f"rehearse --real-time --snapshot genesis --rate {self.options.rate} --code"
         started = [self.start(line, self.code, cores=own) for own in self.validator_cores]
@@ -119,7 +122,7 @@ class Run(Network):
             print(f"{cost['height']:9} {cost['transactions']:6} {cost['steps']:5}  {parts_of(cost)}")
         return slowest
 
-    def strike(self):
+    def strike(self) -> None:
         """Injects the scenario's fault, halfway through a slot."""
         time.sleep(BLOCK_SECONDS / 2)
         for process in self.validators[-1:] if self.name == "killed" else self.validators:
@@ -131,7 +134,7 @@ class Run(Network):
             evict(self.folder / "net")
             self.spawn_validators()
 
-    def migrate(self):
+    def migrate(self) -> tuple[Any, list[dict[str, int]]]:
         """Runs the upgrade under load. Gives the load's report, and the nodes' state at each block."""
         rate, samples, extra = self.options.rate, [], None
         if self.name == "half-speed":
@@ -156,7 +159,7 @@ class Run(Network):
         load.send_signal(signal.SIGINT)
         return self.finish(load), samples
 
-    def show_blocks(self, report, samples):
+    def show_blocks(self, report: Any, samples: list[dict[str, int]]) -> None:
         """Prints each block, with the parts of its slowest validator's time."""
         print(
             "height  calls steps remaining p99 final  ms on each validator",
@@ -182,7 +185,7 @@ class Run(Network):
             )
 
 
-def problems_of(name, report, audit):
+def problems_of(name: str, report: Any, audit: Any) -> list[str]:
     problems = failed_checks(report, audit)
     blocks = {point["height"]: point for point in report["blocks"]}
     start, end = report["enactment_height"], report["finish_height"]
@@ -214,7 +217,7 @@ def problems_of(name, report, audit):
     return problems + ([f"the sweep stood still in blocks {idle}"] if idle else [])
 
 
-def run_scenario(name, options):
+def run_scenario(name: str, options: argparse.Namespace) -> bool:
     print(f"== {name}: {SCENARIOS[name]}", flush=True)
     with contextlib.ExitStack() as cleanup:
         folder = Path(tempfile.mkdtemp(prefix="stepwise-stress-", dir=options.scratch))
@@ -222,7 +225,7 @@ def run_scenario(name, options):
             cleanup.callback(shutil.rmtree, folder)
         run = Run(name, options, folder, cleanup)
         run.make_genesis()
-        rehearsal = run.rehearse() if name in {*PREDICTABLE, "half-speed"} else None
+        rehearsal: Any = run.rehearse() if name in {*PREDICTABLE, "half-speed"} else None
         run.found()
         run.spawn_validators()
         report, samples = run.migrate()
@@ -260,7 +263,7 @@ def run_scenario(name, options):
     return not problems
 
 
-def main():
+def main() -> None:
     listing = "\n".join(f"  {name:12} {text}" for name, text in SCENARIOS.items())
     parser = argparse.ArgumentParser(
         prog="scripts/stress",
