@@ -8,7 +8,7 @@ bug should also have a test that sets it up on purpose.
 | Seed | Symptom | Cause | Fix and test |
 |---|---|---|---|
 | 38, 519, 889 and 890 of the first 1,000, at b7c2595 | The chain stops for good. A validator that has no state waits for an offer one block above the tip | It restarted a few blocks behind. While it asked peers for them, consensus delivered them. The peers' answer, "pruned", came later, and it gave up a current state to sync a newer one. The chain needed its vote to make one | It gives up its state only if it still lacks that block, checked under the commit's lock. `node/tests/node/races.rs` |
-| 12, before b7c2595 | One seed gave two different runs | tokio's `watch` wakes its receivers in an order drawn from an unseeded generator, and the scheduler's choices follow from that order | The simulator collects the wakes that a task causes, and passes them on in a fixed order. `consensus/src/sim/wake.rs` |
+| 12, before b7c2595 | One seed gave two different runs | tokio's `watch` wakes its receivers in an order drawn from an unseeded generator, and the scheduler's choices follow from that order | The simulator collects the wakes that a task causes, and passes them on in a fixed order. `host/src/sim/wake.rs` |
 | 15457 and 19239 of 12,000, at 730903c and 81a1a49 | The chain stops for good, with one validator a view behind | It was running a proposal's ancestors when a commit dropped the state that it had found. It took that for "no result", and never gave a verdict | It looks again. CI replayed both seeds until they were found to pass without the fix: other changes had moved them off the race. `node/tests/node/races.rs` now forces it |
 | 1117 of 400, at ce54b93 | A validator answered from height 81 while the chain was at 110 | It took a quorum's tip, and then spent 35 s in a fetch that hung. It declared itself caught up as of then, on that old tip | Its answers now age from when it asked, and it asks again if a fetch outlasts that. The seed passes on that commit with the fix alone. Two tests in `node/tests/node/races.rs` now force it, one for each half of the fix. Both fail on 0.1.0 |
 

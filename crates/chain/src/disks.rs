@@ -1,10 +1,23 @@
 //! The two folders that hold a chain, in a node's home and in a snapshot alike.
 
-use crate::{Error, History, Result};
+use crate::{Error, History, Options, Result};
 use std::{io, path::Path, sync::Arc};
-use stepwise_engine::State;
+use stepwise_engine::{Runtimes, State};
 use stepwise_state::{Disk, DiskLock, OsDisk, Store, Tree};
 use stepwise_types::{Header, Height, encode};
+
+/// Where a node keeps its data.
+#[derive(Clone)]
+pub struct Storage {
+    /// Holds the record of a halt.
+    pub home: Arc<dyn Disk>,
+    /// Hold state and history.
+    pub disks: Disks,
+    /// What to keep.
+    pub options: Options,
+    /// Compiled modules. The nodes of a simulation share them.
+    pub runtimes: Runtimes,
+}
 
 /// Where a chain's state and history are kept.
 #[derive(Clone)]

@@ -15,7 +15,7 @@ mod snapshot;
 mod sync;
 
 pub use data::{Data, Options};
-pub use disks::Disks;
+pub use disks::{Disks, Storage};
 pub use error::{Error, Result};
 pub use history::{History, Retention};
 pub use snapshot::{Snapshot, Writer};

@@ -1,9 +1,9 @@
 //! Agreement on blocks, and the links between validators.
 //!
 //! This crate wraps commonware's simplex, erasure-coded broadcast and authenticated connections.
-//! None of the library's types leave it. A node gets a [`Host`], starts a [`Network`], catches up
+//! None of the library's types leave it. A node gets a `Host`, starts a [`Network`], catches up
 //! over its [`Links`], and then calls [`Network::vote`] with its [`App`]. The same code runs in a
-//! process and, many nodes at once, in a [`sim`]ulation.
+//! process and, many nodes at once, in a simulation.
 //! `tests/network/toy.rs` is a whole small node.
 //!
 //! | Module | Job |
@@ -13,25 +13,22 @@
 //! | `comeback`, `pacer` | When a validator may sign after a start, and when a view ends. Both act through `shared` |
 //! | `network` | Connections, and bounded queues on them |
 //! | `protocol` | Keys, signatures, blocks and timeouts, on which all validators must agree |
-//! | `host`, `runtime`, `sim` | Clocks, tasks, sockets and files: real ones, or simulated |
+//! | `hooks` | Lets a simulation watch a node, slow it or make it lie |
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
 mod app;
 mod comeback;
 mod engine;
-mod host;
+pub mod hooks;
 mod network;
 mod pacer;
 mod protocol;
-mod runtime;
 mod shared;
-pub mod sim;
 mod voter;
 
 pub use app::{Ancestors, App};
 pub use comeback::Discard;
-pub use host::{Host, HostConfig, Task, Traffic};
 pub use network::{Link, Links, Network};
 pub use protocol::{Committee, Keys};
 pub use voter::{Floor, Status, Voter};

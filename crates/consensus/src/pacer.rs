@@ -1,12 +1,13 @@
 //! The deadlines of each view.
 
-use crate::{Host, protocol::Timeouts, runtime::ViewClock};
+use crate::protocol::Timeouts;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
+use stepwise_host::{Host, runtime::ViewClock};
 
 /// Views may time out this often in a row before deadlines grow. Dead leaders do that too.
 const FREE_FAILURES: u32 = 2;

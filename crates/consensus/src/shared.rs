@@ -1,7 +1,7 @@
 //! The state of one running validator.
 
 use crate::{
-    Committee, Host, Link,
+    Committee, Link,
     comeback::Witness,
     network::Inbox,
     pacer::Pacer,
@@ -10,6 +10,7 @@ use crate::{
 use commonware_codec::Encode;
 use parking_lot::Mutex;
 use std::sync::{Arc, atomic::AtomicBool};
+use stepwise_host::Host;
 use stepwise_types::Height;
 use tokio::sync::{Notify, watch};
 

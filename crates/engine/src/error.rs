@@ -17,6 +17,9 @@ pub enum Fault {
     /// State that passed its hash checks contradicts itself, or what the caller said about it.
     #[error("inconsistent state: {0}")]
     Inconsistent(String),
+    /// The chain has rules that this binary lacks.
+    #[error(transparent)]
+    Unsupported(#[from] stepwise_types::Unsupported),
 }
 
 impl From<stepwise_vm::Fault> for Fault {

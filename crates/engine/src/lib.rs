@@ -48,4 +48,4 @@ pub use replay::Replay;
 pub use runtimes::Runtimes;
 pub use signatures::all_signed;
 pub use state::State;
-pub use system::{Ended, Ending, Pending, System};
+pub use system::{Ended, Ending, Pending, SinceV2, System};

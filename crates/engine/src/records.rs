@@ -1,14 +1,16 @@
 //! The keys of the system range, and typed access to them.
 
 use crate::{Fault, Parked, System, fold::Bookmark};
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Range, Tree};
-use stepwise_types::{Genesis, Hash, PublicKey, encode, governance::Decision};
+use stepwise_types::{Genesis, Hash, Protocol, PublicKey, encode, governance::Decision};
 
 /// The key of the [`System`] record. Its name carries the version of all records here.
 const SYSTEM: &[u8] = b"system-v1";
+const SINCE_V2: &[u8] = b"system-v2";
+const PROTOCOL: &[u8] = b"protocol";
 const GENESIS: &[u8] = b"genesis/";
 const CODE: &[u8] = b"code/";
 const MEMBER: &[u8] = b"member/";
@@ -33,8 +35,15 @@ impl Changes {
 
     pub fn system(&mut self, system: &System) {
         self.0.insert(SYSTEM.to_vec(), Some(encode(system)));
+        self.unless_default(PROTOCOL, &system.protocol);
+        self.unless_default(SINCE_V2, &system.v2);
         let jobs = system.open_migration().map(|migration| &migration.jobs);
         self.0.insert(JOBS.to_vec(), jobs.filter(|jobs| !jobs.all().is_empty()).map(encode));
+    }
+
+    /// A chain that has no use for a later record keeps the roots that it had without it.
+    fn unless_default<T: BorshSerialize + Default + PartialEq>(&mut self, key: &[u8], value: &T) {
+        self.0.insert(key.to_vec(), (*value != T::default()).then(|| encode(value)));
     }
 
     /// Keeps the progress of the job on the account with this key, or forgets it.
@@ -71,8 +80,11 @@ impl Changes {
 }
 
 pub(crate) fn system(tree: &Tree) -> Result<System, Fault> {
+    let protocol: Protocol = record(tree, PROTOCOL)?.unwrap_or_default();
+    protocol.rules()?;
     let system = record(tree, SYSTEM)?;
     let mut system: System = system.ok_or_else(|| Fault::Inconsistent("no system record".into()))?;
+    (system.protocol, system.v2) = (protocol, record(tree, SINCE_V2)?.unwrap_or_default());
     if let Some(migration) = system.open_migration_mut() {
         migration.jobs = record(tree, JOBS)?.unwrap_or_default();
     }

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use std::sync::Arc;
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
-    Body, Genesis, Hash, Header, Height, Params, Progress, PublicKey, Receipt, Transaction,
+    Body, Genesis, Hash, Header, Height, Params, Progress, PublicKey, Receipt, Rules, Transaction,
     governance::{Decision, Message},
     limits::{EXPIRY_WINDOW, MAX_CALL_BYTES},
     receipts_hash,
@@ -54,6 +54,8 @@ impl State {
             pending: None,
             ended: None,
             migration: None,
+            protocol: genesis.params.protocol,
+            v2: Default::default(),
         };
         let mut changes = Changes::clearing(&tree)?;
         changes.system(&system);
@@ -174,6 +176,11 @@ impl State {
     /// The rules in force, the pending upgrade and the migration.
     pub fn system(&self) -> &System {
         &self.system
+    }
+
+    /// The rules of the next block.
+    pub fn rules(&self) -> &'static Rules {
+        self.system.rules()
     }
 
     /// The keys that may sign transactions, in order.

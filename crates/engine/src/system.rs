@@ -3,7 +3,9 @@
 use crate::{Ballots, Cursor, Jobs, Migration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
-use stepwise_types::{Genesis, Hash, Height, Layout, Progress, PublicKey, governance::Upgrade, quorum};
+use stepwise_types::{
+    Genesis, Hash, Height, Layout, Progress, Protocol, PublicKey, Rules, governance::Upgrade, quorum,
+};
 
 /// The chain's current rules and the state of their change.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,7 +24,17 @@ pub struct System {
     pub ended: Option<Ended>,
     /// The latest migration, open or finished.
     pub migration: Option<Migration>,
+    /// The node's own rules. They have a record of their own, which every version can read.
+    #[borsh(skip)]
+    pub protocol: Protocol,
+    /// What only protocol 2 has. Its record is absent while every field has its default.
+    #[borsh(skip)]
+    pub v2: SinceV2,
 }
+
+/// The part of [`System`] that protocol 2 added.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SinceV2 {}
 
 /// An upgrade that is authorized but not enacted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,6 +83,11 @@ pub enum Ending {
 }
 
 impl System {
+    /// The rules in force. In a draft, those of the block being built.
+    pub fn rules(&self) -> &'static Rules {
+        self.protocol.rules().expect("no state opens, and no block starts, without its rules")
+    }
+
     /// The migration, while two layouts are stored.
     pub fn open_migration(&self) -> Option<&Migration> {
         self.migration.as_ref().filter(|migration| migration.is_open())

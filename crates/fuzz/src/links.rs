@@ -13,7 +13,8 @@ use std::{
     thread,
     time::Duration,
 };
-use stepwise_consensus::{Ancestors, App, Floor, Link, sim};
+use stepwise_consensus::{Ancestors, App, Floor, Link, hooks};
+use stepwise_host::sim;
 use stepwise_types::{Block, Hash, PublicKey, Seal};
 
 const LIAR: usize = 3;
@@ -70,7 +71,7 @@ static LINKS: LazyLock<Session> = LazyLock::new(|| {
     Session::start(async |cluster, turns| {
         cluster.crash(LIAR).await;
         let (mut network, links) = cluster.connect(&cluster.sites[LIAR].machine.boot(), LIAR).await;
-        let roll_call = sim::roll_call(&mut network).clone();
+        let roll_call = hooks::roll_call(&mut network).clone();
         let links = [links.transactions, links.governance, links.pace, links.sync, roll_call];
 
         // A restart makes a node ask questions, and an echo of each draws its answer.
@@ -149,13 +150,13 @@ static ROLL_CALL: LazyLock<Session> = LazyLock::new(|| {
         cluster.pass(BLOCK_TIME).await;
         let (node, first) = (cluster.node(0).health(), cluster.node(0).history().unwrap().header(0));
         let (mut network, _links) = cluster.connect(&cluster.sites[LIAR].machine.boot(), LIAR).await;
-        let link = sim::roll_call(&mut network).clone();
+        let link = hooks::roll_call(&mut network).clone();
 
         // An answer holds the caller's own votes, so a true one is asked for under the caller's key.
         let (mut network, _links) = cluster.connect(&cluster.sites[1].machine.boot(), 1).await;
         cluster.pass(5 * BLOCK_TIME).await;
-        sim::roll_call(&mut network).send(identity(cluster, 0), vec![0; NONCE.end].into());
-        let seeds = vec![vec![0; NONCE.end], sim::roll_call(&mut network).recv().await.1.into()];
+        hooks::roll_call(&mut network).send(identity(cluster, 0), vec![0; NONCE.end].into());
+        let seeds = vec![vec![0; NONCE.end], hooks::roll_call(&mut network).recv().await.1.into()];
         cluster.crash(1).await;
 
         cluster.sites[1].machine.wipe_disk();

@@ -1,6 +1,6 @@
 //! A validator or a follower.
 //!
-//! Everything but [`home`] reaches the world only through a `Host`, `Disk`s and `Link`s, so a seeded
+//! It reaches the world only through a `Host`, `Disk`s and `Link`s, so a seeded
 //! simulation runs the same code as a real process.
 //!
 //! - `driver` executes, proposes, verifies and commits blocks, and [`pace`] sizes them.
@@ -14,7 +14,6 @@ mod condition;
 mod driver;
 mod gossip;
 mod health;
-pub mod home;
 mod life;
 mod node;
 pub mod pace;
@@ -24,7 +23,8 @@ mod readiness;
 
 pub use gossip::Upstream;
 pub use health::{Failure, Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work};
-pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences};
-pub use node::{Node, Storage};
+pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences, remove_record};
+pub use node::Node;
 pub use priority::give_way_to_blocks;
-pub use stepwise_consensus::Traffic;
+pub use stepwise_chain::Storage;
+pub use stepwise_host::Traffic;

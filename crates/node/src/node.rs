@@ -12,25 +12,11 @@ use std::{
     sync::{Arc, OnceLock},
     time::Duration,
 };
-use stepwise_chain::{Data, Disks, History, Options, Request, Response, Server};
-use stepwise_consensus::Host;
-use stepwise_engine::{QueryError, Runtimes, State};
-use stepwise_state::Disk;
+use stepwise_chain::{Data, History, Request, Response, Server, Storage};
+use stepwise_engine::{QueryError, State};
+use stepwise_host::Host;
 use stepwise_types::{Genesis, Hash, Height, PublicKey, Transaction, governance::Message, quorum};
 use tokio::sync::{Notify, watch};
-
-/// Where a node keeps its data.
-#[derive(Clone)]
-pub struct Storage {
-    /// Holds the record of a halt.
-    pub home: Arc<dyn Disk>,
-    /// Hold state and history.
-    pub disks: Disks,
-    /// What to keep.
-    pub options: Options,
-    /// Compiled modules. The nodes of a simulation share them.
-    pub runtimes: Runtimes,
-}
 
 /// A validator or follower. Clones are handles to the same node, which [`Node::run`] drives.
 #[derive(Clone)]

@@ -4,7 +4,7 @@
 
 use crate::Node;
 use std::time::Duration;
-use stepwise_consensus::Host;
+use stepwise_host::Host;
 
 /// How often waiting work looks for a gap.
 const LOOK_PAUSE: Duration = Duration::from_millis(10);
@@ -63,7 +63,7 @@ mod tests {
 
     #[test]
     fn other_work_waits_for_a_gap_but_is_not_starved() {
-        stepwise_consensus::sim::run(0, |sim| async move {
+        stepwise_host::sim::run(0, |sim| async move {
             let host = sim.host();
             for (busy_ms, waited_ms) in [(0, 0..1), (100, 100..120), (5000, 250..270)] {
                 let start = host.elapsed();

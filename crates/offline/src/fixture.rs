@@ -279,7 +279,7 @@ impl Chain {
     /// Saves the latest state, as `snapshot save` does.
     pub async fn save(&self) -> PathBuf {
         let path = self.ledger.root.path().join(format!("snapshot-{}", self.state.height()));
-        let (host, genesis) = (stepwise_consensus::Host::current(), self.state.genesis_document());
+        let (host, genesis) = (stepwise_host::Host::current(), self.state.genesis_document());
         let peers = stepwise_chain::Peers::new(host, genesis, vec![self.node()]).unwrap();
         peers.save(&path, crate::runtimes(), &|_| {}).await.unwrap();
         path

@@ -4,7 +4,7 @@ use crate::{Error, meter::note};
 use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
 use std::{sync::Arc, thread, time::Duration};
 use stepwise_chain::{Peers, Request, Response, Snapshot, Source, SourceError, fetch_genesis};
-use stepwise_consensus::Host;
+use stepwise_host::Host;
 use stepwise_types::{Block, Genesis, Header, Height, Seal};
 use tokio::runtime::Handle;
 

@@ -1,7 +1,7 @@
 //! Stamps log lines with simulated time.
 
 use std::{cell::RefCell, fmt, time::Duration};
-use stepwise_consensus::Host;
+use stepwise_host::Host;
 use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
 
 thread_local! {

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use stepwise_consensus::sim::Sim;
+use stepwise_host::sim::Sim;
 use stepwise_node::Health;
 use stepwise_types::{Height, PublicKey, quorum};
 

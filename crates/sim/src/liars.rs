@@ -7,8 +7,9 @@ use std::sync::Arc;
 use stepwise_chain::Response;
 use stepwise_consensus::{
     Ancestors, App, Links, Network,
-    sim::{rewrite_sent, roll_call},
+    hooks::{rewrite_sent, roll_call},
 };
+
 use stepwise_node::pace::{Capacity, MAX_STEPS, Report};
 use stepwise_types::{Block, Hash, Seal, encode};
 

@@ -5,8 +5,8 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
-use stepwise_consensus::sim::SignedVote;
 use stepwise_engine::{Rejection, State};
+use stepwise_host::sim::SignedVote;
 use stepwise_node::{Halt, TransactionStatus};
 use stepwise_types::{Block, Hash, Header, Height, Layout, PublicKey, Receipt};
 

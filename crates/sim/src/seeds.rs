@@ -20,7 +20,7 @@ use std::{
     thread,
     time::Duration,
 };
-use stepwise_consensus::sim::{self, Sim};
+use stepwise_host::sim::{self, Sim};
 
 /// A run's futures are large, and a runtime's call needs 1 MiB of its own.
 const STACK_BYTES: usize = 32 << 20;

@@ -18,9 +18,10 @@ use std::{
     },
 };
 use stepwise_chain::{Disks, Options, Request, Response, Source, SourceError};
-use stepwise_consensus::{
-    Host, Keys, Network,
-    sim::{DiskImage, Machine, wrap_app},
+use stepwise_consensus::{Keys, Network, hooks::wrap_app};
+use stepwise_host::{
+    Host,
+    sim::{DiskImage, Machine},
 };
 use stepwise_node::{Halt, Health, Node, Role, Storage, Unavailable, Upstream, Validator};
 use stepwise_state::MemDisk;

@@ -1,8 +1,8 @@
 //! Each checker passes a true record, and catches one thing changed in it.
 
 use std::sync::LazyLock;
-use stepwise_consensus::sim::{Choice, SignedVote};
 use stepwise_engine::Rejection;
+use stepwise_host::sim::{Choice, SignedVote};
 use stepwise_node::{Halt, TransactionStatus};
 use stepwise_sim::{Answer, Final, Record, Said, Stop, check::judge, simulate};
 use stepwise_types::{Hash, Outcome, Phase};

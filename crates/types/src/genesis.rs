@@ -1,6 +1,6 @@
 //! The document that founds a chain.
 
-use crate::{Hash, PublicKey, encode};
+use crate::{Hash, Protocol, PublicKey, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, time::Duration};
@@ -62,6 +62,10 @@ pub struct Params {
     pub lead_blocks: u64,
     /// Has no effect. It stays because the chain id covers it.
     pub epoch_blocks: u64,
+    /// The protocol of the first block. Absent for protocol 1.
+    #[serde(default, skip_serializing_if = "Protocol::is_first")]
+    #[borsh(serialize_with = "Protocol::write_last", deserialize_with = "Protocol::read_last")]
+    pub protocol: Protocol,
 }
 
 /// Why a genesis document cannot found a network.
@@ -95,6 +99,7 @@ impl Genesis {
             }
         }
         let params = &self.params;
+        params.protocol.rules().map_err(|lack| GenesisError(lack.to_string()))?;
         if params.budget_ms == 0 || params.budget_ms > params.block_time_ms {
             return fail("the budget must be above zero and at most the block time");
         }
@@ -126,6 +131,7 @@ impl Params {
             repair_notice_blocks: 3,
             lead_blocks: 2,
             epoch_blocks: 1 << 40,
+            protocol: Protocol::newest(),
         }
     }
 

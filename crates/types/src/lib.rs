@@ -13,6 +13,7 @@ pub mod governance;
 mod keys;
 pub mod limits;
 mod progress;
+mod protocol;
 mod transaction;
 
 pub use block::{
@@ -23,6 +24,7 @@ pub use bytes::{Hash, HexError, Nonce, PublicKey, Signature};
 pub use genesis::{Genesis, GenesisError, Params, Validator};
 pub use keys::SecretKey;
 pub use progress::{Phase, Progress};
+pub use protocol::{Protocol, Rules, Unsupported};
 pub use transaction::Transaction;
 
 /// A block's position in the chain. Genesis is 0.

@@ -33,6 +33,7 @@ fn genesis() -> Genesis {
             repair_notice_blocks: 3,
             lead_blocks: 2,
             epoch_blocks: 1000,
+            protocol: stepwise_types::Protocol::FIRST,
         },
     }
 }

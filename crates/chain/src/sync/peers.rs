@@ -5,7 +5,8 @@ use crate::{Error, Result};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use stepwise_consensus::{Committee, Host};
+use stepwise_consensus::Committee;
+use stepwise_host::Host;
 use stepwise_types::{Genesis, Header, Height, Seal};
 
 /// The most peers that are asked one question because the others are slow.

@@ -12,8 +12,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 use stepwise_chain::{Data, Error, Part, Peers, Request, Response, Server, Snapshot, Source};
-use stepwise_consensus::Host;
 use stepwise_engine::{State, item};
+use stepwise_host::Host;
 use stepwise_state::{Disk, Range};
 use stepwise_types::{Genesis, Height, encode};
 use tempfile::TempDir;

@@ -10,8 +10,9 @@ use std::{
 use stepwise_chain::{
     Data, Disks, Error, Options, Peers, Request, Response, Server, Snapshot, Source, SourceError,
 };
-use stepwise_consensus::{Committee, Host, Keys};
+use stepwise_consensus::{Committee, Keys};
 use stepwise_engine::{Runtimes, State, item};
+use stepwise_host::Host;
 use stepwise_state::{MemDisk, Range, Store, Tree};
 use stepwise_types::{
     Block, Genesis, Hash, Header, Height, Nonce, Params, Phase, Seal, SecretKey, Transaction, encode,
@@ -85,7 +86,10 @@ pub fn unadopted_with(store: &Store, count: usize) -> State {
         members: vec![member().public()],
         operators: Vec::new(),
         validators: Vec::new(),
-        params: Params::for_devnet(Duration::from_secs(6), 1),
+        params: Params {
+            protocol: stepwise_types::Protocol::FIRST,
+            ..Params::for_devnet(Duration::from_secs(6), 1)
+        },
     };
     State::genesis(RUNTIMES.clone(), tree, &genesis, V1).unwrap()
 }
@@ -325,7 +329,7 @@ pub fn peers(host: &Host, sources: impl IntoIterator<Item = Arc<dyn Source>>) ->
 
 /// Runs `test` on a simulated clock.
 pub fn simulate<T>(seed: u64, test: impl AsyncFnOnce(&Host) -> T) -> T {
-    stepwise_consensus::sim::run(seed, |sim| async move { test(sim.host()).await })
+    stepwise_host::sim::run(seed, |sim| async move { test(sim.host()).await })
 }
 
 /// A snapshot of the chain at a sealed `height`.

@@ -15,7 +15,7 @@ use std::{
 use stepwise_client::keys;
 use stepwise_consensus::Keys;
 use stepwise_devnet::network::{open_genesis, seed};
-use stepwise_node::home::{self, Card, Charter, Config, Home};
+use stepwise_home::{self as home, Card, Charter, Config, Home};
 use stepwise_types::{Genesis, Hash};
 
 const CARD: &str = "card.json";

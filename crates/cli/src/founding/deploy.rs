@@ -11,7 +11,7 @@ use std::{
 };
 use stepwise_client::files::{MAX_FILE_BYTES, read_text};
 use stepwise_devnet::network::Machine;
-use stepwise_node::home::Config;
+use stepwise_home::Config;
 use stepwise_offline::{Profile, Recipe};
 
 /// Several times the largest network that has been run.

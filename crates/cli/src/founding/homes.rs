@@ -10,7 +10,7 @@ use std::{net::SocketAddr, path::PathBuf};
 use stepwise_chain::Snapshot;
 use stepwise_client::Client;
 use stepwise_engine::Runtimes;
-use stepwise_node::home::{Config, Home};
+use stepwise_home::{Config, Home};
 use stepwise_types::Hash;
 
 #[derive(clap::Subcommand)]

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 use stepwise_devnet::network::open_genesis;
-use stepwise_node::home::{self, Config, Home, Site};
+use stepwise_home::{self as home, Config, Home, Site};
 use stepwise_types::{Params, PublicKey};
 
 #[derive(clap::Args)]

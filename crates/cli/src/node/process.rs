@@ -14,11 +14,10 @@ use std::{
     time::Duration,
 };
 use stepwise_client::Client;
-use stepwise_consensus::{Host, HostConfig, Network};
-use stepwise_node::{
-    Node, Role, Upstream, Validator, give_way_to_blocks,
-    home::{Config, Home},
-};
+use stepwise_consensus::Network;
+use stepwise_home::{Config, Home};
+use stepwise_host::{Host, HostConfig};
+use stepwise_node::{Node, Role, Upstream, Validator, give_way_to_blocks};
 use tokio::{
     net::TcpListener,
     runtime,

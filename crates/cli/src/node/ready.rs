@@ -9,7 +9,8 @@ use serde_json::json;
 use std::{fs, num::NonZeroUsize, path::PathBuf, time::Duration};
 use stepwise_client::{Client, governance::nothing_pending};
 use stepwise_devnet::{digest::held_blocks, network::local_url};
-use stepwise_node::{MIN_FREE_BYTES, home::Home};
+use stepwise_home::Home;
+use stepwise_node::MIN_FREE_BYTES;
 use stepwise_offline::CalibrateOptions;
 use stepwise_types::{
     Hash, Height,

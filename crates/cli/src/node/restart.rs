@@ -9,7 +9,8 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use stepwise_node::{MIN_FREE_BYTES, home::Home};
+use stepwise_home::Home;
+use stepwise_node::MIN_FREE_BYTES;
 use stepwise_state::{Disk, OsDisk};
 
 /// Tells the next run how many runs in a row consensus has ended.
@@ -29,7 +30,8 @@ pub fn on_panic(home: &Home) {
     let halted = Once::new();
     panic::set_hook(Box::new(move |panic| {
         let file = panic.location().map_or("", |location| location.file());
-        if file.contains("commonware-") || file.contains("crates/consensus/") {
+        if file.contains("commonware-") || file.contains("crates/consensus/") || file.contains("crates/host/")
+        {
             let is_full = disk.free_bytes().is_ok_and(|free| free < MIN_FREE_BYTES);
             let cause = panic.payload_as_str().unwrap_or("no reason given");
             if is_full {

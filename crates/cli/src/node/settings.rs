@@ -1,7 +1,7 @@
 //! Flags and environment variables that stand in for the lines of `config.toml`.
 
 use std::{net::SocketAddr, num::NonZeroU32, path::Path};
-use stepwise_node::home::{Config, Home, HomeError};
+use stepwise_home::{Config, Home, HomeError};
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Settings (a flag beats the environment, which beats config.toml)")]

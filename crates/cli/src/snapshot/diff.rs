@@ -9,8 +9,8 @@ use crate::{
 use serde::Serialize;
 use std::{fmt, path::PathBuf};
 use stepwise_chain::{Difference, Differences, Disks, Peers};
-use stepwise_consensus::Host;
 use stepwise_engine::item::ENTRY_PREFIX_BYTES;
+use stepwise_host::Host;
 use stepwise_node::recorded_differences;
 use stepwise_state::{OsDisk, Range};
 use stepwise_types::Height;

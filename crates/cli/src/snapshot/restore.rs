@@ -6,7 +6,7 @@ use anyhow::{Context, bail};
 use std::path::PathBuf;
 use stepwise_chain::{Data, Error};
 use stepwise_engine::Runtimes;
-use stepwise_node::home::Home;
+use stepwise_home::Home;
 use stepwise_offline::Meter;
 
 #[derive(clap::Args)]
@@ -47,7 +47,8 @@ impl Restore {
             restored => restored?,
         };
         drop(meter);
-        home.forget_halt()?;
+        // Otherwise the next start would stay halted, or drop the state.
+        stepwise_node::remove_record(&*home.storage()?.home)?;
         let summary = Summary::of(&snapshot);
         output.print(&summary, format_args!("{summary}\nRestored into {}.", self.home.display()))
     }

@@ -8,8 +8,8 @@ use crate::{
 use serde::Serialize;
 use std::path::PathBuf;
 use stepwise_chain::Peers;
-use stepwise_consensus::Host;
 use stepwise_engine::Runtimes;
+use stepwise_host::Host;
 use stepwise_offline::Meter;
 
 #[derive(clap::Args)]

@@ -142,7 +142,7 @@ fn every_disk_can_be_replaced_in_turn_by_waiting_for_readiness_alone() {
     for node in 0..4 {
         let home = network.path().join(format!("net/node{node}"));
         signal(network.pid(node), "KILL");
-        eventually("it to end", || stepwise_node::home::running_pid(&home).unwrap().is_none().then_some(()));
+        eventually("it to end", || stepwise_home::running_pid(&home).unwrap().is_none().then_some(()));
         for folder in ["state", "history", "consensus"] {
             fs::remove_dir_all(home.join(folder)).unwrap();
         }

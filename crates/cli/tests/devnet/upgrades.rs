@@ -84,7 +84,7 @@ fn a_network_goes_through_v2_new_rules_and_a_fold_and_newcomers_follow_it() {
     assert_eq!(report["writes"]["final"], report["writes"]["submitted"]);
     for node in [0, 2, 3] {
         let home = network.path().join(format!("net/node{node}"));
-        assert_eq!(stepwise_node::home::running_pid(&home).unwrap().map(u64::from), Some(network.pid(node)));
+        assert_eq!(stepwise_home::running_pid(&home).unwrap().map(u64::from), Some(network.pid(node)));
     }
 
     let _newcomer = follow(&network, "newcomer", false, &last);

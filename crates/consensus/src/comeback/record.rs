@@ -10,7 +10,6 @@ use super::{
 use crate::{
     Committee, Error, Network,
     protocol::{Certificate, Commitment, Scheme, Vote},
-    runtime::{BUFFER_BYTES, Context, page_cache},
 };
 use commonware_consensus::{Viewable, simplex::types::Artifact};
 use commonware_runtime::{ReadOptions, Storage, Supervisor};
@@ -20,6 +19,7 @@ use commonware_storage::{
 };
 use commonware_utils::sequence::U64;
 use std::fmt::Display;
+use stepwise_host::runtime::{BUFFER_BYTES, Context, page_cache};
 
 const COMPLETE_FROM: U64 = U64::new(1);
 

@@ -1,9 +1,10 @@
 //! How often one validator calls the roll. No peer runs, so a large committee is cheap.
 
-use crate::{Ancestors, App, Floor, Network, protocol::tests::founded, sim};
+use crate::{Ancestors, App, Floor, Network, protocol::tests::founded};
 use futures::future::{BoxFuture, pending};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
+use stepwise_host::sim;
 use stepwise_types::{Block, Hash, Header, Seal, quorum};
 
 struct Idle;
@@ -39,7 +40,7 @@ fn pauses_ms(size: usize) -> Vec<u128> {
         network.roll_call.connected = connected.clone();
         let calls = Arc::new(Mutex::new(Vec::new()));
         let (seen, clock) = (calls.clone(), host.clone());
-        sim::rewrite_sent(&mut network.roll_call, move |call| {
+        crate::hooks::rewrite_sent(&mut network.roll_call, move |call| {
             seen.lock().push(clock.elapsed());
             call
         });

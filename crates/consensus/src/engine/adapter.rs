@@ -3,13 +3,13 @@
 use crate::{
     Ancestors, App,
     protocol::{Envelope, Origin, Scheme},
-    runtime::Context,
     shared::Shared,
 };
 use commonware_consensus::{Application, marshal::ancestry::Ancestry};
 use commonware_cryptography::Digested;
 use futures::{StreamExt, stream};
 use std::{future::pending, sync::Arc};
+use stepwise_host::runtime::Context;
 
 #[derive(Clone)]
 pub struct Adapter {

@@ -11,7 +11,6 @@ use crate::{
     comeback::journal_partition,
     network::{Channels, Inbox, Sender},
     protocol::{Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Peer, Scheme, Variant},
-    runtime::{BUFFER_BYTES, Context, page_cache},
     shared::Shared,
 };
 use adapter::Adapter;
@@ -49,6 +48,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
+use stepwise_host::runtime::{BUFFER_BYTES, Context, page_cache};
 use stepwise_types::Header;
 use tokio::sync::oneshot;
 

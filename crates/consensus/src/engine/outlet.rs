@@ -3,15 +3,19 @@
 use crate::{
     network::Sender,
     protocol::{Peer, Vote},
-    runtime::Context,
     shared::Shared,
-    sim::SignedVote,
 };
 use commonware_actor::{Feedback, Unreliable};
-use commonware_codec::DecodeExt;
+use commonware_codec::{DecodeExt, Encode};
+use commonware_consensus::Viewable;
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
 use commonware_runtime::IoBufs;
 use std::{sync::Arc, time::SystemTime};
+use stepwise_host::{
+    runtime::Context,
+    sim::{Choice, SignedVote},
+};
+use stepwise_types::Hash;
 
 #[derive(Clone)]
 pub struct Outlet<S> {
@@ -39,8 +43,17 @@ impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
         let message = message.into();
         if let Some(boot) = self.shared.host.context().and_then(Context::boot) {
             let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
-            boot.observe(SignedVote::new(self.shared.committee.members()[self.shared.index], &vote));
+            let signer = self.shared.committee.members()[self.shared.index];
+            boot.observe(SignedVote { signer, view: vote.view().get(), choice: choice(&vote) });
         }
         self.inner.map_or(Unreliable::new(Feedback::Ok), |inner| inner.send(message, priority))
+    }
+}
+
+fn choice(vote: &Vote) -> Choice {
+    match vote {
+        Vote::Notarize(vote) => Choice::Notarize(Hash::of(&vote.proposal.encode())),
+        Vote::Nullify(_) => Choice::Nullify,
+        Vote::Finalize(vote) => Choice::Finalize(Hash::of(&vote.proposal.encode())),
     }
 }

@@ -4,7 +4,6 @@ use super::Inbox;
 use crate::{
     Committee,
     protocol::{Peer, to_public},
-    runtime::Context,
 };
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -12,6 +11,7 @@ use commonware_p2p::{CheckedSender, LimitedSender, Recipients, Sender as _, auth
 use commonware_runtime::{IoBuf, IoBufs};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::SystemTime};
+use stepwise_host::runtime::Context;
 use stepwise_types::PublicKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -35,7 +35,7 @@ pub struct Link {
     pub(crate) committee: Committee,
     pub(crate) connected: Arc<Mutex<Vec<PublicKey>>>,
     /// Only a simulation sets it.
-    pub(crate) rewrite: Option<crate::sim::Rewrite>,
+    pub(crate) rewrite: Option<crate::hooks::Rewrite>,
 }
 
 impl Link {

@@ -8,9 +8,8 @@ pub(crate) use link::Sender;
 pub use link::{Link, Links};
 
 use crate::{
-    Committee, Error, Host, Keys,
+    Committee, Error, Keys,
     protocol::{Peer, Scheme, Timeouts, Variant, to_public},
-    runtime::Context,
 };
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
@@ -28,6 +27,7 @@ use commonware_stream::{
 use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use stepwise_host::{Host, runtime::Context};
 use stepwise_types::{Genesis, Hash, PublicKey, limits::MAX_BLOCK_BYTES};
 
 /// Any clock will do. A handshake is safe against replay without its timestamp, and ours comes from the
@@ -55,7 +55,7 @@ pub struct Network {
     pub(crate) channels: Channels,
     pub(crate) roll_call: Link,
     /// Only a simulation sets it.
-    pub(crate) wrap: Option<crate::sim::Wrap>,
+    pub(crate) wrap: Option<crate::hooks::Wrap>,
 }
 
 /// The channels that the library's actors use.

@@ -1,5 +1,6 @@
 use super::*;
-use crate::{protocol::tests::founded, sim};
+use crate::protocol::tests::founded;
+use stepwise_host::sim;
 
 #[test]
 fn one_address_that_never_finishes_its_handshakes_keeps_no_validator_out() {

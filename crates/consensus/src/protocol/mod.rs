@@ -34,7 +34,10 @@ pub mod tests {
             members: Vec::new(),
             operators: Vec::new(),
             validators: keys.iter().map(Keys::validator).collect(),
-            params: Params::for_devnet(Duration::from_secs(6), 1),
+            params: Params {
+                protocol: stepwise_types::Protocol::FIRST,
+                ..Params::for_devnet(Duration::from_secs(6), 1)
+            },
         };
         (keys, genesis)
     }

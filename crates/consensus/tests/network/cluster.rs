@@ -3,10 +3,8 @@
 use crate::toy::{self, Behaviour, Entry, Ledger, Toy};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use stepwise_consensus::{
-    Committee, Keys, Status, Voter,
-    sim::{self, DiskImage, Machine, SignedVote, Sim},
-};
+use stepwise_consensus::{Committee, Keys, Status, Voter};
+use stepwise_host::sim::{self, DiskImage, Machine, SignedVote, Sim};
 use stepwise_types::{Genesis, Height};
 
 pub const BLOCK_TIME: Duration = Duration::from_secs(6);

@@ -2,7 +2,7 @@
 
 use crate::cluster::{BLOCK_TIME, Backup, Cluster, run, run_started};
 use std::time::Duration;
-use stepwise_consensus::sim::Choice;
+use stepwise_host::sim::Choice;
 
 const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);

@@ -5,7 +5,8 @@ use crate::{
     toy,
 };
 use std::time::Duration;
-use stepwise_consensus::{Committee, Keys, sim::DiskImage};
+use stepwise_consensus::{Committee, Keys};
+use stepwise_host::sim::DiskImage;
 use stepwise_types::{Genesis, Hash, Header, Seal, encode};
 
 fn chain() -> (Vec<Keys>, Genesis) {

@@ -3,7 +3,8 @@
 use crate::toy;
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
-use stepwise_consensus::{Keys, Links, Network, sim};
+use stepwise_consensus::{Keys, Links, Network};
+use stepwise_host::sim;
 use stepwise_types::limits::MAX_BLOCK_BYTES;
 
 #[test]

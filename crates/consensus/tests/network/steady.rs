@@ -5,7 +5,8 @@ use crate::{
     toy::Tamper,
 };
 use std::time::Duration;
-use stepwise_consensus::{Committee, sim::Choice};
+use stepwise_consensus::Committee;
+use stepwise_host::sim::Choice;
 
 const SECOND: Duration = Duration::from_secs(1);
 

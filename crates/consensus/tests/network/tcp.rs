@@ -9,7 +9,8 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use stepwise_consensus::{Discard, Host, HostConfig, Network};
+use stepwise_consensus::{Discard, Network};
+use stepwise_host::{Host, HostConfig};
 use stepwise_types::{PublicKey, limits::MAX_TRANSACTIONS_BYTES};
 
 fn config(directory: &Path) -> HostConfig {

@@ -8,7 +8,8 @@ use std::{
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
-use stepwise_consensus::{Ancestors, App, Discard, Floor, Host, Keys, Link, Network, Voter};
+use stepwise_consensus::{Ancestors, App, Discard, Floor, Keys, Link, Network, Voter};
+use stepwise_host::Host;
 use stepwise_types::{
     Block, Body, Genesis, Hash, Header, Height, Nonce, Params, Progress, PublicKey, Seal, Signature,
     Transaction, encode,
@@ -37,6 +38,7 @@ pub fn genesis(keys: &[Keys], block_time: Duration) -> Genesis {
             repair_notice_blocks: 2,
             lead_blocks: 1,
             epoch_blocks: 1 << 40,
+            protocol: stepwise_types::Protocol::FIRST,
         },
     }
 }

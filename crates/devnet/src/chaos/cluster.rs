@@ -22,7 +22,7 @@ use std::{
 };
 use stepwise_client::Client;
 use stepwise_consensus::Committee;
-use stepwise_node::home::Home;
+use stepwise_home::Home;
 use stepwise_types::{Header, Height, api::NodeStatus};
 use tokio::time::{sleep, timeout};
 

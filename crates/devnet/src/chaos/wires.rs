@@ -10,7 +10,7 @@ use std::{
     fs, io,
     net::{Ipv4Addr, SocketAddr},
 };
-use stepwise_node::home::Home;
+use stepwise_home::Home;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -73,7 +73,7 @@ impl Drop for Wires {
     }
 }
 
-fn write_config(home: &Home, config: &stepwise_node::home::Config) -> Result<()> {
+fn write_config(home: &Home, config: &stepwise_home::Config) -> Result<()> {
     Ok(fs::write(home.dir().join("config.toml"), toml::to_string(config)?)?)
 }
 

@@ -27,6 +27,7 @@ const PARAMS: Params = Params {
     repair_notice_blocks: 3,
     lead_blocks: 2,
     epoch_blocks: 1 << 40,
+    protocol: stepwise_types::Protocol::FIRST,
 };
 
 /// Five blocks on two nodes. The upgrade is enacted at 3, and its migration finishes at 4.

@@ -4,8 +4,8 @@ use anyhow::{Context, Result, bail};
 use std::{collections::HashSet, path::Path, sync::Arc};
 use stepwise_chain::{Part, Peers, Request, Response, Snapshot, Source};
 use stepwise_client::{Client, Error, Nodes};
-use stepwise_consensus::Host;
 use stepwise_engine::Runtimes;
+use stepwise_host::Host;
 use stepwise_offline::Meter;
 use stepwise_types::{Body, Height, PublicKey, Transaction, governance::Action, limits::MAX_BLOCK_BYTES};
 

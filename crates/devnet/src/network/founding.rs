@@ -12,7 +12,7 @@ use std::{
 use stepwise_chain::Snapshot;
 use stepwise_client::keys;
 use stepwise_engine::Runtimes;
-use stepwise_node::home::{self as homes, Config, Site};
+use stepwise_home::{self as homes, Config, Site};
 use stepwise_offline::{DEFAULT_BLOCK_TIME, Profile, Recipe};
 use stepwise_types::{Genesis, Params, SecretKey};
 

@@ -12,7 +12,7 @@ use std::{
 use stepwise_chain::Snapshot;
 use stepwise_client::Client;
 use stepwise_engine::Runtimes;
-use stepwise_node::home::{Home, running_pid};
+use stepwise_home::{Home, running_pid};
 use stepwise_offline::Recipe;
 
 /// The validators whose homes are in one folder.

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 use stepwise_client::Client;
-use stepwise_node::home::running_pid;
+use stepwise_home::running_pid;
 
 const POLL: Duration = Duration::from_millis(50);
 

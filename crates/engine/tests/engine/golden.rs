@@ -24,6 +24,7 @@ fn chain() -> Chain {
         repair_notice_blocks: 3,
         lead_blocks: 2,
         epoch_blocks: 1000,
+        protocol: stepwise_types::Protocol::FIRST,
     };
     Chain::with_params(&[&accounts(200, 200)[..], &bad].concat(), params)
 }

@@ -5,8 +5,8 @@
 
 use crate::{Work, pace::Step};
 use std::{collections::BTreeMap, time::Duration};
-use stepwise_consensus::Host;
 use stepwise_engine::{Applied, ApplyError, Draft, Fault, State, all_signed};
+use stepwise_host::Host;
 use stepwise_types::{Block, Hash, Height};
 
 /// The forks kept beside the ancestors of the newest one.

@@ -8,7 +8,7 @@ pub use exchange::Exchange;
 pub use relay::{Upstream, Vouching};
 
 use crate::{Node, driver::Head};
-use stepwise_consensus::Traffic;
+use stepwise_host::Traffic;
 use stepwise_types::{Hash, Height, Transaction};
 
 /// One batch of forwarded transactions is closed at this size, or this count.

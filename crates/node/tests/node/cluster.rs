@@ -9,11 +9,12 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Data, Disks, Options, Request, Response, Snapshot, Source, SourceError};
-use stepwise_consensus::{
-    Host, Keys, Links, Network,
+use stepwise_consensus::{Keys, Links, Network, hooks};
+use stepwise_engine::{Runtimes, State, item};
+use stepwise_host::{
+    Host,
     sim::{self, Sim},
 };
-use stepwise_engine::{Runtimes, State, item};
 use stepwise_node::{Node, Role, Storage, TransactionStatus, Upstream, Validator};
 use stepwise_state::{MemDisk, Range};
 use stepwise_types::{
@@ -189,7 +190,7 @@ impl Cluster {
             Some(keys) => {
                 let (network, mut links) = self.connect(&host, index).await;
                 let lost = self.lost.clone();
-                sim::rewrite_sent(&mut links.transactions, move |message| {
+                hooks::rewrite_sent(&mut links.transactions, move |message| {
                     let mut batch: Vec<(Height, Transaction)> = borsh::from_slice(&message).unwrap();
                     batch.retain(|(_, transaction)| Some(transaction) != lost.lock().as_ref());
                     encode(&batch).into()

@@ -2,7 +2,7 @@
 
 use crate::cluster::{genesis_folder, operators};
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
-use stepwise_node::home::{self, Config, Home, HomeError, Site};
+use stepwise_home::{self as home, Config, Home, HomeError, Site};
 use stepwise_types::Genesis;
 use tempfile::TempDir;
 

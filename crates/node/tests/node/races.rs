@@ -10,8 +10,9 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Request, Response, Source, SourceError};
-use stepwise_consensus::{Ancestors, App, Host};
+use stepwise_consensus::{Ancestors, App};
 use stepwise_engine::State;
+use stepwise_host::Host;
 use stepwise_node::{Node, Role, Upstream};
 use stepwise_types::{Height, Transaction, governance::Message};
 

@@ -158,7 +158,11 @@ pub fn finish(writer: Writer, tree: Tree, mut members: Vec<PublicKey>, code: &[u
         operators: Vec::new(),
         validators: Vec::new(),
         // The network that adopts the folder sets its own.
-        params: Params::for_devnet(Duration::from_secs(6), 1),
+        // Every release can open the folder then. The network that adopts it sets its own terms.
+        params: Params {
+            protocol: stepwise_types::Protocol::FIRST,
+            ..Params::for_devnet(Duration::from_secs(6), 1)
+        },
     };
     Ok(writer.finish(&State::genesis(crate::runtimes(), tree, &genesis, code)?)?)
 }

@@ -24,7 +24,7 @@ use std::{
     sync::Arc,
 };
 use stepwise_chain::{Snapshot, Source};
-use stepwise_node::home::running_chains;
+use stepwise_home::running_chains;
 use stepwise_types::{Hash, Header, Height};
 
 /// The settings of [`verify`].

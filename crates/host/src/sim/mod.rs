@@ -3,7 +3,7 @@
 //! ```
 //! use std::time::Duration;
 //!
-//! stepwise_consensus::sim::run(7, |sim| async move {
+//! stepwise_host::sim::run(7, |sim| async move {
 //!     let machine = sim.machine();
 //!     let host = machine.boot();
 //!     let task = host.spawn("waiter", host.sleep(Duration::from_secs(3600)));
@@ -16,12 +16,9 @@ pub(crate) mod disk;
 pub(crate) mod net;
 mod votes;
 mod wake;
-mod wrap;
 
 pub use disk::DiskImage;
 pub use votes::{Choice, SignedVote};
-pub(crate) use wrap::{Rewrite, Wrap};
-pub use wrap::{rewrite_sent, roll_call, wrap_app};
 
 use crate::{Host, runtime::Context};
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
@@ -107,7 +104,7 @@ enum Power {
 }
 
 /// One run of a machine, from power on to its crash.
-pub(crate) struct Boot {
+pub struct Boot {
     hardware: Arc<Hardware>,
     /// A process's steady clock starts from the wall clock.
     clock_offset_ms: i64,
@@ -298,32 +295,33 @@ impl Hardware {
 }
 
 impl Boot {
-    pub fn number(&self) -> usize {
+    pub(crate) fn number(&self) -> usize {
         self.hardware.number
     }
 
-    pub fn disk(&self) -> &disk::Disk {
+    pub(crate) fn disk(&self) -> &disk::Disk {
         &self.hardware.disk
     }
 
-    pub fn net(&self) -> &Arc<net::Net> {
+    pub(crate) fn net(&self) -> &Arc<net::Net> {
         &self.hardware.world.net
     }
 
-    pub fn wall_clock(&self, true_time: SystemTime) -> SystemTime {
+    pub(crate) fn wall_clock(&self, true_time: SystemTime) -> SystemTime {
         offset(true_time, self.hardware.clock_offset_ms.load(Ordering::Relaxed))
     }
 
-    pub fn steady_clock(&self, true_time: SystemTime) -> SystemTime {
+    pub(crate) fn steady_clock(&self, true_time: SystemTime) -> SystemTime {
         offset(true_time, self.clock_offset_ms)
     }
 
+    /// Notes a vote as it leaves the machine.
     pub fn observe(&self, vote: SignedVote) {
         self.hardware.world.votes.lock().insert(vote);
     }
 
     /// Runs a blocking call, between two random waits.
-    pub async fn work<T>(&self, work: impl FnOnce() -> T) -> T {
+    pub(crate) async fn work<T>(&self, work: impl FnOnce() -> T) -> T {
         let wait = async || {
             let (world, longest) = (&self.hardware.world, *self.hardware.work_time.lock());
             if !longest.is_zero() {
@@ -337,7 +335,7 @@ impl Boot {
     }
 
     /// Runs one of this machine's tasks.
-    pub async fn supervise<T>(self: Arc<Self>, mut task: BoxFuture<'static, T>) -> T {
+    pub(crate) async fn supervise<T>(self: Arc<Self>, mut task: BoxFuture<'static, T>) -> T {
         let hardware = self.hardware.clone();
         let task = std::future::poll_fn(move |context| {
             let is_held = hardware.held.lock().as_mut().map(|held| held.push(context.waker().clone()));

@@ -1,4 +1,4 @@
-//! A node's folder: settings, keys, the genesis document and its data.
+//! A node's folder: settings, keys, the genesis document and its data. Also the ceremony that founds a network.
 
 mod ceremony;
 mod config;
@@ -12,7 +12,6 @@ pub use founding::{Site, found, split_address};
 pub use keys::{read_keys, write_keys};
 pub use lock::{Lock, running_chains, running_pid};
 
-use crate::{Storage, life::remove_record};
 use keys::KEYS;
 use std::{
     fmt::Display,
@@ -22,7 +21,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use stepwise_chain::{Data, Disks, Options, Retention, Snapshot};
+use stepwise_chain::{Data, Disks, Options, Retention, Snapshot, Storage};
 use stepwise_consensus::Keys;
 use stepwise_engine::Runtimes;
 use stepwise_state::OsDisk;
@@ -133,11 +132,6 @@ impl Home {
     fn data(&self) -> Result<Data, HomeError> {
         let Storage { disks, options, runtimes, .. } = self.storage()?;
         Data::open(disks, &self.genesis, runtimes, options).map_err(at(&self.dir))
-    }
-
-    /// Removes the record of a halt, so that the next start neither stays halted nor drops the state.
-    pub fn forget_halt(&self) -> Result<(), HomeError> {
-        remove_record(&OsDisk::new(&self.dir)).map_err(at(&self.dir))
     }
 
     /// The folder.

@@ -4,7 +4,7 @@
 //! trusted: each operator finds their own card in the charter, and all compare the chain id, which covers
 //! every key. So if they all hold one id, every key is its owner's.
 
-use super::split_address;
+use crate::split_address;
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -180,7 +180,7 @@ fn absent<'a>(names: &'a [String], from: &[String]) -> impl Iterator<Item = &'a 
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use crate::*;
     use std::time::Duration;
 
     fn card(name: &str, host: u8, seed: u8) -> Card {

@@ -11,6 +11,7 @@ use commonware_runtime::{
 use commonware_utils::NZUsize;
 use std::{fs, io, num::NonZeroUsize, ops::RangeInclusive};
 
+/// The size of a journal's write and replay buffers.
 pub const BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
 
 /// The page size is part of the stored format.

@@ -1,6 +1,6 @@
 //! The file that holds a validator's private keys.
 
-use super::{Home, HomeError, at, check_unused, write};
+use crate::{Home, HomeError, at, check_unused, write};
 use std::{
     fs::{self, File},
     os::unix::fs::PermissionsExt,

@@ -1,4 +1,4 @@
-//! The one runtime type that the library is compiled against.
+//! The one runtime type that the consensus library is compiled against.
 //!
 //! It is commonware's tokio runtime, or one machine on its deterministic runtime. Choosing at run
 //! time compiles the generic wiring once, and makes the simulation run the shipped machine code.
@@ -34,6 +34,7 @@ use std::{
 /// The label under which simplex runs the actor that owns the view deadlines.
 const VOTER_LABEL: &str = "voter";
 
+/// One task's handle to its machine.
 pub struct Context {
     backend: Backend,
     settings: Settings,
@@ -67,17 +68,17 @@ macro_rules! either {
 
 /// The wall clock at the first call, plus the time since. Timeouts and quotas use it, since a wall
 /// clock that is set back would suspend them.
-pub fn steady_clock() -> SystemTime {
+pub(crate) fn steady_clock() -> SystemTime {
     static START: LazyLock<(SystemTime, Instant)> = LazyLock::new(|| (SystemTime::now(), Instant::now()));
     START.0 + START.1.elapsed()
 }
 
 impl Context {
-    pub fn real(context: real::Context, directory: &Path) -> Self {
+    pub(crate) fn real(context: real::Context, directory: &Path) -> Self {
         Self::new(Backend::Real(context, directory.into()))
     }
 
-    pub fn simulated(context: deterministic::Context, boot: Arc<sim::Boot>) -> Self {
+    pub(crate) fn simulated(context: deterministic::Context, boot: Arc<sim::Boot>) -> Self {
         Self::new(Backend::Simulated(context, boot))
     }
 
@@ -105,7 +106,7 @@ impl Context {
     }
 
     /// Says that the host is about to end its tasks, which it does in no particular order.
-    pub fn set_stopping(&self) {
+    pub(crate) fn set_stopping(&self) {
         self.settings.stopping.store(true, Ordering::SeqCst);
     }
 
@@ -120,10 +121,11 @@ impl Context {
         );
     }
 
-    pub fn traffic(&self) -> &Traffic {
+    pub(crate) fn traffic(&self) -> &Traffic {
         &self.settings.traffic
     }
 
+    /// The simulated machine, if this is one.
     pub fn boot(&self) -> Option<&Arc<sim::Boot>> {
         match &self.backend {
             Backend::Real(..) => None,
@@ -131,7 +133,7 @@ impl Context {
         }
     }
 
-    pub fn wall_clock(&self) -> SystemTime {
+    pub(crate) fn wall_clock(&self) -> SystemTime {
         match &self.backend {
             Backend::Real(..) => SystemTime::now(),
             Backend::Simulated(context, boot) => boot.wall_clock(context.current()),

@@ -24,11 +24,13 @@ struct Anchor {
 }
 
 impl ViewClock {
+    /// A clock that runs with the host's steady one.
     pub fn new(host: Host) -> Self {
         let now = host.elapsed();
         Self { host, anchor: watch::Sender::new(Anchor { from: now, reading: now }) }
     }
 
+    /// What it shows.
     pub fn current(&self) -> SystemTime {
         let anchor = self.anchor.borrow();
         UNIX_EPOCH + anchor.reading + self.host.elapsed().saturating_sub(anchor.from)
@@ -45,6 +47,7 @@ impl ViewClock {
         });
     }
 
+    /// Waits until it shows `deadline`.
     pub async fn sleep_until(self: Arc<Self>, deadline: SystemTime) {
         let deadline = deadline.duration_since(UNIX_EPOCH).unwrap_or_default();
         let mut changes = self.anchor.subscribe();

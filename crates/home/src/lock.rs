@@ -1,6 +1,6 @@
 //! Keeps a second process out of a home, and says which process is in it.
 
-use super::{GENESIS, Home, HomeError, at};
+use crate::{GENESIS, Home, HomeError, at};
 use std::{
     fs::{self, File, OpenOptions, TryLockError},
     io::{self, ErrorKind},

@@ -1,8 +1,5 @@
 //! Every vote that leaves a simulated machine, and the check for double votes.
 
-use crate::protocol::Vote;
-use commonware_codec::Encode;
-use commonware_consensus::Viewable;
 use stepwise_types::{Hash, PublicKey};
 
 /// A vote that a validator sent to its peers.
@@ -28,15 +25,6 @@ pub enum Choice {
 }
 
 impl SignedVote {
-    pub(crate) fn new(signer: PublicKey, vote: &Vote) -> Self {
-        let choice = match vote {
-            Vote::Notarize(vote) => Choice::Notarize(Hash::of(&vote.proposal.encode())),
-            Vote::Nullify(_) => Choice::Nullify,
-            Vote::Finalize(vote) => Choice::Finalize(Hash::of(&vote.proposal.encode())),
-        };
-        Self { signer, view: vote.view().get(), choice }
-    }
-
     /// Whether an honest validator may not cast both votes.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         use Choice::{Finalize, Notarize, Nullify};

@@ -4,8 +4,8 @@ use crate::{App, Link, Network};
 use bytes::Bytes;
 use std::sync::Arc;
 
-pub type Wrap = Box<dyn FnOnce(Arc<dyn App>) -> Arc<dyn App> + Send + Sync>;
-pub type Rewrite = Arc<dyn Fn(Bytes) -> Bytes + Send + Sync>;
+pub(crate) type Wrap = Box<dyn FnOnce(Arc<dyn App>) -> Arc<dyn App> + Send + Sync>;
+pub(crate) type Rewrite = Arc<dyn Fn(Bytes) -> Bytes + Send + Sync>;
 
 /// Makes consensus call what `wrap` builds around the app that [`Network::vote`] is given.
 pub fn wrap_app(

@@ -72,7 +72,7 @@ impl Host {
         })
     }
 
-    /// A host for a tool, on the caller's tokio runtime. It cannot start a [`crate::Network`].
+    /// A host for a tool, on the caller's tokio runtime. It cannot start a network of validators.
     pub fn current() -> Self {
         Self(Kind::Tool(tokio::runtime::Handle::current()))
     }
@@ -81,7 +81,8 @@ impl Host {
         Self(Kind::Node(Arc::new(context)))
     }
 
-    pub(crate) fn context(&self) -> Option<&Context> {
+    /// The machine as the consensus library sees it. A tool has none.
+    pub fn context(&self) -> Option<&Context> {
         match &self.0 {
             Kind::Node(context) => Some(context),
             Kind::Tool(_) => None,

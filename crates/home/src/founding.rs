@@ -1,6 +1,6 @@
 //! Founds a network: keys, settings and one genesis document for all its validators.
 
-use super::{Config, Home, HomeError, check_unused};
+use crate::{Config, Home, HomeError, check_unused};
 use rayon::prelude::*;
 use std::{
     collections::BTreeMap,

@@ -1,0 +1,12 @@
+//! Clocks, tasks, sockets and files: real ones, or simulated.
+//!
+//! A node reaches the world through a [`Host`], so the same code runs in a process and, many nodes at
+//! once, in a [`sim`]ulation. [`runtime`] is the same machine as the consensus library sees it.
+
+#![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
+
+mod host;
+pub mod runtime;
+pub mod sim;
+
+pub use host::{Host, HostConfig, Task, Traffic};

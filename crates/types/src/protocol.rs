@@ -1,0 +1,121 @@
+//! The versions of the node's own rules, and all that differs between them.
+
+use crate::{Hash, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::{fmt, io, sync::LazyLock};
+use utoipa::ToSchema;
+
+/// What one protocol version decides. Code asks for a rule by name, and never compares versions.
+#[derive(Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Rules {
+    /// The version's number.
+    pub version: u32,
+    /// Rises with each change to an unreleased version that no other field shows.
+    pub revision: u32,
+    /// A block may be stamped before its parent, when a quorum's clocks show the parent's stamp to be in the future.
+    pub stamps_return: bool,
+}
+
+/// A released row never changes, since stored history replays by it.
+static TABLE: [Rules; 2] = [
+    Rules {
+        // Released with 0.4.0.
+        version: 1,
+        revision: 0,
+        stamps_return: false,
+    },
+    Rules {
+        // A draft.
+        version: 2,
+        revision: 1,
+        stamps_return: true,
+    },
+];
+
+/// Names a set of rules. Two builds with different drafts of a version give it different fingerprints, so
+/// neither runs the other's blocks.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Protocol {
+    /// The version's number.
+    pub version: u32,
+    /// A hash of the version's rules. Zero for version 1.
+    pub fingerprint: Hash,
+}
+
+/// This binary cannot run the blocks of a protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "stepwise {} lacks {}: install a release that lists it in `stepwise upgrade protocol --list`",
+    env!("CARGO_PKG_VERSION"),
+    .0
+)]
+pub struct Unsupported(pub Protocol);
+
+impl Protocol {
+    /// The protocol of every chain that was founded before versions existed.
+    pub const FIRST: Self = Self { version: 1, fingerprint: Hash([0; 32]) };
+
+    /// The protocols that this binary has, oldest first.
+    pub fn known() -> &'static [Self] {
+        static KNOWN: LazyLock<Vec<Protocol>> = LazyLock::new(|| {
+            let later = TABLE[1..].iter().map(|rules| Protocol {
+                version: rules.version,
+                fingerprint: Hash::of_parts(&[b"stepwise-rules-v1", &encode(rules)]),
+            });
+            [Protocol::FIRST].into_iter().chain(later).collect()
+        });
+        &KNOWN
+    }
+
+    /// The protocol with which new chains start.
+    pub fn newest() -> Self {
+        Self::known()[TABLE.len() - 1]
+    }
+
+    /// Its rules, if this binary has them.
+    pub fn rules(self) -> Result<&'static Rules, Unsupported> {
+        let row = Self::known().iter().position(|known| *known == self);
+        row.map(|row| &TABLE[row]).ok_or(Unsupported(self))
+    }
+
+    /// Whether this is [`Self::FIRST`].
+    pub fn is_first(&self) -> bool {
+        *self == Self::FIRST
+    }
+
+    /// As the last field of an encoding, the first protocol takes no bytes. So older chains keep their ids.
+    pub(crate) fn write_last(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        if self.is_first() { Ok(()) } else { BorshSerialize::serialize(self, writer) }
+    }
+
+    pub(crate) fn read_last(reader: &mut impl io::Read) -> io::Result<Self> {
+        let mut rest = Vec::new();
+        reader.read_to_end(&mut rest)?;
+        if rest.is_empty() {
+            return Ok(Self::FIRST);
+        }
+        let protocol = Some(borsh::from_slice::<Self>(&rest)?).filter(|protocol| !protocol.is_first());
+        protocol.ok_or_else(|| io::Error::other("the first protocol is never written out"))
+    }
+}
+
+impl Default for Protocol {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for Protocol {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "protocol {}", self.version)?;
+        if self.is_first() {
+            Ok(())
+        } else {
+            write!(formatter, " ({})", hex::encode(&self.fingerprint.0[..6]))
+        }
+    }
+}
