@@ -63,7 +63,9 @@ impl From<stepwise_engine::Fault> for Error {
     fn from(fault: stepwise_engine::Fault) -> Self {
         match fault {
             stepwise_engine::Fault::Store(fault) => fault.into(),
-            stepwise_engine::Fault::Vm(_) => Self::Fault(fault.to_string()),
+            stepwise_engine::Fault::Vm(_) | stepwise_engine::Fault::Unsupported(_) => {
+                Self::Fault(fault.to_string())
+            }
             stepwise_engine::Fault::Inconsistent(_) => Self::Damaged(fault.to_string()),
         }
     }

@@ -180,7 +180,7 @@ fn absent<'a>(names: &'a [String], from: &[String]) -> impl Iterator<Item = &'a 
 
 #[cfg(test)]
 mod tests {
-    use crate::*;
+    use super::*;
     use std::time::Duration;
 
     fn card(name: &str, host: u8, seed: u8) -> Card {
