@@ -1,7 +1,7 @@
 //! The ways in which this crate's calls fail.
 
 use std::io;
-use stepwise_types::Height;
+use stepwise_types::{Hash, Header, Height};
 
 /// A failure, by what the caller should do about it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -15,6 +15,20 @@ pub enum Error {
     /// The peers no longer hold this block, so only a state sync can get past it.
     #[error("block {0} has been pruned by the nodes that were asked")]
     Pruned(Height),
+    /// The validators have sealed a history that leaves out a block which the caller holds as final.
+    #[error(
+        "the validators have sealed two histories: block {height} is {ours} here, and {theirs} in the other"
+    )]
+    Conflict {
+        /// A height at which the two differ.
+        height: Height,
+        /// The caller's block there.
+        ours: Hash,
+        /// The other history's.
+        theirs: Hash,
+        /// The final header that shows it: that block's, or its child's.
+        evidence: Box<Header>,
+    },
     /// Stored data is missing or fails its check. A node must stop, and fetch it again.
     #[error("{0}")]
     Damaged(String),

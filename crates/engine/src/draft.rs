@@ -160,7 +160,9 @@ impl Draft {
         let applied = self.run(block, before_roots)?;
         match applied.state.header() {
             ours if *ours == block.header => Ok(applied),
-            ours => Err(ApplyError::Mismatch { ours: Box::new(ours.clone()) }),
+            ours => {
+                Err(ApplyError::Mismatch { ours: ours.clone().into(), stated: block.header.clone().into() })
+            }
         }
     }
 

@@ -35,10 +35,12 @@ pub enum ApplyError {
     #[error("invalid block: {0}")]
     Invalid(String),
     /// It ran, but not to the result that its header states.
-    #[error("block {} runs to state root {} here, which its header does not match", ours.height, ours.state_root())]
+    #[error("block {} runs to another result: {}", ours.height, ours.contrast(stated))]
     Mismatch {
         /// The header that this node computed.
         ours: Box<Header>,
+        /// The block's own header.
+        stated: Box<Header>,
     },
     /// This node failed.
     #[error(transparent)]

@@ -23,7 +23,7 @@ mod readiness;
 
 pub use gossip::Upstream;
 pub use health::{Failure, Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work};
-pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences, remove_record};
+pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences, recorded_halt, remove_record};
 pub use node::Node;
 pub use priority::give_way_to_blocks;
 pub use stepwise_chain::Storage;

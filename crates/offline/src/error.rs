@@ -75,6 +75,7 @@ impl From<stepwise_chain::Error> for Error {
     fn from(error: stepwise_chain::Error) -> Self {
         match error {
             stepwise_chain::Error::Refused(reason) => Self::Refused(reason),
+            stepwise_chain::Error::Conflict { .. } => Self::Refused(error.to_string()),
             stepwise_chain::Error::Retry(reason) => Self::Retry(reason),
             stepwise_chain::Error::Pruned(height) => Self::Pruned(height),
             stepwise_chain::Error::Damaged(reason) | stepwise_chain::Error::Fault(reason) => {

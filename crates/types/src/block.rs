@@ -5,6 +5,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use std::io;
 use utoipa::ToSchema;
 
@@ -44,6 +45,24 @@ impl Header {
     /// The root of all state after the block.
     pub fn state_root(&self) -> Hash {
         state_root(&self.system_root, &self.ledger_root)
+    }
+
+    /// Names each field in which this header, a node's own result, differs from the one that a block states.
+    pub fn contrast(&self, stated: &Self) -> String {
+        let [ours, stated] =
+            [self, stated].map(|it| serde_json::to_value(it).expect("it has only text keys"));
+        contrast("", &ours, &stated).join("; ")
+    }
+}
+
+fn contrast(path: &str, ours: &Value, stated: &Value) -> Vec<String> {
+    match ours.as_object() {
+        _ if ours == stated => Vec::new(),
+        Some(fields) => fields
+            .iter()
+            .flat_map(|(name, ours)| contrast(&format!("{path}{name}."), ours, &stated[name]))
+            .collect(),
+        None => vec![format!("{} is {ours} here, and {stated} in its header", path.trim_end_matches('.'))],
     }
 }
 

@@ -4,7 +4,7 @@
 //! are durable. While it exists, the node has no state. The marker says whether the state folder holds
 //! leftovers, or a download that can be resumed.
 
-use super::{Data, Leases};
+use super::{Data, Leases, reached};
 use crate::{
     Disks, Error, Result, Snapshot,
     disks::{commit_state, holds, resume_download, wipe},
@@ -17,10 +17,13 @@ const MARKER: &str = "installing";
 const LEFTOVERS: &[u8] = b"1 leftovers\n";
 const DOWNLOAD: &[u8] = b"1 download\n";
 
+/// What outlives a history.
+const SPARED: &[&str] = &[MARKER, reached::FILE];
+
 /// Clears away the history of an interrupted install, and says whether the disks hold a state.
 pub(super) fn recover(disks: &Disks) -> Result<bool> {
     if holds(&*disks.history, MARKER)? {
-        wipe(&*disks.history, &[MARKER])?;
+        wipe(&*disks.history, SPARED)?;
         return Ok(false);
     }
     Ok(!disks.state.list()?.is_empty())
@@ -30,8 +33,9 @@ impl Data {
     /// Empties disks that are too damaged to open.
     pub fn reset(disks: &Disks) -> Result<()> {
         let _lock = disks.lock()?;
+        disks.keep_reached()?;
         disks.history.replace(MARKER, LEFTOVERS)?;
-        wipe(&*disks.history, &[MARKER])?;
+        wipe(&*disks.history, SPARED)?;
         wipe(&*disks.state, &[])
     }
 
@@ -43,6 +47,10 @@ impl Data {
 
     /// Marks the disks as having no state, and lets go of everything that could keep its files.
     fn withdraw(&self, marker: &[u8]) -> Result<()> {
+        if self.state().is_some() {
+            let reached = self.0.disks.keep_reached()?;
+            *self.0.discarded.lock() = reached;
+        }
         self.0.disks.history.replace(MARKER, marker)?;
         let _previous = self.0.current.write().take();
         *self.leases() = Leases::default();

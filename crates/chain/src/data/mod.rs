@@ -6,6 +6,7 @@
 mod archive;
 mod install;
 mod leases;
+mod reached;
 
 use crate::{
     Disks, Error, History, Result, Retention, Sealed,
@@ -54,6 +55,8 @@ struct Shared {
     archive: Mutex<Option<Archive>>,
     current: RwLock<Option<Current>>,
     leases: Mutex<Leases>,
+    /// The highest sealed block of any history that was given up.
+    discarded: Mutex<Option<Sealed>>,
     _lock: DiskLock,
 }
 
@@ -88,6 +91,7 @@ impl Data {
         let history = History::open(disks.history.clone(), options.retention)?;
         let archive = options.archive.map(|dir| Archive::open(&dir, &history)).transpose()?;
         let data = Self(Arc::new(Shared {
+            discarded: Mutex::new(disks.discarded()?),
             disks,
             genesis: genesis.clone(),
             runtimes,
@@ -167,12 +171,7 @@ impl Data {
             return Err(Error::Refused(format!("the result given is not that of block {}", header.height)));
         }
         if header.height <= held {
-            return match self.0.history.header(header.height)? {
-                Some(ours) if ours != *header => {
-                    Err(Error::Refused(format!("another block is already final at height {}", header.height)))
-                }
-                _ => Ok(()),
-            };
+            return self.check_agrees(header);
         }
         if self.0.history.last() != Some(held) {
             return Err(Error::Fault("an earlier commit failed, so the data must be opened again".into()));
@@ -216,6 +215,25 @@ impl Data {
     /// The latest applied block that has a seal of its own.
     pub fn sealed(&self) -> Option<Sealed> {
         self.0.current.read().as_ref()?.sealed.clone()
+    }
+
+    /// The highest sealed block that the node has ever applied. After a restore it can be above the state.
+    pub fn reached(&self) -> Option<Sealed> {
+        let held = self.sealed();
+        reached::higher(held, self.0.discarded.lock().clone())
+    }
+
+    /// Fails with [`Error::Conflict`] if the history holds another block in place of this final one.
+    pub fn check_agrees(&self, finalized: &Header) -> Result<()> {
+        match self.0.history.header(finalized.height)? {
+            Some(ours) if ours != *finalized => Err(Error::Conflict {
+                height: ours.height,
+                ours: ours.hash(),
+                theirs: finalized.hash(),
+                evidence: finalized.clone().into(),
+            }),
+            _ => Ok(()),
+        }
     }
 
     /// The state store, if there is a state.

@@ -10,7 +10,7 @@ mod window;
 
 pub(crate) use window::window_of;
 
-use crate::{Error, Result};
+use crate::{Error, Result, Sealed};
 use borsh::BorshDeserialize;
 use log::Log;
 use parking_lot::{Mutex, RwLock};
@@ -84,6 +84,8 @@ impl History {
     /// Opens or starts a history, and drops a block that a crash left half written.
     pub fn open(disk: Arc<dyn Disk>, retention: Retention) -> Result<Self> {
         let history = Self::load(disk, retention, true)?;
+        // It may be that of a commit whose sync failed. The other logs were synced before it was written.
+        history.0.headers.newest().map_or(Ok(()), |newest| newest.rewrite_last())?;
         history.logs().into_iter().try_for_each(Log::settle)?;
         history.0.disk.sync()?;
         let last = history.last().map(|last| history.header(last)).transpose()?.flatten();
@@ -152,6 +154,16 @@ impl History {
     /// The header at `height`, and its seal if it has one of its own.
     pub fn header_and_seal(&self, height: Height) -> Result<Option<(Header, Option<Seal>)>> {
         self.record(height, |shared| &shared.headers)?.map(|bytes| decode(&bytes, height)).transpose()
+    }
+
+    /// The latest block that has a seal of its own.
+    pub(crate) fn last_sealed(&self) -> Result<Option<Sealed>> {
+        for height in self.0.headers.heights().rev() {
+            if let Some((header, Some(seal))) = self.header_and_seal(height)? {
+                return Ok(Some(Sealed { header, seal }));
+            }
+        }
+        Ok(None)
     }
 
     /// The header at `height`.

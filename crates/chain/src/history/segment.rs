@@ -155,6 +155,15 @@ impl Segment {
         Ok(())
     }
 
+    /// Writes the last record over itself. After a failed sync, Linux can keep bytes readable that it will
+    /// never send to the device, and let later syncs succeed without them.
+    pub fn rewrite_last(&self) -> Result<()> {
+        let [.., start, end] = self.bounds[..] else { return Ok(()) };
+        let mut record = vec![0; (end - start) as usize];
+        self.file.read_at(start, &mut record)?;
+        Ok(self.file.write_at(start, &record)?)
+    }
+
     /// Makes the records durable. A killed process may have left them in the page cache alone.
     pub fn sync(&self) -> Result<()> {
         Ok(self.file.sync()?)

@@ -50,6 +50,7 @@ impl Peers {
         if tip.answers == 0 {
             return Err(Error::Retry(format!("no peer gave its latest block ({reason})")));
         }
+        self.note_final(tip.sealed.as_ref().map_or(0, |sealed| sealed.header.height));
         Ok(tip)
     }
 
@@ -68,7 +69,7 @@ impl Peers {
     }
 
     /// The next finalized headers after `after`. The last has a seal, and every seal is checked. There are
-    /// none if more than a third of the peers have nothing later.
+    /// none if more than a third of the peers have nothing later, unless a later height is known to be final.
     pub async fn headers(&self, after: &Header) -> Result<Vec<(Header, Option<Seal>)>> {
         let from = after.height + 1;
         // Hundreds may answer together, and one good answer is enough.
@@ -81,7 +82,9 @@ impl Peers {
             let (after, _turn) = (after.clone(), checking.lock().await);
             self.blocking(move |peers| peers.check_headers(&after, &headers).map(|()| headers)).await
         };
-        Ok(self.first_answer(self.everyone(), |peer| attempt(peer).boxed()).await?.unwrap_or_default())
+        let exists = from <= self.final_height();
+        let found = self.first_answer(self.everyone(), exists, |peer| attempt(peer).boxed()).await?;
+        Ok(found.unwrap_or_default())
     }
 
     fn check_headers(&self, after: &Header, headers: &[(Header, Option<Seal>)]) -> Attempt<()> {
@@ -98,9 +101,7 @@ impl Peers {
         }
         if first.parent != after.hash() {
             let (height, ours, theirs) = (after.height, after.hash(), first.parent);
-            return Err(
-                Error::Refused(format!("the finalized block {height} is {theirs}, not {ours}")).into()
-            );
+            return Err(Error::Conflict { height, ours, theirs, evidence: first.clone().into() }.into());
         }
         Ok(())
     }

@@ -18,6 +18,9 @@ const WIDENING: usize = 2;
 /// The most peers that are asked for a block that enough others have pruned, in case one is an archive.
 const ARCHIVE_SEARCH_PEERS: usize = 16;
 
+/// Peers that lack a block this far below a final one have lost it. Nearer, they may be about to store it.
+const SETTLED_BLOCKS: Height = 3;
+
 /// One peer, over any transport.
 pub trait Source: Send + Sync {
     /// Sends a request and waits for its answer. The caller may drop the future at any time.
@@ -107,6 +110,8 @@ struct Standing {
     turn: usize,
     timing: Timing,
     first_lie: Option<String>,
+    /// The highest height that is known, by a certificate, to be final.
+    final_height: Height,
 }
 
 impl Peers {
@@ -127,6 +132,7 @@ impl Peers {
             strikes: vec![0; sources.len()],
             timing: Timing::default(),
             first_lie: None,
+            final_height: 0,
             turn: usize::from(u16::from_le_bytes(host.random())),
         };
         Self(Arc::new(Shared {
@@ -141,6 +147,17 @@ impl Peers {
     /// The first answer that failed its check, and who gave it. It tells a false peer from a silent one.
     pub fn first_lie(&self) -> Option<String> {
         self.0.standing.lock().first_lie.clone()
+    }
+
+    /// Notes that a certificate shows `height` to be final. Blocks up to it are then sought on every peer,
+    /// however many lack them: after a mass restore, one may be the only holder.
+    pub fn note_final(&self, height: Height) {
+        let mut standing = self.0.standing.lock();
+        standing.final_height = standing.final_height.max(height);
+    }
+
+    pub(super) fn final_height(&self) -> Height {
+        self.0.standing.lock().final_height
     }
 
     pub(super) fn genesis(&self) -> &Genesis {
@@ -244,21 +261,23 @@ impl Peers {
     }
 
     /// Tries peers until one attempt succeeds. Gives nothing if enough of them say that they have not
-    /// got that far. A slow peer keeps its chance, while the next one is asked as well. The more
-    /// of them lack the answer, the more are asked at once: it may take hundreds to be sure.
+    /// got that far, unless the answer `exists`. A slow peer keeps its chance, while the next one is asked as
+    /// well. The more of them lack the answer, the more are asked at once: it may take hundreds to be sure.
     pub(super) async fn first_answer<'a, T: Send + 'a>(
         &'a self,
         among: Vec<Peer>,
+        exists: bool,
         attempt: impl Fn(Peer) -> BoxFuture<'a, Attempt<T>>,
     ) -> Result<Option<T>> {
+        let enough_behind = if exists { among.len() } else { self.witnesses() };
         let mut waiting = self.ranked(among).into_iter();
         let mut running = FuturesUnordered::new();
         let mut asked = Vec::new();
         let (mut behind, mut pruned, mut reason) = (0, Vec::new(), String::from("there is no peer to ask"));
         let mut is_slow = false;
         let searched = self.witnesses().max(ARCHIVE_SEARCH_PEERS);
-        while behind < self.witnesses() && pruned.len() < searched {
-            let needed = (self.witnesses() - behind).min(searched - pruned.len());
+        while behind < enough_behind && pruned.len() < searched {
+            let needed = (enough_behind - behind).min(searched - pruned.len());
             let width = (WIDENING * (behind + pruned.len())).min(needed + needed / 2);
             let hedge = usize::from(running.len() < HEDGED_PEERS);
             // Silent peers must not use up the width.
@@ -290,9 +309,14 @@ impl Peers {
                 Err(Miss::Failed(_) | Miss::False(_)) => {}
             }
         }
+        let is_lost = |height: Height| {
+            height + SETTLED_BLOCKS <= self.final_height() && behind + pruned.len() >= self.witnesses()
+        };
         match pruned.first() {
-            Some(&height) if pruned.len() >= self.witnesses() => Err(Error::Pruned(height)),
-            _ if behind >= self.witnesses() => Ok(None),
+            Some(&height) if pruned.len() >= self.witnesses() || is_lost(height) => {
+                Err(Error::Pruned(height))
+            }
+            _ if !exists && behind >= self.witnesses() => Ok(None),
             _ => Err(Error::Retry(format!("no peer gave a good answer ({reason})"))),
         }
     }
@@ -307,13 +331,7 @@ impl Peers {
         among: Vec<Peer>,
         attempt: impl Fn(Peer) -> BoxFuture<'a, Attempt<T>>,
     ) -> Result<T> {
-        // However many peers are behind, the one that has it must be reached.
-        let attempt = |peer| {
-            let behind = |miss| {
-                if let Miss::Behind = miss { Miss::Failed("it has not got that far".into()) } else { miss }
-            };
-            attempt(peer).map(move |result| result.map_err(behind)).boxed()
-        };
-        self.first_answer(among, attempt).await?.ok_or_else(|| Error::Retry("the peers are behind".into()))
+        let found = self.first_answer(among, true, attempt).await?;
+        found.ok_or_else(|| Error::Retry("the peers are behind".into()))
     }
 }

@@ -84,7 +84,7 @@ pub enum Request {
     Genesis,
     /// The module that the genesis document names.
     FirstCode,
-    /// The latest sealed block.
+    /// The highest sealed block that the peer has applied, even if it has gone back since.
     Tip,
     /// A run of headers that ends in a seal.
     Headers {

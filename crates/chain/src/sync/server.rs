@@ -37,7 +37,7 @@ impl Server {
             Request::FirstCode => Ok(state
                 .code(&genesis.code_hash)?
                 .map_or(Response::Unavailable, |code| Response::Piece(code.into()))),
-            Request::Tip => Ok(Response::Tip(self.data.sealed().map(Box::new))),
+            Request::Tip => Ok(Response::Tip(self.data.reached().map(Box::new))),
             Request::Headers { from: height } | Request::Window(height) | Request::Piece { height, .. }
                 if height > state.height() =>
             {

@@ -146,12 +146,31 @@ fn pruned_blocks_are_reported_as_such() {
 }
 
 #[test]
-fn a_header_of_another_history_is_refused() {
+fn a_header_of_another_history_is_a_conflict() {
     let data = Machine::at(5).open().unwrap();
     let mut stranger = CHAIN.header(2).clone();
     stranger.time_ms += 1;
     let result = simulate(0, async |host| peers(host, [honest(host, &data)]).headers(&stranger).await);
-    assert!(matches!(result, Err(Error::Refused(_))));
+    assert!(matches!(result, Err(Error::Conflict { height: 2, ours, .. }) if ours == stranger.hash()));
+    assert!(matches!(data.check_agrees(&stranger), Err(Error::Conflict { height: 2, .. })));
+    assert_eq!(data.check_agrees(CHAIN.header(2)), Ok(()));
+}
+
+#[test]
+fn a_block_that_is_known_to_be_final_is_found_on_its_only_holder() {
+    let (behind, whole) = (Machine::at(2).open().unwrap(), Machine::at(20).open().unwrap());
+    let retention = Retention { max_bytes: 1, min_blocks: 4 };
+    let pruning = Machine::at(0).open_with(Options { retention, archive: None }).unwrap();
+    advance(&pruning, 20).unwrap();
+    for (seed, (holder, expected)) in
+        (0..8).flat_map(|seed| [(&whole, Ok(20)), (&pruning, Err(Error::Pruned(3)))].map(|it| (seed, it)))
+    {
+        simulate(seed, async |host| {
+            let all = peers(host, (0..20).map(|_| honest(host, &behind)).chain([honest(host, holder)]));
+            all.note_final(20);
+            assert_eq!(follow(&all, 2).await, expected);
+        });
+    }
 }
 
 #[test]

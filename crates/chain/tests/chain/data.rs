@@ -152,3 +152,35 @@ fn data_opens_once_and_only_for_its_own_chain() {
     let _first = machine.open().unwrap();
     assert!(matches!(machine.open(), Err(Error::Refused(_))));
 }
+
+#[test]
+fn a_block_that_is_read_back_after_a_failed_sync_survives_a_later_power_cut() {
+    for (is_state, writes) in (0..16).flat_map(|writes| [(false, writes), (true, writes)]) {
+        let machine = Machine::at(1);
+        let (data, disk) =
+            (machine.open().unwrap(), if is_state { &machine.state } else { &machine.history });
+        disk.fail_after(Some(writes));
+        let _ = advance(&data, 2);
+        disk.fail_after(None);
+        drop(data);
+        let served = machine.open().unwrap().state().unwrap().height();
+        machine.state.crash(writes);
+        machine.history.crash(writes);
+        assert_state(&machine.open().unwrap().state().unwrap(), served);
+    }
+}
+
+#[test]
+fn the_highest_sealed_block_is_remembered_through_restores_resets_and_crashes() {
+    let (_dir, snapshot) = saved(2);
+    let reached = |machine: &Machine| machine.open().unwrap().reached().unwrap().header;
+    let restore = |machine: &Machine| machine.open().and_then(|data| data.restore(&snapshot, true)).is_ok();
+    Machine::at(5).crash_at_every_write(restore, |machine, _| {
+        assert_eq!(reached(machine), *CHAIN.header(5));
+        Data::reset(&machine.disks()).unwrap();
+        assert!(restore(machine));
+        assert_eq!(reached(machine), *CHAIN.header(5));
+        advance(&machine.open().unwrap(), 7).unwrap();
+        assert_eq!(reached(machine), *CHAIN.header(7));
+    });
+}

@@ -11,7 +11,7 @@ use std::{fmt, path::PathBuf};
 use stepwise_chain::{Difference, Differences, Disks, Peers};
 use stepwise_engine::item::ENTRY_PREFIX_BYTES;
 use stepwise_host::Host;
-use stepwise_node::recorded_differences;
+use stepwise_node::{Halt, recorded_differences, recorded_halt};
 use stepwise_state::{OsDisk, Range};
 use stepwise_types::Height;
 
@@ -33,6 +33,8 @@ struct Report {
     node_height: Height,
     /// Whether this is the list that the node made when it halted, from its own result of the block.
     recorded_at_halt: bool,
+    /// Why the node could not reproduce a block, with each field of the header that differs.
+    disagreement: Option<String>,
     complete: bool,
     differences: Vec<Line>,
 }
@@ -50,10 +52,17 @@ struct Line {
 
 impl Diff {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let report = self.compare().await?;
+        let disagreement = match recorded_halt(&OsDisk::new(&self.home)) {
+            Some(Halt::Disagreement { reason, .. }) => Some(reason),
+            _ => None,
+        };
+        let report = Report { disagreement, ..self.compare().await? };
         output.print(&report, &report)?;
-        if report.recorded_at_halt || !report.complete || !report.differences.is_empty() {
+        if !report.complete || !report.differences.is_empty() {
             return Err(Exit::CheckFailed("the states differ".into()).into());
+        }
+        if report.recorded_at_halt {
+            return Err(Exit::CheckFailed("the states are equal, but the headers differ".into()).into());
         }
         Ok(())
     }
@@ -82,6 +91,7 @@ impl Report {
             local_height,
             node_height: found.height,
             recorded_at_halt: false,
+            disagreement: None,
             complete: found.is_complete,
             differences: found.listed.into_iter().map(Line::of).collect(),
         }
@@ -107,6 +117,9 @@ impl Line {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(reason) = &self.disagreement {
+            writeln!(f, "The node halted: {reason}.")?;
+        }
         for line in &self.differences {
             let how = match (&line.local, &line.node) {
                 (Some(_), Some(_)) => "differs",

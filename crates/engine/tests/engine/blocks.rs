@@ -44,7 +44,7 @@ fn a_header_that_misstates_any_result_is_a_mismatch() {
         let mut block = good.clone();
         lie(&mut block);
         let result = chain.state.draft().unwrap().apply(&block);
-        assert!(matches!(result, Err(ApplyError::Mismatch { ours }) if *ours == good.header));
+        assert!(matches!(result, Err(ApplyError::Mismatch { ours, .. }) if *ours == good.header));
     }
 }
 

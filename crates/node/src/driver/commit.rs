@@ -45,7 +45,7 @@ impl Node {
         }
         forks.execute(block).map_err(|error| match error {
             ApplyError::Invalid(reason) => disagreement(header, None, &reason),
-            ApplyError::Mismatch { ref ours } => {
+            ApplyError::Mismatch { ref ours, .. } => {
                 let disputed = forks.disputed(block);
                 self.condition.lock().disputed = disputed;
                 disagreement(header, Some(ours), &error.to_string())

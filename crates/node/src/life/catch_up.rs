@@ -4,7 +4,7 @@ use crate::{Node, condition::stale_after};
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use stepwise_chain::{Data, Error, Peers, Result, Transfer};
+use stepwise_chain::{Data, Error, Peers, Result, Sealed, Transfer};
 use stepwise_types::{Block, Height, Seal, quorum};
 
 /// The pause before peers are asked again. All may be asking all, so it grows with their number.
@@ -27,7 +27,7 @@ impl Node {
         loop {
             let asked = self.host.elapsed();
             if let Ok(tip) = peers.tip(enough).await {
-                let height = tip.sealed.map_or(0, |sealed| sealed.header.height);
+                let height = self.blocking(move |node| node.weigh_tip(tip.sealed)).await;
                 self.hear(height);
                 if tip.answers >= enough {
                     return (height, asked);
@@ -35,6 +35,19 @@ impl Node {
             }
             self.host.sleep(self.retry_pause()).await;
         }
+    }
+
+    /// The height of the peers' tip, or of a later block that this node has held. It halts if the tip
+    /// contradicts its own history.
+    fn weigh_tip(&self, shown: Option<Sealed>) -> Height {
+        let data = self.opened.get().map(|(data, _)| data);
+        if let Some((data, shown)) = data.zip(shown.as_ref())
+            && let Err(error) = data.check_agrees(&shown.header)
+        {
+            self.stop_for(error);
+        }
+        let own = data.and_then(Data::reached);
+        shown.into_iter().chain(own).map(|sealed| sealed.header.height).max().unwrap_or(0)
     }
 
     /// Tells a follower how far the chain is. The blocks that it fetches cannot: it may be slow.
@@ -61,6 +74,7 @@ impl Node {
         loop {
             let header = self.condition.lock().state.as_ref().map(|state| state.header().clone());
             if let Some(header) = header {
+                peers.note_final(self.condition.lock().network_height);
                 match self.apply_blocks(peers.blocks(header)).await {
                     Err(Error::Pruned(height)) if self.give_up_state_below(height).await => {
                         tracing::warn!(height, "peers have pruned the next block");
@@ -138,6 +152,7 @@ impl Node {
             // Fetching may take long, so the tip that counts is one asked for after it.
             self.fetch(data, peers).await?;
             let (tip, asked) = self.fresh_tip(peers).await;
+            let fetched = self.condition.lock().height();
             let is_behind = || {
                 let condition = self.condition.lock();
                 condition.height() < tip || condition.is_far_behind(self.block_time())
@@ -146,6 +161,13 @@ impl Node {
                 self.fetch(data, peers).await?;
                 self.host.sleep(self.tick()).await;
                 if self.host.elapsed() - asked > stale_after(self.block_time()) {
+                    if self.condition.lock().height() == fetched {
+                        tracing::warn!(
+                            "waiting: blocks {} to {tip} are final, but no peer in reach has them. Start a \
+                             node that does; if none is left, see docs/disaster-recovery.md",
+                            fetched + 1
+                        );
+                    }
                     continue 'asking;
                 }
             }

@@ -42,6 +42,17 @@ pub fn remove_record(home: &dyn Disk) -> io::Result<()> {
     })
 }
 
+/// Why the node in `home` halted. An unreadable record is dropped: the node meets the same block or page
+/// again, and halts again.
+pub fn recorded_halt(home: &dyn Disk) -> Option<Halt> {
+    read_record(home).map(|record| record.halt)
+}
+
+fn read_record(home: &dyn Disk) -> Option<Record> {
+    let bytes = home.read(FILE).ok()?;
+    serde_json::from_slice(&bytes).inspect_err(|error| tracing::warn!(%error, "ignoring {FILE}")).ok()
+}
+
 /// The keys on which the node in `home` differed from the block that halted it, if it could list them.
 pub fn recorded_differences(home: &dyn Disk) -> stepwise_chain::Result<Option<Differences>> {
     match home.read(DIFFERENCES) {
@@ -68,6 +79,20 @@ impl Node {
         Unavailable::Halted(halt)
     }
 
+    /// Halts for an error of catching up. Two sealed histories are no fault of this machine, and starting
+    /// again would not help.
+    pub(super) fn stop_for(&self, error: Error) {
+        match &error {
+            Error::Conflict { evidence, .. } => self.halt(Halt::Disagreement {
+                height: evidence.height,
+                finalized_root: evidence.state_root(),
+                our_root: None,
+                reason: format!("{error}. Stop all payments, and follow docs/disaster-recovery.md"),
+            }),
+            _ => self.fault(error),
+        };
+    }
+
     pub(crate) fn is_halted(&self) -> bool {
         self.condition.lock().halt.is_some()
     }
@@ -79,15 +104,9 @@ impl Node {
         while !self.is_halted() && heights.changed().await.is_ok() {}
     }
 
-    /// An unreadable record is dropped: the node meets the same block or page again, and halts again.
-    pub(super) fn read_record(&self) -> Option<Record> {
-        let bytes = self.storage.home.read(FILE).ok()?;
-        serde_json::from_slice(&bytes).inspect_err(|error| tracing::warn!(%error, "ignoring {FILE}")).ok()
-    }
-
     /// Records the halt, and says how long to pause before starting again.
     pub(super) fn write_record(&self, halt: Halt) -> Duration {
-        let earlier = self.read_record().map_or(0, |record| record.in_a_row);
+        let earlier = read_record(&*self.storage.home).map_or(0, |record| record.in_a_row);
         let record = Record { version: VERSION, in_a_row: earlier.saturating_add(1), halt };
         let text = serde_json::to_string_pretty(&record).expect("a record has only text keys") + "\n";
         if let Err(error) = self.storage.home.replace(FILE, text.as_bytes()) {
@@ -122,7 +141,7 @@ impl Node {
         }
         let reason = format!("its disk has less than {} MiB free", MIN_FREE_BYTES >> 20);
         tracing::error!("waiting: {reason}");
-        let height = self.read_record().map_or(0, |record| record.halt.height());
+        let height = recorded_halt(&*self.storage.home).map_or(0, |halt| halt.height());
         self.condition.lock().obstacle = Some(Halt::Fault { height, reason, damaged: false });
         while self.free_bytes() < MIN_FREE_BYTES {
             self.host.sleep(Duration::from_secs(1)).await;

@@ -20,7 +20,7 @@ mod open;
 mod validator;
 mod warm;
 
-pub use halt::{MIN_FREE_BYTES, recorded_differences, remove_record};
+pub use halt::{MIN_FREE_BYTES, recorded_differences, recorded_halt, remove_record};
 pub use validator::Validator;
 
 use crate::{
@@ -89,7 +89,7 @@ impl Node {
         work: impl FnOnce(Data, Peers) -> Work,
         stop: impl FnOnce(),
     ) -> Halt {
-        let earlier = self.read_record().map(|record| record.halt);
+        let earlier = recorded_halt(&*self.storage.home);
         if let Some(disagreement @ Halt::Disagreement { .. }) = earlier {
             self.halt(disagreement);
             if let Err(error) = self.open().await {
@@ -107,7 +107,7 @@ impl Node {
         };
         tokio::select! {
             biased;
-            Err(error) = run => drop(self.fault(error)),
+            Err(error) = run => self.stop_for(error),
             () = self.halted() => {}
         }
         stop();

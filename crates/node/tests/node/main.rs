@@ -7,4 +7,5 @@ mod golden;
 mod home;
 mod overload;
 mod races;
+mod restores;
 mod serving;

@@ -43,11 +43,15 @@ struct NameChange {
 struct Content {
     bytes: Vec<u8>,
     unsynced: Vec<Undo>,
+    /// What the device holds, by offset, where a failed sync has dropped writes. Reads still give the
+    /// written bytes, and later syncs succeed without them, as on ext4 and XFS.
+    dropped: Vec<(usize, Vec<u8>)>,
 }
 
 /// What one unsynced write or truncation replaced.
 struct Undo {
     offset: usize,
+    end: usize,
     old_bytes: Vec<u8>,
     old_size: usize,
 }
@@ -92,7 +96,7 @@ impl MemDisk {
         let mut names = self.folder.lock().names.clone();
         for inode in names.values_mut() {
             let bytes = inode.lock().bytes.clone();
-            *inode = Arc::new(Mutex::new(Content { bytes, unsynced: Vec::new() }));
+            *inode = Arc::new(Mutex::new(Content { bytes, ..Content::default() }));
         }
         let folder = Folder { durable_names: names.clone(), names, ..Folder::default() };
         Self { folder: Arc::new(Mutex::new(folder)) }
@@ -181,21 +185,57 @@ impl Content {
         let offset = offset.min(old_size);
         self.unsynced.push(Undo {
             offset,
+            end,
             old_bytes: self.bytes[offset..end.min(old_size)].to_vec(),
             old_size,
         });
     }
 
-    /// Keeps the synced bytes, or the latest, or a mix of their sectors at a length in between.
+    /// The bytes as they were read at the last sync.
+    fn synced(&self) -> Vec<u8> {
+        let mut bytes = self.bytes.clone();
+        for undo in self.unsynced.iter().rev() {
+            bytes.resize(undo.old_size, 0);
+            bytes[undo.offset..][..undo.old_bytes.len()].copy_from_slice(&undo.old_bytes);
+        }
+        bytes
+    }
+
+    fn sync(&mut self) {
+        for Undo { offset, end, .. } in std::mem::take(&mut self.unsynced) {
+            let outside = |(start, old): (usize, Vec<u8>)| {
+                let [before, after] = [offset, end].map(|at| at.saturating_sub(start).min(old.len()));
+                [(start, old[..before].to_vec()), (start + after, old[after..].to_vec())]
+            };
+            self.dropped = std::mem::take(&mut self.dropped).into_iter().flat_map(outside).collect();
+            self.dropped.retain(|(_, old)| !old.is_empty());
+        }
+    }
+
+    fn fail_sync(&mut self) {
+        let mut device = self.synced();
+        device.resize(self.bytes.len(), 0);
+        for Undo { offset, end, .. } in std::mem::take(&mut self.unsynced) {
+            let old = device.get(offset..end.min(device.len()));
+            self.dropped.extend(old.map(|old| (offset, old.to_vec())));
+        }
+    }
+
     fn crash(&mut self, random: &mut ChaCha8Rng) {
-        if self.unsynced.is_empty() {
-            return;
+        if !self.unsynced.is_empty() {
+            self.tear(random);
         }
-        let latest = self.bytes.clone();
-        for undo in self.unsynced.drain(..).rev() {
-            self.bytes.resize(undo.old_size, 0);
-            self.bytes[undo.offset..][..undo.old_bytes.len()].copy_from_slice(&undo.old_bytes);
+        // Where two failures overlap, the device still holds what it did before the first.
+        for (offset, old) in std::mem::take(&mut self.dropped).into_iter().rev() {
+            self.bytes.iter_mut().skip(offset).zip(old).for_each(|(byte, old)| *byte = old);
         }
+    }
+
+    /// Keeps the synced bytes, or the latest, or a mix of their sectors at a length in between.
+    fn tear(&mut self, random: &mut ChaCha8Rng) {
+        let synced = self.synced();
+        let latest = std::mem::replace(&mut self.bytes, synced);
+        self.unsynced.clear();
         match random.random_range(0..4) {
             0 => self.bytes = latest,
             1 => {
@@ -331,8 +371,14 @@ impl DiskFile for MemFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let _folder = self.admit(0)?;
-        self.inode.lock().unsynced.clear();
-        Ok(())
+        drop(self.powered()?);
+        let admitted = self.admit(0);
+        let mut content = self.inode.lock();
+        if admitted.is_ok() {
+            content.sync()
+        } else {
+            content.fail_sync()
+        }
+        admitted.map(drop)
     }
 }

@@ -41,3 +41,19 @@ fn a_crash_ends_old_handles_and_frees_the_lock() {
     assert!(file.write_at(0, b"late").is_err());
     assert!(disk.lock().is_ok());
 }
+
+#[test]
+fn bytes_whose_sync_failed_stay_readable_and_are_saved_only_by_writing_them_again() {
+    let outcomes = after_crashes(|disk| {
+        disk.replace("file", &[1; 4]).unwrap();
+        let file = disk.open("file").unwrap();
+        file.write_at(2, &[2; 6]).unwrap();
+        disk.fail_after(Some(0));
+        assert!(file.sync().is_err());
+        disk.fail_after(None);
+        file.write_at(5, &[2]).unwrap();
+        file.sync().unwrap();
+        assert_eq!(disk.read("file").unwrap(), [1, 1, 2, 2, 2, 2, 2, 2]);
+    });
+    assert_eq!(outcomes, [Some(vec![1, 1, 1, 1, 0, 2, 0, 0])].into());
+}

@@ -1,0 +1,47 @@
+//! The highest sealed block that a node has held, kept when its blocks are discarded.
+//!
+//! A quorum's tips show how far the chain is only if no validator forgets a block that it has applied.
+//! Otherwise a quorum that was restored from one snapshot would find itself up to date.
+
+use crate::{Disks, Error, History, Result, Sealed};
+use std::io;
+use stepwise_types::{Hash, encode};
+
+/// The file, in the history's folder: a sealed header, and the hash of its encoding.
+pub(super) const FILE: &str = "reached";
+
+impl Disks {
+    /// The highest sealed block that these disks hold or once held, as far as they can be read.
+    pub fn reached(&self) -> Result<Option<Sealed>> {
+        let history = History::open_read_only(self.history.clone());
+        let held = match history.and_then(|history| history.last_sealed()) {
+            Err(Error::Damaged(_)) => None,
+            held => held?,
+        };
+        Ok(higher(held, self.discarded()?))
+    }
+
+    /// What [`Disks::keep_reached`] wrote. A damaged file counts as none: it would be a false answer.
+    pub(super) fn discarded(&self) -> Result<Option<Sealed>> {
+        let bytes = match self.history.read(FILE) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            read => read?,
+        };
+        let intact = bytes.split_last_chunk().filter(|(sealed, hash)| Hash::of(sealed).0 == **hash);
+        Ok(intact.and_then(|(sealed, _)| borsh::from_slice(sealed).ok()))
+    }
+
+    /// Records [`Disks::reached`] durably, and returns it. Call it before any block is removed.
+    pub(super) fn keep_reached(&self) -> Result<Option<Sealed>> {
+        let reached = self.reached()?;
+        if let Some(bytes) = reached.as_ref().map(encode) {
+            self.history.replace(FILE, &[&bytes[..], &Hash::of(&bytes).0].concat())?;
+        }
+        Ok(reached)
+    }
+}
+
+/// The later of two blocks, and `held` if they are level.
+pub(super) fn higher(held: Option<Sealed>, discarded: Option<Sealed>) -> Option<Sealed> {
+    discarded.into_iter().chain(held).max_by_key(|sealed| sealed.header.height)
+}
