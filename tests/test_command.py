@@ -164,3 +164,10 @@ def test_an_operator_learns_why_their_node_is_not_ready(devnet):
     (home / "validator.key").chmod(0o644)
     stop(home)
     assert failing().keys() == {"keys", "node"}
+
+
+def test_a_command_that_runs_a_module_does_not_depend_on_the_shells_stack(shared_devnet):
+    query = json.dumps({"account": {"account": "DE50100000000000000001"}})
+    command = [PROGRAM, "proof", "get", query, "--chain-id", shared_devnet.run("status")["chain_id"]]
+    limited = ["bash", "-c", 'ulimit -s 64; exec "$@"', "-", *command, "--node", shared_devnet.apis[0]]
+    subprocess.run(limited, check=True)

@@ -19,7 +19,9 @@ use clap::{CommandFactory, Parser};
 use output::Output;
 use std::{
     io::{self, Write},
+    panic,
     process::ExitCode,
+    thread,
 };
 
 const EXIT_CODES: &str = "Exit codes: 0 done, 1 refused or failed, 2 bad usage, 3 a check did not hold, 4 try again, 5 the node has halted";
@@ -62,6 +64,12 @@ enum Command {
 fn main() -> ExitCode {
     memory::keep_freed_memory();
     memory::widen_thread_stacks();
+    // The main thread's stack is the shell's choice, and may be too small to call a module.
+    let command = thread::Builder::new().name("command".into()).spawn(run).expect("a thread can be started");
+    command.join().unwrap_or_else(|panic| panic::resume_unwind(panic))
+}
+
+fn run() -> ExitCode {
     let cli = Cli::parse();
     // A store keeps its segments open, and a validator has a socket for each peer. If the limit
     // cannot be raised, running out of files is reported where it happens.

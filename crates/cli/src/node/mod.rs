@@ -1,5 +1,6 @@
 //! `stepwise node`: the process around a validator or a follower.
 
+mod log;
 mod process;
 mod ready;
 mod restart;

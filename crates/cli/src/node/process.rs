@@ -1,18 +1,11 @@
 //! The process around a node: threads, logs, the API and signals.
 
-use super::{restart, upstream::Http};
+use super::{log, restart, upstream::Http};
 use crate::output::Output;
 use anyhow::Context;
 use sd_notify::NotifyState;
 use serde_json::json;
-use std::{
-    io::{self, IsTerminal},
-    mem::ManuallyDrop,
-    process,
-    sync::Arc,
-    thread,
-    time::Duration,
-};
+use std::{io, mem::ManuallyDrop, process, sync::Arc, thread, time::Duration};
 use stepwise_client::Client;
 use stepwise_consensus::Network;
 use stepwise_home::{Config, Home};
@@ -24,19 +17,22 @@ use tokio::{
     signal::unix::{SignalKind, signal},
     sync::oneshot,
 };
-use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 /// The most threads for sockets, votes and erasure coding.
 const ASYNC_THREADS: usize = 8;
 
 pub fn run(home: Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
     let _lock = home.lock()?;
-    start_log(home.config())?;
+    log::start(home.config().log_json == Some(true))?;
+    serve(&home, stop_with_stdin, output).inspect_err(|_| end_soon(1))
+}
+
+fn serve(home: &Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
     if let Err(error) = home.check_keys_are_private() {
         tracing::warn!("{error}");
     }
     rayon::ThreadPoolBuilder::new().num_threads(home.config().threads).build_global()?;
-    restart::on_panic(&home);
+    restart::on_panic(home);
 
     let threads = rayon::current_num_threads().min(ASYNC_THREADS);
     // Clients have threads of their own, so that a flood of requests delays no block or vote.
@@ -56,7 +52,7 @@ pub fn run(home: Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<
             .await?
             .with_context(|| format!("cannot listen on {api}"))?;
         let stopped = stop_requested(stop_with_stdin)?;
-        let role = role(&host, &home).await?;
+        let role = role(&host, home).await?;
         tracing::info!(%api, chain = %node.chain_id(), "started");
         let rate = home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND);
         let names = home.config().api_hosts.clone();
@@ -72,6 +68,7 @@ pub fn run(home: Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<
             _ = runner => return Err(restart::now(0)).context("starting again after a fault"),
         }
         tracing::info!("stopped");
+        end_soon(0);
         let height = *node.heights().borrow();
         output.print(&json!({ "height": height }), format_args!("stopped at height {height}"))?;
         // Every answer and vote was durable before it left, so there is nothing to flush or wait for.
@@ -79,26 +76,13 @@ pub fn run(home: Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<
     })
 }
 
-/// A word that is no level would be read as a target's name, and silence the rest.
-fn log_filter(setting: &str) -> anyhow::Result<EnvFilter> {
-    let setting = if setting.is_empty() { "stepwise=info" } else { setting };
-    let is_known = setting.split(',').all(|part| part.contains('=') || part.parse::<LevelFilter>().is_ok());
-    EnvFilter::try_new(format!("error,{setting}")).ok().filter(|_| is_known).with_context(|| {
-        format!("STEPWISE_LOG is {setting:?}; give a level such as `warn`, or a part and its level such as `stepwise=debug`")
-    })
-}
-
-fn start_log(config: &Config) -> anyhow::Result<()> {
-    let filter = log_filter(&std::env::var("STEPWISE_LOG").unwrap_or_default())?;
-    // A log on a full disk must not stop the node.
-    let log =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
-    if config.log_json == Some(true) {
-        log.json().flatten_event(true).init();
-    } else {
-        log.with_ansi(io::stderr().is_terminal()).init();
-    }
-    Ok(())
+/// Ends the process soon, even if its last line waits for a reader that never comes.
+fn end_soon(code: i32) {
+    log::flush();
+    thread::spawn(move || {
+        thread::sleep(log::LAST_WORDS);
+        process::exit(code)
+    });
 }
 
 /// The service counts as started once its API listens, since catching up may take hours. Its status

@@ -1,9 +1,12 @@
 //! Starting again in the same process, so that recovery needs no supervisor.
 
+use super::log;
 use std::{
-    env, io,
+    backtrace::{Backtrace, BacktraceStatus},
+    env,
+    io::{self, Write},
     os::unix::process::CommandExt,
-    panic,
+    panic::{self, PanicHookInfo},
     process::{self, Command},
     sync::Once,
     thread,
@@ -26,7 +29,7 @@ const MAX_PAUSE: Duration = Duration::from_secs(60);
 /// A panic is a bug, and aborts. But consensus also panics when its storage is full or damaged, so a
 /// panic there starts the node again.
 pub fn on_panic(home: &Home) {
-    let (report, disk, started) = (panic::take_hook(), OsDisk::new(home.consensus_dir()), Instant::now());
+    let (disk, started) = (OsDisk::new(home.consensus_dir()), Instant::now());
     let halted = Once::new();
     panic::set_hook(Box::new(move |panic| {
         let file = panic.location().map_or("", |location| location.file());
@@ -48,8 +51,17 @@ pub fn on_panic(home: &Home) {
         } else {
             report(panic);
         }
+        log::flush();
         process::abort();
     }));
+}
+
+/// The standard report would wait for stderr, and leave the node half alive meanwhile.
+fn report(panic: &PanicHookInfo) {
+    let mut text = format!("thread '{}' {panic}\n", thread::current().name().unwrap_or("<unnamed>"));
+    let backtrace = Backtrace::capture();
+    text.extend((backtrace.status() == BacktraceStatus::Captured).then(|| backtrace.to_string()));
+    let _ = log::Writer.write_all(text.as_bytes());
 }
 
 /// How many runs in a row consensus has ended before this one.
@@ -60,6 +72,7 @@ pub fn panics() -> u32 {
 /// Replaces this process with a new run of the same command, under the same process id.
 pub fn now(panics: u32) -> io::Error {
     tracing::info!("starting again");
+    log::flush();
     let mut arguments = env::args_os();
     match arguments.next() {
         Some(program) => Command::new(program).args(arguments).env(PANICS, panics.to_string()).exec(),

@@ -1,0 +1,47 @@
+"""A node goes on, stops and starts again whether or not anybody reads its output."""
+
+import fcntl
+import os
+import subprocess
+from contextlib import ExitStack, contextmanager
+
+from harness import HANG_SECONDS, PROGRAM, eventually, fetch, stop
+
+
+@contextmanager
+def unread(home, *options):
+    """Runs a node whose output goes to a pipe that is full already. Gives it, and the pipe's other end."""
+    reader, writer = os.pipe()
+    os.write(writer, b"\n" * fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ))
+    command = [PROGRAM, "node", "--home", home, *options]
+    node = subprocess.Popen(command, stdout=writer, stderr=writer)
+    os.close(writer)
+    with open(reader, errors="replace") as log:
+        try:
+            yield node, log
+        finally:
+            node.kill()
+            node.wait()
+
+
+def test_two_validators_whose_logs_nobody_reads_keep_the_chain_going_and_still_stop(devnet):
+    with ExitStack() as stack:
+        nodes = []
+        for index in (1, 2):
+            stop(devnet.homes[index])
+            nodes.append(stack.enter_context(unread(devnet.homes[index])))
+            eventually("the restarted node", lambda index=index: fetch(f"{devnet.apis[index]}/readyz"))
+        height = devnet.status_when("a status", bool)["height"]
+        devnet.status_when("more blocks", lambda status: status["height"] > height + 10)
+
+        (late, log), (never, _) = nodes
+        assert any("started" in line for line in log), "a late reader loses nothing"
+        for node in (late, never):
+            node.terminate()
+            assert node.wait(HANG_SECONDS) == 0
+
+
+def test_a_node_that_cannot_start_exits_though_nobody_reads_why(devnet):
+    stop(devnet.homes[1])
+    with unread(devnet.homes[1], "--api", devnet.apis[0].removeprefix("http://")) as (node, _):
+        assert node.wait(HANG_SECONDS) == 1
