@@ -202,3 +202,85 @@ def test_rules_that_use_a_holds_old_key_fail_their_tests_and_their_rehearsal(
     stepwise("runtime", "build", tmp_path, env=env)
     ended = attempt("rehearse", "--snapshot", rekeyed, "--code", tmp_path / "dist/slip.wasm", "--rate=100")
     assert (ended.returncode, bool(re.search(finding, ended.stdout))) == (3, True), ended
+
+
+def test_the_guides_next_upgrade_works_every_time(tmp_path, env):
+    stepwise("runtime", "new", tmp_path, "--name=next", "--from=marrow-v1", "--convert=records")
+    (commands,) = re.findall(r"```bash\n(.*?)```", (ROOT / "docs/authoring.md").read_text(), re.DOTALL)
+    for layout in [3, 4, 5]:
+        subprocess.run(["bash", "-euo", "pipefail", "-c", commands], cwd=tmp_path, env=env, check=True)
+        replace(tmp_path / "src/layout.rs", f"VERSION: u16 = {layout - 1};", f"VERSION: u16 = {layout};")
+        if layout == 3:
+            old_types = "use marrow_v1::{self as previous, LayoutV1 as Previous};"
+            new_types = "use ::previous::layout::{self as previous, Records as Previous};"
+            replace(tmp_path / "src/convert.rs", old_types, new_types)
+            replace(tmp_path / "tests/upgrade.rs", "marrow_v1::MarrowV1", "previous::Rules")
+        built = stepwise("runtime", "build", tmp_path, env=env)
+        assert (built["converts_from"], built["layout"]) == (layout - 1, layout)
+    subprocess.run(["cargo", "test", "--release"], cwd=tmp_path, env=env, check=True)
+
+
+@pytest.fixture(scope="module")
+def with_a_currency(tmp_path_factory):
+    """A snapshot under marrow-v2, with a setting."""
+    folder = tmp_path_factory.mktemp("currency")
+    stepwise("genesis", "generate", "--accounts=300", "--out=v1", cwd=folder)
+    stepwise("migrate", "--snapshot=v1", "--code", RUNTIMES / "marrow-v2.wasm", "--out=v2", cwd=folder)
+    try:
+        stepwise("devnet", "up", "--dir=net", "--genesis=v2", "--keys=v1", "--block-time=300ms", cwd=folder)
+        node = json.loads((folder / "net/devnet.json").read_text())["nodes"][0]["api"]
+        issuer = (folder / "v1/keys/public.txt").read_text().split()[0]
+        call = json.dumps({"add_currency": {"currency": "USD", "decimals": "2", "issuer": issuer}})
+        stepwise("upgrade", "call", call, "--key=net/operators", "--node", node, cwd=folder)
+        stepwise("snapshot", "save", "--node", node, "--out=saved", cwd=folder)
+    finally:
+        attempt("devnet", "down", "--dir", folder / "net")
+    return folder / "saved"
+
+
+SETTING = "        Ok(old)\n"
+FINISH = "        Ok(account)\n"
+EMPTY = "Hold { currency: Default::default(), memo: Default::default(), amount: stepwise_sdk::Integer(0) }"
+
+
+@pytest.mark.parametrize(
+    ("convert", "edits", "kinds"),
+    [
+        (
+            "records",
+            [("convert", SETTING, "Ok(Setting { decimals: 3, ..old })")],
+            {"currency.decimals", "exported-setting.decimals"},
+        ),
+        (
+            "accounts",
+            [("convert", SETTING, "Ok(Setting { supply: stepwise_sdk::Integer(1), ..old })")],
+            {"currency.supply", "exported-setting.supply"},
+        ),
+        (
+            "accounts",
+            [("convert", FINISH, f"_new.add(&[0x7f; 8], &{EMPTY})?; Ok(account)")],
+            {"hold-added", "exported-hold-added", "holds.holds", "after-calls.holds"},
+        ),
+        (
+            "accounts",
+            [
+                ("convert", FINISH, f"_new.add(&[0xff], &{EMPTY})?; Ok(account)"),
+                ("lib", "match record {", "match record { Record::Entry(_, [_], _) => Ok(String::new()),"),
+            ],
+            {"holds-rejected", "after-calls-rejected"},
+        ),
+    ],
+    ids=["setting", "setting-in-a-fold", "invented-hold", "invented-entry-without-a-row"],
+)
+def test_a_changed_setting_or_an_invented_record_fails_until_it_is_accepted(
+    tmp_path, env, with_a_currency, convert, edits, kinds
+):
+    stepwise("runtime", "new", tmp_path, "--name=slip", "--from=marrow-v2", f"--convert={convert}")
+    for file, right, wrong in edits:
+        replace(tmp_path / f"src/{file}.rs", right, wrong)
+    stepwise("runtime", "build", tmp_path, env=env)
+    rehearse = ["rehearse", "--snapshot", with_a_currency, "--code", tmp_path / "dist/slip.wasm"]
+    rehearse += ["--rate=2", "--block-time=60s"]
+    ended = attempt("--json", *rehearse)
+    assert (ended.returncode, set(json.loads(ended.stdout)["changes"])) == (3, kinds), ended
+    assert stepwise(*rehearse, *(f"--accept={kind}" for kind in kinds))["passed"]

@@ -10,6 +10,10 @@ const FLOATS: &str = "A runtime may not use `f32` or `f64`, which can differ bet
     units, as in `amount * 15 / 1000`. A dependency may bring floats too: use `stepwise_sdk::json`, not \
     `serde_json`";
 
+const UNSEEN_REPAIR: &str = "a migration is open, and the module's conversion will NOT be used where an enacted \
+    one succeeds, even wrongly. Only the records can show whether it repairs anything: save a snapshot, and \
+    check with --snapshot";
+
 /// What to do about a refusal that has these words.
 const ADVICE: [(&str, &str); 7] = [
     ("floating", FLOATS),
@@ -95,6 +99,8 @@ pub struct Chain {
     pub layout: Layout,
     /// Whether a migration to it is open.
     pub is_migrating: bool,
+    /// The records that the module converts and no enacted one does, if the chain's records were read.
+    pub repaired: Option<u64>,
 }
 
 impl Chain {
@@ -103,9 +109,13 @@ impl Chain {
         let (now, new) = (self.layout, manifest.layout);
         if new == now {
             return Ok(match manifest.converts_from {
-                Some(old) if self.is_migrating => {
-                    format!("changes the rules, and repairs the open migration if that is from layout {old}")
-                }
+                Some(_) if self.is_migrating => match self.repaired {
+                    Some(0) => "changes only the rules. Its conversion would convert nothing".to_owned(),
+                    Some(count) => {
+                        format!("changes the rules, and repairs the {count} that no enacted module converts")
+                    }
+                    None => return Err(UNSEEN_REPAIR.to_owned()),
+                },
                 Some(_) => format!(
                     "changes only the rules. ITS CONVERSION WILL NOT RUN, since the chain has layout {now} \
                      already: if its records differ from the chain's, it needs layout {}",

@@ -42,8 +42,11 @@ fn a_module_is_judged_against_the_chains_layout() {
         (1, None, false, false, "cannot go back"),
     ] {
         let manifest = Manifest { layout, converts_from, ..check(V2).unwrap() };
-        let effect = Chain { layout: 2, is_migrating }.effect(&manifest);
+        let effect = Chain { layout: 2, is_migrating, repaired: Some(3) }.effect(&manifest);
         assert_eq!(effect.is_ok(), is_accepted, "{effect:?}");
         assert!(effect.clone().unwrap_or_else(|reason| reason).contains(words), "{effect:?}");
     }
+    let effect = |repaired| Chain { layout: 2, is_migrating: true, repaired }.effect(&check(V2).unwrap());
+    assert!(effect(Some(0)).unwrap().contains("would convert nothing"));
+    assert!(effect(None).unwrap_err().contains("--snapshot"));
 }

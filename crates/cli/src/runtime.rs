@@ -1,6 +1,7 @@
 //! `runtime`: an author's commands.
 
 use crate::{
+    arguments::NodeUrls,
     files::read_code,
     output::{Exit, Output},
 };
@@ -15,6 +16,7 @@ use stepwise_chain::Snapshot;
 use stepwise_client::Client;
 use stepwise_engine::Runtimes;
 use stepwise_types::{Hash, Layout, governance::Ceiling};
+use stepwise_vm::Manifest;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -41,9 +43,9 @@ pub struct Check {
     /// Also check that it can follow this snapshot or genesis folder, and try it on a sample of its records
     #[arg(long, value_name = "DIR")]
     snapshot: Option<PathBuf>,
-    /// Also check that it can follow the code that this node runs
-    #[arg(long, value_name = "URL", conflicts_with = "snapshot")]
-    node: Option<Client>,
+    /// Also check that it can follow the code that this node runs. Name several to fail over
+    #[arg(long, value_name = "URL", value_delimiter = ',', conflicts_with = "snapshot")]
+    node: Vec<Client>,
 }
 
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
@@ -78,29 +80,34 @@ impl Check {
     async fn run(self, output: Output) -> anyhow::Result<()> {
         let code = read_code(&self.code)?;
         let mut module = Module::of(&code, &self.code)?;
-        let effect = |chain: Chain| chain.effect(&module.manifest).map_err(Exit::CheckFailed);
-        module.effect = if let Some(dir) = &self.snapshot {
-            let snapshot = Snapshot::open(dir, Runtimes::default())?;
-            let state = snapshot.state();
-            let is_migrating = state.header().migration.phase.is_open();
-            let effect = effect(Chain { layout: state.system().layout, is_migrating })?;
-            let pending =
-                state.rehearsal(&code, Ceiling::default(), *state.params())?.map_err(Exit::CheckFailed)?;
-            if let Some(obstacle) = pending.trial()? {
-                bail!(Exit::CheckFailed(format!("validators would not report ready: {obstacle}")));
-            }
-            Some(effect)
-        } else if let Some(node) = &self.node {
-            let status = node.status().await?;
-            Some(effect(Chain {
+        if let Some(dir) = &self.snapshot {
+            module.effect = Some(effect_on_snapshot(&code, &module.manifest, dir)?);
+        } else if !self.node.is_empty() {
+            let nodes = NodeUrls { clients: self.node }.for_reading(None)?;
+            let status = nodes.retry(|client| async move { client.status().await }).await?;
+            let chain = Chain {
                 layout: status.layout,
                 is_migrating: status.migration.progress.phase.is_open(),
-            })?)
-        } else {
-            None
-        };
+                repaired: None,
+            };
+            module.effect = Some(chain.effect(&module.manifest).map_err(Exit::CheckFailed)?);
+        }
         output.print(&module, &module)
     }
+}
+
+fn effect_on_snapshot(code: &[u8], manifest: &Manifest, dir: &Path) -> anyhow::Result<String> {
+    let snapshot = Snapshot::open(dir, Runtimes::default())?;
+    let state = snapshot.state();
+    let overruled = stepwise_offline::overruled(state, code)?.unwrap_or_default();
+    let is_migrating = state.header().migration.phase.is_open();
+    let chain = Chain { layout: state.system().layout, is_migrating, repaired: Some(overruled.repaired) };
+    let effect = chain.effect(manifest).map_err(Exit::CheckFailed)?;
+    let pending = state.rehearsal(code, Ceiling::default(), *state.params())?.map_err(Exit::CheckFailed)?;
+    if let Some(obstacle) = pending.trial()? {
+        bail!(Exit::CheckFailed(format!("validators would not report ready: {obstacle}")));
+    }
+    overruled.problem().map_or(Ok(effect), |problem| Err(Exit::CheckFailed(problem).into()))
 }
 
 /// A module that every node accepts.
@@ -116,13 +123,13 @@ struct Module {
     /// What enacting it would do to the given chain.
     effect: Option<String>,
     #[serde(skip)]
-    manifest: stepwise_vm::Manifest,
+    manifest: Manifest,
 }
 
 impl Module {
     fn of(code: &[u8], file: &Path) -> Result<Self, Exit> {
         let manifest = stepwise_author::check(code).map_err(Exit::CheckFailed)?;
-        let stepwise_vm::Manifest { name, layout, converts_from, folds, .. } = manifest.clone();
+        let Manifest { name, layout, converts_from, folds, .. } = manifest.clone();
         let (file, code_hash, bytes) = (file.to_owned(), Hash::of(code), code.len());
         Ok(Self { file, name, code_hash, bytes, layout, converts_from, folds, effect: None, manifest })
     }

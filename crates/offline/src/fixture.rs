@@ -39,6 +39,11 @@ pub fn faulty(name: &str) -> Vec<u8> {
     module(&format!("faulty/marrow-v2-{name}"))
 }
 
+/// A module that the SDK of 0.4.0 built.
+pub fn older_module(name: &str) -> Vec<u8> {
+    fs::read(format!("{}/fixtures/{name}.wasm", env!("CARGO_MANIFEST_DIR"))).unwrap()
+}
+
 pub fn module(name: &str) -> Vec<u8> {
     fs::read(format!("{}/../../runtimes/dist/{name}.wasm", env!("CARGO_MANIFEST_DIR"))).unwrap()
 }
@@ -54,7 +59,7 @@ impl Ledger {
         let root = tempfile::tempdir().unwrap();
         let (file, path) = (root.path().join("rows"), root.path().join("genesis"));
         fs::write(&file, rows).unwrap();
-        let imported = import(&file, &path);
+        let imported = import(&file, &path, &Default::default());
         assert_eq!(path.exists(), imported.is_ok(), "a failed import leaves nothing behind");
         imported.map(|_| Self { root, path })
     }
@@ -128,6 +133,8 @@ pub struct Chain {
     committee: Committee,
     traffic: Traffic,
     sent: u128,
+    /// Calls of `key(1)` that go first in the next block.
+    pub waiting: Vec<String>,
 }
 
 impl Chain {
@@ -181,6 +188,7 @@ impl Chain {
             committee: Committee::new(&genesis).unwrap(),
             traffic,
             sent: 0,
+            waiting: Vec::new(),
         }
     }
 
@@ -192,7 +200,10 @@ impl Chain {
         }
         let call = |_| {
             self.sent += 1;
-            let call = self.traffic.next_call().to_json(self.traffic.accounts());
+            let call = self
+                .waiting
+                .pop()
+                .unwrap_or_else(|| self.traffic.next_call().to_json(self.traffic.accounts()));
             Transaction::sign(
                 self.state.chain_id(),
                 &key(1),

@@ -22,16 +22,17 @@ pub use error::Error;
 pub use export::{Format, export, sheet::rows_as_csv};
 pub use folder::discard_and_exit;
 pub use genesis::{
-    Founded, Frozen,
+    Cents, Founded, Frozen,
     generate::{Profile, Recipe, generate},
-    import::{import, read_rows},
+    import::{ImportOptions, import, read_rows},
 };
 pub use ledger::lookup::look_up;
 pub use meter::Meter;
 pub use migrate::{
     Migrated, migrate,
     one_shot::{Converted, Heavy},
-    totals::{Total, Totals},
+    overruled::{Overruled, overruled},
+    totals::{AssetChange, Money, Total, Totals},
 };
 pub use rehearse::{
     BlockCost, CalibrateOptions, Calibration, Change, DEFAULT_BLOCK_TIME, Reads, Rehearsal, RehearseOptions,

@@ -1,11 +1,15 @@
-//! One node's finalized chain, read from blocking code. [`Peers`] checks all that it sends.
+//! A finalized chain, read from nodes by blocking code. [`Peers`] checks all that they send.
 
 use crate::{Error, meter::note};
-use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, join_all},
+    stream::BoxStream,
+};
 use std::{sync::Arc, thread, time::Duration};
 use stepwise_chain::{Peers, Request, Response, Snapshot, Source, SourceError, fetch_genesis};
 use stepwise_host::Host;
-use stepwise_types::{Block, Genesis, Header, Height, Seal};
+use stepwise_types::{Block, Genesis, Hash, Header, Height, Seal};
 use tokio::runtime::Handle;
 
 /// How often a request is repeated, a second apart. A node's restart should not end a long audit.
@@ -35,21 +39,31 @@ impl<E: Into<Error>> From<E> for Unusable {
     }
 }
 
-/// A node, and the genesis document that it claims.
+/// Some nodes, and the genesis document that they claim.
 #[derive(Clone)]
 pub struct Remote {
     runtime: Handle,
     peers: Peers,
+    nodes: usize,
     genesis: Arc<Genesis>,
 }
 
 impl Remote {
-    /// Must be called in a tokio runtime's context, on a thread that may block.
-    pub fn connect(node: Arc<dyn Source>) -> Result<Self, Error> {
+    /// Takes the `expected` chain if any node serves it, and else that of the first to answer. It must be
+    /// called in a tokio runtime's context, on a thread that may block.
+    pub fn connect(nodes: Vec<Arc<dyn Source>>, expected: Option<Hash>) -> Result<Self, Error> {
         let runtime = Handle::current();
-        let genesis = runtime.block_on(fetch_genesis(&*node))?;
-        let peers = Peers::new(Host::current(), &genesis, vec![Arc::new(Background(node))])?;
-        Ok(Self { runtime, peers, genesis: Arc::new(genesis) })
+        let answers = runtime.block_on(join_all(nodes.iter().map(|node| fetch_genesis(&**node))));
+        let chain_of = |answer: &stepwise_chain::Result<Genesis>| answer.as_ref().ok().map(Genesis::chain_id);
+        let chains = Vec::from_iter(answers.iter().map(chain_of));
+        let chain =
+            expected.filter(|_| chains.contains(&expected)).or(chains.iter().flatten().next().copied());
+        let chosen = answers.into_iter().zip(&chains).find(|(_, served)| **served == chain);
+        let genesis = chosen.ok_or_else(|| Error::Refused("no node was named".to_owned()))?.0?;
+        let serving = nodes.into_iter().zip(&chains).filter(|(_, served)| **served == chain);
+        let sources = Vec::from_iter(serving.map(|(node, _)| Arc::new(Background(node)) as Arc<dyn Source>));
+        let (nodes, peers) = (sources.len(), Peers::new(Host::current(), &genesis, sources)?);
+        Ok(Self { runtime, peers, nodes, genesis: Arc::new(genesis) })
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -73,9 +87,9 @@ impl Remote {
         }))
     }
 
-    /// The height of the node's last sealed block.
+    /// The height of the last sealed block that any node has.
     pub fn tip(&self) -> Result<Height, Unusable> {
-        let tip = self.patiently(|| self.runtime.block_on(self.peers.tip(1)))?;
+        let tip = self.patiently(|| self.runtime.block_on(self.peers.tip(self.nodes)))?;
         Ok(tip.sealed.map_or(0, |sealed| sealed.header.height))
     }
 

@@ -1,13 +1,12 @@
 //! `migrate`, `rehearse` and `verify`.
 
 use crate::{
-    arguments::Pace,
+    arguments::{NodeUrls, Pace},
     files::read_code,
     output::{Exit, Output},
 };
 use serde::Serialize;
-use std::{fmt::Display, path::PathBuf, sync::Arc};
-use stepwise_client::Client;
+use std::{fmt::Display, path::PathBuf};
 use stepwise_offline::{RehearseOptions, VerifyOptions};
 
 #[derive(clap::Args)]
@@ -42,9 +41,8 @@ pub struct Verify {
     /// A snapshot from before the upgrade, or the chain's genesis folder
     #[arg(long, value_name = "DIR")]
     snapshot: PathBuf,
-    /// A node that still holds the blocks after the snapshot
-    #[arg(long, value_name = "URL", env = "STEPWISE_NODE")]
-    node: Client,
+    #[command(flatten)]
+    nodes: NodeUrls,
     #[command(flatten)]
     options: VerifyOptions,
 }
@@ -60,8 +58,8 @@ pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
     conclude(output, &report, report.passed, &report.problems)
 }
 
-pub async fn verify(Verify { snapshot, node, options }: Verify, output: Output) -> anyhow::Result<()> {
-    let report = stepwise_offline::verify(&snapshot, Arc::new(node), &options).await?;
+pub async fn verify(Verify { snapshot, nodes, options }: Verify, output: Output) -> anyhow::Result<()> {
+    let report = stepwise_offline::verify(&snapshot, nodes.sources(), &options).await?;
     conclude(output, &report, report.passed, &report.problems)
 }
 

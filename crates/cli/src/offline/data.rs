@@ -3,7 +3,7 @@
 use crate::output::Output;
 use std::{io, path::PathBuf};
 use stepwise_chain::Snapshot;
-use stepwise_offline::{Format, Recipe};
+use stepwise_offline::{Format, ImportOptions, Recipe};
 
 #[derive(clap::Subcommand)]
 pub enum Genesis {
@@ -22,6 +22,8 @@ pub enum Genesis {
         /// A new or empty folder
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
+        #[command(flatten)]
+        options: ImportOptions,
     },
 }
 
@@ -38,7 +40,7 @@ pub struct Export {
 pub fn genesis(command: Genesis, output: Output) -> anyhow::Result<()> {
     let founded = match command {
         Genesis::Generate { recipe, out } => stepwise_offline::generate(recipe, &out)?,
-        Genesis::Import { file, out } => stepwise_offline::import(&file, &out)?,
+        Genesis::Import { file, out, options } => stepwise_offline::import(&file, &out, &options)?,
     };
     output.print(&founded, &founded)
 }

@@ -207,9 +207,12 @@ async fn verify(devnet: &Devnet, mut processes: Processes, keep: bool, report: &
             std::fs::remove_dir_all(&node.home)?;
         }
         let source = Arc::new(devnet.clients()?.swap_remove(0));
-        let options =
-            VerifyOptions { scratch: Some(devnet.dir().to_owned()), chain_id: Some(devnet.chain_id) };
-        anyhow::Ok(stepwise_offline::verify(&devnet.genesis, source, &options).await?)
+        let options = VerifyOptions {
+            scratch: Some(devnet.dir().to_owned()),
+            chain_id: Some(devnet.chain_id),
+            ..Default::default()
+        };
+        anyhow::Ok(stepwise_offline::verify(&devnet.genesis, vec![source], &options).await?)
     };
     match audit.await {
         Ok(audit) => {

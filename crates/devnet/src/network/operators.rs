@@ -60,5 +60,8 @@ impl Devnet {
 /// Fails if the chain could never store the module. Once authorized, it would block others until it lapsed.
 pub fn check_follows(chain: &Governance, manifest: &Manifest) -> Result<()> {
     // An open migration may have finished by the time that the approvals are in.
-    Chain { layout: chain.layout, is_migrating: false }.effect(manifest).map(drop).map_err(anyhow::Error::msg)
+    Chain { layout: chain.layout, is_migrating: false, repaired: None }
+        .effect(manifest)
+        .map(drop)
+        .map_err(anyhow::Error::msg)
 }

@@ -6,14 +6,15 @@ pub mod import;
 use crate::{
     Error, MARROW_V1,
     folder::Folder,
-    genesis::import::row::Row,
+    genesis::import::row::{Kind, Row},
     ledger::{
         parallel::{Items, PART_BYTES, in_order},
         scan::ledger_bytes,
     },
 };
 use indicatif::{DecimalBytes, HumanCount};
-use serde::Serialize;
+use parking_lot::Mutex;
+use serde::{Serialize, Serializer};
 use std::{fmt, time::Duration};
 use stepwise_chain::{Snapshot, Writer};
 use stepwise_engine::{State, item};
@@ -45,6 +46,10 @@ pub struct Founded {
     pub holds: u64,
     /// The keys that own them.
     pub members: u64,
+    /// The money in them.
+    pub cents: Cents,
+    /// What may be wrong with an imported file.
+    pub warnings: Vec<String>,
     /// The accounts that nobody can spend from, if there are any.
     pub frozen: Option<Frozen>,
     /// The size of all keys and values.
@@ -53,6 +58,35 @@ pub struct Founded {
     pub ledger_root: Hash,
     /// The runtime that reads them.
     pub code_hash: Hash,
+}
+
+/// The sums of all rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cents {
+    /// Of the accounts' balances.
+    pub balances: u128,
+    /// Of the holds' amounts.
+    pub holds: u128,
+}
+
+impl Cents {
+    /// All the money.
+    pub fn total(&self) -> u128 {
+        self.balances + self.holds
+    }
+}
+
+impl Serialize for Cents {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let sums = [("total", self.total()), ("balances", self.balances), ("holds", self.holds)];
+        serializer.collect_map(sums.map(|(name, sum)| (name, sum.to_string())))
+    }
+}
+
+impl fmt::Display for Cents {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} cents ({} in balances, {} in holds)", self.total(), self.balances, self.holds)
+    }
 }
 
 /// Imported accounts whose owner is not a usable Ed25519 key.
@@ -75,6 +109,7 @@ impl fmt::Display for Founded {
                 HumanCount(accounts)
             )?;
         }
+        writeln!(f, "total        {}", self.cents)?;
         write!(f, "ledger root  {}\ncode hash    {}", self.ledger_root, self.code_hash)
     }
 }
@@ -91,6 +126,7 @@ pub struct Batch {
     instance: Instance,
     json: Vec<u8>,
     items: Items,
+    cents: Cents,
     open: Option<Open>,
 }
 
@@ -111,10 +147,20 @@ pub fn found<R: Send>(
     let runtime = crate::runtimes().compile(MARROW_V1)?;
     let writer = Snapshot::create(folder.path())?;
     let (mut builder, mut open) = (writer.store().builder(), None::<Open>);
+    let cents = Mutex::new(Cents::default());
     let run = |rows, open| {
-        let mut batch =
-            Batch { instance: runtime.instance()?, json: Vec::new(), items: Items::default(), open };
-        add(rows, &mut batch).map(|()| (batch.items, batch.open))
+        let mut batch = Batch {
+            instance: runtime.instance()?,
+            json: Vec::new(),
+            items: Items::default(),
+            cents: Cents::default(),
+            open,
+        };
+        add(rows, &mut batch)?;
+        let mut sums = cents.lock();
+        *sums =
+            Cents { balances: sums.balances + batch.cents.balances, holds: sums.holds + batch.cents.holds };
+        Ok::<_, Error>((batch.items, batch.open))
     };
     let work = |part: Result<Part<R>, Error>| match part? {
         Part { continues: true, rows } => Ok(Worked::Waiting(rows)),
@@ -139,6 +185,8 @@ pub fn found<R: Send>(
         accounts: tree.totals(Range::Headers).items,
         holds: tree.totals(Range::Entries).items,
         members: members.len() as u64,
+        cents: cents.into_inner(),
+        warnings: Vec::new(),
         frozen: None,
         bytes: ledger_bytes(&tree),
         ledger_root: tree.ledger_root(),
@@ -172,6 +220,10 @@ impl Batch {
     pub fn add(&mut self, key: Hash, line: u64, row: &Row) -> Result<(), Error> {
         if let Some(ended) = self.open.take_if(|open| open.key != key) {
             self.items.push(Range::Headers, &ended.key.0, &ended.header(self.instance.runtime()));
+        }
+        match row.kind {
+            Kind::Account { balance, .. } => self.cents.balances += u128::from(balance),
+            Kind::Hold { amount, .. } => self.cents.holds += u128::from(amount),
         }
         let header = self.open.as_ref().map(|open| &open.body[..]);
         let imported = self.instance.import(header, row.to_json(&mut self.json))?.result;

@@ -69,11 +69,11 @@ impl Logic {
     /// The instances that one thread needs to read `tree`.
     pub fn reader<'a>(&self, tree: &'a Tree) -> Result<Reader<'a>, Error> {
         let old = match &self.migration {
-            Some((old, conversion)) => Some((old.instance()?, conversion.converter()?)),
+            Some((old, conversion)) => Some((old.instance()?, conversion.converter()?, conversion.clone())),
             None => None,
         };
         let (layout, current) = (self.current.manifest().layout, self.current.instance()?);
-        Ok(Reader { names: Names::new(tree), layout, folds: self.folds(), current, old, converted: None })
+        Ok(Reader { names: Names::new(tree), layout, current, old, converted: None })
     }
 }
 
@@ -99,13 +99,33 @@ pub fn convert(converter: &mut Converter, unit: &Unit) -> Result<(u64, Result<Un
     Ok((weight, result))
 }
 
+/// Converts a unit's old items, together in a fold, and else one by one.
+pub fn convert_whole(
+    converter: &mut Converter,
+    conversion: &Conversion,
+    unit: &Unit,
+) -> Result<Result<Unit, String>, Error> {
+    let from = conversion.from();
+    if conversion.folds() || unit.entries.is_none() {
+        return Ok(convert(converter, unit)?.1);
+    }
+    let mut items = Vec::with_capacity(unit.len());
+    for (item, (range, stored)) in unit.items().zip(unit.stored()) {
+        let lone = Unit::item(range, stored.clone());
+        match if item?.layout == from { convert(converter, &lone)?.1 } else { Ok(lone) } {
+            Ok(converted) => items.push(converted.first),
+            Err(reason) => return Ok(Err(reason)),
+        }
+    }
+    Ok(Ok(Unit { range: unit.range, first: items.remove(0), entries: Some(items) }))
+}
+
 /// Turns items into rows on one thread.
 pub struct Reader<'a> {
     names: Names<'a>,
     layout: Layout,
-    folds: bool,
     current: Instance,
-    old: Option<(Instance, Converter)>,
+    old: Option<(Instance, Converter, Conversion)>,
     converted: Option<Unit>,
 }
 
@@ -124,46 +144,64 @@ impl Reader<'_> {
         let item = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
         let account = self.names.of(&item)?;
         let current = Opened { account, unit, instance: &mut self.current, is_parked: false };
-        if item.layout == self.layout {
+        if unit.items().all(|item| item.is_ok_and(|item| item.layout == self.layout)) {
             return Ok(current);
         }
         let stray = || Error::Fault(format!("account {account:?} has an item of layout {}", item.layout));
-        let (old, converter) = self.old.as_mut().ok_or_else(stray)?;
-        let is_whole = self.folds == unit.entries.is_some();
-        self.converted = if is_whole { convert(converter, unit)?.1.ok() } else { None };
+        let (old, converter, conversion) = self.old.as_mut().ok_or_else(stray)?;
+        let is_whole = !conversion.folds() || unit.entries.is_some();
+        self.converted = if is_whole { convert_whole(converter, conversion, unit)?.ok() } else { None };
         Ok(match &self.converted {
             Some(unit) => Opened { unit, ..current },
             None => Opened { instance: old, is_parked: true, ..current },
         })
     }
 
-    /// One item's row. Empty if the runtime has none for it.
+    /// One item's row. Empty if the runtime gives none for it.
     pub fn row(&mut self, range: Range, key: &[u8], value: &Bytes) -> Result<String, Error> {
         let unit = Unit::item(range, (key.to_vec(), value.clone()));
-        Ok(self.open(&unit)?.rows()?.pop().unwrap_or_default())
+        Ok(self.open(&unit)?.records()?.pop().and_then(|record| record.exported.ok()).unwrap_or_default())
     }
 }
 
-impl Opened<'_> {
+/// An item, and what its runtime's `export` makes of it.
+pub struct Record<'a> {
+    pub entry: Option<&'a [u8]>,
+    pub body: &'a [u8],
+    /// The row, which may be empty, or the runtime's failure.
+    pub exported: Result<String, String>,
+}
+
+impl Record<'_> {
+    pub fn row(&self) -> Option<&str> {
+        self.exported.as_deref().ok().filter(|row| !row.is_empty())
+    }
+}
+
+impl<'a> Opened<'a> {
     /// The rows of those items for which the runtime has one.
     pub fn rows(&mut self) -> Result<Vec<String>, Error> {
         let account = self.account;
-        self.exported()?.map_err(|failure| {
-            Error::Fault(format!("the runtime cannot export an item of account {account:?}: {failure}"))
-        })
+        let failed = |failure| {
+            let account = stepwise_types::account_in_words(account);
+            Error::Fault(format!(
+                "the ledger's code cannot export an item of {account}: {failure}. An upgrade that changes only \
+                 the rules can mend its `export`"
+            ))
+        };
+        let rows = self.records()?.into_iter().map(|record| record.exported.map_err(failed));
+        rows.filter(|row| !row.as_ref().is_ok_and(String::is_empty)).collect()
     }
 
-    /// The same, or why the runtime fails on one of the items.
-    pub fn exported(&mut self) -> Result<Result<Vec<String>, String>, Error> {
-        let mut rows = Vec::new();
-        for item in self.unit.items() {
-            let item = item?;
-            match self.instance.export(self.account, item.entry, item.body)?.result {
-                Ok(row) => rows.extend(Some(row).filter(|row| !row.is_empty())),
-                Err(failure) => return Ok(Err(failure.to_string())),
-            }
-        }
-        Ok(Ok(rows))
+    /// Every item, exported.
+    pub fn records(&mut self) -> Result<Vec<Record<'a>>, Error> {
+        let (unit, account) = (self.unit, self.account);
+        let export = |item: Result<Item<'a>, _>| {
+            let Item { entry, body, .. } = item?;
+            let exported = self.instance.export(account, entry, body)?.result.map_err(|it| it.to_string());
+            Ok(Record { entry, body, exported })
+        };
+        unit.items().map(export).collect()
     }
 
     /// The answer to a query that reads this unit alone, which saves looking it up again. Nothing if the

@@ -5,7 +5,10 @@ use crate::{
     ledger::parallel::{PART_BYTES, in_order},
 };
 use bytes::Bytes;
-use stepwise_engine::{Fault, item::Item};
+use stepwise_engine::{
+    Fault,
+    item::{ENTRY_PREFIX_BYTES, Item, SETTINGS, account_key},
+};
 use stepwise_state::{Range, Tree};
 use stepwise_types::Hash;
 
@@ -53,11 +56,59 @@ impl Unit {
     pub fn items(&self) -> impl Iterator<Item = Result<Item<'_>, Fault>> {
         self.stored().map(|(range, (key, value))| Item::parse(range, key, value))
     }
+
+    /// Each item's sub-key, if it has one, and body.
+    pub fn bodies(&self) -> Result<Vec<Body<'_>>, Fault> {
+        self.items().map(|item| item.map(|item| (item.entry, item.body))).collect()
+    }
+
+    /// The number of its items.
+    pub fn len(&self) -> usize {
+        1 + self.entries.as_ref().map_or(0, Vec::len)
+    }
+
+    pub fn has_header(&self) -> bool {
+        self.range == Range::Headers
+    }
+
+    /// Names it within its account.
+    pub fn part(&self) -> String {
+        match &self.entries {
+            Some(entries) => format!("header and {} entries", entries.len()),
+            None if self.has_header() => "header".to_owned(),
+            None => format!("entry {}", hex::encode(&self.first.0[ENTRY_PREFIX_BYTES..])),
+        }
+    }
+}
+
+/// An item's sub-key, if it is an entry, and what the runtime stores.
+pub type Body<'a> = (Option<&'a [u8]>, &'a [u8]);
+
+/// The whole account of each lone header in a batch, if its entries fit a page. Nothing for a batch of entries.
+pub fn with_few_entries(tree: &Tree, units: &[Unit]) -> Result<Vec<Option<Unit>>, Error> {
+    let prefix = |unit: &Unit| Item::parse(Range::Headers, &unit.first.0, &unit.first.1)?.entry_prefix(0);
+    let prefixes =
+        units.iter().filter(|unit| unit.has_header()).map(prefix).collect::<Result<Vec<_>, _>>()?;
+    let whole = |(unit, entries): (&Unit, Option<_>)| {
+        entries.is_some().then(|| Unit { range: Range::Headers, first: unit.first.clone(), entries })
+    };
+    Ok(units.iter().zip(tree.few_under(Range::Entries, &prefixes)?).map(whole).collect())
+}
+
+/// The keys of the runtime's settings. In the middle of a fold, one may come twice.
+pub fn setting_keys(tree: &Tree) -> Result<Vec<Vec<u8>>, Error> {
+    let (account, mut keys) = (account_key(SETTINGS).0, Vec::new());
+    tree.scan(Range::Entries, &account, |key, _| {
+        let is_setting = key.starts_with(&account);
+        keys.extend(is_setting.then(|| key[ENTRY_PREFIX_BYTES..].to_vec()));
+        Ok::<_, Error>(is_setting)
+    })?;
+    Ok(keys)
 }
 
 /// The items in some units.
 pub fn items_in(units: &[Unit]) -> u64 {
-    units.iter().map(|unit| 1 + unit.entries.as_ref().map_or(0, Vec::len) as u64).sum()
+    units.iter().map(|unit| unit.len() as u64).sum()
 }
 
 /// Calls `work` on batches of items in parallel, and `collect` on its results in order. A giant account is

@@ -1,6 +1,7 @@
 //! The offline migration as a command: one snapshot in, one genesis folder out.
 
 pub mod one_shot;
+pub mod overruled;
 pub mod reference;
 pub mod totals;
 
@@ -56,7 +57,8 @@ pub fn migrate(snapshot: &Path, code: &[u8], out: &Path) -> Result<Migrated, Err
     folder.require_space(ledger_bytes(state.tree()))?;
     let writer = Snapshot::create(folder.path())?;
     let (tree, conversion) = one_shot::convert(state.tree(), &logic, writer.store())?;
-    let problems = conversion.problems();
+    let mut problems = conversion.problems();
+    problems.extend(overruled::Overruled::of(state, &logic.current)?.and_then(|found| found.problem()));
     let ledger_root = problems.is_empty().then(|| tree.ledger_root());
     if problems.is_empty() {
         genesis::finish(writer, tree, state.members().to_vec(), code)?;

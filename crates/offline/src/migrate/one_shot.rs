@@ -8,17 +8,15 @@ use crate::{
     ledger::{
         parallel::Items,
         reader::{self, Logic, Names},
-        scan::{LEDGER, Stored, Unit, items_in, ledger_items, scan, scan_units},
+        scan::{Unit, ledger_items, scan_units},
     },
     meter::Meter,
+    migrate::totals::Sums,
 };
 use serde::Serialize;
-use std::{cmp::Reverse, slice::from_ref};
-use stepwise_engine::{
-    Conversion,
-    item::{ENTRY_PREFIX_BYTES, Item},
-};
-use stepwise_state::{Range, RootBuilder, Store, Tree, ledger_root};
+use std::cmp::Reverse;
+use stepwise_engine::{Conversion, item::Item};
+use stepwise_state::{RootBuilder, Store, Tree, ledger_root};
 use stepwise_types::Hash;
 use stepwise_vm::{Instance, Runtime};
 
@@ -38,6 +36,9 @@ pub struct Converted {
     pub heaviest: Vec<Heavy>,
     /// The money before and after.
     pub totals: Totals,
+    /// The money in the items that it converted.
+    #[serde(skip)]
+    pub(crate) moved: Sums,
 }
 
 /// An item that is costly to convert.
@@ -58,7 +59,8 @@ impl Converted {
         self.items += other.items;
         self.converted += other.converted;
         self.failing.merge(other.failing);
-        self.totals.merge(other.totals);
+        self.totals.merge(&other.totals);
+        self.moved.merge(&other.moved);
         self.heaviest.extend(other.heaviest);
         self.heaviest.sort_by_key(|heavy| Reverse(heavy.weight));
         self.heaviest.truncate(HEAVIEST);
@@ -93,85 +95,84 @@ fn convert_batch(tree: &Tree, logic: &Logic, units: Vec<Unit>) -> Result<(Items,
     };
     let mut migration = logic.migration.as_ref().map(instances).transpose()?;
     let (mut before, mut after) = (Vec::new(), Vec::new());
-    let mut out = Items::default();
+    let (mut out, mut kept) = (Items::default(), Sums::default());
     let mut keep = |unit: &Unit| unit.stored().for_each(|(range, (key, value))| out.push(range, key, value));
     for unit in &units {
-        let (first, items) =
-            (Item::parse(unit.range, &unit.first.0, &unit.first.1)?, items_in(from_ref(unit)));
-        report.items += items;
+        let first = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
+        report.items += unit.len() as u64;
         let Some((old, converter)) = migration.as_mut().filter(|_| first.layout != layout) else {
             holdings(&mut current, unit, &mut before)?;
-            report.totals.add(&before, &before);
+            kept.add(&before);
             keep(unit);
             continue;
         };
-        holdings(old, unit, &mut before)?;
+        let is_counted = holdings(old, unit, &mut before)?;
         let (weight, result) = reader::convert(converter, unit)?;
         if report.heaviest.get(HEAVIEST - 1).is_none_or(|last| weight > last.weight) {
             let bytes = unit.stored().map(|(_, (_, value))| value.len() as u64).sum();
             let heaviest =
-                vec![Heavy { account: names.of(&first)?.to_owned(), item: part(unit), bytes, weight }];
+                vec![Heavy { account: names.of(&first)?.to_owned(), item: unit.part(), bytes, weight }];
             report.merge(Converted { heaviest, ..Converted::default() });
         }
         match result {
             Err(reason) => {
                 report.failing.push(Finding {
                     account: names.of(&first)?.to_owned(),
-                    item: part(unit),
+                    item: unit.part(),
                     reason,
                 });
-                report.totals.add(&before, &before);
+                kept.add(&before);
                 keep(unit);
             }
-            Ok(new) if new.entries.is_none() => {
-                report.converted += 1;
-                report.totals.add(&before, converter.holdings());
-                keep(&new);
-            }
             Ok(new) => {
-                report.converted += items;
-                holdings(&mut current, &new, &mut after)?;
-                report.totals.add(&before, &after);
+                let after = match new.entries {
+                    None => converter.holdings(),
+                    Some(_) => holdings(&mut current, &new, &mut after).map(|_| &after)?,
+                };
+                report.converted += unit.len() as u64;
+                report.totals.before.add(if is_counted { &before } else { after });
+                report.totals.after.add(after);
                 keep(&new);
             }
         }
     }
+    report.moved = report.totals.before.clone();
+    report.totals.merge(&Totals { before: kept.clone(), after: kept });
     Ok((out, report))
 }
 
 /// The totals come from calls of their own, not from the conversion's check. If such a call fails, so does
-/// the conversion, unless a repair audits the item instead.
-fn holdings(auditor: &mut Instance, unit: &Unit, out: &mut Vec<u8>) -> Result<(), Error> {
+/// the conversion, unless a repair audits the item instead. Says whether every call succeeded.
+fn holdings(auditor: &mut Instance, unit: &Unit, out: &mut Vec<u8>) -> Result<bool, Error> {
     out.clear();
+    let mut is_counted = true;
     for item in unit.items() {
         let item = item?;
-        auditor.holdings(item.layout, item.entry, item.is_settings(), item.body, out)?;
+        is_counted &=
+            auditor.holdings(item.layout, item.entry, item.is_settings(), item.body, out)?.result.is_ok();
     }
-    Ok(())
+    Ok(is_counted)
 }
 
-/// Names a unit within its account.
-fn part(unit: &Unit) -> String {
-    match (&unit.entries, unit.range) {
-        (Some(entries), _) => format!("header and {} entries", entries.len()),
-        (None, Range::Headers) => "header".to_owned(),
-        (None, _) => format!("entry {}", hex::encode(&unit.first.0[ENTRY_PREFIX_BYTES..])),
-    }
-}
-
-/// The ledger root of `tree`, recomputed from its items alone.
-pub fn root_from_scratch(tree: &Tree) -> Result<Hash, Error> {
+/// The ledger root of `tree` and its money as `runtime` counts it, both from its items alone.
+pub fn recount(tree: &Tree, runtime: &Runtime) -> Result<(Hash, Sums), Error> {
     let meter = Meter::new("recomputing the root", ledger_items(tree), "items");
-    let mut hasher = RootBuilder::new();
-    for range in LEDGER {
-        let work = |stored: Vec<Stored>| {
-            let mut items = Items::default();
-            stored.iter().for_each(|(key, value)| items.push(range, key, value));
-            meter.add(stored.len() as u64);
-            Ok(items)
-        };
-        scan(tree, range, work, |items| items.feed(|range, key, value| hasher.push(range, key, value)))?;
-    }
+    let (mut hasher, mut money) = (RootBuilder::new(), Sums::default());
+    let work = |units: Vec<Unit>| {
+        let (mut items, mut sums) = (Items::default(), Sums::default());
+        let (mut auditor, mut found) = (runtime.instance()?, Vec::new());
+        for unit in &units {
+            items.push(unit.range, &unit.first.0, &unit.first.1);
+            holdings(&mut auditor, unit, &mut found)?;
+            sums.add(&found);
+        }
+        meter.add(units.len() as u64);
+        Ok((items, sums))
+    };
+    scan_units(tree, false, work, |(items, sums)| {
+        money.merge(&sums);
+        items.feed(|range, key, value| hasher.push(range, key, value))
+    })?;
     let [headers, entries, _] = hasher.finish();
-    Ok(ledger_root(&headers, &entries))
+    Ok((ledger_root(&headers, &entries), money))
 }

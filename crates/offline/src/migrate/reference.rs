@@ -1,6 +1,12 @@
 //! The offline reference, and the scratch stores on which it and the engine run.
 
-use crate::{Converted, Error, folder::Folder, ledger::reader::Logic, meter::Meter, migrate::one_shot};
+use crate::{
+    Converted, Error,
+    folder::Folder,
+    ledger::reader::Logic,
+    meter::Meter,
+    migrate::{one_shot, totals::Sums},
+};
 use stepwise_chain::Snapshot;
 use stepwise_engine::{ApplyError, Replay, State};
 use stepwise_state::{Store, Tree};
@@ -85,9 +91,9 @@ impl Reference {
         }
     }
 
-    /// The ledger root, recomputed from the items alone.
-    pub fn root(&self) -> Result<Hash, Error> {
-        one_shot::root_from_scratch(self.tree())
+    /// The ledger root and the money, recomputed from the items alone.
+    pub fn recount(&self, runtime: &stepwise_vm::Runtime) -> Result<(Hash, Sums), Error> {
+        one_shot::recount(self.tree(), runtime)
     }
 
     /// Gives back its disk space.

@@ -1,13 +1,61 @@
 //! Control totals: the money in a ledger, by asset and bucket, as the runtimes count it.
 
-use ethnum::U256;
+use crate::{Error, traffic::currency_query};
+use ethnum::I256;
 use serde::{Serialize, Serializer};
-use std::{collections::BTreeMap, fmt};
-use stepwise_vm::decode_holdings;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+use stepwise_abi::Holding;
+use stepwise_engine::State;
 
-/// Sums before and after a conversion. They are 256 bits wide, so no count of items overflows them.
+/// Marrow's buckets that add up to an asset's total.
+const MONEY_BUCKETS: [&str; 2] = ["available", "held"];
+
+/// Marrow's bucket that counts `held` again, from the holds themselves.
+const REPEATED_BUCKET: &str = "hold";
+
+/// The money in some items, by asset and then bucket. No count of items overflows 256 bits.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Sums(BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, I256>>);
+
+impl Sums {
+    /// Adds holdings, in the form that a runtime gives them.
+    pub fn add(&mut self, mut holdings: &[u8]) {
+        while let Some(Holding { asset, bucket, amount }) = Holding::read(&mut holdings) {
+            self.add_to(asset, bucket, amount.into());
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for (asset, buckets) in &other.0 {
+            buckets.iter().for_each(|(bucket, amount)| self.add_to(asset, bucket, *amount));
+        }
+    }
+
+    fn add_to(&mut self, asset: &[u8], bucket: &[u8], amount: I256) {
+        match self.0.get_mut(asset).and_then(|buckets| buckets.get_mut(bucket)) {
+            Some(sum) => *sum += amount,
+            None => _ = self.0.entry(asset.to_vec()).or_default().insert(bucket.to_vec(), amount),
+        }
+    }
+
+    fn names(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.0.iter().flat_map(|(asset, buckets)| buckets.keys().map(|bucket| (&asset[..], &bucket[..])))
+    }
+
+    fn of(&self, asset: &[u8], bucket: &[u8]) -> I256 {
+        self.0.get(asset).and_then(|buckets| buckets.get(bucket)).copied().unwrap_or_default()
+    }
+}
+
+/// Sums at two points.
 #[derive(Clone, Debug, Default)]
-pub struct Totals(BTreeMap<(String, String), [U256; 2]>);
+pub struct Totals {
+    pub(crate) before: Sums,
+    pub(crate) after: Sums,
+}
 
 /// One line of [`Totals`], in the asset's smallest unit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -16,42 +64,38 @@ pub struct Total {
     pub asset: String,
     /// The state that the money is in.
     pub bucket: String,
-    /// The sum under the old code, in decimal.
+    /// The first sum, in decimal.
     pub before: String,
-    /// The sum under the new code, in decimal.
+    /// The second sum, in decimal.
     pub after: String,
 }
 
 impl Totals {
-    /// Adds one item's holdings, in the form that a runtime gives them.
-    pub(crate) fn add(&mut self, before: &[u8], after: &[u8]) {
-        for (side, holdings) in [before, after].into_iter().enumerate() {
-            for holding in decode_holdings(holdings) {
-                self.0.entry((holding.asset, holding.bucket)).or_default()[side] +=
-                    U256::from(holding.amount);
-            }
-        }
-    }
-
-    pub(crate) fn merge(&mut self, other: Self) {
-        for (name, [before, after]) in other.0 {
-            let sums = self.0.entry(name).or_default();
-            *sums = [sums[0] + before, sums[1] + after];
-        }
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.before.merge(&other.before);
+        self.after.merge(&other.after);
     }
 
     /// Whether every sum is the same after as before.
     pub fn close(&self) -> bool {
-        self.0.values().all(|[before, after]| before == after)
+        self.before == self.after
     }
 
     /// The lines, sorted by asset and bucket.
     pub fn lines(&self) -> impl Iterator<Item = Total> {
-        self.0.iter().map(|((asset, bucket), [before, after])| Total {
-            asset: asset.clone(),
-            bucket: bucket.clone(),
+        self.sums().map(|(asset, bucket, [before, after])| Total {
+            asset,
+            bucket,
             before: before.to_string(),
             after: after.to_string(),
+        })
+    }
+
+    fn sums(&self) -> impl Iterator<Item = (String, String, [I256; 2])> {
+        let names = BTreeSet::from_iter(self.before.names().chain(self.after.names()));
+        names.into_iter().map(|(asset, bucket)| {
+            let sums = [&self.before, &self.after].map(|sums| sums.of(asset, bucket));
+            (String::from_utf8_lossy(asset).into(), String::from_utf8_lossy(bucket).into(), sums)
         })
     }
 }
@@ -66,9 +110,100 @@ impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "  {:<24} {:>24} {:>24}", "totals", "before", "after")?;
         self.lines().try_for_each(|Total { asset, bucket, before, after }| {
-            let name = format!("{} {}", asset.escape_debug(), bucket.escape_debug());
             let mark = if before == after { "" } else { "  differs" };
-            writeln!(f, "  {name:<24} {before:>24} {after:>24}{mark}")
+            writeln!(f, "  {:<24} {before:>24} {after:>24}{mark}", format!("{asset} {bucket}"))
         })
+    }
+}
+
+/// What calls did to the money between H-1 and F. The conversion is checked apart, and changes none.
+#[derive(Clone, Debug, Serialize)]
+pub struct Money {
+    /// Each bucket at H-1, and counted afresh at F.
+    pub totals: Totals,
+    /// Each asset's net change.
+    pub changed_by_calls: Vec<AssetChange>,
+}
+
+/// The money that calls created or destroyed in one asset.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct AssetChange {
+    /// The currency or other asset.
+    pub asset: String,
+    /// The change of all its buckets together, in decimal, with no money counted twice.
+    pub change: String,
+    /// The change of the supply that the ledger records for it, in decimal. It is 0 if there is no record.
+    pub issued: String,
+    /// Whether every bucket that changed is known to count in the asset's unit, and so `change` is money.
+    pub is_exact: bool,
+}
+
+impl Money {
+    /// `ends` are the supplies at H-1 and at F.
+    pub(crate) fn between(totals: Totals, ends: [&Supplies; 2]) -> Self {
+        let mut assets = BTreeMap::new();
+        for (asset, bucket, [before, after]) in totals.sums() {
+            let (change, is_exact) = assets.entry(asset).or_insert((I256::ZERO, true));
+            if bucket != REPEATED_BUCKET && before != after {
+                *change += after - before;
+                *is_exact &= MONEY_BUCKETS.contains(&&*bucket);
+            }
+        }
+        let describe = |(asset, (change, is_exact)): (String, (I256, bool))| {
+            let [before, after] = ends.map(|supplies| supplies.0.get(&asset).copied().unwrap_or_default());
+            AssetChange { asset, change: change.to_string(), issued: (after - before).to_string(), is_exact }
+        };
+        Self { changed_by_calls: assets.into_iter().map(describe).collect(), totals }
+    }
+
+    /// The assets whose total changed otherwise than their recorded supply did.
+    pub(crate) fn unexplained(&self) -> impl Iterator<Item = &AssetChange> {
+        self.changed_by_calls.iter().filter(|it| it.change != it.issued && it.change != "0")
+    }
+}
+
+impl fmt::Display for AssetChange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { asset, change, issued, is_exact } = self;
+        write!(f, "calls changed the total of {asset} by {change}")?;
+        if change != "0" {
+            write!(f, ", and its recorded supply by {issued}")?;
+        }
+        if change != "0" && !is_exact {
+            write!(f, ", if the module's own buckets count in the same unit")?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Money {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "  {:<24} {:>24} {:>24} {:>24}", "totals", "at H-1", "at F", "changed by calls")?;
+        for (asset, bucket, [before, after]) in self.totals.sums() {
+            writeln!(
+                f,
+                "  {:<24} {before:>24} {after:>24} {:>24}",
+                format!("{asset} {bucket}"),
+                after - before
+            )?;
+        }
+        self.changed_by_calls.iter().try_for_each(|change| writeln!(f, "  {change}"))
+    }
+}
+
+/// What a ledger records as issued, for each currency that has a setting.
+#[derive(Default)]
+pub struct Supplies(BTreeMap<String, I256>);
+
+impl Supplies {
+    pub fn of(state: &State) -> Result<Self, Error> {
+        let mut supplies = BTreeMap::new();
+        for key in crate::ledger::scan::setting_keys(state.tree())? {
+            let Ok(code) = String::from_utf8(key) else { continue };
+            let answer = crate::look_up(state, &currency_query(&code))?.unwrap_or_default();
+            let row: serde_json::Value = serde_json::from_str(&answer).unwrap_or_default();
+            supplies.extend(row["supply"].as_str().and_then(|supply| Some((code, supply.parse().ok()?))));
+        }
+        Ok(Self(supplies))
     }
 }

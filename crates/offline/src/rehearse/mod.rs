@@ -15,11 +15,14 @@ pub use report::{BlockCost, Change, Reads, Rehearsal, Writes};
 pub use waits::Wait;
 
 use crate::{
-    Converted, Error,
+    Converted, Error, Money, Overruled, Totals,
     folder::Folder,
     ledger::{reader::Logic, scan::ledger_items},
     meter::Meter,
-    migrate::reference::{self, Reference},
+    migrate::{
+        reference::{self, Reference},
+        totals::{Sums, Supplies},
+    },
     remote::{Blocks, Remote, Unusable},
     report::Spread,
     traffic::STANDARD_RATE,
@@ -44,6 +47,9 @@ const MAX_RATE: u64 = 100_000;
 
 /// The blocks of traffic for code that converts nothing.
 const LOGIC_ONLY_BLOCKS: usize = 10;
+
+/// The kind of change that a conversion is if the chain would not use it.
+const UNUSED_CONVERSION: &str = "unused-conversion";
 
 /// Consensus's folder was measured at 8 to 24 times the size of a block.
 const CONSENSUS_BLOCKS: u64 = 24;
@@ -101,11 +107,23 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let history = History::open(scratch.disk("history")?, Retention::default())?;
 
     // The blocks run first, so that the checks' memory does not count as theirs.
-    let Live { last, costs, first_calls, tally, trace } =
+    let Live { last, supplies, costs, first_calls, tally, trace } =
         run_live(&snapshot, enacting, options, threads, &scratch, &history)?;
     scratch.remove("live")?;
-    let comparison = Comparison::of(old, &enacting(old)?, first_calls, &options.accepted)?;
-    let (conversion, disagreement) = run_offline(old, &logic, &last, &history, &scratch)?;
+    let mut comparison = Comparison::of(old, &enacting(old)?, first_calls, &options.accepted)?;
+    let Offline { conversion, at_finish, disagreement } =
+        run_offline(old, &logic, &last, &history, &scratch)?;
+    let ends = [&Supplies::of(old)?, &supplies];
+    let money = at_finish
+        .map(|after| Money::between(Totals { before: conversion.totals.after.clone(), after }, ends));
+    let overruled = Overruled::of(old, &logic.current)?;
+    let (exact, inexact): (Vec<_>, Vec<_>) =
+        money.iter().flat_map(Money::unexplained).partition(|it| it.is_exact);
+    let kinds = exact.iter().map(|change| (format!("total.{}", change.asset), change.to_string()));
+    let kinds =
+        kinds.chain(overruled.as_ref().and_then(Overruled::problem).map(|it| (UNUSED_CONVERSION.into(), it)));
+    let unaccepted =
+        Vec::from_iter(kinds.filter_map(|(kind, it)| (!comparison.count(kind, 1)).then_some(it)));
 
     let (is_finished, budget_ms) = (!last.migration.phase.is_open(), params.budget_ms as f64);
     let peak_disk_bytes = tally.peak_disk_bytes + running_bytes(&snapshot, &tally);
@@ -118,7 +136,9 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let report = Rehearsal {
         passed: false,
         problems: Vec::new(),
-        warnings: warnings.into_iter().chain(untried).collect(),
+        warnings: (warnings.into_iter().chain(untried).chain(comparison.warnings()))
+            .chain(inexact.iter().map(ToString::to_string))
+            .collect(),
         code_hash: logic.current.hash(),
         threads: threads.get(),
         block_time_ms: params.block_time_ms,
@@ -147,6 +167,9 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         different_rows: comparison.rows,
         different_outcomes: comparison.outcomes,
         changes: comparison.changes,
+        added_fields: comparison.added_fields,
+        money,
+        overruled,
         traps: tally.traps,
         conversion,
         offline_root_matches: is_finished && disagreement.is_none(),
@@ -156,7 +179,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         peak_disk_bytes,
         costs,
     };
-    let problems = report::problems(&report, disagreement);
+    let problems = [unaccepted, report::problems(&report, disagreement)].concat();
     Ok(Rehearsal { passed: problems.is_empty(), problems, ..report })
 }
 
@@ -192,6 +215,7 @@ fn params(state: &State, options: &RehearseOptions, threads: NonZeroUsize) -> Re
 /// What the blocks of a rehearsal left.
 struct Live {
     last: Header,
+    supplies: Supplies,
     costs: Vec<BlockCost>,
     first_calls: Vec<Transaction>,
     tally: Tally,
@@ -233,7 +257,8 @@ fn run_live(
         meter.set(last.migration.done() + last.migration.parked);
         let is_over = last.migration != earlier || costs.len() >= LOGIC_ONLY_BLOCKS;
         if last.migration.phase != Phase::Migrating && is_over {
-            return Ok(Live { last, costs, first_calls, tally: leader.tally, trace: leader.trace });
+            let supplies = Supplies::of(&leader.state)?;
+            return Ok(Live { last, supplies, costs, first_calls, tally: leader.tally, trace: leader.trace });
         }
         arriving = calls.arriving(last.height + 1)?;
     }
@@ -250,38 +275,46 @@ fn thread_pool(threads: NonZeroUsize) -> Result<rayon::ThreadPool, Error> {
 
 /// The blocks that the snapshot's chain finalized after it.
 fn recorded(node: Arc<dyn Source>, snapshot: &Snapshot, copy: &Store) -> Result<Blocks, Error> {
-    let remote = Remote::connect(node)?;
+    let remote = Remote::connect(vec![node], None)?;
     remote.check_origin(snapshot).map_err(Unusable::into_error)?;
     Ok(remote.blocks(snapshot.state_in(copy, remote.genesis())?.header().clone()))
 }
 
-/// Converts in one shot and replays the rehearsal's calls. Says how the result differs from `last`.
+/// What the offline reference makes of a rehearsal.
+struct Offline {
+    conversion: Converted,
+    /// Its money after the last block, if it got there.
+    at_finish: Option<Sums>,
+    /// How it differs from the blocks.
+    disagreement: Option<String>,
+}
+
+/// Converts in one shot and replays the rehearsal's calls, up to `last`.
 fn run_offline(
     before: &State,
     logic: &Logic,
     last: &Header,
     history: &History,
     scratch: &Folder,
-) -> Result<(Converted, Option<String>), Error> {
-    let (mut reference, converted) = Reference::build(before, before.tree(), logic, scratch)?;
+) -> Result<Offline, Error> {
+    let (mut reference, conversion) = Reference::build(before, before.tree(), logic, scratch)?;
     if last.migration.phase.is_open() {
-        return Ok((converted, None));
+        return Ok(Offline { conversion, at_finish: None, disagreement: None });
     }
     let meter = Meter::new("replaying", last.height - before.height(), "blocks");
     for height in before.height() + 1..=last.height {
         let block =
             history.block(height)?.ok_or_else(|| Error::Fault(format!("block {height} is missing")))?;
         if let Err(reason) = reference.apply(&block, &logic.current)? {
-            return Ok((converted, Some(reason)));
+            return Ok(Offline { conversion, at_finish: None, disagreement: Some(reason) });
         }
         meter.add(1);
     }
     drop(meter);
-    let root = reference.root()?;
-    Ok((
-        converted,
-        (root != last.ledger_root).then(|| format!("the offline root is {root}, not {}", last.ledger_root)),
-    ))
+    let (root, money) = reference.recount(&logic.current)?;
+    let disagreement =
+        (root != last.ledger_root).then(|| format!("the offline root is {root}, not {}", last.ledger_root));
+    Ok(Offline { conversion, at_finish: Some(money), disagreement })
 }
 
 /// The most steps of any block that kept the budget, and fewer than those of any that did not.

@@ -2,7 +2,7 @@
 
 use super::Wait;
 use crate::{
-    Converted, Findings,
+    Converted, Findings, Money, Overruled,
     report::{Spread, counters, show_verdict},
 };
 use indicatif::{DecimalBytes, HumanCount};
@@ -70,6 +70,13 @@ pub struct Rehearsal {
     pub different_outcomes: Findings,
     /// Every difference by its kind. Accepted ones are in none of the three lists above.
     pub changes: BTreeMap<String, Change>,
+    /// The fields that only the new logic gives, and how often. Nothing checks their values.
+    pub added_fields: BTreeMap<String, u64>,
+    /// The totals before H and after the last block, and what calls changed. Absent if F did not come.
+    #[serde(flatten)]
+    pub money: Option<Money>,
+    /// For a module that converts to the snapshot's own layout: what the chain would use that conversion for.
+    pub overruled: Option<Overruled>,
     /// The calls on which the new logic trapped or ran out of gas.
     pub traps: Findings,
     /// The one-shot conversion: totals, and the heaviest and failing items.
@@ -243,7 +250,20 @@ impl fmt::Display for Rehearsal {
                 heavy.account, heavy.item
             )?;
         }
-        write!(f, "{}", self.conversion.totals)?;
+        if let Some(Overruled { repaired, .. }) = self.overruled {
+            writeln!(
+                f,
+                "  repairs      {} that no enacted module converts, and nothing else",
+                HumanCount(repaired)
+            )?;
+        }
+        for (field, count) in &self.added_fields {
+            writeln!(f, "  new field    {field:?}: {}, with nothing to compare it to", HumanCount(*count))?;
+        }
+        match &self.money {
+            Some(money) => write!(f, "{money}")?,
+            None => write!(f, "{}", self.conversion.totals)?,
+        }
         self.conversion.failing.show(f, "items that do not convert")?;
         self.different_answers.show(f, "answers that differ")?;
         self.different_rows.show(f, "exported rows that differ")?;

@@ -1,7 +1,10 @@
 use super::*;
 use crate::{
     Format, MARROW_V1, MARROW_V2,
-    fixture::{Chain, ITEMS, MARKED, exported, faulty, ledger, ledger_with_a_large_account, module, open},
+    fixture::{
+        Chain, ITEMS, MARKED, exported, faulty, ledger, ledger_with_a_large_account, module, older_module,
+        open,
+    },
     migrate,
 };
 use std::{collections::BTreeMap, fs};
@@ -247,4 +250,39 @@ async fn by_default_a_large_machine_stands_in_for_the_chains_validators() {
     let options = RehearseOptions { threads: None, block_time: None, ..options() };
     let cores = std::thread::available_parallelism().unwrap().get();
     assert_eq!(rehearse(&chain.save().await, MARROW_V2, &options).unwrap().threads, cores.min(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fix_for_a_conversion_that_succeeds_fails_wherever_the_cursor_is() {
+    let mut chain = Chain::new();
+    chain.authorize(&faulty("swap-owner"));
+    chain.block(Vec::new());
+    let snapshot = chain.save().await;
+    let mut seen = std::collections::BTreeSet::new();
+    while chain.state.header().migration.phase != Phase::Finished {
+        chain.block(Vec::new());
+        let found = crate::overruled(&chain.state, MARROW_V2).unwrap().unwrap();
+        assert_eq!((found.repaired, found.converted.count, found.problem().is_some()), (0, 202, true));
+        seen.insert((chain.state.header().migration.phase.is_open(), found.remaining.count > 0));
+    }
+    assert_eq!(seen.len(), 3, "among the headers, past them, and finished");
+    let report = rehearse(&snapshot, MARROW_V2, &options()).unwrap();
+    assert!(!report.passed && report.problems[0].contains("will NOT be used"), "{report}");
+    assert!(!migrate(&snapshot, MARROW_V2, &chain.ledger.root.path().join("v2")).unwrap().passed);
+    let same = rehearse(&snapshot, &faulty("swap-owner"), &options()).unwrap();
+    assert!(same.passed && same.to_string().contains("repairs      0 "), "{same}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_code_that_cannot_export_a_setting_does_not_keep_its_fix_from_a_rehearsal() {
+    let mut chain = Chain::new();
+    let broken = older_module("limits-broken-export");
+    chain.authorize(&broken);
+    chain.decide(stepwise_types::governance::Action::Call(r#"{"roll_day":{"day":1}}"#.to_owned()));
+    chain.sweep();
+    let snapshot = chain.save().await;
+    let report = rehearse(&snapshot, &older_module("limits-merge-bug"), &options()).unwrap();
+    assert!(report.passed && report.warnings[0].contains("running code, not the new one"), "{report}");
+    let report = rehearse(&snapshot, &broken, &options()).unwrap();
+    assert!(!report.passed && report.problems[0].contains("the new code's `export` fails"), "{report}");
 }

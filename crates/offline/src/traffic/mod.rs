@@ -108,6 +108,11 @@ pub fn account_query(account: &str) -> String {
     json!({"account": {"account": account}}).to_string()
 }
 
+/// The text that asks for a currency.
+pub(crate) fn currency_query(code: &str) -> String {
+    json!({"currency": {"currency": code}}).to_string()
+}
+
 /// The text of a transfer.
 pub fn transfer(from: &str, to: &str, amount: u64) -> String {
     json!({"transfer": {"from": from, "to": to, "amount": amount.to_string()}}).to_string()

@@ -2,12 +2,13 @@
 
 use super::{Audit, Enactment, EnactmentKind, MigrationAudit};
 use crate::{
-    Error,
+    Error, Money, Totals,
     folder::Folder,
     ledger::reader::Logic,
     migrate::{
-        one_shot::root_from_scratch,
+        one_shot::recount,
         reference::{Reference, Spill},
+        totals::{Sums, Supplies},
     },
     remote::Unusable,
     report::counters,
@@ -22,6 +23,8 @@ pub struct Auditor<'a> {
     spill: Spill,
     /// Present while a migration is open, which is then the last of the report.
     reference: Option<Reference>,
+    /// As of H-1 of the last migration.
+    supplies: Supplies,
     scratch: &'a Folder,
     report: &'a mut Audit,
 }
@@ -29,7 +32,14 @@ pub struct Auditor<'a> {
 impl<'a> Auditor<'a> {
     /// Starts after `state`, which is stored in `store`.
     pub fn new(state: State, store: Store, scratch: &'a Folder, report: &'a mut Audit) -> Self {
-        Self { state, spill: Spill::new(store), reference: None, scratch, report }
+        Self {
+            state,
+            spill: Spill::new(store),
+            reference: None,
+            supplies: Supplies::default(),
+            scratch,
+            report,
+        }
     }
 
     /// Checks the next block.
@@ -83,7 +93,7 @@ impl<'a> Auditor<'a> {
 
         if kind == EnactmentKind::Migration {
             let (reference, converted) = Reference::build(&state, state.tree(), &logic, self.scratch)?;
-            self.reference = Some(reference);
+            (self.reference, self.supplies) = (Some(reference), Supplies::of(&state)?);
             self.report.migrations.push(MigrationAudit {
                 from,
                 to,
@@ -91,6 +101,7 @@ impl<'a> Auditor<'a> {
                 finish_height: None,
                 ledger_root_before: state.header().ledger_root,
                 conversions: vec![converted],
+                money: None,
                 items: Default::default(),
                 counts_close: false,
                 offline_root: None,
@@ -114,7 +125,11 @@ impl<'a> Auditor<'a> {
     /// Compares the reference with block F.
     fn close(&mut self, header: &Header, seal: Option<Seal>) -> Result<(), Error> {
         let reference = self.reference.take().expect("a migration is open");
-        let offline_root = reference.root()?;
+        let (offline_root, after) = reference.recount(&self.state.runtime()?)?;
+        let mut before = Sums::default();
+        self.migration().conversions.iter().for_each(|pass| before.merge(&pass.moved));
+        let supplies = [&self.supplies, &Supplies::of(&self.state)?];
+        self.migration().money = Some(Money::between(Totals { before, after }, supplies));
         reference.discard(self.scratch)?;
         let (items, height) = (header.migration, header.height);
         let migration = self.migration();
@@ -154,7 +169,7 @@ impl<'a> Auditor<'a> {
                 .problems
                 .push(format!("the migration is unfinished at height {height} ({phase}): {items}"));
         } else if self.report.migrations.is_empty()
-            && root_from_scratch(self.state.tree())? != header.ledger_root
+            && recount(self.state.tree(), &self.state.runtime()?)?.0 != header.ledger_root
         {
             self.report
                 .problems

@@ -12,13 +12,14 @@ mod tests;
 pub use report::{Audit, Enactment, EnactmentKind, MigrationAudit};
 
 use crate::{
-    Error,
+    AssetChange, Error, Money,
     folder::Folder,
     meter::Meter,
     migrate::reference,
     remote::{Remote, Unusable},
 };
 use auditor::Auditor;
+use ethnum::I256;
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
@@ -36,15 +37,30 @@ pub struct VerifyOptions {
     /// Where to keep working copies, 2.5 times the snapshot's size [default: beside the snapshot]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
+    /// Money that calls were meant to create during a migration, or with a minus to destroy, though the asset's supply does not record it
+    #[arg(long = "expect-change", value_name = "ASSET=AMOUNT", value_parser = expected_change)]
+    pub expected_changes: Vec<(String, String)>,
+}
+
+fn expected_change(text: &str) -> Result<(String, String), &'static str> {
+    let read = |(asset, amount): (&str, &str)| Some((asset.into(), amount.parse::<I256>().ok()?.to_string()));
+    text.rsplit_once('=')
+        .and_then(read)
+        .ok_or("give an asset and a whole number of its smallest unit, as in MRW=-500")
 }
 
 /// Audits every upgrade after a snapshot. A failed check is in the report, and an error means that the
 /// audit could not run. It needs a tokio runtime.
-pub async fn verify(snapshot: &Path, node: Arc<dyn Source>, options: &VerifyOptions) -> Result<Audit, Error> {
+pub async fn verify(
+    snapshot: &Path,
+    nodes: Vec<Arc<dyn Source>>,
+    options: &VerifyOptions,
+) -> Result<Audit, Error> {
     let (snapshot, options) = (snapshot.to_owned(), options.clone());
     let audit = move || {
         let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
-        audit(&snapshot, &Remote::connect(node)?, &options)
+        let named = (!snapshot.genesis().validators.is_empty()).then(|| snapshot.genesis().chain_id());
+        audit(&snapshot, &Remote::connect(nodes, options.chain_id.or(named))?, &options)
     };
     tokio::task::spawn_blocking(audit).await.map_err(|error| Error::Fault(error.to_string()))?
 }
@@ -70,6 +86,7 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
     let mut report = Audit {
         passed: false,
         problems: Vec::new(),
+        warnings: Vec::new(),
         chain_id: genesis.chain_id(),
         chain_id_pinned: true,
         snapshot_height: state.height(),
@@ -91,6 +108,14 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         Ok(()) => {}
         Err(Unusable::False(problem)) => report.problems.push(problem),
         Err(Unusable::Error(error)) => return Err(error),
+    }
+    let changes = report.migrations.iter().filter_map(|it| it.money.as_ref()).flat_map(Money::unexplained);
+    for found in
+        changes.filter(|it| !options.expected_changes.contains(&(it.asset.clone(), it.change.clone())))
+    {
+        let AssetChange { asset, change, is_exact, .. } = found;
+        let list = if *is_exact { &mut report.problems } else { &mut report.warnings };
+        list.push(format!("{found}; if that was meant, give --expect-change {asset}={change}"));
     }
     let agrees = |migration: &MigrationAudit| {
         migration.offline_root.is_some() && migration.offline_root == migration.ledger_root

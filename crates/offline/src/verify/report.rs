@@ -1,6 +1,6 @@
 //! What an audit found. The JSON form carries the signatures, so it can be checked again without a node.
 
-use crate::{Converted, report::show_verdict};
+use crate::{Converted, Money, report::show_verdict};
 use indicatif::HumanCount;
 use serde::Serialize;
 use std::fmt;
@@ -16,6 +16,8 @@ pub struct Audit {
     pub passed: bool,
     /// The checks that did not.
     pub problems: Vec<String>,
+    /// What the audit saw, and cannot judge.
+    pub warnings: Vec<String>,
     /// The hash of `genesis`. It is all that the audit trusts.
     pub chain_id: Hash,
     /// Always true: the snapshot, the caller or a node's home on this machine named that id.
@@ -90,6 +92,9 @@ pub struct MigrationAudit {
     pub ledger_root_before: Hash,
     /// The one-shot conversion of that ledger, then one for each repair of the items that were left.
     pub conversions: Vec<Converted>,
+    /// The totals at H-1 and at F, and what calls changed. Absent until F.
+    #[serde(flatten)]
+    pub money: Option<Money>,
     /// The chain's counters at F, or at the last block.
     pub items: Progress,
     /// Whether they add up to the old items that the audit counted itself, with none left.
@@ -125,7 +130,7 @@ impl fmt::Display for Audit {
             writeln!(f, "  authorized at height {} by", authorization.height)?;
             authorization.approvals.iter().try_for_each(|(operator, _)| writeln!(f, "    {operator}"))?;
         }
-        for Decision { motion, height, approvals, refusal } in &self.decisions {
+        for Decision { motion, height, approvals, refusal, .. } in &self.decisions {
             let what = match motion.action {
                 Action::Cancel => "cancel",
                 Action::Pause => "pause",
@@ -137,6 +142,7 @@ impl fmt::Display for Audit {
             writeln!(f, "{what} at height {height}, approved by {} operators{effect}", approvals.len())?;
         }
         self.migrations.iter().try_for_each(|migration| write!(f, "{migration}"))?;
+        self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
         if self.passed {
             write!(f, "PASSED for chain {} up to height {}", self.chain_id, self.checked_height)
         } else {
@@ -154,7 +160,7 @@ impl fmt::Display for MigrationAudit {
         if let (Some(offline), Some(finalized)) = (self.offline_root, self.ledger_root) {
             writeln!(f, "  offline root    {offline}\n  finalized root  {finalized}")?;
         }
-        self.conversions.iter().take(1).try_for_each(|first| write!(f, "{}", first.totals))?;
+        self.money.iter().try_for_each(|money| write!(f, "{money}"))?;
         self.conversions.last().map_or(Ok(()), |last| last.failing.show(f, "items that do not convert"))
     }
 }

@@ -1,7 +1,7 @@
 use super::*;
 use crate::{
     MARROW_V2,
-    fixture::{Chain, ITEMS, Ledger, MARKED, faulty, key, lose_a_cent, module},
+    fixture::{Chain, ITEMS, Ledger, MARKED, faulty, key, lose_a_cent, module, older_module},
     ledger::reader::Logic,
     migrate::reference::Reference,
 };
@@ -11,13 +11,13 @@ use stepwise_types::governance::Action;
 use tokio::sync::Semaphore;
 
 fn pinned(chain: &Chain) -> VerifyOptions {
-    VerifyOptions { scratch: None, chain_id: Some(*chain.state.chain_id()) }
+    VerifyOptions { chain_id: Some(*chain.state.chain_id()), ..VerifyOptions::default() }
 }
 
 async fn audit_of(chain: &Chain, snapshot: &Path, node: Arc<dyn Source>) -> Audit {
     let scratch = tempfile::tempdir_in(chain.ledger.root.path()).unwrap();
     let options = VerifyOptions { scratch: Some(scratch.path().to_owned()), ..pinned(chain) };
-    let audit = verify(snapshot, node, &options).await.unwrap();
+    let audit = verify(snapshot, vec![node], &options).await.unwrap();
     assert_eq!(scratch.path().read_dir().unwrap().count(), 0, "scratch space is given back");
     audit
 }
@@ -56,7 +56,7 @@ async fn an_honest_migration_passes_from_any_snapshot_before_it() {
         let audit = audit_of(&chain, snapshot, chain.node()).await;
         assert!(audit.passed && audit.offline_root_matches, "{audit}");
         assert_eq!((audit.enactment_height, audit.finish_height), (Some(enactment), Some(finish)));
-        let unnamed = verify(snapshot, chain.node(), &VerifyOptions::default()).await;
+        let unnamed = verify(snapshot, vec![chain.node()], &VerifyOptions::default()).await;
         match *snapshot == chain.ledger.path {
             true => assert!(unnamed.unwrap_err().to_string().contains("give --chain-id")),
             false => assert!(unnamed.unwrap().passed),
@@ -81,7 +81,7 @@ async fn an_honest_migration_passes_from_any_snapshot_before_it() {
         assert!(committee.verify(&migration.headers[1], migration.seal.as_ref().unwrap()));
     }
     let options = pinned(&chain);
-    let refusal = verify(&inside, chain.node(), &options).await.unwrap_err();
+    let refusal = verify(&inside, vec![chain.node()], &options).await.unwrap_err();
     assert!(refusal.to_string().contains("inside a migration"), "{refusal}");
 }
 
@@ -98,7 +98,7 @@ async fn an_archive_is_enough_once_the_migration_has_been_pruned() {
     assert_eq!(audit.checked_height, chain.state.height());
 
     let options = pinned(&chain);
-    let from_genesis = verify(&chain.ledger.path, chain.node(), &options).await;
+    let from_genesis = verify(&chain.ledger.path, vec![chain.node()], &options).await;
     assert!(matches!(from_genesis, Err(Error::Pruned(_))), "the blocks before H are gone");
 }
 
@@ -167,7 +167,7 @@ async fn only_blocks_after_the_finish_may_be_pruned() {
     );
 
     let options = pinned(&chain);
-    let refusal = verify(&chain.ledger.path, keeping(last_kept - 3), &options).await;
+    let refusal = verify(&chain.ledger.path, vec![keeping(last_kept - 3)], &options).await;
     assert!(matches!(refusal, Err(Error::Pruned(_))));
 }
 
@@ -210,8 +210,11 @@ async fn a_wrong_snapshot_or_chain_is_caught() {
     let other = Ledger::import(format!("account,owner,balance\na,{},1\n", key(1).public())).unwrap();
     assert_fails(&audit_of(&chain, &other.path, chain.node()).await, "the chain began with ledger root");
 
-    let options = VerifyOptions { scratch: None, chain_id: Some(Hash::of(b"another")) };
-    assert_fails(&verify(&chain.ledger.path, chain.node(), &options).await.unwrap(), "the node serves chain");
+    let options = VerifyOptions { chain_id: Some(Hash::of(b"another")), ..VerifyOptions::default() };
+    assert_fails(
+        &verify(&chain.ledger.path, vec![chain.node()], &options).await.unwrap(),
+        "the node serves chain",
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -242,8 +245,8 @@ fn a_cent_between_the_chain_and_the_reference_is_caught() {
         chain.commit(proposal, true);
     }
     let finalized = chain.state.tree();
-    assert_ne!(reference.root().unwrap(), finalized.ledger_root());
-    assert_eq!(reference.root().unwrap(), lose_a_cent(finalized).ledger_root());
+    assert_ne!(reference.recount(&logic.current).unwrap().0, finalized.ledger_root());
+    assert_eq!(reference.recount(&logic.current).unwrap().0, lose_a_cent(finalized).ledger_root());
 }
 
 /// A request that nobody attends to runs into its time limit, and converting a ledger takes minutes.
@@ -271,11 +274,60 @@ async fn blocks_keep_arriving_while_the_audit_is_busy() {
     (0..3).for_each(|_| chain.block(Vec::new()));
     let node = Arc::new(Slow(chain.node(), Semaphore::new(0), Semaphore::new(0)));
     let _blocks = tokio::task::block_in_place(|| {
-        let mut blocks = Remote::connect(node.clone()).unwrap().blocks(start);
+        let mut blocks = Remote::connect(vec![node.clone()], None).unwrap().blocks(start);
         assert!(blocks.next().unwrap().is_ok());
         blocks
     });
     node.1.add_permits(1);
     let answered = tokio::time::timeout(std::time::Duration::from_secs(60), node.2.acquire()).await;
     assert!(answered.is_ok(), "the request for the next block was left unattended");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn money_that_a_call_creates_shows_at_the_finish_and_fails_unless_expected() {
+    let mut chain = Chain::new();
+    chain.authorize(&older_module("limits-merge-bug"));
+    chain.block(Vec::new());
+    chain.decide(Action::Call(format!(r#"{{"merge":{{"from":"{MARKED}","into":"quiet"}}}}"#)));
+    chain.sweep();
+    let audit = audit_from_genesis(&chain).await;
+    assert!(!audit.passed && audit.problems[0].contains("total of MRW by 424242"), "{audit}");
+    let totals = &audit.migrations[0].money.as_ref().unwrap().totals;
+    let money = totals.lines().filter(|total| total.bucket != "hold");
+    let sums = money.map(|total| [total.before, total.after].map(|sum| sum.parse::<i128>().unwrap()));
+    assert_eq!(sums.map(|[before, after]| after - before).sum::<i128>(), 424_242);
+
+    for (expected, passes) in [("MRW=+424242", true), ("MRW=424241", false), ("USD=424242", false)] {
+        let options =
+            VerifyOptions { expected_changes: vec![expected_change(expected).unwrap()], ..pinned(&chain) };
+        assert_eq!(verify(&chain.ledger.path, vec![chain.node()], &options).await.unwrap().passed, passes);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn money_that_is_issued_shows_and_passes() {
+    let mut chain = Chain::new();
+    chain.authorize(MARROW_V2);
+    let issuer = key(1).public();
+    chain.decide(Action::Call(format!(
+        r#"{{"add_currency":{{"currency":"USD","decimals":"2","issuer":"{issuer}"}}}}"#
+    )));
+    chain.waiting.push(r#"{"issue":{"currency":"USD","to":"quiet","amount":"500"}}"#.to_owned());
+    chain.sweep();
+    let audit = audit_from_genesis(&chain).await;
+    assert!(audit.passed, "{audit}");
+    let changes = &audit.migrations[0].money.as_ref().unwrap().changed_by_calls;
+    assert_eq!(
+        Vec::from_iter(changes.iter().map(|it| (&*it.asset, &*it.change))),
+        [("MRW", "0"), ("USD", "500")]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_good_node_in_a_list_is_enough() {
+    let chain = migrated();
+    let busy = chain.lying_node(|_, response| *response = Response::Unavailable);
+    let nodes = vec![busy, Chain::on_v2().node(), chain.node()];
+    let audit = verify(&chain.ledger.path, nodes, &pinned(&chain)).await.unwrap();
+    assert!(audit.passed, "{audit}");
 }

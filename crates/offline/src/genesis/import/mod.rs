@@ -17,7 +17,7 @@ use crate::{
 };
 use owners::Owners;
 use placed::Place;
-use row::{Kind, Row, Values, shown};
+use row::{Kind, Row, Values, damage, shown};
 use sorter::{Sorted, Sorter};
 use std::{fs::File, io::Read, path::Path};
 use stepwise_client::files::{Line, Lines};
@@ -33,19 +33,39 @@ const MAX_ROW_BYTES: usize = MAX_CALL_BYTES;
 /// The rows that are sorted in memory at once.
 const SORT_BYTES: usize = 256 << 20;
 
+/// The bad lines after which an import reads no further.
+const MAX_BAD_LINES: usize = 20;
+
+/// The settings of [`import`].
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct ImportOptions {
+    /// Write nothing unless all balances and holds add up to this. Take it from the system that wrote the file
+    #[arg(long, value_name = "CENTS")]
+    pub expect_total: Option<u128>,
+    /// Take ids as they stand, even if they are padded or look like a rounded number
+    #[arg(long)]
+    pub keep_ids: bool,
+}
+
 /// Writes a genesis folder from JSON Lines or CSV. Rows that do not fit in memory are sorted in an
 /// unnamed file inside `out`.
-pub fn import(file: &Path, out: &Path) -> Result<Founded, Error> {
+pub fn import(file: &Path, out: &Path, options: &ImportOptions) -> Result<Founded, Error> {
     let failed = || Error::io(format!("cannot read {}", file.display()));
     let source = File::open(file).map_err(failed())?;
     let size = source.metadata().map_err(failed())?.len();
-    import_from(source, size, out, SORT_BYTES)
+    import_from(source, size, out, options, SORT_BYTES)
 }
 
-fn import_from(source: impl Read + Send, size: u64, out: &Path, memory: usize) -> Result<Founded, Error> {
+fn import_from(
+    source: impl Read + Send,
+    size: u64,
+    out: &Path,
+    options: &ImportOptions,
+    memory: usize,
+) -> Result<Founded, Error> {
     let folder = Folder::output(out)?;
     let mut sorter = Sorter::new(folder.path(), memory)?;
-    let (owners, count) = read(source, size, |rows| sorter.add(rows))?;
+    let Contents { owners, count, mut warnings } = read(source, size, options, |rows| sorter.add(rows))?;
     if count == 0 {
         return Err(Error::Refused("the file holds no rows".to_owned()));
     }
@@ -57,14 +77,21 @@ fn import_from(source: impl Read + Send, size: u64, out: &Path, memory: usize) -
         rows.iter().map(placed::unpack).try_for_each(|(place, row)| batch.add(place.key, place.line, &row))
     };
     let founded = found(&folder, owners.members(), until_error(parts), add)?;
-    folder.keep()?;
-    if let Some(Frozen { accounts, first_line }) = owners.frozen() {
-        note(format_args!(
-            "warning: line {first_line}: the owner is not a usable Ed25519 key, so nobody can spend from \
-             this account. Such accounts in the file: {accounts}"
-        ));
+    if let Some(expected) = options.expect_total.filter(|expected| *expected != founded.cents.total()) {
+        return Err(Error::Refused(format!(
+            "the file's total is {}, not {expected}, so it is cut short or not the one meant; nothing was written",
+            founded.cents
+        )));
     }
-    Ok(Founded { frozen: owners.frozen(), ..founded })
+    folder.keep()?;
+    warnings.extend(owners.frozen().map(|Frozen { accounts, first_line }| {
+        format!(
+            "line {first_line}: the owner is not a usable Ed25519 key, so nobody can spend from this account. \
+             Such accounts in the file: {accounts}"
+        )
+    }));
+    warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
+    Ok(Founded { frozen: owners.frozen(), warnings, ..founded })
 }
 
 /// The rows of a file in memory, in its order, each checked by itself and spelled as JSON in one way.
@@ -74,7 +101,7 @@ pub fn read_rows(file: &[u8]) -> Result<Vec<String>, Error> {
         rows.extend(packed.iter().map(|row| placed::unpack(row).1.to_json(&mut json).to_owned()));
         Ok(())
     };
-    read(file, file.len() as u64, keep)?;
+    read(file, file.len() as u64, &ImportOptions { keep_ids: true, ..ImportOptions::default() }, keep)?;
     Ok(rows)
 }
 
@@ -84,20 +111,39 @@ struct Raw {
     text: String,
     /// Each row's line, its end in `text`, and whether a line ending follows.
     rows: Vec<(u64, usize, bool)>,
-    /// Why the file cannot be read on. It waits for the rows above, so that the first bad line is reported.
+    /// Why the file cannot be read on. It waits for the rows above, so that bad lines are reported in order.
     error: Option<Error>,
 }
 
-/// Checks each row by itself and hands it to `keep`, packed. Returns the owners and the number of rows.
+/// What a file holds, apart from its rows.
+#[derive(Default)]
+struct Contents {
+    owners: Owners,
+    count: u64,
+    warnings: Vec<String>,
+}
+
+/// The good rows of a [`Raw`], and what was found in the others.
+#[derive(Default)]
+struct Parsed {
+    rows: Packed,
+    /// The line of each account whose id may be damaged, and how.
+    doubtful: Vec<(u64, String)>,
+    warnings: Vec<String>,
+    errors: Vec<Error>,
+}
+
+/// Checks each row by itself and hands it to `keep`, packed.
 fn read(
     source: impl Read + Send,
     size: u64,
+    options: &ImportOptions,
     mut keep: impl FnMut(Packed) -> Result<(), Error>,
-) -> Result<(Owners, u64), Error> {
+) -> Result<Contents, Error> {
     let mut lines = Lines::new(source, MAX_ROW_BYTES)?;
     let (owners, mut count) = (Owners::default(), 0);
     let (table, mut first) = match first_line(&mut lines)? {
-        None => return Ok((owners, 0)),
+        None => return Ok(Contents::default()),
         Some(line) if line.text.trim_start().starts_with('{') => (None, Some(line)),
         Some(line) => (Some(find_table(line, &mut lines)?), None),
     };
@@ -121,12 +167,33 @@ fn read(
         meter.set(lines.bytes());
         Some(raw)
     };
-    let work = |raw| parse(raw, table.as_ref(), &owners);
-    in_order(std::iter::from_fn(cut), work, |rows| {
-        count += rows.len() as u64;
-        keep(rows)
-    })?;
-    Ok((owners, count))
+    let (mut errors, mut warnings, mut doubtful, mut first_doubtful) = (Vec::new(), Vec::new(), 0, None);
+    let work = |raw| parse(raw, table.as_ref(), &owners, options);
+    let ended = in_order(std::iter::from_fn(cut), work, |parsed| {
+        count += parsed.rows.len() as u64;
+        doubtful += parsed.doubtful.len();
+        first_doubtful = first_doubtful.take().or(parsed.doubtful.into_iter().next());
+        warnings.extend(parsed.warnings);
+        errors.extend(parsed.errors);
+        match errors.len() {
+            0 => keep(parsed.rows),
+            1..=MAX_BAD_LINES => Ok(()),
+            _ => Err(Error::Refused("and there are more".to_owned())),
+        }
+    });
+    let mut errors = errors.into_iter().take(MAX_BAD_LINES).chain(ended.err());
+    match errors.next() {
+        Some(Error::Line { line, cause }) => {
+            Err(Error::line(line, errors.fold(cause, |all, error| format!("{all}\n{error}"))))
+        }
+        Some(error) => Err(error),
+        None => {
+            let describe =
+                |(line, text)| format!("line {line}: {text}. Such accounts in the file: {doubtful}");
+            warnings.extend(first_doubtful.map(describe));
+            Ok(Contents { owners, count, warnings })
+        }
+    }
 }
 
 fn first_line(lines: &mut Lines) -> Result<Option<Line>, Error> {
@@ -150,24 +217,37 @@ fn find_table(first: Line, lines: &mut Lines) -> Result<Table, Error> {
     Ok(table)
 }
 
-fn parse(raw: Raw, table: Option<&Table>, owners: &Owners) -> Result<Packed, Error> {
-    let (mut packed, mut named, mut start) = (Packed::default(), Vec::new(), 0);
+fn parse(raw: Raw, table: Option<&Table>, owners: &Owners, options: &ImportOptions) -> Result<Parsed, Error> {
+    let (mut parsed, mut named, mut start) = (Parsed::default(), Vec::new(), 0);
     for (line, end, ended) in raw.rows {
         let text = &raw.text[std::mem::replace(&mut start, end)..end];
         let values = match table {
-            Some(table) => table.values(text, ended),
+            Some(table) => table.values(text, ended, options),
             None if text.trim().is_empty() => continue,
             None => Values::from_json(text.trim_start_matches('\u{feff}')).map(Some),
         };
         let row = values.and_then(|values| values.map(Values::check).transpose());
-        let Some(row) = row.map_err(|cause| Error::line(line, cause))? else { continue };
-        if let Kind::Account { owner, .. } = row.kind {
-            named.push((owner, line));
+        let row = row.map_err(|cause| parsed.errors.push(Error::line(line, cause)));
+        let Ok(Some(row)) = row else { continue };
+        match &row.kind {
+            Kind::Account { owner, .. } => {
+                named.push((*owner, line));
+                let damage = damage(&row.account).filter(|_| !options.keep_ids);
+                parsed
+                    .doubtful
+                    .extend(damage.map(|it| (line, format!("the id {} {it}", shown(&row.account)))));
+            }
+            Kind::Hold { memo, .. } if !ended && !memo.is_empty() && text.ends_with(&**memo) => {
+                let warning = "the file stops in a memo with no line ending, so it may be cut short";
+                parsed.warnings.push(format!("line {line}: {warning}"));
+            }
+            Kind::Hold { .. } => {}
         }
-        placed::pack(&row, line, &mut packed);
+        placed::pack(&row, line, &mut parsed.rows);
     }
     owners.add(named)?;
-    raw.error.map_or(Ok(packed), Err)
+    parsed.errors.extend(raw.error);
+    Ok(parsed)
 }
 
 /// Takes sorted rows, and refuses duplicates and holds without an account. `previous` is the row before.

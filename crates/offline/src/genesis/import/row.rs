@@ -5,6 +5,9 @@ use serde_json::value::RawValue;
 use std::{borrow::Cow, fmt};
 use stepwise_types::{PublicKey, limits::MAX_ACCOUNT_ID_BYTES};
 
+/// How databases and data frames write a missing value.
+const NULL_WORDS: [&str; 7] = ["null", "\\N", "n/a", "#n/a", "na", "nan", "none"];
+
 /// A field that a row may have.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Field {
@@ -91,10 +94,22 @@ impl<'a> Values<'a> {
         if account.len() > MAX_ACCOUNT_ID_BYTES {
             return Err(format!("the account id is too long: {} bytes", account.len()));
         }
-        let [owner, balance, hold, amount, memo] = rest;
+        let spelled_null = Field::ALL[1..].iter().zip(&rest).find_map(|(field, value)| {
+            let word = value.as_deref()?.trim();
+            NULL_WORDS.iter().any(|null| null.eq_ignore_ascii_case(word)).then(|| (field.name(), shown(word)))
+        });
+        Self::kind(rest).map(|kind| Row { account, kind }).map_err(|cause| match spelled_null {
+            Some((name, word)) => {
+                format!("`{name}` is {word}; leave a cell empty if it has no value ({cause})")
+            }
+            None => cause,
+        })
+    }
+
+    fn kind([owner, balance, hold, amount, memo]: [Option<Cow<'a, str>>; 5]) -> Result<Kind<'a>, String> {
         let filled = |value: Option<Cow<'a, str>>| value.filter(|text| !text.trim().is_empty());
         let memo = memo.filter(|memo| !memo.is_empty());
-        let kind = match (filled(owner), filled(balance), filled(hold), filled(amount), memo) {
+        Ok(match (filled(owner), filled(balance), filled(hold), filled(amount), memo) {
             (Some(owner), Some(balance), None, None, None) => Kind::Account {
                 owner: (owner.trim().parse())
                     .map_err(|_| format!("`owner` must be 64 hex digits, not {}", shown(&owner)))?,
@@ -105,6 +120,9 @@ impl<'a> Values<'a> {
                 amount: number(Field::Amount, &amount)?,
                 memo: memo.unwrap_or_default(),
             },
+            (Some(_), None, None, None, None) => {
+                return Err("`balance` is missing or empty; write 0 for an account without money".to_owned());
+            }
             (owner, balance, hold, amount, memo) => {
                 let fields = Field::ALL[1..].iter().zip([owner, balance, hold, amount, memo]);
                 let given = fields.filter_map(|(field, value)| value.map(|_| field.name()));
@@ -114,8 +132,7 @@ impl<'a> Values<'a> {
                     std::iter::once("account").chain(given).collect::<Vec<_>>().join(", ")
                 ));
             }
-        };
-        Ok(Row { account, kind })
+        })
     }
 }
 
@@ -161,6 +178,13 @@ pub fn unquoted(string: &str) -> serde_json::Result<Cow<'_, str>> {
 fn number(field: Field, text: &str) -> Result<u64, String> {
     let (name, digits) = (field.name(), text.trim());
     if !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+        if field == Field::Balance && digits.starts_with(['-', '(', '\u{2212}']) {
+            return Err(format!(
+                "`balance` is {}, and the ledger has no overdrafts; write the whole number of cents that the owner \
+                 can spend, which is the balance plus its credit line, and book that line to the bank that grants it",
+                shown(text)
+            ));
+        }
         let unit = if field == Field::Hold { "" } else { " of cents" };
         return Err(format!(
             "`{name}` is {}; write a whole number{unit} in digits, with no sign, separator, decimals or exponent",
@@ -168,6 +192,22 @@ fn number(field: Field, text: &str) -> Result<u64, String> {
         ));
     }
     digits.parse().map_err(|_| format!("`{name}` is over the limit of 2^63-1: {}", shown(text)))
+}
+
+/// How another program seems to have changed an id on its way into the file.
+pub fn damage(id: &str) -> Option<&'static str> {
+    let is_blank = |it: char| it.is_whitespace() || matches!(it, '\u{200b}' | '\u{feff}' | '\0');
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    let is_rounded = |(mantissa, exponent): (&str, &str)| {
+        is_digits(&mantissa.replacen(['.', ','], "", 1)) && exponent.strip_prefix('+').is_some_and(is_digits)
+    };
+    if id.starts_with(is_blank) || id.ends_with(is_blank) {
+        Some("is padded with spaces or other blanks, so a payment to the bare id would not find it")
+    } else if id.split_once(['E', 'e']).is_some_and(is_rounded) {
+        Some("is in scientific notation, as a spreadsheet writes a long number after rounding it")
+    } else {
+        None
+    }
 }
 
 /// The refusal of a field or column that would otherwise be lost.

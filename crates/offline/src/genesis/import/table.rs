@@ -4,8 +4,8 @@
 //! it reads the following rows as part of a memo, and their money is lost without a word.
 
 use super::{
-    MAX_ROW_BYTES,
-    row::{Field, Values, shown, unknown},
+    ImportOptions, MAX_ROW_BYTES,
+    row::{Field, Values, damage, shown, unknown},
 };
 use crate::{
     Error,
@@ -163,7 +163,12 @@ impl Table {
 
     /// A row's values, or nothing for an empty row or a repeat of the header. `ended` says whether a line
     /// ending follows.
-    pub fn values<'a>(&self, row: &'a str, ended: bool) -> Result<Option<Values<'a>>, String> {
+    pub fn values<'a>(
+        &self,
+        row: &'a str,
+        ended: bool,
+        options: &ImportOptions,
+    ) -> Result<Option<Values<'a>>, String> {
         let cells = self.cells(row)?;
         let texts = || cells.iter().map(|cell| cell.text.trim());
         let names = texts().map(|text| text.trim_start_matches('\u{feff}'));
@@ -178,10 +183,25 @@ impl Table {
                 cells.len()
             ));
         }
+        if !ended
+            && options.expect_total.is_none()
+            && let (Some(Column::Field(field)), Some(last)) =
+                (self.columns.get(cells.len() - 1), cells.last())
+            && (field.is_number() || *field == Field::Account)
+            && !last.quoted
+            && !last.text.is_empty()
+        {
+            return Err(format!(
+                "the file stops at `{}` {} with no line ending, so it may be cut short inside that value; if it is \
+                 whole, end its last line or give --expect-total",
+                field.name(),
+                shown(&last.text)
+            ));
+        }
         let (mut values, mut guarded) = (Values::default(), Cow::default());
         for (index, cell) in cells.into_iter().enumerate() {
             match self.columns.get(index).copied().unwrap_or(Column::Blank) {
-                Column::Field(field) => values.0[field as usize] = self.value(field, cell)?,
+                Column::Field(field) => values.0[field as usize] = self.value(field, cell, options)?,
                 Column::Guarded => guarded = cell.text,
                 Column::Blank if cell.text.trim().is_empty() => {}
                 Column::Blank => {
@@ -211,6 +231,7 @@ impl Table {
         &self,
         field: Field,
         Cell { text, quoted }: Cell<'a>,
+        options: &ImportOptions,
     ) -> Result<Option<Cow<'a, str>>, String> {
         if field.is_text() && self.padded && !quoted && text != text.trim() {
             if text.trim().is_empty() {
@@ -220,6 +241,19 @@ impl Table {
                 "`{}` is {}, and the header has such spaces too; remove them, or quote the cell if they are \
                  part of the value",
                 field.name(),
+                shown(&text)
+            ));
+        }
+        if field == Field::Account
+            && !quoted
+            && !options.keep_ids
+            && let Some(damage) = damage(&text).filter(|_| !text.trim().is_empty())
+            // An export's ids are the ledger's own.
+            && !self.columns.contains(&Column::Guarded)
+        {
+            return Err(format!(
+                "the id {} {damage}, and ids can never be renamed; mend the file, or if the id is meant, quote it \
+                 or give --keep-ids",
                 shown(&text)
             ));
         }

@@ -1,6 +1,6 @@
 use super::*;
 use crate::{
-    Format, Profile, Recipe,
+    Cents, Format, Profile, Recipe,
     fixture::{Ledger, exported, key, open},
     generate,
 };
@@ -59,7 +59,8 @@ fn files_as_people_save_them_give_the_same_rows() {
 #[test]
 fn ids_are_neither_trimmed_nor_merged() {
     let ids = ["a", "a ", " a", "A", "é", "e\u{301}", "007", "7", "'7"];
-    let rows = rows_of(filled(&ids.iter().fold(HEADER.to_owned(), |text, id| text + id + ",KEY,1,,,\n")));
+    let rows =
+        rows_of(filled(&ids.iter().fold(HEADER.to_owned(), |text, id| format!("{text}\"{id}\",KEY,1,,,\n"))));
     let found: BTreeSet<_> = rows.iter().map(|row| row["account"].as_str().unwrap()).collect();
     assert_eq!(found, ids.into());
 }
@@ -70,7 +71,7 @@ fn an_owner_that_is_no_usable_key_keeps_its_accounts_and_cannot_sign() {
     let file =
         filled(&format!("{HEADER}a,KEY,1,,,\nb,{forgeable},2,,,\nc,{off_curve},3,,,\nd,{forgeable},4,,,\n"));
     let out = tempfile::tempdir().unwrap();
-    let founded = import_from(file.as_bytes(), 0, out.path(), SORT_BYTES).unwrap();
+    let founded = import_from(file.as_bytes(), 0, out.path(), &ImportOptions::default(), SORT_BYTES).unwrap();
     assert_eq!((founded.accounts, founded.frozen), (4, Some(Frozen { accounts: 3, first_line: 3 })));
     assert_eq!(
         stepwise_chain::Snapshot::open(out.path(), crate::runtimes()).unwrap().genesis().members,
@@ -100,16 +101,21 @@ fn a_bad_row_is_refused_with_its_line_and_cause() {
     for (row, cause) in [
         ("a,KEY,2,,,", "duplicate of line 2"),
         ("a,,,1,9,", "duplicate of line 3"),
-        ("a ,,,2,9,", "has no account row"),
+        ("\"a \",,,2,9,", "has no account row"),
+        ("GB01      ,KEY,1,,,", "is padded"),
+        ("\u{a0}b,KEY,1,,,", "is padded"),
+        ("1.23457E+17,KEY,1,,,", "scientific notation"),
+        ("b,KEY,1,NULL,NULL,NULL", "`hold` is \"NULL\"; leave a cell empty"),
+        ("b,KEY,1,,,\\N", "leave a cell empty"),
         ("b,KEY,1.5,,,", "whole number of cents"),
         ("b,KEY,12.00,,,", "whole number of cents"),
         ("b,KEY,1e3,,,", "whole number of cents"),
-        ("b,KEY,-1,,,", "whole number of cents"),
+        ("b,KEY,-1,,,", "no overdrafts"),
         ("b,KEY,\"1,000\",,,", "whole number of cents"),
         ("b,KEY,1,000,,", "this row has account, owner, balance, hold"),
         ("b,KEY,9223372036854775808,,,", "2^63-1"),
         ("b,KEY,99999999999999999999999,,,", "2^63-1"),
-        ("b,KEY,,,,", "this row has account, owner"),
+        ("b,KEY,,,,", "`balance` is missing"),
         (",KEY,1,,,", "`account` is missing"),
         ("b,12ab,1,,,", "64 hex digits"),
         ("a,,,2,9,one,two", "belongs to no field"),
@@ -144,7 +150,7 @@ fn a_bad_row_is_refused_with_its_line_and_cause() {
 #[test]
 fn an_endless_line_is_refused_unread() {
     let out = tempfile::tempdir().unwrap();
-    let refusal = import_from(std::io::repeat(b'x'), 0, out.path(), SORT_BYTES);
+    let refusal = import_from(std::io::repeat(b'x'), 0, out.path(), &ImportOptions::default(), SORT_BYTES);
     assert!(matches!(refusal, Err(Error::Line { line: 1, .. })));
     assert_eq!(out.path().read_dir().unwrap().count(), 0);
 }
@@ -159,7 +165,8 @@ fn generated_state_survives_export_shuffle_and_an_import_that_spills() {
             let mut lines: Vec<_> = text.lines().collect();
             lines[1..].sort_by_key(|line| Hash::of(line.as_bytes()));
             let out = root.path().join(format!("{format:?}"));
-            let again = import_from(lines.join("\n").as_bytes(), 0, &out, 50_000).unwrap();
+            let again =
+                import_from(lines.join("\n").as_bytes(), 0, &out, &ImportOptions::default(), 50_000).unwrap();
             assert_eq!((again.ledger_root, again.members), (founded.ledger_root, founded.members));
         }
     }
@@ -206,4 +213,48 @@ proptest! {
             prop_assert_eq!(found, rows.clone().map(|row| row.to_string()).collect());
         }
     }
+}
+
+fn imported(file: &str, options: ImportOptions) -> Result<Founded, Error> {
+    let out = tempfile::tempdir().unwrap();
+    let founded = import_from(filled(file).as_bytes(), 0, out.path(), &options, SORT_BYTES);
+    assert_eq!(out.path().read_dir().unwrap().next().is_some(), founded.is_ok());
+    founded
+}
+
+#[test]
+fn a_file_that_is_cut_anywhere_is_refused_or_has_another_total() {
+    let file = "account,owner,hold,amount,balance\na,KEY,,,100\na,,7,35,\nb,KEY,,,200";
+    let expecting = ImportOptions { expect_total: Some(335), ..ImportOptions::default() };
+    assert_eq!(imported(file, expecting).unwrap().cents, Cents { balances: 300, holds: 35 });
+    for cut in 1..=file.len() {
+        assert_eq!(imported(&file[..cut], expecting).is_ok(), cut == file.len());
+        let ends_a_row = file[..cut].ends_with('\n') || file[..cut].ends_with("35,");
+        assert!(ends_a_row || imported(&file[..cut], ImportOptions::default()).is_err(), "{}", &file[..cut]);
+    }
+    let memo = imported(&format!("{HEADER}a,KEY,1,,,\na,,,7,5,ren"), ImportOptions::default()).unwrap();
+    assert!(memo.warnings[0].contains("line 3: the file stops in a memo"), "{:?}", memo.warnings);
+}
+
+#[test]
+fn a_doubtful_id_that_is_spelled_out_is_kept_with_a_warning() {
+    let keeping = ImportOptions { keep_ids: true, ..ImportOptions::default() };
+    assert_eq!(imported(&format!("{HEADER}a  ,KEY,1,,,\n"), keeping).unwrap().warnings, [""; 0]);
+    for (file, cause) in [
+        ("account;owner;balance\n\"1,23457E+17\";KEY;1\n", "scientific notation"),
+        (r#"{"account":"GB01    ","owner":"KEY","balance":1}"#, "is padded"),
+    ] {
+        assert!(imported(file, ImportOptions::default()).unwrap().warnings[0].contains(cause), "{file}");
+    }
+}
+
+#[test]
+fn many_bad_lines_are_named_in_one_pass() {
+    let refusal = |rows: usize| {
+        let file = (0..rows).fold(HEADER.to_owned(), |file, row| format!("{file}a{row},KEY,1.5,,,\n"));
+        imported(&file, ImportOptions::default()).unwrap_err().to_string()
+    };
+    let starts = |text: String| Vec::from_iter(text.lines().map(|line| line[..7].to_owned()));
+    assert_eq!(starts(refusal(3)), ["line 2:", "line 3:", "line 4:"]);
+    assert_eq!(starts(refusal(50_000)).len(), MAX_BAD_LINES + 1);
 }

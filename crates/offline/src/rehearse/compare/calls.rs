@@ -1,0 +1,104 @@
+//! Runs the same calls under the old and the new logic.
+
+use super::{
+    Comparison, answer,
+    questions::{self, Address},
+    run, shortened,
+};
+use crate::{Error, Finding};
+use serde_json::{Value, json};
+use std::{collections::BTreeSet, convert::identity};
+use stepwise_engine::{Proposal, State};
+use stepwise_types::{Outcome, Transaction};
+
+impl Comparison<'_> {
+    /// Runs the same calls on forks of both states. Compares their outcomes, and then the accounts and
+    /// holds that they named.
+    pub(super) fn same_calls(
+        &mut self,
+        old: &State,
+        new: &State,
+        calls: Vec<Transaction>,
+    ) -> Result<(), Error> {
+        // Either side may leave some out, for a parked item or for lack of room. A call whose new outcome
+        // is accepted is left out too, so that it hides no other change in the accounts that it names.
+        let (mut before, mut after): (Proposal, Proposal);
+        let mut calls = calls;
+        loop {
+            before = run(old, calls)?;
+            after = run(new, before.block.body.transactions.clone())?;
+            calls = std::mem::take(&mut after.block.body.transactions);
+            if calls.len() < before.block.body.transactions.len() {
+                continue;
+            }
+            let mut receipts = before.applied.receipts.iter().zip(&after.applied.receipts);
+            calls.retain(|_| {
+                let changed = receipts.next().and_then(|(was, is)| new_outcome(&was.outcome, &is.outcome));
+                !changed.is_some_and(|(kind, _)| self.accepted.contains(&kind) && self.count(kind, 1))
+            });
+            if calls.len() == before.block.body.transactions.len() {
+                break;
+            }
+        }
+        let mut accounts = BTreeSet::new();
+        let mut instance = old.runtime()?.instance()?;
+        for (call, (was, is)) in calls.iter().zip(before.applied.receipts.iter().zip(&after.applied.receipts))
+        {
+            let places = instance.prepare(&call.call)?.result.unwrap_or_default();
+            let named = places.into_iter().map(|place| place.account).filter(|account| !account.is_empty());
+            let named: Vec<String> = named.collect();
+            if let Some((kind, reason)) = new_outcome(&was.outcome, &is.outcome) {
+                self.count(kind, 1);
+                let account = named.first().cloned().unwrap_or_default();
+                self.outcomes.push(Finding { account, item: shortened(&call.call), reason });
+            }
+            accounts.extend(named);
+        }
+        let holds = calls.iter().filter_map(|call| Address::of_hold_in(&call.call)).collect();
+        self.same_after_calls([&before.applied.state, &after.applied.state], accounts, holds)
+    }
+
+    /// Rules that keep holds under new keys can place, remove or list them under the old ones, and still
+    /// leave every balance right.
+    fn same_after_calls(
+        &mut self,
+        sides: [&State; 2],
+        accounts: BTreeSet<String>,
+        holds: Vec<Address>,
+    ) -> Result<(), Error> {
+        let listed: BTreeSet<String> = holds.iter().map(|hold| hold.account.clone()).collect();
+        let mut compare = |account: &str, item: &str, request: String, shown: fn(String) -> String| {
+            let [was, is] =
+                sides.map(|state| Ok::<_, Error>(answer(state, &request)?.map(|it| it.map(shown))));
+            self.judge("after-calls", account, || format!("{item} after one block of calls"), was?, is?);
+            Ok::<_, Error>(())
+        };
+        for address in accounts.into_iter().map(|account| Address { account, hold: None }).chain(holds) {
+            compare(&address.account, &address.named("query"), address.request(), identity)?;
+        }
+        for account in listed {
+            compare(&account, "list of holds", questions::holds(&account, None), ids_only)?;
+        }
+        Ok(())
+    }
+}
+
+/// The kind and the description of a change from success to failure, or back.
+fn new_outcome(was: &Outcome, is: &Outcome) -> Option<(String, String)> {
+    match (was, is) {
+        (Outcome::Succeeded, Outcome::Failed(reason)) => {
+            Some((format!("fails: {reason}"), format!("succeeded, and now fails: {reason}")))
+        }
+        (Outcome::Failed(reason), Outcome::Succeeded) => {
+            Some((format!("no longer fails: {reason}"), format!("now succeeds, and failed: {reason}")))
+        }
+        _ => None,
+    }
+}
+
+/// A page of holds with only their ids. Their other fields are compared hold by hold.
+fn ids_only(page: String) -> String {
+    let parsed: Value = serde_json::from_str(&page).unwrap_or_default();
+    let Some(holds) = parsed["holds"].as_array() else { return page };
+    json!({"holds": Vec::from_iter(holds.iter().map(|row| &row["hold"]))}).to_string()
+}
