@@ -2,6 +2,7 @@
 
 use crate::{
     Failure, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work,
+    clock::Clock,
     condition::Condition,
     driver::{Forks, Head},
     pace::{Pace, Peers},
@@ -30,6 +31,7 @@ pub struct Shared {
     pub(crate) identity: Option<PublicKey>,
     pub(crate) storage: Storage,
     pub(crate) opened: OnceLock<(Data, Server)>,
+    pub(crate) clock: Clock,
     pub(crate) door: Door,
     /// The latest durable height. It is also sent again when the node becomes available or halts.
     pub(crate) heights: watch::Sender<Height>,
@@ -62,6 +64,7 @@ impl Node {
             identity,
             storage,
             opened: OnceLock::new(),
+            clock: Clock::new(&genesis),
             door: Door::default(),
             heights: watch::Sender::new(0),
             head: watch::Sender::new(None),

@@ -10,7 +10,7 @@ use stepwise_consensus::{
     hooks::{rewrite_sent, roll_call},
 };
 
-use stepwise_node::pace::{Capacity, MAX_STEPS, Report};
+use stepwise_node::pace::{Capacity, MAX_STEPS, Report, Word};
 use stepwise_types::{Block, Hash, Seal, encode};
 
 /// How the node's sync link marks an answer.
@@ -58,7 +58,14 @@ fn forge(world: &World, mut block: Block) -> Block {
             "wrong code hashes"
         }
         (5, ..) => {
-            header.time_ms = header.time_ms.saturating_add_signed(world.pick(&[-500, 300, 60_000, i64::MAX]));
+            header.time_ms = header.time_ms.saturating_add_signed(world.pick(&[
+                i64::MIN,
+                -60_000,
+                -500,
+                300,
+                60_000,
+                i64::MAX,
+            ]));
             "wrong stamps"
         }
         (6, Some(transaction), _) => {
@@ -107,7 +114,10 @@ fn garble(world: &World, message: Bytes) -> Bytes {
 }
 
 fn false_report(world: &World, report: &[u8]) -> Bytes {
-    let Report { height, time_ms, .. } = borsh::from_slice(report).expect("the node sends reports here");
+    let Report { height, time_ms, .. } = match Word::decode(report).expect("the node sends words here") {
+        Word::Clock(time_ms) => return Word::Clock(world.pick(&[0, time_ms, u64::MAX])).encode().into(),
+        Word::Report(report) => report,
+    };
     let (room, steps) = world.pick(&[(0, 0), (0, MAX_STEPS), (u32::MAX, MAX_STEPS)]);
     world.count("false pace reports");
     let capacity = Capacity { transactions: room, floor: room, beside_step: vec![room; steps] };

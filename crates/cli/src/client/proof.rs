@@ -17,6 +17,9 @@ use stepwise_types::{
     api::{Cause, Problem, ProvenAnswer},
 };
 
+/// How far a fresh block's stamp may be ahead of the reader's clock.
+const MAX_AHEAD: Duration = Duration::from_secs(10);
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Read finalized state, and check the answer against the validators' keys
@@ -38,7 +41,8 @@ pub enum Command {
 pub struct Get {
     #[command(flatten)]
     query: Query,
-    /// Refuse a block that is older than this by your clock, since an old answer has a true proof too
+    /// Refuse a block that is older than this by your clock, since an old answer has a true proof too. One stamped
+    /// over 10 s in the future is refused as well
     /// [default: 2m or 10 block times, whichever is longer]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     max_age: Option<Duration>,
@@ -73,10 +77,14 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         }
     };
     let ProvenAnswer { height, result, query, header, .. } = &proven;
+    let stamped = match age(header.time_ms, SystemTime::now()) {
+        Ok(age) => format!("{} s ago", age.as_secs()),
+        Err(ahead) => format!("{} s in the future", ahead.as_secs()),
+    };
     let rows = [
         text::row("query", query),
         text::row("result", result),
-        text::row("block", format_args!("{height}, stamped {} s ago", age(&proven).as_secs())),
+        text::row("block", format_args!("{height}, stamped {stamped}")),
         text::row("state root", header.state_root()),
         text::row("verified", format_args!("against the validators of chain {chain_id}")),
     ];
@@ -109,11 +117,7 @@ impl Get {
                     eprintln!("warning: {}", text::plain(&error.to_string()));
                 }
             })?;
-            let age = age(&proven);
-            if age > max_age {
-                let detail = format!("its block is {} s old by this clock; see --max-age", age.as_secs());
-                return Err(Problem::new(Cause::Stale, detail).into());
-            }
+            check_age(proven.header.time_ms, SystemTime::now(), max_age)?;
             Ok(proven)
         };
         let proven = connection.for_reading()?.retry(attempt).await?;
@@ -122,7 +126,35 @@ impl Get {
     }
 }
 
-fn age(proven: &ProvenAnswer) -> Duration {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    now.saturating_sub(Duration::from_millis(proven.header.time_ms))
+/// The time since a stamp, or else the time until it.
+fn age(stamp_ms: u64, now: SystemTime) -> Result<Duration, Duration> {
+    let (stamp, now) = (Duration::from_millis(stamp_ms), now.duration_since(UNIX_EPOCH).unwrap_or_default());
+    now.checked_sub(stamp).ok_or_else(|| stamp - now)
+}
+
+fn check_age(stamp_ms: u64, now: SystemTime, max_age: Duration) -> Result<(), Problem> {
+    let detail = match age(stamp_ms, now) {
+        Ok(age) if age > max_age => {
+            format!("its block is {} s old by this clock; see --max-age", age.as_secs())
+        }
+        Err(ahead) if ahead > MAX_AHEAD => format!(
+            "its block is stamped {} s in the future, so its age is unknown; check this clock and the validators'",
+            ahead.as_secs()
+        ),
+        _ => return Ok(()),
+    };
+    Err(Problem::new(Cause::Stale, detail))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_future_stamp_is_not_fresh_however_old_a_block_may_be() {
+        let (now, day) = (UNIX_EPOCH + Duration::from_secs(100_000), Duration::from_secs(86_400));
+        let fresh = [0, 20_000, 100_010, 100_011, u64::MAX / 1000]
+            .map(|stamp| check_age(stamp * 1000, now, day).is_ok());
+        assert_eq!(fresh, [false, true, true, false, false]);
+    }
 }

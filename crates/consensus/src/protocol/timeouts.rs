@@ -27,6 +27,13 @@ pub struct Timeouts {
     pub last_roll_call: Duration,
 }
 
+impl Committee {
+    /// The time within which a validator gives up a view that brings no block, unless many have failed in a row.
+    pub fn longest_view(&self) -> Duration {
+        Timeouts::new(self).view()
+    }
+}
+
 impl Timeouts {
     pub fn new(committee: &Committee) -> Self {
         let (block_time, build) = (committee.params().block_time(), committee.params().budget());

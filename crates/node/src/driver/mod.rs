@@ -3,6 +3,7 @@
 mod commit;
 mod forks;
 mod propose;
+mod reports;
 mod sweep;
 
 pub use forks::{Executed, Forks, timed};
@@ -39,7 +40,7 @@ enum NoResult {
 
 impl App for Node {
     fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
-        async move { self.lead(self.state_after(Vec::new(), parent, ancestors).await.ok()?).await }.boxed()
+        async move { self.lead(self.state_after(Vec::new(), parent, ancestors).await.ok()?.0).await }.boxed()
     }
 
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
@@ -77,8 +78,10 @@ impl Node {
     async fn judge(&self, block: Arc<Block>, ancestors: Ancestors) -> Result<(), NoResult> {
         let (hash, header) = (block.header.hash(), &block.header);
         let result = async {
-            let state = self.state_after(vec![block.clone()], header.parent, ancestors).await?;
-            self.reach(header.time_ms).await;
+            let (state, parent_ms) = self.state_after(vec![block.clone()], header.parent, ancestors).await?;
+            if let Some(parent_ms) = parent_ms {
+                self.await_stamp(header, parent_ms).await;
+            }
             self.follow(Head { hash, state });
             Ok(())
         };
@@ -96,28 +99,32 @@ impl Node {
     }
 
     /// The state after the newest block of a line, running what has not run yet. The line is `missing`,
-    /// newest first, and then `ancestors`, whose first is `wanted`.
+    /// newest first, and then `ancestors`, whose first is `wanted`. It comes with its parent's stamp, unless it is final.
     async fn state_after(
         &self,
         mut missing: Vec<Arc<Block>>,
         mut wanted: Hash,
         mut ancestors: Ancestors,
-    ) -> Result<State, NoResult> {
+    ) -> Result<(State, Option<u64>), NoResult> {
         let mut heights = self.heights();
         loop {
             // Commits go on meanwhile, so any of them may be here by now.
             let line: Vec<Hash> = missing.iter().map(|block| block.header.hash()).chain([wanted]).collect();
-            let (found, committed) = self
+            let (found, committed, parent_ms) = self
                 .blocking(move |node| {
                     let forks = node.forks.lock();
                     let here = |(index, hash)| Some((index, forks.state(hash)?.clone()));
-                    (line.iter().enumerate().find_map(here), forks.committed().map(State::height))
+                    (
+                        line.iter().enumerate().find_map(here),
+                        forks.committed().map(State::height),
+                        line.get(1).and_then(|parent| Some(forks.state(parent)?.header().time_ms)),
+                    )
                 })
                 .await;
             match found {
-                Some((0, state)) => return Ok(state),
+                Some((0, state)) => return Ok((state, parent_ms)),
                 Some((index, parent)) => match self.execute(parent, missing[index - 1].clone()).await {
-                    Ok(state) if index == 1 => return Ok(state),
+                    Ok(state) if index == 1 => return Ok((state, parent_ms)),
                     Ok(_) => {}
                     // A commit or a rival has dropped the parent. Consensus asks only once, so giving up
                     // would leave the view without this node's verdict for ever.
@@ -145,7 +152,8 @@ impl Node {
     }
 
     async fn execute(&self, parent: State, block: Arc<Block>) -> Result<State, NoResult> {
-        if block.header.time_ms < self.slot(&Head::new(parent)) {
+        let returns = parent.rules().stamps_return && block.header.time_ms < parent.header().time_ms;
+        if !returns && block.header.time_ms < self.slot(&Head::new(parent)) {
             return Err(NoResult::Invalid("its stamp is before its slot".to_owned()));
         }
         self.warm_before(&block).await;

@@ -3,15 +3,11 @@
 use super::{Head, timed};
 use crate::{
     Node, Work,
-    condition::Anchor,
     pace::{Capacity, Orders, Report, Step, Turn},
 };
 use std::time::Duration;
 use stepwise_engine::{Fault, State};
 use stepwise_types::{Block, Hash, Height, Transaction, limits::MAX_TRANSACTIONS_BYTES};
-
-/// A leader's clock may be this far ahead of its peers', whose reports took time to come.
-const CLOCK_TOLERANCE_MS: u64 = 250;
 
 /// The transactions that a leader may propose, in order, each with the time that admitting it took.
 #[derive(Default)]
@@ -21,50 +17,31 @@ struct Candidates {
 }
 
 impl Node {
-    /// Gives a block on an executed parent, no earlier than its stamp.
+    /// Gives a block on an executed parent, no earlier than its slot.
     pub(super) async fn lead(&self, parent: State) -> Option<Block> {
         let head = Head::new(parent);
-        let (hash, height, slot) = (head.hash, head.state.height() + 1, self.slot(&head));
+        let (hash, height, parent_ms) = (head.hash, head.state.height() + 1, head.state.header().time_ms);
         let enacts = head.state.system().pending.as_ref().is_some_and(|it| it.upgrade.height == height);
         self.follow(head);
-        let early_ms = loop {
-            let early_ms = self.clock_early_ms(height);
+        let until_slot = || self.read_clocks(parent_ms).until_slot();
+        self.wait_out(|| {
             let waiting = self.pool.lock().queue.count() as u64;
-            let building = self.pace.lock().building_time(waiting, enacts);
-            let left = self.until(slot.saturating_add(early_ms)).saturating_sub(building);
-            self.host.sleep(left.min(self.tick())).await;
-            if left <= self.tick() {
-                break early_ms;
-            }
-        };
-        let built =
-            self.blocking(move |node| node.build(&hash, slot, early_ms).map_err(|fault| node.fault(fault)));
+            until_slot().saturating_sub(self.pace.lock().building_time(waiting, enacts))
+        })
+        .await;
+        let built = self.blocking(move |node| node.build(&hash).map_err(|fault| node.fault(fault)));
         let (block, state) = built.await.ok()??;
-        self.reach(block.header.time_ms.saturating_add(early_ms)).await;
+        self.wait_out(until_slot).await;
+        self.accept_stamp(block.header.time_ms);
         self.follow(Head::new(state));
         (!self.is_halted()).then_some(block)
-    }
-
-    /// How far this node's clock is ahead of most peers'. They would not vote for its stamp in time.
-    fn clock_early_ms(&self, height: Height) -> u64 {
-        let (own, now) = (self.time_ms(), self.host.elapsed());
-        let clock = |(report, seen): (&Report, _)| Anchor { time_ms: report.time_ms, seen }.at(now);
-        let mut clocks: Vec<u64> = self.peers.lock().fresh(height).map(clock).collect();
-        clocks.push(own);
-        // Among fewer, the middle one could be a liar's.
-        if clocks.len() <= 2 * self.faults() {
-            return 0;
-        }
-        clocks.sort_unstable();
-        let middle = clocks[clocks.len() / 2].saturating_add(CLOCK_TOLERANCE_MS);
-        own.saturating_sub(middle.max(self.earliest_time_ms()))
     }
 
     fn faults(&self) -> usize {
         stepwise_types::faults(self.genesis.validators.len())
     }
 
-    fn build(&self, parent: &Hash, slot: u64, early_ms: u64) -> Result<Option<(Block, State)>, Fault> {
+    fn build(&self, parent: &Hash) -> Result<Option<(Block, State)>, Fault> {
         self.admit_forwarded();
         let mut forks = self.forks.lock();
         let Some(state) = forks.state(parent).cloned() else { return Ok(None) };
@@ -91,7 +68,7 @@ impl Node {
 
         let deadline = self.host.elapsed() + deadline;
         let in_time = || self.host.elapsed() < deadline;
-        let time_ms = slot.max(self.time_ms().saturating_sub(early_ms));
+        let time_ms = self.read_clocks(state.header().time_ms).stamp(state.rules().stamps_return);
         let governance = self.messages.lock().candidates();
         let (proposal, execution) =
             timed(&self.host, || ahead.draft.propose(steps, time_ms, governance, transactions, &in_time));
@@ -135,9 +112,9 @@ impl Node {
 
     /// Makes this node's report, and keeps it to compare others with.
     pub(crate) fn own_report(&self, height: Height, capacity: Capacity) -> Report {
-        let report = Report { height, time_ms: self.time_ms(), capacity };
+        let report = Report { height, time_ms: self.host.now_ms(), capacity };
         if let Some(identity) = self.identity {
-            self.peers.lock().hear(identity, report.clone(), self.host.elapsed());
+            self.peers.lock().hear(identity, report.clone());
         }
         report
     }

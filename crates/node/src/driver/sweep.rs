@@ -45,7 +45,7 @@ impl Node {
         tokio::select! {
             biased;
             _ = heights.wait_for(|&committed| committed >= height) => {}
-            () = self.reach(latest_start) => {}
+            () = self.wait_out(|| self.until(latest_start)) => {}
         }
         while self.condition.lock().caught_up.is_none() {
             self.host.sleep(self.tick().max(Duration::from_millis(50))).await;

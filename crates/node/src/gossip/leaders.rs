@@ -1,12 +1,7 @@
-//! Sends transactions, governance messages and pace reports to the coming leaders, and receives them.
+//! Sends transactions and governance messages to the coming leaders, and receives them.
 
 use super::{BATCH_COUNT, Sent};
-use crate::{
-    Node,
-    driver::Head,
-    pace::{Capacity, MAX_STEPS, MEMORY_BLOCKS, Report},
-    pool::MESSAGE_BATCH,
-};
+use crate::{Node, driver::Head, pool::MESSAGE_BATCH};
 use borsh::BorshDeserialize;
 use std::{collections::BTreeMap, convert::Infallible, io, iter};
 use stepwise_consensus::{Committee, Link};
@@ -81,28 +76,6 @@ impl Node {
             waiting.filter_map(decode).for_each(|(peer, message)| take(node, peer, message));
         })
         .await
-    }
-
-    /// Tells this view's leader, and all who would have to size a block for this node if it now fell silent.
-    pub(crate) fn report(&self, committee: &Committee, link: &Link, height: Height, capacity: Capacity) {
-        let report = encode(&self.own_report(height, capacity));
-        let view = self.condition.lock().view;
-        let leaders = (view..).take(committee.members().len()).map(|view| committee.leader(view));
-        let is_up = |leader: &PublicKey| Some(*leader) == self.identity || link.is_connected(leader);
-        for leader in leaders.filter(is_up).take(MEMORY_BLOCKS) {
-            if Some(leader) != self.identity {
-                link.send(leader, report.clone().into());
-            }
-        }
-    }
-
-    pub(crate) async fn receive_reports(&self, link: &Link) -> Infallible {
-        loop {
-            let (peer, report) = receive::<Report>(link).await;
-            if report.capacity.beside_step.len() <= MAX_STEPS {
-                self.peers.lock().hear(peer, report, self.host.elapsed());
-            }
-        }
     }
 }
 

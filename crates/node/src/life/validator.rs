@@ -46,6 +46,7 @@ impl Node {
         together!(
             leading,
             self.sweep_ahead(|height, capacity| self.report(&committee, &links.pace, height, capacity)),
+            self.show_clock(&committee, &links.pace),
             self.receive_reports(&links.pace),
             self.receive_messages(&links.governance),
             self.receive_transactions(&links.transactions),

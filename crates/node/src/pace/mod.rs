@@ -7,10 +7,12 @@
 mod estimate;
 mod peers;
 mod plan;
+mod word;
 mod work;
 
 pub use peers::{MEMORY_BLOCKS, Peers};
 pub use plan::{Capacity, Orders, Plan, Report, Turn};
+pub use word::Word;
 pub use work::{Measured, Step};
 
 use estimate::{Estimate, MARGIN_PERCENT, Swing};

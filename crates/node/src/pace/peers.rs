@@ -4,7 +4,7 @@
 //! the others still holds. So it is given their present capacity, scaled by that.
 
 use super::{Capacity, Report};
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 use stepwise_types::{Height, PublicKey};
 
 /// Blocks are sized for a silent validator for this long. Then it counts as gone.
@@ -44,7 +44,6 @@ pub struct Peers {
 
 struct Heard {
     latest: Report,
-    seen: Duration,
     speeds: BTreeMap<Height, Speed>,
 }
 
@@ -75,8 +74,8 @@ impl Peers {
         Self { own, others, first: None, stalled: None, heard: BTreeMap::new() }
     }
 
-    /// Keeps a report that came at the time `seen`.
-    pub fn hear(&mut self, from: PublicKey, report: Report, seen: Duration) {
+    /// Keeps a report.
+    pub fn hear(&mut self, from: PublicKey, report: Report) {
         if Some(from) == self.own {
             self.first.get_or_insert(report.height);
         }
@@ -85,18 +84,12 @@ impl Peers {
         if speeds.len() > MEMORY_BLOCKS + COMPARED_REPORTS {
             speeds.pop_first();
         }
-        self.heard.insert(from, Heard { latest: report, seen, speeds });
+        self.heard.insert(from, Heard { latest: report, speeds });
     }
 
     /// Notes that the block at `height` comes after a long wait.
     pub fn stall(&mut self, height: Height) {
         self.stalled = Some(height);
-    }
-
-    /// The other validators' fresh reports, each with the time at which it came.
-    pub fn fresh(&self, height: Height) -> impl Iterator<Item = (&Report, Duration)> {
-        let heard = self.others.iter().filter_map(|key| self.heard.get(key));
-        heard.filter(move |it| it.is_fresh(height)).map(|it| (&it.latest, it.seen))
     }
 
     /// What each other validator can take in the block at `height`, but for those that are gone.

@@ -9,11 +9,11 @@ use stepwise_types::Height;
 pub(super) const MAX_LAG: u64 = 8;
 
 /// What a validator tells the coming leaders once it has swept ahead.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// The block that it is for.
     pub height: Height,
-    /// The sender's clock, by which a leader can tell that its own is ahead.
+    /// The sender's clock. The pace does not use it, but 0.4.0 shows and reads clocks only here.
     pub time_ms: u64,
     /// What the sender can take.
     pub capacity: Capacity,

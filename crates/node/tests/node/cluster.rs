@@ -18,7 +18,7 @@ use stepwise_host::{
 use stepwise_node::{Node, Role, Storage, TransactionStatus, Upstream, Validator};
 use stepwise_state::{MemDisk, Range};
 use stepwise_types::{
-    Genesis, Hash, Height, Nonce, Params, Phase, SecretKey, Transaction, encode,
+    Genesis, Hash, Height, Nonce, Params, Phase, Protocol, SecretKey, Transaction, encode,
     governance::{Action, Ceiling, Message, Motion, Upgrade},
 };
 use tempfile::TempDir;
@@ -132,10 +132,20 @@ pub fn simulate(seed: u64, test: impl AsyncFnOnce(&mut Cluster)) -> String {
 }
 
 pub fn simulate_with(validators: usize, seed: u64, test: impl AsyncFnOnce(&mut Cluster)) -> String {
+    simulate_on(Protocol::newest(), validators, seed, test)
+}
+
+pub fn simulate_on(
+    protocol: Protocol,
+    validators: usize,
+    seed: u64,
+    test: impl AsyncFnOnce(&mut Cluster),
+) -> String {
     let (_dir, snapshot) = genesis_folder();
     let genesis = Genesis {
         operators: operators().map(|key| key.public()).into(),
         validators: (0..validators).map(|index| keys_of(index).validator()).collect(),
+        params: Params { protocol, ..snapshot.genesis().params },
         ..snapshot.genesis().clone()
     };
     let seeded = Folders::default();

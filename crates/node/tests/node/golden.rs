@@ -2,17 +2,23 @@
 
 use stepwise_node::{
     Halt,
-    pace::{Capacity, Report},
+    pace::{Capacity, Report, Word},
 };
-use stepwise_types::encode;
 
 #[test]
 fn a_pace_report_is_pinned() {
     let capacity = Capacity { transactions: 3, floor: 4, beside_step: vec![5] };
     assert_eq!(
-        encode(&Report { height: 1, time_ms: 2, capacity }),
+        Word::Report(Report { height: 1, time_ms: 2, capacity }).encode(),
         b"\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x03\0\0\0\x04\0\0\0\x01\0\0\0\x05\0\0\0"
     );
+}
+
+#[test]
+fn a_clock_is_pinned_and_cannot_be_taken_for_a_report() {
+    let bytes = Word::Clock(2).encode();
+    assert_eq!(bytes, b"\0\x02\0\0\0\0\0\0\0");
+    assert!(borsh::from_slice::<Report>(&bytes).is_err() && Word::decode(&bytes) == Some(Word::Clock(2)));
 }
 
 #[test]

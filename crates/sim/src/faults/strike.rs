@@ -189,8 +189,16 @@ impl Cluster {
                 self.impose(NOW..time, Effect::Congested);
             }
             Fault::Skew => {
-                self.sites[site].machine.set_clock_offset_ms(world.pick(&[-30_000, -700, 700, 30_000]));
-                self.impose(NOW..2 * time, Effect::Skewed(site));
+                const HOUR: i64 = 3_600_000;
+                let offset_ms = world.pick(&[700, 30_000, HOUR, 10 * 365 * 24 * HOUR]) * world.pick(&[-1, 1]);
+                // A bad time server misleads many machines alike, and they are corrected one by one.
+                let is_shared = world.one_in(2);
+                let others =
+                    validators.into_iter().filter(|&other| other != site && is_shared && !world.one_in(4));
+                for site in Vec::from_iter(others.chain([site])) {
+                    self.sites[site].machine.set_clock_offset_ms(offset_ms);
+                    self.impose(NOW..time * world.pick(&[1, 2]), Effect::Skewed(site));
+                }
             }
             Fault::Slowness => {
                 for site in validators.into_iter().filter(|&other| other == site || world.one_in(3)) {

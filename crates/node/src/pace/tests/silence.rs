@@ -45,7 +45,7 @@ impl Network {
         for (index, machine) in self.machines.iter().enumerate().filter(|(index, _)| !away.contains(index)) {
             let steps = if step.is_some() { machine.sweep_ahead(data) } else { Vec::new() };
             let report = Report { height, time_ms: 0, capacity: machine.pace.capacity(&steps) };
-            self.peers.hear(key(index), report, Duration::ZERO);
+            self.peers.hear(key(index), report);
         }
         let own = &self.machines[0];
         let plan =
@@ -144,7 +144,7 @@ fn a_liar_gains_nothing_by_falling_silent() {
     let mut lying = Plan { steps: 0, transactions: 0 };
     for _ in 0..8 {
         let report = Report { height: network.height + 1, time_ms: 0, capacity: lie.clone() };
-        (5..7).for_each(|liar| network.peers.hear(key(liar), report.clone(), Duration::ZERO));
+        (5..7).for_each(|liar| network.peers.hear(key(liar), report.clone()));
         lying = network.block(USUAL, 5..7).0;
     }
     let silent = network.block(USUAL, 5..7).0;
@@ -157,7 +157,7 @@ fn dead_validators_do_not_count_as_a_liars_accomplices() {
     for _ in 0..8 {
         let capacity = Capacity { transactions: 0, floor: 0, beside_step: Vec::new() };
         let report = Report { height: network.height + 1, time_ms: 0, capacity };
-        network.peers.hear(key(4), report, Duration::ZERO);
+        network.peers.hear(key(4), report);
         let plan = network.block(USUAL, 4..7).0;
         assert!(plan.transactions == USUAL && plan.steps >= 4, "{plan:?}");
     }
@@ -175,11 +175,7 @@ fn a_validator_that_slows_down_is_heeded_though_its_reports_come_a_block_late() 
             let mut late = network.machines[6].clone();
             let (plan, _) = network.block(waiting, 6..7);
             let capacity = late.pace.capacity(&late.sweep_ahead(data));
-            network.peers.hear(
-                key(6),
-                Report { height: network.height, time_ms: 0, capacity },
-                Duration::ZERO,
-            );
+            network.peers.hear(key(6), Report { height: network.height, time_ms: 0, capacity });
             let time = late.run(plan, data);
             assert!(round < unheeded || time < BUDGET, "{round}: {plan:?} took {time:?}");
         }

@@ -1,0 +1,160 @@
+//! What time it is, for a node whose wall clock may be wrong, and whose peers' may be too.
+//!
+//! Validators show each other their clocks. A stamp moves by more than the block time only where a quorum's
+//! clocks agree, and otherwise the chain goes on by monotonic clocks. `docs/clocks.md` has the rules.
+
+mod rules;
+
+use crate::{Node, condition::Anchor, pace::Word};
+use parking_lot::Mutex;
+use rules::{Clocks, Reading, Trouble};
+use std::{collections::BTreeMap, convert::Infallible, mem::discriminant, sync::OnceLock, time::Duration};
+use stepwise_consensus::{Committee, Link};
+use stepwise_types::{Genesis, Header, PublicKey, faults};
+
+/// A wall clock that moves by this much against the monotonic one has been set, and is shown again at once.
+const JUMP_MS: u64 = 100;
+
+/// A vote that waits for longer than this is reported.
+const NOTICED_WAIT: Duration = Duration::from_secs(1);
+
+/// A node's knowledge of the time.
+pub struct Clock {
+    clocks: Mutex<Clocks>,
+    /// The stamp that a vote last waited for, and until when that is worth saying.
+    wait: Mutex<Option<(Trouble, Duration)>>,
+    /// A view that can be given up ends within this time. Only a validator has it.
+    longest_view: OnceLock<Duration>,
+}
+
+impl Clock {
+    pub fn new(genesis: &Genesis) -> Self {
+        let clocks = Clocks::new(genesis.validators.len(), genesis.params.block_time());
+        Self { clocks: Mutex::new(clocks), wait: Mutex::default(), longest_view: OnceLock::new() }
+    }
+}
+
+impl Node {
+    /// What is wrong with this machine's clock, its peers' or the blocks' stamps, if anything.
+    pub fn clock_trouble(&self) -> Option<String> {
+        self.trouble().map(|trouble| trouble.to_string())
+    }
+
+    fn trouble(&self) -> Option<Trouble> {
+        let wait = self.clock.wait.lock().filter(|(_, until)| self.host.elapsed() < *until);
+        let latest = self.condition.lock().anchor;
+        wait.map(|(trouble, _)| trouble).or_else(|| self.read_clocks(latest?.time_ms).trouble())
+    }
+
+    /// Reads the clocks for a child of the block with this stamp.
+    pub(crate) fn read_clocks(&self, parent_ms: u64) -> Reading {
+        self.clock.clocks.lock().read(self.seen_now(self.host.now_ms()), parent_ms)
+    }
+
+    /// Starts the block time that must pass after a block with this stamp.
+    pub(crate) fn accept_stamp(&self, time_ms: u64) {
+        self.clock.clocks.lock().accept(self.seen_now(time_ms));
+    }
+
+    pub(crate) fn hear_clock(&self, peer: PublicKey, time_ms: u64) {
+        self.clock.clocks.lock().hear(peer, self.seen_now(time_ms));
+    }
+
+    fn seen_now(&self, time_ms: u64) -> Anchor {
+        Anchor { time_ms, seen: self.host.elapsed() }
+    }
+
+    /// Waits until this validator may vote for a block's stamp.
+    ///
+    /// A wrong stamp normally costs its leader the view. But those who have voted to finalize the block cannot
+    /// give the view up, so if they are needed, the chain can only go on through it. Then it is accepted, once
+    /// one view has outlasted every timeout, or more views have failed than there can be faulty leaders.
+    pub(crate) async fn await_stamp(&self, header: &Header, parent_ms: u64) {
+        let (start, first_view) = (self.host.elapsed(), self.condition.lock().view);
+        let (mut view, mut entered) = (first_view, start);
+        loop {
+            let left = self.read_clocks(parent_ms).until_accepted(header.time_ms);
+            if left.is_some_and(|left| left.is_zero()) {
+                self.accept_stamp(header.time_ms);
+                return;
+            }
+            let (now, (current, height)) = (self.host.elapsed(), {
+                let condition = self.condition.lock();
+                (condition.view, condition.height())
+            });
+            if current != view {
+                (view, entered) = (current, now);
+            }
+            let is_open = height < header.height;
+            let since = if view - first_view > faults(self.genesis.validators.len()) as u64 + 1 {
+                start
+            } else {
+                entered
+            };
+            if is_open && self.clock.longest_view.get().is_some_and(|&longest| now - since > longest) {
+                tracing::warn!(
+                    height = header.height,
+                    "accepted a wrong stamp, since the chain waits for it"
+                );
+                self.clock.clocks.lock().accept(Anchor { time_ms: header.time_ms, seen: start });
+                return;
+            }
+            if is_open && left.is_none_or(|left| left > NOTICED_WAIT) {
+                let own = self.host.now_ms();
+                let gap = Duration::from_secs(own.abs_diff(header.time_ms).div_ceil(1000));
+                let side = if header.time_ms > own { "ahead of" } else { "behind" };
+                *self.clock.wait.lock() =
+                    Some((Trouble::Waits { height: header.height, gap, side }, now + NOTICED_WAIT));
+            }
+            self.host.sleep(left.unwrap_or(Duration::MAX).min(self.tick())).await;
+        }
+    }
+
+    /// Shows this machine's clock to each peer: when it connects, when the clock is set, and once a period.
+    /// It also logs each new kind of trouble.
+    pub(crate) async fn show_clock(&self, committee: &Committee, link: &Link) -> Infallible {
+        self.clock.longest_view.get_or_init(|| committee.longest_view());
+        let period = self.clock.clocks.lock().period();
+        let (mut shown, mut logged) = (BTreeMap::<PublicKey, Anchor>::new(), None);
+        loop {
+            let (own, peers) = (self.seen_now(self.host.now_ms()), link.peers());
+            shown.retain(|peer, clock| {
+                let is_true = clock.at(own.seen).abs_diff(own.time_ms) < JUMP_MS;
+                is_true && own.seen < clock.seen + period && peers.binary_search(peer).is_ok()
+            });
+            for peer in peers {
+                if !shown.contains_key(&peer) && link.send(peer, Word::Clock(own.time_ms).encode().into()) {
+                    shown.insert(peer, own);
+                }
+            }
+            let trouble = self.trouble();
+            match trouble {
+                _ if trouble.as_ref().map(discriminant) == logged => {}
+                Some(trouble) => tracing::warn!("clocks: {trouble}"),
+                None => tracing::info!("clocks: all is well again"),
+            }
+            logged = trouble.as_ref().map(discriminant);
+            self.host.sleep(self.tick()).await;
+        }
+    }
+
+    /// About how long it is until a stamp near the latest final one. No vote depends on it.
+    pub(crate) fn until(&self, time_ms: u64) -> Duration {
+        let carried = self.condition.lock().anchor.map_or(0, |anchor| anchor.at(self.host.elapsed()));
+        Duration::from_millis(time_ms.saturating_sub(self.host.now_ms().max(carried)))
+    }
+
+    /// Waits until no time is `left`. A clock may be set meanwhile, so it asks again at each tick.
+    pub(crate) async fn wait_out(&self, left: impl Fn() -> Duration) {
+        while let left = left()
+            && !left.is_zero()
+        {
+            self.host.sleep(left.min(self.tick())).await;
+        }
+    }
+
+    /// How often the node's loops look for work.
+    pub(crate) fn tick(&self) -> Duration {
+        (self.block_time() / 20).clamp(Duration::from_millis(20), Duration::from_millis(100))
+    }
+}

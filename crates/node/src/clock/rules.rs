@@ -1,0 +1,225 @@
+//! Which stamp a leader gives its block, and when a voter accepts one. No clock, no I/O.
+
+use crate::condition::Anchor;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+use stepwise_types::{PublicKey, quorum};
+
+/// A clock may be this far ahead of its peers', whose readings took time to come.
+const TOLERANCE_MS: u64 = 250;
+
+/// A clock or a stamp that is further off than this is reported.
+const NOTICED_MS: u64 = 5000;
+
+/// Validators show each other their clocks once a block, and at most this often.
+const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
+
+/// A peer's reading counts for so many periods.
+const FRESH_PERIODS: u32 = 4;
+
+/// The accepted stamps that are remembered.
+const PARENTS: usize = 16;
+
+/// The other validators' clocks, and the stamps that this node has accepted.
+pub struct Clocks {
+    quorum: usize,
+    block_time: Duration,
+    peers: BTreeMap<PublicKey, Anchor>,
+    parents: VecDeque<Anchor>,
+}
+
+/// What the clocks say at one instant, in Unix milliseconds.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    /// This machine's wall clock.
+    own: u64,
+    /// The latest time that a quorum's clocks have reached, and the earliest that a quorum's have not passed.
+    /// With up to f wrong clocks both are right. Nothing is agreed while fewer than a quorum are heard.
+    agreed: Option<(u64, u64)>,
+    /// The parent's stamp.
+    parent: u64,
+    /// That stamp plus the time since this node accepted it, which no wall clock affects.
+    carried: u64,
+    block_ms: u64,
+}
+
+impl Clocks {
+    pub fn new(validators: usize, block_time: Duration) -> Self {
+        Self { quorum: quorum(validators), block_time, peers: BTreeMap::new(), parents: VecDeque::new() }
+    }
+
+    /// How often a validator shows its clock.
+    pub fn period(&self) -> Duration {
+        self.block_time.max(SHORTEST_PERIOD)
+    }
+
+    pub fn hear(&mut self, peer: PublicKey, clock: Anchor) {
+        self.peers.insert(peer, clock);
+    }
+
+    /// Notes a stamp that blocks may follow, and gives it as it was first noted.
+    pub fn accept(&mut self, stamp: Anchor) -> Anchor {
+        self.parents.iter().find(|it| it.time_ms == stamp.time_ms).copied().unwrap_or_else(|| {
+            self.parents.truncate(PARENTS - 1);
+            self.parents.push_front(stamp);
+            stamp
+        })
+    }
+
+    /// Reads the clocks for a child of the block stamped `parent`. `own` is this machine's clock, now.
+    pub fn read(&mut self, own: Anchor, parent: u64) -> Reading {
+        let (now, lifetime) = (own.seen, self.period() * FRESH_PERIODS);
+        let fresh = self.peers.values().filter(|clock| now.saturating_sub(clock.seen) <= lifetime);
+        let mut clocks: Vec<u64> = fresh.chain([&own]).map(|clock| clock.at(now)).collect();
+        clocks.sort_unstable();
+        let spare = clocks.len().checked_sub(self.quorum);
+        Reading {
+            own: own.time_ms,
+            agreed: spare.map(|spare| (clocks[spare], clocks[clocks.len() - 1 - spare])),
+            parent,
+            carried: self.accept(Anchor { time_ms: parent, seen: now }).at(now),
+            block_ms: self.block_time.as_millis() as u64,
+        }
+    }
+}
+
+impl Reading {
+    /// The stamp for a block that this node leads. It `may_return` to before its parent's.
+    pub fn stamp(&self, may_return: bool) -> u64 {
+        match self.agreed {
+            Some((_, unpassed))
+                if may_return && self.own.max(unpassed).saturating_add(TOLERANCE_MS) < self.parent =>
+            {
+                self.latest()
+            }
+            Some(_) => self.slot().max(self.shared()),
+            // The genesis has no time.
+            None if self.parent == 0 => self.slot().max(self.own),
+            None => self.slot(),
+        }
+    }
+
+    /// The time left until a leader may show its block.
+    pub fn until_slot(&self) -> Duration {
+        Duration::from_millis(self.slot().saturating_sub(self.shared().max(self.carried)))
+    }
+
+    /// The time left until a voter accepts a stamp, or nothing if waiting will not help.
+    pub fn until_accepted(&self, stamp: u64) -> Option<Duration> {
+        if stamp >= self.parent {
+            return Some(Duration::from_millis(stamp.saturating_sub(self.latest().max(self.carried))));
+        }
+        let earliest = self.agreed.map_or(self.own, |(_, unpassed)| self.own.min(unpassed));
+        let is_needed = earliest.saturating_add(self.block_ms / 2) < self.carried;
+        let is_recent = stamp.saturating_add(2 * self.block_ms + NOTICED_MS) >= earliest;
+        (is_needed && is_recent).then(|| Duration::from_millis(stamp.saturating_sub(self.latest())))
+    }
+
+    /// What is wrong with the clocks or with the parent's stamp, in words.
+    pub fn trouble(&self) -> Option<Trouble> {
+        let (reached, unpassed) = self.agreed?;
+        let gap = |later: u64, earlier: u64| {
+            let gap_ms = later.saturating_sub(earlier);
+            (gap_ms > NOTICED_MS).then_some(Duration::from_secs(gap_ms / 1000))
+        };
+        (gap(self.own, unpassed).map(Trouble::Ahead))
+            .or(gap(reached, self.own).map(Trouble::Behind))
+            .or(gap(unpassed, reached).map(Trouble::Split))
+            .or(gap(self.parent, unpassed).map(Trouble::StampsAhead))
+    }
+
+    fn slot(&self) -> u64 {
+        self.parent.saturating_add(self.block_ms)
+    }
+
+    /// This machine's clock, moved to a time that a quorum would vote for.
+    fn shared(&self) -> u64 {
+        self.agreed
+            .map_or(self.own, |(reached, _)| self.own.clamp(reached, reached.saturating_add(TOLERANCE_MS)))
+    }
+
+    /// The later of this machine's clock and a quorum's.
+    fn latest(&self) -> u64 {
+        self.agreed.map_or(self.own, |(reached, _)| self.own.max(reached))
+    }
+}
+
+/// What an operator should know about the clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    #[error("this machine's clock is {} ahead of a quorum's", humantime::format_duration(*.0))]
+    Ahead(Duration),
+    #[error("this machine's clock is {} behind a quorum's", humantime::format_duration(*.0))]
+    Behind(Duration),
+    #[error("no quorum of clocks agrees: they are {} apart", humantime::format_duration(*.0))]
+    Split(Duration),
+    #[error("the last block's stamp is {} ahead of a quorum's clocks", humantime::format_duration(*.0))]
+    StampsAhead(Duration),
+    #[error("its vote on block {height} waits, since the stamp is {} {} its clock", humantime::format_duration(*.gap), .side)]
+    Waits { height: u64, gap: Duration, side: &'static str },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: u64 = 1_800_000_000_000;
+    const HOUR: i64 = 3_600_000;
+    const BLOCK: u64 = 6000;
+
+    /// One of four validators, a block time after its parent. The first offset is its own clock's.
+    fn reading(parent_offset: i64, offsets: &[i64]) -> Reading {
+        let (mut clocks, now) = (Clocks::new(4, Duration::from_millis(BLOCK)), Duration::from_millis(BLOCK));
+        let clock = |offset| Anchor { time_ms: NOW.saturating_add_signed(offset), seen: now };
+        for (peer, &offset) in (0..).zip(&offsets[1..]) {
+            clocks.hear(PublicKey([peer; 32]), clock(offset));
+        }
+        let parent = (NOW - BLOCK).saturating_add_signed(parent_offset);
+        clocks.accept(Anchor { time_ms: parent, seen: Duration::ZERO });
+        clocks.read(clock(offsets[0]), parent)
+    }
+
+    #[test]
+    fn no_stamp_follows_clocks_that_are_fewer_than_a_quorum() {
+        let few: [&[i64]; 6] = [
+            &[HOUR, 0, 0, 0],
+            &[HOUR, HOUR, 0, 0],
+            &[HOUR, 0, 0],
+            &[HOUR, HOUR],
+            &[-HOUR, -HOUR, 0, 0],
+            &[0, i64::MAX, i64::MIN, 0],
+        ];
+        for offsets in few {
+            let reading = reading(0, offsets);
+            assert!((NOW..=NOW + TOLERANCE_MS).contains(&reading.stamp(true)), "{offsets:?}");
+            assert_eq!(reading.until_slot(), Duration::ZERO);
+        }
+    }
+
+    #[test]
+    fn stamps_follow_a_quorum_forwards_and_by_the_newer_rules_backwards() {
+        assert_eq!(reading(0, &[0, HOUR, HOUR, HOUR]).stamp(false), NOW + HOUR as u64);
+        let corrected = reading(HOUR, &[0, 0, 0, HOUR]);
+        assert_eq!((corrected.stamp(true), corrected.stamp(false)), (NOW, NOW + HOUR as u64));
+        assert_eq!(corrected.until_accepted(NOW), Some(Duration::ZERO));
+        assert_eq!(corrected.until_accepted(NOW + HOUR as u64), Some(Duration::ZERO));
+    }
+
+    #[test]
+    fn a_leader_cannot_turn_the_time_back_without_need_or_too_far() {
+        assert_eq!(reading(0, &[0; 4]).until_accepted(NOW - BLOCK - 1), None);
+        assert_eq!(reading(HOUR, &[0; 4]).until_accepted(NOW - 60_000), None);
+    }
+
+    #[test]
+    fn each_trouble_is_named() {
+        let said = |parent, offsets: &[i64]| reading(parent, offsets).trouble().map(|it| it.to_string());
+        assert_eq!(said(0, &[0, 900, -900, HOUR]), None);
+        assert_eq!(said(0, &[HOUR, 0, 0, 0]).unwrap(), "this machine's clock is 1h ahead of a quorum's");
+        assert_eq!(said(0, &[-HOUR, 0, 0, 0]).unwrap(), "this machine's clock is 1h behind a quorum's");
+        assert_eq!(said(0, &[0, 0, HOUR, HOUR]).unwrap(), "no quorum of clocks agrees: they are 1h apart");
+        assert!(said(HOUR, &[0; 4]).unwrap().starts_with("the last block's stamp is 59m 54s ahead"));
+    }
+}
