@@ -57,8 +57,8 @@ pub fn draft(chain: &Governance, action: Action, blocks: u64) -> Motion {
         return open.motion.clone();
     }
     let mut expires = chain.height.saturating_add(blocks).div_ceil(ROUND_BLOCKS).saturating_mul(ROUND_BLOCKS);
-    if let Action::Upgrade(upgrade) = &action {
-        expires = expires.min(upgrade.height.saturating_sub(1));
+    if let Some(height) = action.height() {
+        expires = expires.min(height.saturating_sub(1));
     }
     Motion { chain_id: chain.chain_id, sequence: chain.sequence, expires, action }
 }
@@ -85,8 +85,12 @@ pub async fn submit(nodes: &Nodes, approvals: &[Approval]) -> Result<Tally, Fail
         if chain.chain_id != motion.chain_id {
             return Ok(Err(format!("the motion is for chain {}, not {}", motion.chain_id, chain.chain_id)));
         }
-        if chain.sequence > motion.sequence {
-            return Ok(judge(motion, client.decision(motion.sequence).await?, chain.threshold));
+        for number in motion.sequence..chain.sequence {
+            let decision = client.decision(number).await?;
+            let voids_all = chain.concurrent_from.is_none_or(|from| number < from);
+            if voids_all || decision.motion.action.subject() == motion.action.subject() {
+                return Ok(judge(motion, decision, chain.threshold));
+            }
         }
         if chain.height >= motion.expires {
             return Ok(Err(format!("the motion expired at height {}", motion.expires)));
@@ -162,7 +166,10 @@ pub fn nothing_pending(chain: &Governance) -> String {
 fn judge(motion: &Motion, decision: Decision, threshold: usize) -> Result<Tally, String> {
     let Decision { height, .. } = decision;
     if decision.motion != *motion {
-        return Err(format!("another motion took sequence number {} at height {height}", motion.sequence));
+        return Err(format!(
+            "another motion took sequence number {} at height {height}, which voids this one",
+            decision.number.max(motion.sequence)
+        ));
     }
     if let Some(refusal) = decision.refusal {
         return Err(format!("the motion was decided at height {height} but not carried out: {refusal}"));

@@ -2,20 +2,34 @@
 
 use crate::MessageError::{self, Early, Invalid, Stale};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
 use stepwise_types::{
     Hash, Height, PublicKey, Signature, encode,
-    governance::{Approval, Motion},
+    governance::{Approval, Motion, Subject},
     limits::{MAX_MOTION_BYTES, MAX_OPEN_APPROVALS},
     quorum,
 };
 
-/// The motions that compete for the next sequence number.
+/// The motions that operators are voting on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ballots {
     /// The number of motions decided so far, and so the sequence number of the next.
     pub sequence: u64,
     /// Those with at least one approval.
     pub open: Vec<OpenMotion>,
+    /// Absent while a decision voids every open motion. It has a record of its own.
+    #[borsh(skip)]
+    pub subjects: Option<Subjects>,
+}
+
+/// The latest decision on each subject. It voids the motions on that subject that were drafted before it, so
+/// none is decided twice, and an old one never undoes a newer one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Subjects {
+    /// The first decision that voided only its own subject's motions.
+    pub from: u64,
+    /// The decision's number, and the height after which it may be forgotten.
+    decided: BTreeMap<Subject, (u64, Height)>,
 }
 
 /// A motion and its approvals so far.
@@ -55,9 +69,9 @@ impl Ballots {
         if !approval.is_signed() {
             return Err(Invalid("the signature does not match the operator and the motion".into()));
         }
-        if motion.sequence < self.sequence {
+        if self.is_void(motion) {
             return Err(Stale(format!(
-                "motion {} is decided; the next is {}",
+                "motion {} is decided, or a later decision has voided it; the next is {}",
                 motion.sequence, self.sequence
             )));
         }
@@ -94,15 +108,40 @@ impl Ballots {
             self.open.len() - 1
         });
         self.open[index].approvals.push((approval.operator, approval.signature));
-        decides.then(|| {
-            self.sequence += 1;
-            std::mem::take(&mut self.open).swap_remove(index)
-        })
+        if !decides {
+            return None;
+        }
+        let passed = self.open.remove(index);
+        if let Some(subjects) = &mut self.subjects {
+            // Single actions are many. Each is remembered for as long as a motion decided on it could be replayed.
+            let subject = passed.motion.action.subject();
+            let until = if matches!(subject, Subject::Only(_)) { passed.motion.expires } else { Height::MAX };
+            let entry = subjects.decided.entry(subject).or_default();
+            *entry = (self.sequence, entry.1.max(until));
+        }
+        self.sequence += 1;
+        let open = std::mem::take(&mut self.open);
+        self.open = open.into_iter().filter(|open| !self.is_void(&open.motion)).collect();
+        Some(passed)
+    }
+
+    /// From now on, a decision voids only the motions on its own subject.
+    pub(crate) fn allow_concurrent(&mut self) {
+        self.subjects.get_or_insert(Subjects { from: self.sequence, decided: BTreeMap::new() });
+    }
+
+    fn is_void(&self, motion: &Motion) -> bool {
+        let Some(Subjects { from, decided }) = &self.subjects else { return motion.sequence < self.sequence };
+        let rival = decided.get(&motion.action.subject());
+        motion.sequence < *from || rival.is_some_and(|(number, _)| motion.sequence <= *number)
     }
 
     /// Drops the motions that no block after `height` can count.
     pub(crate) fn expire(&mut self, height: Height) {
         self.open.retain(|open| open.motion.expires > height);
+        if let Some(subjects) = &mut self.subjects {
+            subjects.decided.retain(|_, (_, until)| *until > height);
+        }
     }
 
     fn find(&self, motion: &Motion) -> Option<usize> {

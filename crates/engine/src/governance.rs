@@ -3,14 +3,15 @@
 use crate::{
     Conversion, Ending, Fault, Job, MAX_DEMANDED,
     MessageError::{self, Early, Invalid, Stale},
-    Migration, OpenMotion, Pause, Pending, System,
+    Migration, OpenMotion, Pause, Pending, Reports, Scheduled, System,
     ledger::Stored,
     records::Changes,
 };
 use stepwise_types::{
-    Genesis, Hash, Height, PublicKey,
-    governance::{Action, Approval, Ceiling, Decision, Message, Readiness, Upgrade},
+    Genesis, Hash, Height, Protocol, PublicKey,
+    governance::{Action, Approval, Ceiling, Decision, Message, Motion, ProtocolChange, Readiness, Upgrade},
     limits::{MAX_CODE_BYTES, MAX_ERROR_BYTES},
+    reason::Reason,
 };
 use stepwise_vm::Manifest;
 
@@ -39,8 +40,10 @@ impl Governance<'_> {
         message: &'m Message,
     ) -> Result<Result<Checked<'m>, MessageError>, Fault> {
         Ok(match message {
-            Message::Approval(approval) => (system.ballots)
-                .check(approval, self.chain_id, &self.genesis.operators, self.height)
+            Message::Approval(approval) => check_action(system, &approval.motion.action)
+                .and_then(|()| {
+                    system.ballots.check(approval, self.chain_id, &self.genesis.operators, self.height)
+                })
                 .map(|()| Checked::Approval(approval)),
             Message::Upload(code) => check_upload(system, stored, code).map(|it| Checked::Upload(code, it)),
             Message::Readiness(report) => {
@@ -70,11 +73,13 @@ impl Governance<'_> {
         const PENDING: &str = "it was checked against the pending upgrade";
         match message {
             Checked::Approval(approval) => {
+                let number = system.ballots.sequence;
                 let passed = system.ballots.count(approval, self.genesis.operators.len());
                 if let Some(OpenMotion { motion, approvals }) = passed {
-                    let refusal = self.carry_out(system, changes, &motion.action, motion.sequence).err();
+                    let refusal = self.carry_out(system, changes, &motion, number).err();
+                    let refusal = refusal.map(|reason| system.rules().stored(reason));
                     let refusal = refusal.or(call_failure);
-                    changes.decision(&Decision { motion, height: self.height, approvals, refusal });
+                    changes.decision(&Decision { number, motion, height: self.height, approvals, refusal });
                 }
             }
             Checked::Upload(code, manifest) => {
@@ -83,8 +88,10 @@ impl Governance<'_> {
                 changes.code(code);
             }
             Checked::Readiness(report) => {
-                let pending = system.pending.as_mut().expect(PENDING);
-                pending.reports.insert(report.validator, report.obstacle.clone());
+                match system.protocols.pending_mut().filter(|change| change.sequence == report.sequence) {
+                    Some(change) => change.reports.add(report),
+                    None => system.pending.as_mut().expect(PENDING).reports.add(report),
+                }
             }
             Checked::Demand(account) => {
                 let migration = system.open_migration_mut().expect("it was checked against the migration");
@@ -103,6 +110,9 @@ impl Governance<'_> {
         if !report.is_signed(self.chain_id) {
             return Err(Invalid("the signature does not match the validator and the report".into()));
         }
+        if let Some(change) = system.protocols.pending().filter(|change| change.sequence == report.sequence) {
+            return change.reports.check(report);
+        }
         let pending = match &system.pending {
             Some(pending) if pending.sequence == report.sequence => pending,
             _ if report.sequence < system.ballots.sequence => {
@@ -113,46 +123,39 @@ impl Governance<'_> {
         if !pending.code_stored {
             return Err(Early("the code is not on chain yet".into()));
         }
-        // Reports only move towards "ready", so that replaying an old one changes nothing.
-        match pending.reports.get(&report.validator) {
-            None => Ok(()),
-            Some(Some(_)) if report.obstacle.is_none() => Ok(()),
-            Some(_) => Err(Stale("this validator has reported already".into())),
-        }
+        pending.reports.check(report)
     }
 
     fn carry_out(
         &self,
         system: &mut System,
         changes: &mut Changes,
-        action: &Action,
-        sequence: u64,
+        motion: &Motion,
+        number: u64,
     ) -> Result<(), String> {
-        const NO_MIGRATION: &str = "no migration is open";
-        match action {
-            Action::Upgrade(upgrade) => system.pending = Some(self.authorize(system, upgrade, sequence)?),
-            Action::Cancel => {
-                let pending = system.pending.as_ref().ok_or("no upgrade is pending")?;
-                if self.height > pending.deadline {
-                    return Err(format!("the upgrade was locked in at height {}", pending.deadline));
-                }
-                system.end(self.height, Ending::Cancelled);
+        match &motion.action {
+            Action::Upgrade(upgrade) => system.pending = Some(self.authorize(system, upgrade, number)?),
+            Action::Protocol(terms) => system.protocols.change = Some(self.schedule(system, terms, number)?),
+            Action::Cancel => self.cancel(system, motion.sequence)?,
+            Action::Hold(kind) => system.v2.holds.hold(kind.as_ref(), self.height + 1)?,
+            Action::Lift(kind) => system.v2.holds.lift(kind.as_ref())?,
+            Action::Pause => {
+                system.open_migration_mut().ok_or(Reason::NoMigration)?.pause = Some(Pause::Operators)
             }
-            Action::Pause => system.open_migration_mut().ok_or(NO_MIGRATION)?.pause = Some(Pause::Operators),
-            Action::Resume => system.open_migration_mut().ok_or(NO_MIGRATION)?.pause = None,
+            Action::Resume => system.open_migration_mut().ok_or(Reason::NoMigration)?.pause = None,
             Action::Pace(ceiling) => {
-                system.open_migration_mut().ok_or(NO_MIGRATION)?.ceiling = moving(ceiling)?
+                system.open_migration_mut().ok_or(Reason::NoMigration)?.ceiling = moving(ceiling)?
             }
             Action::BlockWeight(weight) => {
                 let least = self.genesis.params.step_weight.saturating_mul(4);
                 if *weight < least {
-                    return Err(format!("the block weight must be at least {least}, which is four steps"));
+                    return Err(Reason::LightBlock.with(&[&least]));
                 }
                 system.block_weight = *weight;
             }
             Action::AddMembers(keys) => {
                 if let Some(key) = keys.iter().find(|key| !self.can_be_member(key)) {
-                    return Err(format!("{key} is not a usable key, or is an operator's or a validator's"));
+                    return Err(Reason::UnusableMember.with(&[key]));
                 }
                 keys.iter().for_each(|key| changes.member(key, true));
             }
@@ -163,26 +166,65 @@ impl Governance<'_> {
     }
 
     fn authorize(&self, system: &System, upgrade: &Upgrade, sequence: u64) -> Result<Pending, String> {
-        let params = &self.genesis.params;
         if let Some(pending) = &system.pending {
-            return Err(format!("an upgrade at height {} is pending", pending.upgrade.height));
+            return Err(Reason::Pending.with(&[&pending.upgrade.height]));
         }
         system.allows_layout(upgrade.layout)?;
-        let is_repair = system.open_migration().is_some();
-        let notice = if is_repair { params.repair_notice_blocks } else { params.notice_blocks };
-        let earliest = self.height.saturating_add(notice);
-        if upgrade.height < earliest {
-            return Err(format!("the notice is {notice} blocks, so the earliest height was {earliest}"));
-        }
+        let deadline = self.deadline(system, upgrade.height)?;
         moving(&upgrade.ceiling)?;
         Ok(Pending {
             upgrade: *upgrade,
             sequence,
-            deadline: upgrade.height - params.lead_blocks,
+            deadline,
             code_stored: false,
             converts_from: None,
             reports: Default::default(),
         })
+    }
+
+    fn schedule(
+        &self,
+        system: &System,
+        terms: &ProtocolChange,
+        sequence: u64,
+    ) -> Result<Scheduled<Protocol>, String> {
+        let ProtocolChange { protocol: to, height, .. } = *terms;
+        if let Some(pending) = system.protocols.pending() {
+            return Err(Reason::ChangePending.with(&[&pending.height]));
+        }
+        if to.version <= system.protocols.current.version {
+            return Err(Reason::OlderProtocol.with(&[&to.version, &system.protocols.current.version]));
+        }
+        let deadline = self.deadline(system, height)?;
+        Ok(Scheduled { to, height, sequence, deadline, reports: Reports::default(), ending: None })
+    }
+
+    /// The block at which a change for `height` locks in, if that leaves enough notice.
+    fn deadline(&self, system: &System, height: Height) -> Result<Height, String> {
+        let params = &self.genesis.params;
+        let is_repair = system.open_migration().is_some();
+        let notice = if is_repair { params.repair_notice_blocks } else { params.notice_blocks };
+        let earliest = self.height.saturating_add(notice);
+        if height < earliest {
+            return Err(Reason::ShortNotice.with(&[&notice, &earliest]));
+        }
+        Ok(height - params.lead_blocks)
+    }
+
+    /// Withdraws the latest pending change that the motion's signers could know of.
+    fn cancel(&self, system: &mut System, drafted: u64) -> Result<(), String> {
+        let code = system.pending.as_ref().map(|pending| (pending.sequence, pending.deadline));
+        let protocol = system.protocols.pending().map(|change| (change.sequence, change.deadline));
+        let known = [code, protocol].into_iter().flatten().filter(|(sequence, _)| *sequence < drafted);
+        let (sequence, deadline) = known.max().ok_or(Reason::NothingPending)?;
+        if self.height > deadline {
+            return Err(Reason::LockedIn.with(&[&deadline]));
+        }
+        match system.protocols.pending_mut().filter(|change| change.sequence == sequence) {
+            Some(change) => change.ending = Some(Ending::Cancelled),
+            None => system.end(self.height, Ending::Cancelled),
+        }
+        Ok(())
     }
 
     fn can_be_member(&self, key: &PublicKey) -> bool {
@@ -190,6 +232,17 @@ impl Governance<'_> {
             && !self.genesis.operators.contains(key)
             && !self.genesis.validators.iter().any(|validator| validator.identity == *key)
     }
+}
+
+/// An action that the protocol lacks stays out of blocks, since older binaries cannot read it.
+fn check_action(system: &System, action: &Action) -> Result<(), MessageError> {
+    let is_known = match action {
+        Action::Hold(_) | Action::Lift(_) => system.rules().holds_calls,
+        _ => true,
+    };
+    let lack =
+        || format!("{} has no such motion: run `stepwise upgrade protocol` first", system.protocols.current);
+    if is_known { Ok(()) } else { Err(Invalid(lack())) }
 }
 
 fn check_upload(system: &System, stored: &Stored<'_>, code: &[u8]) -> Result<Manifest, MessageError> {
@@ -253,7 +306,7 @@ pub(crate) fn fits(
 /// A ceiling of zero would be a pause that does not show as one.
 fn moving(ceiling: &Ceiling) -> Result<Ceiling, String> {
     if ceiling.steps == Some(0) || ceiling.items == Some(0) {
-        return Err("a ceiling must be above zero; pause the sweep instead".into());
+        return Err(Reason::ZeroCeiling.into());
     }
     Ok(*ceiling)
 }

@@ -1,15 +1,16 @@
 //! The keys of the system range, and typed access to them.
 
-use crate::{Fault, Parked, System, fold::Bookmark};
+use crate::{Fault, Parked, Protocols, System, fold::Bookmark};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Range, Tree};
-use stepwise_types::{Genesis, Hash, Protocol, PublicKey, encode, governance::Decision};
+use stepwise_types::{Genesis, Hash, PublicKey, encode, governance::Decision, reason::in_words};
 
 /// The key of the [`System`] record. Its name carries the version of all records here.
 const SYSTEM: &[u8] = b"system-v1";
 const SINCE_V2: &[u8] = b"system-v2";
+const SUBJECTS: &[u8] = b"subjects";
 const PROTOCOL: &[u8] = b"protocol";
 const GENESIS: &[u8] = b"genesis/";
 const CODE: &[u8] = b"code/";
@@ -35,7 +36,8 @@ impl Changes {
 
     pub fn system(&mut self, system: &System) {
         self.0.insert(SYSTEM.to_vec(), Some(encode(system)));
-        self.unless_default(PROTOCOL, &system.protocol);
+        self.unless_default(PROTOCOL, &system.protocols);
+        self.unless_default(SUBJECTS, &system.ballots.subjects);
         self.unless_default(SINCE_V2, &system.v2);
         let jobs = system.open_migration().map(|migration| &migration.jobs);
         self.0.insert(JOBS.to_vec(), jobs.filter(|jobs| !jobs.all().is_empty()).map(encode));
@@ -66,7 +68,7 @@ impl Changes {
     }
 
     pub fn decision(&mut self, decision: &Decision) {
-        self.0.insert([DECISION, &decision.motion.sequence.to_be_bytes()].concat(), Some(encode(decision)));
+        self.0.insert([DECISION, &decision.number.to_be_bytes()].concat(), Some(encode(decision)));
     }
 
     /// Lists the ledger item with this key as parked, or takes it off the list.
@@ -80,11 +82,12 @@ impl Changes {
 }
 
 pub(crate) fn system(tree: &Tree) -> Result<System, Fault> {
-    let protocol: Protocol = record(tree, PROTOCOL)?.unwrap_or_default();
-    protocol.rules()?;
+    let protocols: Protocols = record(tree, PROTOCOL)?.unwrap_or_default();
+    protocols.current.rules()?;
     let system = record(tree, SYSTEM)?;
     let mut system: System = system.ok_or_else(|| Fault::Inconsistent("no system record".into()))?;
-    (system.protocol, system.v2) = (protocol, record(tree, SINCE_V2)?.unwrap_or_default());
+    (system.protocols, system.v2) = (protocols, record(tree, SINCE_V2)?.unwrap_or_default());
+    system.ballots.subjects = record(tree, SUBJECTS)?.flatten();
     if let Some(migration) = system.open_migration_mut() {
         migration.jobs = record(tree, JOBS)?.unwrap_or_default();
     }
@@ -108,8 +111,10 @@ pub(crate) fn members(tree: &Tree) -> Result<Arc<[PublicKey]>, Fault> {
     under(tree, MEMBER, &[]).map(|record| decode(&record?.0)).collect()
 }
 
-pub(crate) fn decision(tree: &Tree, sequence: u64) -> Result<Option<Decision>, Fault> {
-    record(tree, &[DECISION, &sequence.to_be_bytes()].concat())
+/// A decision, with its refusal in words.
+pub(crate) fn decision(tree: &Tree, number: u64) -> Result<Option<Decision>, Fault> {
+    let stored: Option<Decision> = record(tree, &[DECISION, &number.to_be_bytes()].concat())?;
+    Ok(stored.map(|decision| Decision { number, refusal: decision.refusal.map(in_words), ..decision }))
 }
 
 pub(crate) fn is_parked(tree: &Tree, item_key: &[u8]) -> Result<bool, Fault> {

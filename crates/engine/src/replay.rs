@@ -1,24 +1,24 @@
 //! The second half of the offline reference: finalized calls, run on fully converted accounts.
 
 use crate::{
-    ApplyError, Ballots, Conversion, Fault, State,
+    ApplyError, Conversion, Fault, State, System,
     calls::{BATCH, Calls, Preparer},
+    governance::Governance,
     ledger::Stored,
+    records::Changes,
 };
+use std::sync::Arc;
 use stepwise_state::Tree;
-use stepwise_types::{
-    Block, Hash, Receipt,
-    governance::{Action, Message},
-    receipts_hash,
-};
+use stepwise_types::{Block, Genesis, Hash, Phase, Receipt, governance::Message, receipts_hash};
 use stepwise_vm::{Runtime, Signer};
 
 /// Accounts that know no cursor, sweep or weight limit.
 pub struct Replay {
     tree: Tree,
     chain_id: Hash,
-    operators: usize,
-    ballots: Ballots,
+    genesis: Arc<Genesis>,
+    /// Followed for its motions and rules. Its migration never moves.
+    system: System,
     conversion: Option<Conversion>,
 }
 
@@ -31,8 +31,8 @@ impl Replay {
         Self {
             tree: converted,
             chain_id: *before.chain_id(),
-            operators: before.genesis_document().operators.len(),
-            ballots: before.system().ballots.clone(),
+            genesis: before.genesis.clone(),
+            system: before.system().clone(),
             conversion,
         }
     }
@@ -51,21 +51,28 @@ impl Replay {
         if runtime.hash() != block.header.code_hash {
             return Err(differs(&"its header names other code"));
         }
+        self.system.protocols.at(height).rules().map_err(Fault::from)?;
+        self.system.enact(height, 1);
         let tree = self.tree.tidy().map_err(Fault::from)?;
         let (layout, conversion) = (runtime.manifest().layout, self.conversion.as_ref());
         let stored = Stored { tree: &tree, layout, conversion, step_weight: 0 };
         let (mut calls, mut preparer) =
             (Calls::new(runtime, stored, u64::MAX)?, Preparer::new(runtime, stored));
 
-        for message in &block.body.governance {
-            if let Message::Approval(approval) = message
-                && let Some(passed) = self.ballots.count(approval, self.operators)
-                && let Action::Call(call) = passed.motion.action
-            {
-                calls.run_alone(Signer::Operators, &call)?.map_err(|deferred| differs(&deferred))?;
+        let governance = Governance { chain_id: &self.chain_id, genesis: &self.genesis, height };
+        for message in block.body.governance.iter().filter(|message| !matches!(message, Message::Demand(_))) {
+            let checked =
+                governance.check(&self.system, &stored, message)?.map_err(|error| differs(&error))?;
+            if let Some(call) = governance.call(&self.system, message) {
+                calls.run_alone(Signer::Operators, call)?.map_err(|deferred| differs(&deferred))?;
             }
+            governance.apply(&mut self.system, &mut Changes::default(), checked, None);
         }
-        self.ballots.expire(height);
+        self.system.ballots.expire(height);
+        self.system.pass_deadline(height, &self.genesis);
+        if block.header.migration.phase == Phase::Finished {
+            self.system.migration = None;
+        }
 
         let mut receipts = Vec::with_capacity(block.body.transactions.len());
         for batch in block.body.transactions.chunks(BATCH) {

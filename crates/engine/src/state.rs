@@ -1,8 +1,8 @@
 //! The state after one block.
 
 use crate::{
-    Ballots, Conversion, Draft, Fault, MessageError, Migration, Parked, QueryError, Rejection, Runtimes,
-    System, all_signed,
+    Ballots, Conversion, Draft, Fault, Holds, MessageError, Migration, Parked, QueryError, Rejection,
+    Runtimes, System, all_signed,
     calls::{CALLS_PER_THREAD, for_each_call, halted},
     error::clipped,
     fold::Obstacle,
@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use std::sync::Arc;
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
-    Body, Genesis, Hash, Header, Height, Params, Progress, PublicKey, Receipt, Rules, Transaction,
+    Block, Body, Genesis, Hash, Header, Height, Params, Progress, PublicKey, Receipt, Rules, Transaction,
     governance::{Decision, Message},
     limits::{EXPIRY_WINDOW, MAX_CALL_BYTES},
     receipts_hash,
@@ -46,7 +46,7 @@ impl State {
                 "the genesis document names other accounts or other code".into(),
             ));
         }
-        let system = System {
+        let mut system = System {
             code_hash: genesis.code_hash,
             layout: runtimes.compile(code)?.manifest().layout,
             block_weight: genesis.params.block_weight,
@@ -54,9 +54,10 @@ impl State {
             pending: None,
             ended: None,
             migration: None,
-            protocol: genesis.params.protocol,
+            protocols: Default::default(),
             v2: Default::default(),
         };
+        system.adopt(genesis.params.protocol)?;
         let mut changes = Changes::clearing(&tree)?;
         changes.system(&system);
         changes.genesis(genesis);
@@ -178,9 +179,14 @@ impl State {
         &self.system
     }
 
-    /// The rules of the next block.
+    /// The rules of the next block. If this binary lacks them, those in force: that block will not start.
     pub fn rules(&self) -> &'static Rules {
-        self.system.rules()
+        self.system.protocols.at(self.height() + 1).rules().unwrap_or(self.system.rules())
+    }
+
+    /// The calls that the next block must leave out.
+    pub fn holds(&self) -> &Holds {
+        &self.system.v2.holds
     }
 
     /// The keys that may sign transactions, in order.
@@ -193,9 +199,26 @@ impl State {
         records::parked(&self.tree, &[]).map(|record| Ok(record?.1))
     }
 
-    /// The motion that was decided with this sequence number.
-    pub fn decision(&self, sequence: u64) -> Result<Option<Decision>, Fault> {
-        records::decision(&self.tree, sequence)
+    /// The decision with this number.
+    pub fn decision(&self, number: u64) -> Result<Option<Decision>, Fault> {
+        records::decision(&self.tree, number)
+    }
+
+    /// The decisions of this state's block or an earlier one, in order.
+    pub fn decisions_of(&self, block: &Block) -> Result<Vec<Decision>, Fault> {
+        let drafted = block.body.governance.iter().filter_map(|message| match message {
+            Message::Approval(approval) => Some(approval.motion.sequence),
+            _ => None,
+        });
+        let numbers = drafted.min().unwrap_or(u64::MAX)..self.system.ballots.sequence;
+        let mut decisions = Vec::new();
+        for number in numbers {
+            match self.decision(number)? {
+                Some(decision) if decision.height > block.header.height => break,
+                decision => decisions.extend(decision.filter(|it| it.height == block.header.height)),
+            }
+        }
+        Ok(decisions)
     }
 
     /// A module that is on chain. None is ever removed.
@@ -247,6 +270,7 @@ impl State {
 
     /// Starts the next block. If that block enacts code that is not compiled yet, this compiles it.
     pub fn draft(&self) -> Result<Draft, Fault> {
+        self.system.protocols.at(self.height() + 1).rules()?;
         Draft::new(self)
     }
 

@@ -1,10 +1,10 @@
 //! The part of system state that every block reads, and the life of an upgrade in it.
 
-use crate::{Ballots, Cursor, Jobs, Migration};
+use crate::{Ballots, Cursor, Holds, Jobs, Migration, Reports, Scheduled};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::BTreeMap;
 use stepwise_types::{
-    Genesis, Hash, Height, Layout, Progress, Protocol, PublicKey, Rules, governance::Upgrade, quorum,
+    Genesis, Hash, Height, Layout, Progress, Protocol, Rules, Unsupported, governance::Upgrade,
+    reason::Reason,
 };
 
 /// The chain's current rules and the state of their change.
@@ -26,7 +26,7 @@ pub struct System {
     pub migration: Option<Migration>,
     /// The node's own rules. They have a record of their own, which every version can read.
     #[borsh(skip)]
-    pub protocol: Protocol,
+    pub protocols: Protocols,
     /// What only protocol 2 has. Its record is absent while every field has its default.
     #[borsh(skip)]
     pub v2: SinceV2,
@@ -34,14 +34,46 @@ pub struct System {
 
 /// The part of [`System`] that protocol 2 added.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SinceV2 {}
+pub struct SinceV2 {
+    /// The calls that later blocks must leave out.
+    pub holds: Holds,
+}
+
+/// The protocol in force, those before it, and its latest change. Every version encodes this alike.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Protocols {
+    /// The one in force.
+    pub current: Protocol,
+    /// Each earlier one, with the first height after it.
+    pub earlier: Vec<(Protocol, Height)>,
+    /// The latest authorized change.
+    pub change: Option<Scheduled<Protocol>>,
+}
+
+impl Protocols {
+    /// The protocol of a past block, or of the next one.
+    pub fn at(&self, height: Height) -> Protocol {
+        let earlier = self.earlier.iter().find(|(_, end)| height < *end).map(|(protocol, _)| *protocol);
+        let next = self.change.as_ref().filter(|change| change.starts_at(height)).map(|change| change.to);
+        earlier.or(next).unwrap_or(self.current)
+    }
+
+    /// The change that has not ended.
+    pub fn pending(&self) -> Option<&Scheduled<Protocol>> {
+        self.change.as_ref().filter(|change| change.is_pending())
+    }
+
+    pub(crate) fn pending_mut(&mut self) -> Option<&mut Scheduled<Protocol>> {
+        self.change.as_mut().filter(|change| change.is_pending())
+    }
+}
 
 /// An upgrade that is authorized but not enacted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pending {
     /// The authorized terms.
     pub upgrade: Upgrade,
-    /// The motion that authorized it.
+    /// The number of the decision that authorized it.
     pub sequence: u64,
     /// The last block for its code, for readiness and for cancelling.
     pub deadline: Height,
@@ -49,15 +81,8 @@ pub struct Pending {
     pub code_stored: bool,
     /// The layout that the stored code converts from.
     pub converts_from: Option<Layout>,
-    /// Each validator that has reported, with its obstacle if it is not ready.
-    pub reports: BTreeMap<PublicKey, Option<String>>,
-}
-
-impl Pending {
-    /// The validators that are ready.
-    pub fn ready(&self) -> usize {
-        self.reports.values().filter(|obstacle| obstacle.is_none()).count()
-    }
+    /// Who is ready.
+    pub reports: Reports,
 }
 
 /// An authorization that is no longer pending.
@@ -74,18 +99,18 @@ pub struct Ended {
 /// How an authorization ended.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Ending {
-    /// The code took over.
+    /// It took effect.
     Enacted,
     /// The operators withdrew it.
     Cancelled,
-    /// The deadline passed, for the reason given, and the old code went on.
+    /// The deadline passed, for the reason given, and nothing changed.
     Lapsed(String),
 }
 
 impl System {
     /// The rules in force. In a draft, those of the block being built.
     pub fn rules(&self) -> &'static Rules {
-        self.protocol.rules().expect("no state opens, and no block starts, without its rules")
+        self.protocols.current.rules().expect("no state opens, and no block starts, without its rules")
     }
 
     /// The migration, while two layouts are stored.
@@ -105,17 +130,32 @@ impl System {
     /// Whether code that stores `layout` may be authorized now. At most two layouts ever exist.
     pub(crate) fn allows_layout(&self, layout: Layout) -> Result<(), String> {
         if layout < self.layout {
-            return Err(format!("layout {layout} is older than the current {}", self.layout));
+            return Err(Reason::OlderLayout.with(&[&layout, &self.layout]));
         }
         if layout > self.layout && self.open_migration().is_some() {
-            return Err("the layout cannot change while a migration is open".into());
+            return Err(Reason::MigrationOpen.into());
         }
         Ok(())
     }
 
-    /// Starts block `height`: the pending code takes over if this is its height. The ledger has
-    /// `items` items.
+    /// Puts a protocol in force.
+    pub(crate) fn adopt(&mut self, protocol: Protocol) -> Result<(), Unsupported> {
+        if protocol.rules()?.concurrent_motions {
+            self.ballots.allow_concurrent();
+        }
+        self.protocols.current = protocol;
+        Ok(())
+    }
+
+    /// Starts block `height`: a pending protocol and pending code take over if this is their height. The
+    /// ledger has `items` items, and the caller has checked that this binary has the block's protocol.
     pub(crate) fn enact(&mut self, height: Height, items: u64) {
+        if let Some(change) = self.protocols.change.as_mut().filter(|change| change.starts_at(height)) {
+            change.ending = Some(Ending::Enacted);
+            let protocol = change.to;
+            self.protocols.earlier.push((self.protocols.current, height));
+            self.adopt(protocol).expect("the caller has checked");
+        }
         let Some(pending) = self.pending.as_ref().filter(|pending| pending.upgrade.height == height) else {
             return;
         };
@@ -148,16 +188,23 @@ impl System {
         self.end(height, Ending::Enacted);
     }
 
-    /// Ends block `height`: an upgrade whose deadline it is lapses unless the network is ready.
+    /// Ends block `height`: a change whose deadline it is lapses unless the network is ready.
     pub(crate) fn pass_deadline(&mut self, height: Height, genesis: &Genesis) {
+        let (rules, validators) = (self.rules(), genesis.validators.len());
+        let lapse = |reason| Ending::Lapsed(rules.stored(reason));
+        if let Some(change) = self.protocols.pending_mut().filter(|change| change.deadline == height) {
+            change.ending = change.reports.shortfall(validators).map(lapse);
+        }
         let Some(pending) = self.pending.as_ref().filter(|pending| pending.deadline == height) else {
             return;
         };
-        let (ready, needed) = (pending.ready(), quorum(genesis.validators.len()));
-        if !pending.code_stored {
-            self.end(height, Ending::Lapsed("the code was not uploaded in time".to_owned()));
-        } else if ready < needed {
-            self.end(height, Ending::Lapsed(format!("{ready} validators were ready, of {needed} needed")));
+        let lack = if pending.code_stored {
+            pending.reports.shortfall(validators)
+        } else {
+            Some(Reason::NoCode.into())
+        };
+        if let Some(reason) = lack {
+            self.end(height, lapse(reason));
         }
     }
 

@@ -114,13 +114,17 @@ impl State {
         let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: false };
         let mut system = records::system(&self.tree)?;
         let fits = fits(&system, self.conversion()?.as_ref(), &manifest, &upgrade);
-        if let Err(reason) = system.allows_layout(layout).and(fits) {
+        if let Err(reason) = system.allows_layout(layout).map_err(stepwise_types::reason::in_words).and(fits)
+        {
             return Ok(Err(reason));
         }
         if let Some(migration) = system.open_migration_mut() {
             migration.pause = None;
         }
         system.block_weight = params.block_weight;
+        if params.protocol.version > system.protocols.current.version {
+            system.adopt(params.protocol)?;
+        }
         system.pending = Some(Pending {
             upgrade,
             sequence: system.ballots.sequence,

@@ -1,4 +1,4 @@
-//! Prepares for an authorized upgrade, and tells the chain whether this validator is ready.
+//! Prepares for an authorized upgrade or protocol, and tells the chain whether this validator is ready.
 
 use crate::{MIN_FREE_BYTES, Node, priority::in_background};
 use std::convert::Infallible;
@@ -18,6 +18,11 @@ impl Node {
             // The node holds the sender, so this never fails.
             let _ = heights.changed().await;
             let Some(state) = self.condition.lock().state.clone() else { continue };
+            if let (Some(identity), Some(change)) = (identity, state.system().protocols.pending()) {
+                let obstacle = change.to.rules().err().map(|lack| lack.to_string());
+                let report = Readiness::sign(&self.chain_id, identity, change.sequence, obstacle);
+                let _ = self.admit_message(&state, Message::Readiness(report), true);
+            }
             let Some(pending) = state.system().pending.clone().filter(|pending| pending.code_stored) else {
                 continue;
             };

@@ -2,14 +2,15 @@
 
 use crate::App;
 use std::time::Duration;
-use stepwise_engine::{Cursor, Ended, Ending, Pause, Pending, State};
+use stepwise_engine::{Cursor, Ended, Ending, Pause, Pending, Reports, Scheduled, State};
 use stepwise_node::{Health, TransactionStatus, Unavailable, Work};
 use stepwise_types::{
-    Genesis, Hash, Height, Outcome, Phase, PublicKey,
+    Genesis, Hash, Height, Outcome, Phase, Protocol, PublicKey, Validator,
     api::{self, Condition, Fate, Stage},
     governance::Decision,
     limits::MAX_PARKED,
     quorum,
+    reason::in_words,
 };
 
 /// Every client polls the status, so its size must not grow with the network.
@@ -33,6 +34,8 @@ pub fn status(app: &App, state: &State) -> api::Status {
         work: app.node.latest_work().map(work),
         migration: migration(app, state),
         upgrade,
+        rules: rules(app, state),
+        held_calls: held_calls(state),
         node,
     }
 }
@@ -88,6 +91,9 @@ pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Go
             None => genesis.params.notice_blocks,
         },
         sequence: system.ballots.sequence,
+        concurrent_from: system.ballots.subjects.as_ref().map(|subjects| subjects.from),
+        rules: rules(app, state),
+        held_calls: held_calls(state),
         operators: genesis.operators.clone(),
         threshold: quorum(genesis.operators.len()),
         motions: motions.collect(),
@@ -98,13 +104,61 @@ pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Go
     }
 }
 
-fn pending(pending: &Pending, height: Height, genesis: &Genesis) -> api::PendingUpgrade {
-    let (ready, needed) = (pending.ready(), quorum(genesis.validators.len()));
-    let validators = genesis.validators.iter().map(|validator| {
-        let report = pending.reports.get(&validator.identity);
+fn rules(app: &App, state: &State) -> api::ProtocolStatus {
+    let (protocols, newest) = (&state.system().protocols, Protocol::newest());
+    let lacking = app.node.lacking(newest).map(|keys| keys.into_iter().take(REPORTS_IN_STATUS).collect());
+    api::ProtocolStatus {
+        protocol: protocols.current.version,
+        newest_protocol: newest.version,
+        lacking_newest_protocol: lacking,
+        protocol_change: protocols
+            .change
+            .as_ref()
+            .map(|it| scheduled(it, it.to, &app.node.genesis().validators)),
+    }
+}
+
+fn scheduled<T, U>(change: &Scheduled<T>, to: U, validators: &[Validator]) -> api::Scheduled<U> {
+    let (ending, reason) = change.ending.as_ref().map(ending).unzip();
+    api::Scheduled {
+        sequence: change.sequence,
+        to,
+        height: change.height,
+        lock_height: change.deadline,
+        ready: change.reports.ready(),
+        needed: quorum(validators.len()),
+        not_ready: readiness(&change.reports, validators)
+            .filter(|it| !it.ready)
+            .take(REPORTS_IN_STATUS)
+            .collect(),
+        ending,
+        reason: reason.flatten(),
+    }
+}
+
+fn held_calls(state: &State) -> Option<api::HeldCalls> {
+    let holds = Some(state.holds()).filter(|holds| !holds.is_empty())?;
+    Some(api::HeldCalls { all: holds.all, kinds: holds.kinds.iter().cloned().collect(), since: holds.since })
+}
+
+fn readiness(reports: &Reports, validators: &[Validator]) -> impl Iterator<Item = api::ValidatorReadiness> {
+    validators.iter().map(|validator| {
+        let report = reports.get(&validator.identity);
         let obstacle = report.cloned().flatten();
         api::ValidatorReadiness { identity: validator.identity, ready: report == Some(&None), obstacle }
-    });
+    })
+}
+
+fn ending(ending: &Ending) -> (api::Ending, Option<String>) {
+    match ending {
+        Ending::Enacted => (api::Ending::Enacted, None),
+        Ending::Cancelled => (api::Ending::Cancelled, None),
+        Ending::Lapsed(reason) => (api::Ending::Lapsed, Some(in_words(reason.clone()))),
+    }
+}
+
+fn pending(pending: &Pending, height: Height, genesis: &Genesis) -> api::PendingUpgrade {
+    let (ready, needed) = (pending.reports.ready(), quorum(genesis.validators.len()));
     api::PendingUpgrade {
         sequence: pending.sequence,
         terms: pending.upgrade,
@@ -117,17 +171,13 @@ fn pending(pending: &Pending, height: Height, genesis: &Genesis) -> api::Pending
         lock_height: pending.deadline,
         ready,
         needed,
-        validators: validators.collect(),
+        validators: readiness(&pending.reports, &genesis.validators).collect(),
         unlisted: 0,
     }
 }
 
 fn ended(ended: &Ended, genesis: &Genesis) -> api::EndedUpgrade {
-    let (ending, reason) = match &ended.ending {
-        Ending::Enacted => (api::Ending::Enacted, None),
-        Ending::Cancelled => (api::Ending::Cancelled, None),
-        Ending::Lapsed(reason) => (api::Ending::Lapsed, Some(reason.clone())),
-    };
+    let (ending, reason) = ending(&ended.ending);
     let upgrade = pending(&ended.pending, ended.height.saturating_sub(1), genesis);
     api::EndedUpgrade { ending, height: ended.height, reason, upgrade }
 }

@@ -1,6 +1,6 @@
 //! What operators and validators send to change the rules.
 
-use crate::{Hash, Height, Layout, PublicKey, SecretKey, Signature, encode};
+use crate::{Hash, Height, Layout, Protocol, PublicKey, SecretKey, Signature, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -34,7 +34,7 @@ impl Message {
 pub struct Motion {
     /// The chain that it is for.
     pub chain_id: Hash,
-    /// The number of motions decided before it. Each number is used once.
+    /// The number of motions that were decided when it was drafted. A later decision on its [`Subject`] voids it.
     pub sequence: u64,
     /// The last height at which an approval counts.
     pub expires: Height,
@@ -48,7 +48,7 @@ pub struct Motion {
 pub enum Action {
     /// Authorizes new code.
     Upgrade(Upgrade),
-    /// Withdraws the pending authorization.
+    /// Withdraws the latest authorization that is pending.
     Cancel,
     /// Stops the sweep. Transactions and conversion on access go on.
     Pause,
@@ -64,6 +64,75 @@ pub enum Action {
     RemoveMembers(Vec<PublicKey>),
     /// Runs a runtime call with the operators' authority, such as adding a currency.
     Call(String),
+    /// Changes the node's own rules.
+    Protocol(ProtocolChange),
+    /// Keeps calls of one kind out of blocks, or all calls if it names none.
+    Hold(Option<String>),
+    /// Ends the hold on one kind of call, or every hold if it names none.
+    Lift(Option<String>),
+}
+
+/// What a motion is about. Of the motions on one subject that are open together, only one is decided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Subject {
+    /// The next code.
+    Code,
+    /// The next protocol.
+    Protocol,
+    /// Withdrawing an authorization.
+    Cancel,
+    /// Whether the sweep runs.
+    Sweep,
+    /// The sweep's ceiling.
+    Ceiling,
+    /// The block weight.
+    BlockWeight,
+    /// The calls that are held.
+    Holds,
+    /// The one action with this hash.
+    Only(Hash),
+}
+
+impl Action {
+    /// What it is about.
+    pub fn subject(&self) -> Subject {
+        match self {
+            Self::Upgrade(_) => Subject::Code,
+            Self::Protocol(_) => Subject::Protocol,
+            Self::Cancel => Subject::Cancel,
+            Self::Pause | Self::Resume => Subject::Sweep,
+            Self::Pace(_) => Subject::Ceiling,
+            Self::BlockWeight(_) => Subject::BlockWeight,
+            Self::Hold(_) | Self::Lift(_) => Subject::Holds,
+            Self::AddMembers(_) | Self::RemoveMembers(_) | Self::Call(_) => {
+                Subject::Only(Hash::of(&encode(self)))
+            }
+        }
+    }
+
+    /// The height at which it takes effect, if it names one.
+    pub fn height(&self) -> Option<Height> {
+        match self {
+            Self::Upgrade(Upgrade { height, .. }) | Self::Protocol(ProtocolChange { height, .. }) => {
+                Some(*height)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The terms of a change of protocol.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+#[serde(deny_unknown_fields)]
+pub struct ProtocolChange {
+    /// The new rules.
+    pub protocol: Protocol,
+    /// The first block that runs under them.
+    pub height: Height,
+    /// The motion may enter a block although some validators cannot read it. They stop there.
+    pub leave_behind: bool,
 }
 
 /// The terms of an upgrade.
@@ -141,7 +210,7 @@ impl Approval {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Readiness {
-    /// The sequence number of the motion that authorized the upgrade.
+    /// The number of the decision that authorized the change.
     pub sequence: u64,
     /// Why it is not ready, or nothing if it is.
     pub obstacle: Option<String>,
@@ -173,6 +242,10 @@ impl Readiness {
 /// A motion that reached the threshold, as state records it for good.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Decision {
+    /// The number of motions decided before it. It is the key of its record, and not part of it.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub number: u64,
     /// The motion.
     pub motion: Motion,
     /// The block that brought the deciding approval.
@@ -180,6 +253,6 @@ pub struct Decision {
     /// Who approved, with their signatures.
     #[schema(value_type = Vec<Vec<String>>)]
     pub approvals: Vec<(PublicKey, Signature)>,
-    /// Why the action could not be carried out, if so. It still used its sequence number.
+    /// Why the action could not be carried out, if so.
     pub refusal: Option<String>,
 }

@@ -10,10 +10,12 @@ mod block;
 mod bytes;
 mod genesis;
 pub mod governance;
+mod governance_words;
 mod keys;
 pub mod limits;
 mod progress;
 mod protocol;
+pub mod reason;
 mod transaction;
 
 pub use block::{

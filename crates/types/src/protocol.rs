@@ -1,6 +1,6 @@
 //! The versions of the node's own rules, and all that differs between them.
 
-use crate::{Hash, encode};
+use crate::{Hash, encode, reason};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{fmt, io, sync::LazyLock};
@@ -13,8 +13,21 @@ pub struct Rules {
     pub version: u32,
     /// Rises with each change to an unreleased version that no other field shows.
     pub revision: u32,
+    /// The node's own reasons are stored and hashed as codes, and not in words.
+    pub coded_reasons: bool,
+    /// A decision voids only the open motions on its own subject, and not all of them.
+    pub concurrent_motions: bool,
+    /// A motion can hold calls back.
+    pub holds_calls: bool,
     /// A block may be stamped before its parent, when a quorum's clocks show the parent's stamp to be in the future.
     pub stamps_return: bool,
+}
+
+impl Rules {
+    /// The form in which a reason is stored and hashed.
+    pub fn stored(&self, reason: String) -> String {
+        if self.coded_reasons { reason } else { reason::in_first_words(reason) }
+    }
 }
 
 /// A released row never changes, since stored history replays by it.
@@ -23,12 +36,18 @@ static TABLE: [Rules; 2] = [
         // Released with 0.4.0.
         version: 1,
         revision: 0,
+        coded_reasons: false,
+        concurrent_motions: false,
+        holds_calls: false,
         stamps_return: false,
     },
     Rules {
         // A draft.
         version: 2,
         revision: 1,
+        coded_reasons: true,
+        concurrent_motions: true,
+        holds_calls: true,
         stamps_return: true,
     },
 ];
@@ -49,7 +68,7 @@ pub struct Protocol {
 /// This binary cannot run the blocks of a protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "stepwise {} lacks {}: install a release that lists it in `stepwise upgrade protocol --list`",
+    "stepwise {} lacks {}: install a release that names it in `stepwise --version`",
     env!("CARGO_PKG_VERSION"),
     .0
 )]

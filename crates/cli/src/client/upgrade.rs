@@ -11,15 +11,17 @@ use std::path::PathBuf;
 use stepwise_client::governance::{self, nothing_pending};
 use stepwise_devnet::network::check_follows;
 use stepwise_types::{
-    Height, PublicKey,
+    Height, Protocol, PublicKey,
     api::Governance,
-    governance::{Action, Approval, Motion, Upgrade},
+    governance::{Action, Approval, Motion, ProtocolChange, Upgrade},
 };
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Draft a motion to run new code from a height
     Propose(Propose),
+    /// Draft a motion to change the node's own rules from a height
+    Protocol(ChangeProtocol),
     /// Say what a proposal file would do. No node is contacted
     Show {
         /// The proposal file
@@ -49,12 +51,16 @@ pub enum Command {
     Status(Connection),
     /// List the items whose conversion failed
     Parked(Connection),
-    /// Draft a motion to withdraw the pending upgrade
+    /// Draft a motion to withdraw the latest pending upgrade or change
     Cancel(Draft),
     /// Draft a motion to stop the sweep. Payments go on
     Pause(Draft),
     /// Draft a motion to let the sweep go on
     Resume(Draft),
+    /// Draft a motion to keep members' calls out of blocks, from the next block on
+    Hold(Kind),
+    /// Draft a motion to let held calls run again
+    Lift(Kind),
     /// Draft a motion to replace the open migration's ceiling
     #[command(group = clap::ArgGroup::new("ceiling").required(true).multiple(true).args(["items_per_block", "steps_per_block", "unlimited"]))]
     Pace {
@@ -91,6 +97,9 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Cancel(draft) => (draft, Action::Cancel),
         Command::Pause(draft) => (draft, Action::Pause),
         Command::Resume(draft) => (draft, Action::Resume),
+        Command::Hold(Kind { kind, draft }) => (draft, Action::Hold(kind)),
+        Command::Lift(Kind { kind, draft }) => (draft, Action::Lift(kind)),
+        Command::Protocol(change) => return change.run(output).await,
         Command::Pace { pace, draft, .. } => (draft, Action::Pace(pace.ceiling())),
         Command::BlockWeight { weight, draft } => (draft, Action::BlockWeight(weight)),
         Command::AddMembers(Members { members, draft }) => (draft, Action::AddMembers(members)),
@@ -138,6 +147,52 @@ pub struct Members {
 }
 
 #[derive(clap::Args)]
+pub struct Kind {
+    /// Only calls of this kind, such as `transfer`, also inside a batch. Without it, all
+    #[arg(long)]
+    kind: Option<String>,
+    #[command(flatten)]
+    draft: Draft,
+}
+
+#[derive(clap::Args)]
+pub struct ChangeProtocol {
+    /// The first block under the new rules: a height, or +N for N blocks from now
+    #[arg(long, value_parser = parse_height)]
+    height: Target,
+    /// The version. By default the newest that this binary has
+    #[arg(long, value_name = "N")]
+    version: Option<u32>,
+    /// Go ahead although some validators have not said that they have the version. They stop until they do
+    #[arg(long)]
+    leave_behind: bool,
+    #[command(flatten)]
+    draft: Draft,
+}
+
+impl ChangeProtocol {
+    async fn run(self, output: Output) -> anyhow::Result<()> {
+        let version = self.version.unwrap_or(Protocol::newest().version);
+        let known = Protocol::known().iter().find(|protocol| protocol.version == version);
+        let protocol = *known.with_context(|| format!("this binary has no protocol {version}"))?;
+        let choose = |chain: &Governance| {
+            ensure!(
+                version > chain.rules.protocol,
+                "the chain is at protocol {} already",
+                chain.rules.protocol
+            );
+            ensure!(
+                version <= chain.rules.newest_protocol,
+                "the node lacks protocol {version}: install this release there, or ask a validator that has it"
+            );
+            let height = self.height.on(chain)?;
+            Ok(Action::Protocol(ProtocolChange { protocol, height, leave_behind: self.leave_behind }))
+        };
+        self.draft.run(output, choose).await
+    }
+}
+
+#[derive(clap::Args)]
 pub struct Propose {
     /// The module. Its hash and layout go into the motion
     #[arg(long, value_name = "FILE")]
@@ -160,6 +215,19 @@ enum Target {
     Ahead(u64),
 }
 
+impl Target {
+    /// The height, if it leaves enough notice.
+    fn on(self, chain: &Governance) -> anyhow::Result<Height> {
+        let height = match self {
+            Self::At(height) => height,
+            Self::Ahead(blocks) => chain.height.saturating_add(blocks),
+        };
+        let earliest = chain.height + 1 + chain.notice_blocks;
+        ensure!(height >= earliest, "height {height} leaves too little notice: the earliest is {earliest}");
+        Ok(height)
+    }
+}
+
 fn parse_height(text: &str) -> Result<Target, std::num::ParseIntError> {
     text.parse().map(if text.starts_with('+') { Target::Ahead } else { Target::At })
 }
@@ -169,15 +237,7 @@ impl Propose {
         let (code_hash, manifest) = motion::inspect_module(&self.code)?;
         let choose = |chain: &Governance| {
             check_follows(chain, &manifest)?;
-            let height = match self.height {
-                Target::At(height) => height,
-                Target::Ahead(blocks) => chain.height.saturating_add(blocks),
-            };
-            let earliest = chain.height + 1 + chain.notice_blocks;
-            ensure!(
-                height >= earliest,
-                "height {height} leaves too little notice: the earliest is {earliest}"
-            );
+            let height = self.height.on(chain)?;
             let (ceiling, skip_trial) = (self.pace.ceiling(), self.unsafe_skip_trial);
             Ok(Action::Upgrade(Upgrade { code_hash, height, layout: manifest.layout, ceiling, skip_trial }))
         };

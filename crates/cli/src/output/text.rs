@@ -5,8 +5,11 @@ use std::{fmt::Display, time::Duration};
 use stepwise_client::governance::nothing_pending;
 use stepwise_types::{
     Phase, PublicKey,
-    api::{Condition, Governance, Migration, NodeStatus, ParkedItems, PendingUpgrade, Stage, Status},
-    governance::{Action, Ceiling, Motion},
+    api::{
+        Condition, Ending, Governance, Migration, NodeStatus, ParkedItems, PendingUpgrade, ProtocolStatus,
+        Scheduled, Stage, Status, ValidatorReadiness,
+    },
+    governance::{Action, Motion},
 };
 
 /// Escapes whatever could move a terminal's cursor, hide text or reorder it.
@@ -37,6 +40,7 @@ pub fn status(status: &Status) -> String {
     rows.extend(work.map(|work| row("last block", work)));
     rows.extend(migration(&status.migration));
     rows.extend(status.upgrade.as_ref().map(pending));
+    rows.extend(protocol(&status.rules));
     rows.push(node(&status.node));
     rows.join("\n")
 }
@@ -66,7 +70,7 @@ fn migration(migration: &Migration) -> Vec<String> {
     ];
     let counts = counts.map(|(count, name)| format!("{} {name}", HumanCount(count)));
     let mut rows = vec![row("migration", line), row("items", counts.join(", "))];
-    rows.extend(migration.ceiling.as_ref().map(|it| row("ceiling", ceiling(it))));
+    rows.extend(migration.ceiling.as_ref().map(|it| row("ceiling", it)));
     rows.extend(migration.cursor.as_ref().map(|cursor| row("cursor", cursor)));
     rows.extend(migration.converting.iter().map(|account| row("converting", format!("account {account:?}"))));
     rows
@@ -104,34 +108,7 @@ pub fn motion(motion: &Motion) -> String {
 }
 
 pub fn action(action: &Action) -> String {
-    let list = |keys: &[PublicKey]| keys.iter().map(PublicKey::to_string).collect::<Vec<_>>().join(", ");
-    match action {
-        Action::Upgrade(terms) => format!(
-            "run code {} from height {}, with layout {} and {}{}",
-            terms.code_hash,
-            terms.height,
-            terms.layout,
-            ceiling(&terms.ceiling),
-            if terms.skip_trial { ", EVEN IF IT FAILS THE VALIDATORS' TRIAL" } else { "" }
-        ),
-        Action::Cancel => "cancel the pending upgrade".to_owned(),
-        Action::Pause => "pause the sweep".to_owned(),
-        Action::Resume => "resume the sweep".to_owned(),
-        Action::Pace(pace) => format!("sweep with {}", ceiling(pace)),
-        Action::BlockWeight(weight) => format!("limit a block's weight to {}", HumanCount(*weight)),
-        Action::AddMembers(keys) => format!("add the members {}", list(keys)),
-        Action::RemoveMembers(keys) => format!("remove the members {}", list(keys)),
-        Action::Call(call) => format!("run this call as the operators: {}", plain(call)),
-    }
-}
-
-fn ceiling(ceiling: &Ceiling) -> String {
-    match (ceiling.items, ceiling.steps) {
-        (None, None) => "no ceiling but the block's weight".to_owned(),
-        (Some(items), None) => format!("at most {items} items a block"),
-        (None, Some(steps)) => format!("at most {steps} steps a block"),
-        (Some(items), Some(steps)) => format!("at most {items} items and {steps} steps a block"),
-    }
+    plain(&action.to_string())
 }
 
 pub fn pending(pending: &PendingUpgrade) -> String {
@@ -153,13 +130,41 @@ pub fn pending(pending: &PendingUpgrade) -> String {
     .join("\n")
 }
 
-pub fn validators(pending: &PendingUpgrade) -> String {
-    let lines = pending.validators.iter().map(|validator| match &validator.obstacle {
+/// The protocol in force, its change, and who holds that up.
+pub fn protocol(rules: &ProtocolStatus) -> Vec<String> {
+    let mut rows = vec![row("protocol", rules.protocol)];
+    if rules.protocol < rules.newest_protocol {
+        let lacking = rules.lacking_newest_protocol.iter().flatten();
+        rows.extend(
+            lacking.map(|key| format!("  {key} has not said that it has protocol {}", rules.newest_protocol)),
+        );
+    }
+    rows.extend(rules.protocol_change.iter().flat_map(|change| scheduled(change, &change.to)));
+    rows
+}
+
+fn scheduled<T>(change: &Scheduled<T>, what: &dyn std::fmt::Display) -> Vec<String> {
+    let Scheduled { height, lock_height, ready, needed, .. } = change;
+    let stage = match change.ending {
+        Some(Ending::Enacted) => return Vec::new(),
+        Some(Ending::Cancelled) => "cancelled".to_owned(),
+        Some(Ending::Lapsed) => format!("lapsed: {}", change.reason.as_deref().unwrap_or_default()),
+        None => format!("{ready} ready, {needed} needed by height {lock_height}"),
+    };
+    let head = row("change", format!("to {what} at height {height}; {stage}"));
+    [head].into_iter().chain(change.not_ready.iter().map(readiness)).collect()
+}
+
+fn readiness(validator: &ValidatorReadiness) -> String {
+    match &validator.obstacle {
         _ if validator.ready => format!("  {} ready", validator.identity),
         Some(obstacle) => format!("  {} NOT READY: {}", validator.identity, plain(obstacle)),
         None => format!("  {} has not reported", validator.identity),
-    });
-    lines.collect::<Vec<_>>().join("\n")
+    }
+}
+
+pub fn validators(pending: &PendingUpgrade) -> String {
+    pending.validators.iter().map(readiness).collect::<Vec<_>>().join("\n")
 }
 
 pub fn governance(chain: &Governance) -> String {
@@ -170,6 +175,7 @@ pub fn governance(chain: &Governance) -> String {
         row("operators", format!("{} of {} decide a motion", chain.threshold, chain.operators.len())),
         chain.pending.as_ref().map_or_else(|| row("upgrade", nothing_pending(chain)), pending),
     ];
+    rows.extend(protocol(&chain.rules));
     rows.extend(migration(&chain.migration));
     for open in &chain.motions {
         let count = format!("{} of {} approvals", open.approved_by.len(), chain.threshold);
@@ -179,7 +185,7 @@ pub fn governance(chain: &Governance) -> String {
     for decision in &chain.decisions {
         let mut line = format!("at height {}: {}", decision.height, action(&decision.motion.action));
         line.extend(decision.refusal.as_ref().map(|refusal| format!("; NOT CARRIED OUT: {refusal}")));
-        rows.push(row(&format!("decision {}", decision.motion.sequence), line));
+        rows.push(row(&format!("decision {}", decision.number.max(decision.motion.sequence)), line));
         rows.push(signers(decision.approvals.iter().map(|(operator, _)| operator)));
     }
     rows.join("\n")

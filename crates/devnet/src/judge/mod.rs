@@ -93,7 +93,10 @@ impl Judge {
                 writes.order(&header, results, report);
                 blocks.show(node, *header, None, None, report);
             }
-            Event::Decided(decision) => drop(blocks.decisions.insert(decision.motion.sequence, *decision)),
+            // Records of 0.4.0 have no number, and there it equals the sequence.
+            Event::Decided(decision) => {
+                drop(blocks.decisions.insert(decision.number.max(decision.motion.sequence), *decision))
+            }
             Event::LockedIn(upgrade) => blocks.locked_in.push(upgrade),
             Event::Parked { accounts } => {
                 self.parked.extend(accounts.iter().map(|account| names.add(account)))

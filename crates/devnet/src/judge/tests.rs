@@ -133,6 +133,7 @@ impl Run {
         for (sequence, (height, action)) in (0..).zip(self.decisions.clone()) {
             let motion = Motion { chain_id: CHAIN, sequence, expires: 9, action };
             events.push(Event::Decided(Box::new(Decision {
+                number: sequence,
                 motion,
                 height,
                 approvals: Vec::new(),

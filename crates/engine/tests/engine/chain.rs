@@ -63,6 +63,12 @@ impl Chain {
         Self::with_params(accounts, Params { step_weight: 50_000, block_weight: 10_000_000, ..params })
     }
 
+    /// A chain that 0.4.0 could have founded.
+    pub fn on_first_protocol(accounts: &[Account]) -> Self {
+        let params = *Self::new(&[]).state.params();
+        Self::with_params(accounts, Params { protocol: stepwise_types::Protocol::FIRST, ..params })
+    }
+
     /// The same accounts after the whole migration to v2.
     pub fn on_v2(accounts: &[Account]) -> Self {
         let mut chain = Self::new(accounts);
@@ -158,7 +164,10 @@ impl Chain {
     }
 
     pub fn ready(&self, validators: std::ops::Range<u8>) -> Vec<Message> {
-        let sequence = self.state.system().pending.as_ref().unwrap().sequence;
+        self.ready_for(self.state.system().pending.as_ref().unwrap().sequence, validators)
+    }
+
+    pub fn ready_for(&self, sequence: u64, validators: std::ops::Range<u8>) -> Vec<Message> {
         let report = |index| Readiness::sign(self.state.chain_id(), &validator(index), sequence, None);
         validators.map(|index| Message::Readiness(report(index))).collect()
     }

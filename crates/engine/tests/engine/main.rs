@@ -5,6 +5,7 @@ mod chain;
 mod fold;
 mod golden;
 mod migration;
+mod motions;
 mod proof;
 mod repair;
 mod upgrade;

@@ -1,12 +1,22 @@
 //! Governance messages that wait for a block. No flood of transactions takes their room.
 
+mod adverts;
+
 use crate::{Node, Refused};
+use adverts::Adverts;
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
     mem::{Discriminant, discriminant},
 };
+use stepwise_consensus::Link;
 use stepwise_engine::{MessageError, State};
-use stepwise_types::{Hash, PublicKey, governance::Message, limits::MAX_OPEN_APPROVALS};
+use stepwise_types::{
+    Hash, Protocol, PublicKey,
+    governance::{Action, Message},
+    limits::MAX_OPEN_APPROVALS,
+    quorum,
+};
 
 /// The messages that one operator or validator may have waiting. Only one upload is ever valid.
 const PER_SIGNER: usize = 2 * MAX_OPEN_APPROVALS;
@@ -19,6 +29,8 @@ struct Held {
     message: Message,
     /// Whether this node forwards it.
     is_local: bool,
+    /// The approvals of its motion that must be waiting before any goes into a block.
+    together: usize,
 }
 
 /// Messages that the next block can hold, by arrival number.
@@ -26,11 +38,18 @@ struct Held {
 pub struct Messages {
     held: BTreeMap<u64, Held>,
     next_number: u64,
+    adverts: Adverts,
 }
 
 impl Messages {
     pub fn candidates(&self) -> Vec<Message> {
-        self.held.values().map(|held| held.message.clone()).collect()
+        let motion = |held: &Held| match &held.message {
+            Message::Approval(approval) => Some(approval.motion.hash()),
+            _ => None,
+        };
+        let company = |held: &Held| self.held.values().filter(|other| motion(other) == motion(held)).count();
+        let due = self.held.values().filter(|held| held.together <= 1 || company(held) >= held.together);
+        due.map(|held| held.message.clone()).collect()
     }
 
     /// The next batch of this node's own messages from an arrival number on, and the number after
@@ -53,7 +72,7 @@ impl Messages {
         self.held.retain(|_, held| matches!(state.check_message(&held.message), Ok(Ok(()))));
     }
 
-    fn insert(&mut self, id: Hash, message: Message, is_local: bool) -> bool {
+    fn insert(&mut self, id: Hash, message: Message, is_local: bool, together: usize) -> bool {
         if self.held.values().any(|held| held.id == id && (held.is_local || !is_local)) {
             return true;
         }
@@ -61,7 +80,7 @@ impl Messages {
         if self.held.values().filter(|held| share(&held.message) == share(&message)).count() >= PER_SIGNER {
             return false;
         }
-        self.held.insert(self.next_number, Held { id, message, is_local });
+        self.held.insert(self.next_number, Held { id, message, is_local, together });
         self.next_number += 1;
         true
     }
@@ -90,8 +109,64 @@ impl Node {
             MessageError::Early(reason) => Refused::Early(reason),
             MessageError::Stale(reason) => Refused::Stale(reason),
         })?;
-        let id = message.id();
-        self.messages.lock().insert(id, message, is_local).then_some(id).ok_or(Refused::Full)
+        let (id, together) = (message.id(), self.company_needed(state, &message)?);
+        self.messages.lock().insert(id, message, is_local, together).then_some(id).ok_or(Refused::Full)
+    }
+
+    /// Keeps the first motion for a protocol out of blocks while some validator could not read it. If the motion
+    /// says to leave those behind, its approvals go in only all together, so that no minority can stop a node.
+    fn company_needed(&self, state: &State, message: &Message) -> Result<usize, Refused> {
+        let Message::Approval(approval) = message else { return Ok(1) };
+        let (Action::Protocol(terms), system) = (&approval.motion.action, state.system()) else {
+            return Ok(1);
+        };
+        let is_on_chain =
+            system.ballots.open.iter().any(|open| matches!(open.motion.action, Action::Protocol(_)));
+        if is_on_chain || system.protocols != Default::default() {
+            return Ok(1);
+        }
+        let Some(lacking) = self.lacking(terms.protocol) else {
+            return Err(Refused::Rejected(
+                "a follower cannot tell who has the protocol; send this to a validator".into(),
+            ));
+        };
+        match lacking.first() {
+            None => Ok(1),
+            Some(_) if terms.leave_behind => Ok(quorum(self.genesis.operators.len())),
+            Some(first) => Err(Refused::Early(format!(
+                "{} of the validators, such as {first}, have not said that they have {}; install it there, or draft \
+                 the motion with --leave-behind",
+                lacking.len(),
+                terms.protocol
+            ))),
+        }
+    }
+
+    /// The validators that have not said that they have `protocol`. A follower cannot tell.
+    pub fn lacking(&self, protocol: Protocol) -> Option<Vec<PublicKey>> {
+        let (own, messages) = (self.identity?, self.messages.lock());
+        let has = |key: &PublicKey| {
+            if *key == own { protocol.rules().is_ok() } else { messages.adverts.has(key, protocol) }
+        };
+        Some(self.genesis.validators.iter().map(|it| it.identity).filter(|key| !has(key)).collect())
+    }
+
+    /// Takes a message from the governance link if it is an advert.
+    pub fn hear_advert(&self, peer: PublicKey, message: &[u8]) -> bool {
+        self.messages.lock().adverts.hear(peer, message, self.host.elapsed())
+    }
+
+    /// Tells each peer which protocols this binary has. A large network repeats that less often.
+    pub async fn advertise(&self, link: &Link) -> Infallible {
+        loop {
+            let connected = link.peers();
+            let period = self.block_time() * (2 + connected.len() as u32 / 20);
+            let due = self.messages.lock().adverts.due(&connected, self.host.elapsed(), period);
+            for peer in due {
+                link.send(peer, Adverts::own().into());
+            }
+            self.host.sleep(self.block_time() / 4).await;
+        }
     }
 
     /// Takes what a peer forwarded. It sends again whatever is dropped here.

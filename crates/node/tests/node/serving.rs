@@ -87,7 +87,7 @@ fn an_upgrade_runs_under_traffic_and_a_follower_keeps_up() {
         assert_eq!([phase(enactment - 1), phase(enactment)], [Phase::None, Phase::Migrating]);
         assert_eq!(phase(enactment + ACCOUNTS / 50), Phase::Finished);
         let state = cluster.node(0).serving().unwrap();
-        assert_eq!(state.system().ended.as_ref().unwrap().pending.ready(), 4);
+        assert_eq!(state.system().ended.as_ref().unwrap().pending.reports.ready(), 4);
     });
 }
 

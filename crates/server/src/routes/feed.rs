@@ -7,12 +7,11 @@ use crate::{
 };
 use axum::{Json, extract::State};
 use serde::Deserialize;
-use std::collections::BTreeSet;
 use stepwise_chain::{Error, History};
 use stepwise_types::{
     Block, Height, Outcome,
     api::{Cause, Cursor, FeedPage, FinalCall, MAX_FEED_CALLS, Problem, TransactionStatus},
-    governance::{Action, Message},
+    governance::Action,
 };
 
 const DEFAULT_CALLS: usize = 1000;
@@ -95,24 +94,18 @@ fn calls_at(
     history: &History,
     height: Height,
 ) -> Result<Option<Vec<FinalCall>>, Error> {
-    let (Some(Block { header, body }), Some(receipts)) = (history.block(height)?, history.receipts(height)?)
-    else {
+    let (Some(block), Some(receipts)) = (history.block(height)?, history.receipts(height)?) else {
         return Ok(None);
     };
+    let (decisions, Block { header, body }) = (state.decisions_of(&block)?, block);
     let mut calls = Vec::with_capacity(receipts.len());
     let mut push = |id, signer, nonce, expires, call, outcome| {
         let TransactionStatus { status, error, .. } = TransactionStatus::ran(id, height, outcome);
         let (index, time_ms) = (calls.len(), header.time_ms);
         calls.push(FinalCall { height, index, time_ms, id, signer, nonce, expires, call, status, error });
     };
-    let voted_on = body.governance.iter().filter_map(|message| match message {
-        Message::Approval(approval) => Some(approval.motion.sequence),
-        _ => None,
-    });
-    for sequence in BTreeSet::from_iter(voted_on) {
-        if let Some(decision) = state.decision(sequence)?.filter(|decision| decision.height == height)
-            && let Action::Call(call) = &decision.motion.action
-        {
+    for decision in decisions {
+        if let Action::Call(call) = &decision.motion.action {
             let outcome = decision.refusal.map_or(Outcome::Succeeded, Outcome::Failed);
             push(decision.motion.hash(), None, None, decision.motion.expires, call.clone(), outcome);
         }

@@ -1,6 +1,6 @@
 //! Answers about the chain's head and the node itself.
 
-use super::PendingUpgrade;
+use super::{HeldCalls, PendingUpgrade, ProtocolStatus};
 use crate::{Hash, Height, Layout, Progress, PublicKey, governance::Ceiling};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -32,6 +32,12 @@ pub struct Status {
     pub migration: Migration,
     /// The authorized upgrade that is not enacted yet.
     pub upgrade: Option<PendingUpgrade>,
+    /// The node's own rules, and their change.
+    #[serde(flatten)]
+    pub rules: ProtocolStatus,
+    /// The calls that the operators keep out of blocks.
+    #[serde(default)]
+    pub held_calls: Option<HeldCalls>,
     /// This node.
     pub node: NodeStatus,
 }

@@ -2,7 +2,7 @@
 
 use super::Migration;
 use crate::{
-    Hash, Height, Layout, PublicKey,
+    Hash, Height, Layout, Protocol, PublicKey,
     governance::{Decision, Motion, Upgrade},
 };
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,15 @@ pub struct Governance {
     pub notice_blocks: u64,
     /// The sequence number that the next motion must carry.
     pub sequence: u64,
+    /// From the decision with this number on, each voids only the motions on its own subject. Null if each voids all.
+    #[serde(default)]
+    pub concurrent_from: Option<u64>,
+    /// The node's own rules, and their change.
+    #[serde(flatten)]
+    pub rules: ProtocolStatus,
+    /// The calls that the operators keep out of blocks.
+    #[serde(default)]
+    pub held_calls: Option<HeldCalls>,
     /// The keys that govern.
     pub operators: Vec<PublicKey>,
     /// The approvals that decide a motion.
@@ -40,6 +49,60 @@ pub struct Governance {
     pub migration: Migration,
     /// The latest decisions, newest first. `GET /v1/decisions/SEQUENCE` has them all.
     pub decisions: Vec<Decision>,
+}
+
+/// The version of the node's own rules, and who could take a newer one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct ProtocolStatus {
+    /// The version in force.
+    pub protocol: u32,
+    /// The newest version that this node's binary has.
+    pub newest_protocol: u32,
+    /// The validators that have not told this node that they have that version, 100 at most. Null on a follower.
+    pub lacking_newest_protocol: Option<Vec<PublicKey>>,
+    /// The latest authorized change, pending or ended.
+    pub protocol_change: Option<Scheduled<Protocol>>,
+}
+
+impl Default for ProtocolStatus {
+    fn default() -> Self {
+        Self { protocol: 1, newest_protocol: 1, lacking_newest_protocol: None, protocol_change: None }
+    }
+}
+
+/// A change that takes effect at its height if enough validators are ready, and lapses otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Scheduled<T> {
+    /// The number of the decision that authorized it.
+    pub sequence: u64,
+    /// What it changes to.
+    pub to: T,
+    /// The first block under it.
+    pub height: Height,
+    /// The block at which it is locked in, or lapses.
+    pub lock_height: Height,
+    /// The validators that are ready.
+    pub ready: usize,
+    /// The validators that must be.
+    pub needed: usize,
+    /// The validators that are not ready, 100 at most.
+    pub not_ready: Vec<ValidatorReadiness>,
+    /// How it ended. Null while it is pending.
+    pub ending: Option<Ending>,
+    /// Why it lapsed.
+    pub reason: Option<String>,
+}
+
+/// The calls that the operators keep out of blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeldCalls {
+    /// Every member's call is held.
+    pub all: bool,
+    /// The kinds of call that are held, also inside a batch.
+    pub kinds: Vec<String>,
+    /// The first block without them.
+    pub since: Height,
 }
 
 /// A motion that waits for more approvals.
@@ -93,11 +156,11 @@ pub struct PendingUpgrade {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Ending {
-    /// The code took over.
+    /// It took effect.
     Enacted,
     /// The operators withdrew it.
     Cancelled,
-    /// Its deadline passed, and the old code went on.
+    /// Its deadline passed, and nothing changed.
     Lapsed,
 }
 

@@ -1,0 +1,75 @@
+//! A change that is authorized for a height. It starts exactly there if enough validators are ready, or lapses.
+
+use crate::{Ending, MessageError};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
+use stepwise_types::{Height, PublicKey, governance::Readiness, quorum, reason::Reason};
+
+/// Each validator that has reported, with its obstacle if it is not ready.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reports(BTreeMap<PublicKey, Option<String>>);
+
+impl Reports {
+    /// The validators that are ready.
+    pub fn ready(&self) -> usize {
+        self.values().filter(|obstacle| obstacle.is_none()).count()
+    }
+
+    /// A validator's report, if it has made one.
+    pub fn get(&self, validator: &PublicKey) -> Option<&Option<String>> {
+        self.0.get(validator)
+    }
+
+    /// Every report, in the order of the validators' keys.
+    pub fn values(&self) -> impl Iterator<Item = &Option<String>> {
+        self.0.values()
+    }
+
+    /// Reports only move towards "ready", so that replaying an old one changes nothing.
+    pub(crate) fn check(&self, report: &Readiness) -> Result<(), MessageError> {
+        match self.get(&report.validator) {
+            None => Ok(()),
+            Some(Some(_)) if report.obstacle.is_none() => Ok(()),
+            Some(_) => Err(MessageError::Stale("this validator has reported already".into())),
+        }
+    }
+
+    pub(crate) fn add(&mut self, report: &Readiness) {
+        self.0.insert(report.validator, report.obstacle.clone());
+    }
+
+    /// Why a change lapses, unless a quorum of that many validators is ready.
+    pub(crate) fn shortfall(&self, validators: usize) -> Option<String> {
+        let (ready, needed) = (self.ready(), quorum(validators));
+        (ready < needed).then(|| Reason::NotReady.with(&[&ready, &needed]))
+    }
+}
+
+/// An authorized change, pending or ended.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Scheduled<T> {
+    /// What it changes to.
+    pub to: T,
+    /// The first block under it.
+    pub height: Height,
+    /// The number of the decision that authorized it.
+    pub sequence: u64,
+    /// The last block for readiness and for cancelling.
+    pub deadline: Height,
+    /// Who is ready.
+    pub reports: Reports,
+    /// How it ended, once it has.
+    pub ending: Option<Ending>,
+}
+
+impl<T> Scheduled<T> {
+    /// Whether it has not ended.
+    pub fn is_pending(&self) -> bool {
+        self.ending.is_none()
+    }
+
+    /// Whether it takes effect with block `height`.
+    pub fn starts_at(&self, height: Height) -> bool {
+        self.is_pending() && self.height == height
+    }
+}

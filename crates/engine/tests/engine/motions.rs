@@ -1,0 +1,113 @@
+//! Changes of protocol, and several motions at once.
+
+use crate::chain::{Chain, accounts, approvals, transfer};
+use stepwise_engine::{Ending, Fault, MessageError};
+use stepwise_types::{
+    Hash, Phase, Protocol,
+    governance::{Action, ProtocolChange},
+    reason::in_words,
+};
+
+/// Authorizes a protocol, has some validators report ready, and gives its height.
+fn schedule(chain: &mut Chain, protocol: Protocol, ready: u8) -> u64 {
+    let (height, sequence) = (chain.state.height() + 6, chain.state.system().ballots.sequence);
+    assert_eq!(
+        chain.decide(Action::Protocol(ProtocolChange { protocol, height, leave_behind: false })),
+        None
+    );
+    assert_eq!(chain.govern(chain.ready_for(sequence, 0..ready)), usize::from(ready));
+    height
+}
+
+fn version(chain: &Chain) -> u32 {
+    chain.state.system().rules().version
+}
+
+#[test]
+fn a_protocol_starts_exactly_at_its_height_in_mid_migration() {
+    let mut chain = Chain::on_first_protocol(&accounts(900, 300));
+    chain.prepare("marrow-v2");
+    chain.block(1, &[transfer("a1", "a2", 5)]);
+    let height = schedule(&mut chain, Protocol::newest(), 3);
+    while chain.state.height() < height {
+        assert_eq!(version(&chain), 1);
+        chain.block(1, &[transfer("a3", "a4", 5)]);
+        chain.restart();
+    }
+    assert_eq!((version(&chain), chain.phase()), (2, Phase::Migrating));
+    let protocols = &chain.state.system().protocols;
+    assert_eq!([height - 1, height].map(|at| protocols.at(at).version), [1, 2]);
+    assert_eq!(chain.sweep(), Phase::Finished);
+    assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
+}
+
+#[test]
+fn a_protocol_lapses_without_a_quorum_and_can_be_cancelled() {
+    let mut chain = Chain::on_first_protocol(&accounts(2, 0));
+    let height = schedule(&mut chain, Protocol::newest(), 2);
+    chain.idle_until(height);
+    let ending = |chain: &Chain| chain.state.system().protocols.change.clone().unwrap().ending;
+    assert_eq!(ending(&chain), Some(Ending::Lapsed("2 validators were ready, of 3 needed".into())));
+
+    let height = schedule(&mut chain, Protocol::newest(), 4);
+    assert_eq!(chain.decide(Action::Cancel), None);
+    chain.idle_until(height);
+    assert_eq!((ending(&chain), version(&chain)), (Some(Ending::Cancelled), 1));
+}
+
+#[test]
+fn a_binary_with_another_draft_stops_at_the_height_and_says_why() {
+    let mut chain = Chain::on_first_protocol(&accounts(2, 0));
+    let height = schedule(&mut chain, Protocol { fingerprint: Hash([7; 32]), ..Protocol::newest() }, 3);
+    chain.idle_until(height - 1);
+    let Err(fault @ Fault::Unsupported(_)) = chain.state.draft() else { panic!("the block started") };
+    assert!(fault.to_string().contains("lacks protocol 2 (070707070707): install"), "{fault}");
+}
+
+#[test]
+fn a_decision_voids_only_the_motions_on_its_subject_and_is_never_replayed() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let upgrade = stepwise_types::governance::Upgrade { height: 30, ..chain.terms("marrow-v2") };
+    let [upgrade, light, heavy, cancel, member] = [
+        Action::Upgrade(upgrade),
+        Action::BlockWeight(9_000_000),
+        Action::BlockWeight(11_000_000),
+        Action::Cancel,
+        Action::RemoveMembers(Vec::new()),
+    ]
+    .map(|action| chain.motion(action));
+    assert_eq!(chain.govern([&upgrade, &light, &heavy, &cancel].map(|it| approvals(it, 0..2)).concat()), 8);
+    assert_eq!(chain.govern([approvals(&heavy, 2..3), approvals(&member, 0..3)].concat()), 4);
+    chain.restart();
+    for void in [&light, &heavy, &member] {
+        let verdict = chain.state.check_message(&approvals(void, 3..4)[0]).unwrap();
+        assert!(matches!(verdict, Err(MessageError::Stale(_))), "{void:?}");
+    }
+    assert_eq!(chain.govern([approvals(&upgrade, 2..3), approvals(&cancel, 2..3)].concat()), 2);
+    let decided = chain.state.decisions_of(&chain.history.last().unwrap().0).unwrap();
+    let decided = Vec::from_iter(decided.into_iter().map(|it| (it.number, it.motion, it.refusal)));
+    // Those who signed the cancellation could not have meant this upgrade.
+    assert_eq!(decided, [(2, upgrade, None), (3, cancel, Some("no upgrade is pending".into()))]);
+    assert_eq!(chain.state.system().block_weight, 11_000_000);
+}
+
+#[test]
+fn under_the_first_protocol_a_decision_voids_all_and_nothing_is_held() {
+    let mut chain = Chain::on_first_protocol(&accounts(2, 0));
+    let waiting = chain.motion(Action::BlockWeight(9_000_000));
+    assert_eq!(chain.govern(approvals(&waiting, 0..2)), 2);
+    chain.decide(Action::Pause);
+    assert_eq!(chain.govern(approvals(&waiting, 2..3)), 0);
+    assert_eq!(chain.govern(approvals(&chain.motion(Action::Hold(None)), 0..3)), 0);
+}
+
+#[test]
+fn the_newest_protocol_stores_a_lapse_as_a_code() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let terms = chain.terms("marrow-v2");
+    chain.decide(Action::Upgrade(terms));
+    chain.idle_until(terms.height);
+    let Ending::Lapsed(reason) = chain.state.system().ended.clone().unwrap().ending else { panic!() };
+    assert!(!reason.contains(' '));
+    assert_eq!(in_words(reason), "the code was not uploaded in time");
+}

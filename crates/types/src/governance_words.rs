@@ -1,0 +1,52 @@
+//! Motions in words, as operators read them before they sign.
+
+use crate::{
+    PublicKey,
+    governance::{Action, Ceiling},
+};
+use std::fmt;
+
+impl fmt::Display for Action {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list = |keys: &[PublicKey]| keys.iter().map(PublicKey::to_string).collect::<Vec<_>>().join(", ");
+        formatter.write_str(&match self {
+            Self::Upgrade(terms) => format!(
+                "run code {} from height {}, with layout {} and {}{}",
+                terms.code_hash,
+                terms.height,
+                terms.layout,
+                terms.ceiling,
+                if terms.skip_trial { ", EVEN IF IT FAILS THE VALIDATORS' TRIAL" } else { "" }
+            ),
+            Self::Cancel => "cancel the latest pending change".to_owned(),
+            Self::Protocol(terms) => format!(
+                "run {} from height {}{}",
+                terms.protocol,
+                terms.height,
+                if terms.leave_behind { ", EVEN IF THAT STOPS VALIDATORS ON OLDER RELEASES" } else { "" }
+            ),
+            Self::Hold(None) => "hold all calls".to_owned(),
+            Self::Hold(Some(kind)) => format!("hold the calls of kind {kind}"),
+            Self::Lift(None) => "lift every hold on calls".to_owned(),
+            Self::Lift(Some(kind)) => format!("lift the hold on calls of kind {kind}"),
+            Self::Pause => "pause the sweep".to_owned(),
+            Self::Resume => "resume the sweep".to_owned(),
+            Self::Pace(pace) => format!("sweep with {pace}"),
+            Self::BlockWeight(weight) => format!("limit a block's weight to {weight}"),
+            Self::AddMembers(keys) => format!("add the members {}", list(keys)),
+            Self::RemoveMembers(keys) => format!("remove the members {}", list(keys)),
+            Self::Call(call) => format!("run this call as the operators: {call}"),
+        })
+    }
+}
+
+impl fmt::Display for Ceiling {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&match (self.items, self.steps) {
+            (None, None) => "no ceiling but the block's weight".to_owned(),
+            (Some(items), None) => format!("at most {items} items a block"),
+            (None, Some(steps)) => format!("at most {steps} steps a block"),
+            (Some(items), Some(steps)) => format!("at most {items} items and {steps} steps a block"),
+        })
+    }
+}

@@ -1,0 +1,90 @@
+//! The node's own reasons for a failure that a block records.
+//!
+//! From protocol 2 on, receipts and state hold a reason's code and values, so rewording one forks nothing.
+//! A module's own message is its output, and is stored as it is. It never has a control character, which is
+//! what marks a code.
+
+use crate::limits::MAX_ERROR_BYTES;
+use std::fmt::{Display, Write};
+
+const MARK: char = '\u{1}';
+
+macro_rules! reasons {
+    ($($name:ident = $words:literal,)*) => {
+        /// A reason. Its name is its code, and so is protocol.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Reason {
+            $(#[doc = $words] $name,)*
+        }
+
+        const WORDS: &[(&str, &str)] = &[$((stringify!($name), $words),)*];
+    };
+}
+
+// Protocol 1 hashes the words of the reasons that it has, and the tests' pinned blocks hold them to that. To
+// reword one, first give `in_first_words` a copy.
+reasons! {
+    NoMigration = "no migration is open",
+    NothingPending = "no upgrade is pending",
+    LockedIn = "the upgrade was locked in at height {}",
+    LightBlock = "the block weight must be at least {}, which is four steps",
+    UnusableMember = "{} is not a usable key, or is an operator's or a validator's",
+    Pending = "an upgrade at height {} is pending",
+    OlderLayout = "layout {} is older than the current {}",
+    MigrationOpen = "the layout cannot change while a migration is open",
+    ShortNotice = "the notice is {} blocks, so the earliest height was {}",
+    ZeroCeiling = "a ceiling must be above zero; pause the sweep instead",
+    NoCode = "the code was not uploaded in time",
+    NotReady = "{} validators were ready, of {} needed",
+    ChangePending = "a change at height {} is pending",
+    OlderProtocol = "protocol {} is not newer than the current {}",
+    NotHeld = "no such hold is in force",
+    AllHeld = "all calls are held, so lift that hold instead",
+    TooManyHolds = "at most {} kinds of call can be held, each named in up to {} bytes",
+}
+
+impl Reason {
+    /// The code, with a value for each `{}` of its words. The last value may itself be a reason.
+    pub fn with(self, values: &[&dyn Display]) -> String {
+        let mut text = format!("{MARK}{}", WORDS[self as usize].0);
+        values.iter().for_each(|value| write!(text, "{MARK}{value}").expect("writing to memory cannot fail"));
+        text
+    }
+}
+
+impl From<Reason> for String {
+    fn from(reason: Reason) -> Self {
+        reason.with(&[])
+    }
+}
+
+/// A stored reason, for people. Any text but a code stays as it is.
+pub fn in_words(reason: String) -> String {
+    let Some(coded) = reason.strip_prefix(MARK) else { return reason };
+    let (code, values) = coded.split_once(MARK).unwrap_or((coded, ""));
+    let Some((_, words)) = WORDS.iter().find(|(name, _)| *name == code) else { return code.to_owned() };
+    let mut values = values.splitn(words.matches("{}").count(), MARK);
+    let fill = |part| [part, in_words(values.next().unwrap_or_default().to_owned())];
+    words.split("{}").map(str::to_owned).flat_map(fill).collect()
+}
+
+/// A reason as protocol 1 stores it.
+pub(crate) fn in_first_words(reason: String) -> String {
+    let mut text = in_words(reason);
+    text.truncate(text.floor_char_boundary(MAX_ERROR_BYTES));
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_code_holds_no_words_and_reads_as_them() {
+        let coded = Reason::ShortNotice.with(&[&5, &12]);
+        assert_eq!(coded, "\u{1}ShortNotice\u{1}5\u{1}12");
+        assert_eq!(in_words(coded), "the notice is 5 blocks, so the earliest height was 12");
+        assert_eq!(in_words(Reason::NoMigration.into()), "no migration is open");
+        assert_eq!(in_words("a module's {} words".to_owned()), "a module's {} words");
+    }
+}
