@@ -55,7 +55,8 @@ impl Disks {
         history.max(state.map(|(_, header)| header.height))
     }
 
-    pub(crate) fn existing(dir: &Path) -> Self {
+    /// The same folders, which are neither made nor checked.
+    pub fn existing(dir: &Path) -> Self {
         let [state, history] = Self::FOLDERS.map(|folder| Arc::new(OsDisk::new(dir.join(folder))));
         Self { state, history }
     }

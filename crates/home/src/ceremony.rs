@@ -112,7 +112,14 @@ impl Charter {
     pub fn new(accounts: &Genesis, params: Params, mut cards: Vec<Card>) -> Self {
         cards.sort_by_key(|card| card.name.to_lowercase());
         let Genesis { ledger_root, code_hash, members, .. } = accounts.clone();
-        Self { format: CharterFormat::V1, ledger_root, code_hash, params, members, cards }
+        Self {
+            format: CharterFormat::V1,
+            ledger_root,
+            code_hash,
+            params: params.adopting(accounts),
+            members,
+            cards,
+        }
     }
 
     /// Gives the genesis document, if there is exactly one sound card for each name of the roster.

@@ -25,6 +25,7 @@ pub use genesis::{
     Cents, Founded, Frozen,
     generate::{Profile, Recipe, generate},
     import::{ImportOptions, import, read_rows},
+    successor::{Successor, from_snapshot},
 };
 pub use ledger::lookup::look_up;
 pub use meter::Meter;

@@ -1,6 +1,6 @@
 //! The document that founds a chain.
 
-use crate::{Hash, Protocol, PublicKey, encode};
+use crate::{Hash, Header, Protocol, PublicKey, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, time::Duration};
@@ -60,7 +60,7 @@ pub struct Params {
     pub repair_notice_blocks: u64,
     /// An upgrade is locked in, or lapses, this many blocks before its height.
     pub lead_blocks: u64,
-    /// Has no effect. It stays because the chain id covers it.
+    /// Has no effect but on the chain id. It sets a chain apart from one whose snapshot it was founded on.
     pub epoch_blocks: u64,
     /// The protocol of the first block. Absent for protocol 1.
     #[serde(default, skip_serializing_if = "Protocol::is_first")]
@@ -133,6 +133,19 @@ impl Params {
             epoch_blocks: 1 << 40,
             protocol: Protocol::newest(),
         }
+    }
+
+    /// These terms for a chain that takes over after the block `last` of another. Its id is then new even if
+    /// accounts, keys and terms are the same, so that nothing signed for the old chain is valid on it.
+    pub fn succeeding(self, last: &Header) -> Self {
+        // JSON readers keep 53 bits.
+        let epoch_blocks = last.hash().0[..6].iter().fold(1, |mark, byte| mark << 8 | u64::from(*byte));
+        Self { epoch_blocks, ..self }
+    }
+
+    /// These terms for a network that adopts the genesis folder whose document is `folder`.
+    pub fn adopting(self, folder: &Genesis) -> Self {
+        Self { epoch_blocks: folder.params.epoch_blocks, ..self }
     }
 
     /// The least time between two blocks.

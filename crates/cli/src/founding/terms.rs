@@ -60,7 +60,13 @@ impl Founding {
     pub fn found(&self, sites: &[Site], template: &Config) -> anyhow::Result<Vec<Home>> {
         let params = self.terms.params()?;
         let snapshot = open_genesis(&self.genesis)?;
-        Ok(home::found(snapshot.genesis(), params, read_operators(&self.operators)?, sites, template)?)
+        Ok(home::found(
+            snapshot.genesis(),
+            params.adopting(snapshot.genesis()),
+            read_operators(&self.operators)?,
+            sites,
+            template,
+        )?)
     }
 
     /// A site for each `HOST:PORT`. `home` names a validator's folder from its number and its host.

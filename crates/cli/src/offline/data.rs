@@ -25,6 +25,8 @@ pub enum Genesis {
         #[command(flatten)]
         options: ImportOptions,
     },
+    /// Write a snapshot's ledger and code as a genesis folder, to found a new chain after a disaster
+    FromSnapshot(super::successor::FromSnapshot),
 }
 
 #[derive(clap::Args)]
@@ -39,6 +41,7 @@ pub struct Export {
 
 pub fn genesis(command: Genesis, output: Output) -> anyhow::Result<()> {
     let founded = match command {
+        Genesis::FromSnapshot(command) => return command.run(output),
         Genesis::Generate { recipe, out } => stepwise_offline::generate(recipe, &out)?,
         Genesis::Import { file, out, options } => stepwise_offline::import(&file, &out, &options)?,
     };

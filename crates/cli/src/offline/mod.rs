@@ -2,6 +2,7 @@
 
 mod audit;
 mod data;
+mod successor;
 
 use crate::output::Output;
 use tokio::signal::unix::{SignalKind, signal};

@@ -16,8 +16,7 @@ set -ex
 
 #[test]
 fn the_runbook_carries_a_network_through_the_day() {
-    let blocks: Vec<&str> =
-        PAGE.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap()).collect();
+    let blocks = blocks(PAGE);
     let [setup, day @ .., closing] = &blocks[..] else { panic!("the runbook has no commands") };
     // The harness takes over the devnet that the setup starts, so the two must name one block time.
     let network = Network::with_genesis(|dir| {
@@ -35,7 +34,12 @@ fn the_runbook_carries_a_network_through_the_day() {
     shell(network.path(), closing);
 }
 
-fn shell(dir: &Path, script: &str) {
+/// The blocks of commands on a page.
+pub fn blocks(page: &str) -> Vec<&str> {
+    page.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap()).collect()
+}
+
+pub fn shell(dir: &Path, script: &str) {
     let programs = Path::new(env!("CARGO_BIN_EXE_stepwise")).parent().unwrap();
     let path = format!("{}:{}", programs.display(), env::var("PATH").unwrap());
     let log = fs::File::create(dir.join("shell.log")).unwrap();

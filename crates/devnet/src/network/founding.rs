@@ -134,7 +134,7 @@ fn found(
     };
     let sites: Vec<Site> = claims.chunks(2).enumerate().map(site).collect();
     let threads = (std::thread::available_parallelism()?.get() / validators).max(1);
-    let params = Params::for_devnet(block_time, threads as u64);
+    let params = Params::for_devnet(block_time, threads as u64).adopting(snapshot.genesis());
     let accounts = Genesis { members, ..snapshot.genesis().clone() };
     let operators = operators.iter().map(SecretKey::public).collect();
     let homes = homes::found(&accounts, params, operators, &sites, &Config { threads, ..Config::default() })?;
@@ -168,7 +168,11 @@ pub fn seed(homes: &[&homes::Home], snapshot: &Snapshot) -> Result<()> {
 pub fn open_genesis(dir: &Path) -> Result<Snapshot> {
     let snapshot = Snapshot::open(dir, Runtimes::default())?;
     let height = snapshot.state().height();
-    ensure!(height == 0, "{} is a snapshot at height {height}, not a genesis folder", dir.display());
+    ensure!(
+        height == 0,
+        "{} is a snapshot at height {height}: `stepwise genesis from-snapshot` makes a genesis folder of it",
+        dir.display()
+    );
     Ok(snapshot)
 }
 

@@ -2,6 +2,7 @@
 
 pub mod generate;
 pub mod import;
+pub mod successor;
 
 use crate::{
     Error, MARROW_V1,
@@ -197,7 +198,22 @@ pub fn found<R: Send>(
 }
 
 /// Makes `tree` height 0 of a chain that no network has adopted yet.
-pub fn finish(writer: Writer, tree: Tree, mut members: Vec<PublicKey>, code: &[u8]) -> Result<(), Error> {
+pub fn finish(writer: Writer, tree: Tree, members: Vec<PublicKey>, code: &[u8]) -> Result<(), Error> {
+    finish_with(writer, tree, members, code, unadopted_params())
+}
+
+/// Every release can open a folder with these. The network that adopts it sets its own terms.
+fn unadopted_params() -> Params {
+    Params { protocol: stepwise_types::Protocol::FIRST, ..Params::for_devnet(Duration::from_secs(6), 1) }
+}
+
+fn finish_with(
+    writer: Writer,
+    tree: Tree,
+    mut members: Vec<PublicKey>,
+    code: &[u8],
+    params: Params,
+) -> Result<(), Error> {
     members.sort_unstable();
     let genesis = Genesis {
         ledger_root: tree.ledger_root(),
@@ -205,12 +221,7 @@ pub fn finish(writer: Writer, tree: Tree, mut members: Vec<PublicKey>, code: &[u
         members,
         operators: Vec::new(),
         validators: Vec::new(),
-        // The network that adopts the folder sets its own.
-        // Every release can open the folder then. The network that adopts it sets its own terms.
-        params: Params {
-            protocol: stepwise_types::Protocol::FIRST,
-            ..Params::for_devnet(Duration::from_secs(6), 1)
-        },
+        params,
     };
     Ok(writer.finish(&State::genesis(crate::runtimes(), tree, &genesis, code)?)?)
 }

@@ -1,0 +1,73 @@
+//! Founding a new chain on what is left of one, as `docs/disaster-recovery.md` says.
+
+use crate::{
+    harness::{Network, count, run, start},
+    runbook::{blocks, shell},
+};
+use serde_json::Value;
+use std::path::Path;
+use stepwise_types::Phase;
+
+fn rows(dir: &Path, snapshot: &str) -> Vec<String> {
+    let rows = run(dir, &format!("export --snapshot {snapshot}"));
+    let mut rows: Vec<_> = rows.as_array().unwrap().iter().map(Value::to_string).collect();
+    rows.sort();
+    rows
+}
+
+/// Stops the old node if a command fails.
+const CLEANUP: &str = "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n";
+
+#[test]
+fn the_page_carries_a_ledger_from_the_middle_of_a_migration_to_a_new_chain() {
+    let page = blocks(include_str!("../../../../docs/disaster-recovery.md"));
+    let [setup, recovery @ .., founding] = &page[..] else { panic!("the page has no commands") };
+    let network = Network::with_genesis(|dir| shell(dir, setup));
+    let load = network.load();
+    network.status_when(0, "converted items", |status| status.migration.progress.on_access > 0);
+    load.finish();
+    let served = network.status_when(0, "a status", |_| true);
+    shell(network.path(), &(CLEANUP.to_owned() + &recovery.concat()));
+
+    let [last, successor] = ["last", "successor"].map(|name| network.run(&format!("snapshot status {name}")));
+    assert!(count(&last["height"]) >= served.height && last["migration"]["phase"] == "migrating");
+    assert_eq!((&successor["code_hash"], &successor["layout"]), (&last["code_hash"], &2.into()));
+    assert_eq!(rows(network.path(), "successor"), rows(network.path(), "last"));
+
+    // The harness stops the devnet in `net`.
+    let in_place = founding.replace("--dir new", "--dir net").replace("net/keys", "old/keys");
+    shell(network.path(), &format!("mv net old\n{in_place}"));
+    let report = network.start("load --dir net --snapshot successor --rate 100 --duration 2s").wait();
+    assert!(count(&report.sound_report()["writes"]["final"]) > 0);
+}
+
+#[test]
+fn a_parked_item_needs_a_repair_and_a_stopped_home_rules_out_an_older_snapshot() {
+    let network = Network::up(3000);
+    let save = |name| network.run(&format!("snapshot save --node {} --out {name}", network.api(0)));
+    network.code("faulty/marrow-v2-fail-all");
+    network.run("devnet upgrade --dir net --code code.wasm --skip-trial");
+    network.status_when(0, "parked items", |status| status.migration.progress.phase == Phase::Paused);
+    let height = count(&save("stuck")["height"]);
+    network.status_when(1, "a later block", |status| status.height > height);
+    network.run("devnet down --dir net");
+
+    let refusal = |options: &str| {
+        let ended = start(network.path(), &format!("genesis from-snapshot stuck --out new {options}")).wait();
+        assert!(!network.path().join("new").exists());
+        (ended.code, ended.stderr)
+    };
+    assert!(matches!(refusal(""), (Some(1), text) if text.contains("give a repair with --code")));
+    network.code("faulty/marrow-v2-repair");
+    let older = refusal("--code code.wasm --home net/node1");
+    assert!(matches!(older, (Some(3), text) if text.contains("would revert payments")));
+
+    let founded = network.run("genesis from-snapshot stuck --out new --code code.wasm");
+    let migrated = network.run("migrate --snapshot genesis --code code.wasm --out migrated");
+    assert_eq!(founded["ledger_root"], migrated["ledger_root"]);
+    // The same accounts, code and members still found another chain.
+    let chain_id = |name| network.run(&format!("snapshot status {name}"))["chain_id"].clone();
+    assert_ne!(chain_id("new"), chain_id("migrated"));
+    let again = network.run("genesis from-snapshot new --out again");
+    assert_eq!(again["ledger_root"], founded["ledger_root"]);
+}

@@ -1,0 +1,96 @@
+//! Makes a genesis folder from a snapshot, for a chain that takes over from one that cannot go on.
+
+use crate::{
+    Error, Totals,
+    folder::Folder,
+    ledger::{reader::Logic, scan::ledger_bytes},
+    migrate::one_shot,
+};
+use indicatif::HumanCount;
+use serde::Serialize;
+use std::{fmt, path::Path};
+use stepwise_chain::Snapshot;
+use stepwise_types::{Hash, Height, Layout};
+
+/// The report of [`from_snapshot`].
+#[derive(Clone, Debug, Serialize)]
+pub struct Successor {
+    /// The snapshot's chain.
+    pub old_chain_id: Hash,
+    /// The snapshot's height.
+    pub old_height: Height,
+    /// The root of the accounts. It is the snapshot's, unless a migration was open.
+    pub ledger_root: Hash,
+    /// The runtime that reads them.
+    pub code_hash: Hash,
+    /// The layout of every item.
+    pub layout: Layout,
+    /// The keys that may sign transactions.
+    pub members: u64,
+    /// The headers and entries.
+    pub items: u64,
+    /// Those that an open migration had not converted yet.
+    pub converted: u64,
+    /// The money in the snapshot and in the folder.
+    pub totals: Totals,
+    /// The code of an upgrade that was authorized and not enacted. It is not carried over.
+    pub dropped_upgrade: Option<Hash>,
+}
+
+/// Writes a genesis folder with a snapshot's ledger, code and members. An open migration is completed
+/// first, by its enacted conversion and then by `repair`, which becomes the chain's code.
+pub fn from_snapshot(snapshot: &Snapshot, repair: Option<&[u8]>, out: &Path) -> Result<Successor, Error> {
+    let (state, system) = (snapshot.state(), snapshot.state().system());
+    snapshot.check_restores(snapshot.genesis())?;
+    let enacted = state.code(&system.code_hash)?;
+    let enacted = enacted.ok_or_else(|| Error::Fault("the snapshot lacks its own code".into()))?;
+    let logic = match repair {
+        None => Logic::of(state)?,
+        Some(code) if system.open_migration().is_some() => {
+            Logic::of(state)?.upgraded(crate::compile(code)?)?
+        }
+        Some(_) => return Err(Error::Refused("no migration is open, so there is nothing to repair".into())),
+    };
+
+    let folder = Folder::output(out)?;
+    folder.require_space(ledger_bytes(state.tree()))?;
+    let writer = Snapshot::create(folder.path())?;
+    let (tree, conversion) = one_shot::convert(state.tree(), &logic, writer.store())?;
+    if let Some(problem) = conversion.problems().first() {
+        return Err(Error::Refused(format!(
+            "the open migration cannot be completed ({problem}). Nothing was written; give a repair with --code"
+        )));
+    }
+    let report = Successor {
+        old_chain_id: *state.chain_id(),
+        old_height: state.height(),
+        ledger_root: tree.ledger_root(),
+        code_hash: logic.current.hash(),
+        layout: system.layout,
+        members: state.members().len() as u64,
+        items: conversion.items,
+        converted: conversion.converted,
+        totals: conversion.totals,
+        dropped_upgrade: system.pending.as_ref().map(|pending| pending.upgrade.code_hash),
+    };
+    let params = super::unadopted_params().succeeding(state.header());
+    super::finish_with(writer, tree, state.members().to_vec(), repair.unwrap_or(&enacted), params)?;
+    folder.keep()?;
+    Ok(report)
+}
+
+impl fmt::Display for Successor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [items, members, converted] = [self.items, self.members, self.converted].map(HumanCount);
+        writeln!(f, "{items} items and {members} members, from height {}", self.old_height)?;
+        if self.converted > 0 {
+            writeln!(f, "The open migration was completed: {converted} items were converted.")?;
+        }
+        if let Some(code) = self.dropped_upgrade {
+            writeln!(f, "The pending upgrade to {code} was dropped. Propose it again on the new chain.")?;
+        }
+        writeln!(f, "{}old chain    {}", self.totals, self.old_chain_id)?;
+        writeln!(f, "ledger root  {}", self.ledger_root)?;
+        write!(f, "code hash    {} (layout {})", self.code_hash, self.layout)
+    }
+}
