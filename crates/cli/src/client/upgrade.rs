@@ -21,6 +21,7 @@ pub enum Command {
     /// Draft a motion to run new code from a height
     Propose(Propose),
     /// Draft a motion to change the node's own rules from a height
+    #[command(after_help = known_protocols())]
     Protocol(ChangeProtocol),
     /// Say what a proposal file would do. No node is contacted
     Show {
@@ -168,6 +169,10 @@ pub struct ChangeProtocol {
     leave_behind: bool,
     #[command(flatten)]
     draft: Draft,
+}
+
+fn known_protocols() -> String {
+    format!("This binary has {}", Vec::from_iter(Protocol::known().iter().map(Protocol::to_string)).join(", "))
 }
 
 impl ChangeProtocol {

@@ -36,6 +36,7 @@ macro_rules! release {
 release!(v0_1_0, "0.1.0", recorded_writes: 188);
 release!(v0_2_0, "0.2.0", recorded_writes: 66);
 release!(v0_3_0, "0.3.0", recorded_writes: 66);
+release!(v0_4_0, "0.4.0", recorded_writes: 66);
 
 fn unpack(version: &str, dir: &Path) {
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/released/{version}.tar.xz"));

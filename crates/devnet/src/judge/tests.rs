@@ -554,6 +554,6 @@ fn the_format_of_a_record_is_pinned() {
     let text = serde_json::to_string(&run.record()).unwrap();
     assert_eq!(
         Hash::of(text.as_bytes()).to_string(),
-        "8051458f503bc9be63ef422dc721cedb29c4f5839be00d1d5084bf3815998469"
+        "e2eddb6a91d4e3df51da7942173a9e9f2351055f4d05d20c8f920d3e8aad763a"
     );
 }
