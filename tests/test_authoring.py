@@ -186,7 +186,7 @@ def rekeyed(tmp_path_factory):
             "remove_entry(account, id)",
             r"query of hold \S+ after one block of calls: was null, and is \{",
         ),
-        ("next_key(account, &key(code, after))", "next_key(account, after)", "list of holds after one block"),
+        ("next_key(account, &key(code, after))", "next_key(account, after)", "list of holds: goes on where it"),
         ("HoldId::from_key(id)", "HoldId::from_key(key)", "the new code's `export` fails: .*has 8 bytes"),
     ],
     ids=["place", "release", "list", "export"],
