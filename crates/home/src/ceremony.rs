@@ -199,7 +199,10 @@ mod tests {
         let roster: Vec<String> = (0..count).map(|index| format!("BANK {index}")).collect();
         let mut cards = (0..count).map(|index| card(&format!("Bank {index}"), index, index)).collect();
         change(&mut cards);
-        let params = Params::for_devnet(Duration::from_secs(6), 2);
+        let params = Params {
+            protocol: stepwise_types::Protocol::FIRST,
+            ..Params::for_devnet(Duration::from_secs(6), 2)
+        };
         let (ledger_root, code_hash) = (Hash([1; 32]), Hash([2; 32]));
         let accounts = Genesis {
             ledger_root,

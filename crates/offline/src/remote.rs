@@ -122,12 +122,14 @@ impl Remote {
 
     /// Repeats a request that got no answer, but not one that got a false answer.
     fn patiently<T>(&self, mut request: impl FnMut() -> stepwise_chain::Result<T>) -> Result<T, Unusable> {
-        use stepwise_chain::Error::{Refused, Retry};
+        use stepwise_chain::Error::{Conflict, Refused, Retry};
         let mut retries = 0;
         loop {
             match (request(), self.peers.first_lie()) {
                 (Err(_), Some(lie)) => return Err(Unusable::False(format!("a false answer from {lie}"))),
-                (Err(Refused(reason)), _) => return Err(Unusable::False(reason)),
+                (Err(error @ (Refused(_) | Conflict { .. })), _) => {
+                    return Err(Unusable::False(error.to_string()));
+                }
                 (Err(Retry(reason)), _) if retries < RETRIES => {
                     if retries == 0 {
                         note(format_args!("waiting for the node: {reason}"));

@@ -172,7 +172,10 @@ pub struct ChangeProtocol {
 }
 
 fn known_protocols() -> String {
-    format!("This binary has {}", Vec::from_iter(Protocol::known().iter().map(Protocol::to_string)).join(", "))
+    format!(
+        "This binary has {}",
+        Vec::from_iter(Protocol::known().iter().map(Protocol::to_string)).join(", ")
+    )
 }
 
 impl ChangeProtocol {
