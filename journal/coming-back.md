@@ -23,89 +23,41 @@ still restart with no person.
 The fourth was the starting design. The fifth costs 0.3 s after a power loss in simulation, and leaves only one kind
 of conflict possible: a lost vote to finalize against a new vote to nullify.
 
-## The rules
+[The rules and their argument](../crates/consensus/src/comeback/argument.md) are beside the code.
 
-q = n - f. The code is `crates/consensus/src/comeback/rules.rs`, which has no clock, disk or socket.
+## Later findings
 
-1. At every start, send a fresh nonce to all peers. A peer answers with its highest certificate of each kind, the last
-   certificate and the last votes that it has from us, and whether it has a record. We check every signature that
-   matters. V is the highest certified view that we then know.
-2. Once **q other validators with a record** have answered, fix T = V + 2, or the highest view of a vote of ours that
-   anyone has shown, if that is higher. After the node has caught up, sign in views above T.
-3. The **record** is the journal and a durable mark: "complete from view S". With no mark, we write S = T + 1 before
-   signing. A vote of ours for a block, at or above S and above the journal's last final view, that the journal lacks
-   **contradicts** the record. We then erase the mark.
-4. The chain is **stalled** if f + 1 peers say that they cannot sign or that their view is overdue, or if our own view
-   outlasts all its deadlines. On a stall, with a record and q - 1 answers from peers with records, fix T if it is not
-   fixed. Then sign **only nullify** in views from S to T, and only above the highest certificate. A view that is
-   notarized and nothing more is given up too, but only once it has outlasted all its deadlines.
-5. **Nobody votes for a block in views 1 and 2**, so anybody may nullify them. If q - 1 others answer, none knows a
-   certificate or a vote of ours, and we know none, then T = 2. We wait 2 s for the rest first.
-6. While we know no certificate, we sign nothing until every peer that has answered has a record, or for 10 s after a quorum answered.
+### A restored quorum
 
-While it may sign nothing, a validator relays no certificates, so peers skip its turns at once.
+Three of four homes were backed up at one moment, and put back some blocks later while the fourth was down. On 0.4.0, with real processes, they
+served height 14 within 5 s although 18 had been final, and went on. When the fourth came, it was the one that halted. With emptied homes they began
+again at height 1 under the same id. Each had a quorum of answers, and no answer held a later vote.
 
-## Safety
+| Option | A restored quorum | A power loss on all, f gone for good |
+|---|---|---|
+| Always wait for all n | Safe | Needs a person |
+| Wait a bounded time for the silent | Safe only if one returns in time | Later by that time |
+| **Know a copy, and wait without bound only then; otherwise a bounded time** | Safe, apart from disk images | Later by 12 s |
 
-Assumptions: signatures cannot be forged; one process runs a key at a time; a synced write survives; and at most f of
-the *other* validators lie, or have lost their disk and not yet passed their own T.
+How a home knows that it is a copy:
 
-**No earlier run voted above V + 2** (rule 2). Suppose that one voted in view w. It had entered w, so a certificate for
-w - 1 existed, with q signers. At least q - 1 - f of them are other validators that are honest and remember. Each had
-entered w - 1 before it signed, and the library syncs a certificate to the journal before acting on it, so each holds a
-certificate for w - 2 or higher for good. That was before our nonce existed. Of the n - 1 others, q answered, and
-q + (q - 1 - f) > n - 1, so one of those signers answered. Hence V >= w - 2. Liars cannot lower V, and can raise it only
-with a real certificate.
+| Option | Why not |
+|---|---|
+| Its path, or the machine's id | Backups are put back to the same path |
+| The inode of a file | ext4 reuses the number at once |
+| A file's change time is after its modification time | `chown -R` does that too, and Kubernetes runs it at every mount |
+| One file that holds its own creation time | `rsync` skips it, and `cp` overwrites it in place |
+| **Files named after their creation time, one replaced at every block** | Chosen. It costs a create, a rename and an unlink a block, with no sync |
 
-The step "it had entered w" needs rotating leaders, no optimistic views, and no proposal on an uncertified parent. We
-set the first two, and leave the library's `prepare` at its default, which waits. Changing any of them changes the 2.
+The bounded wait was first 15 s. With f absent and a notarized block that few had executed, the simulated restart then took 20.7 s, over the goal of three
+blocks. It is 12 s.
 
-So on a chain that moves without it, a validator never votes twice, whatever its disk holds.
-
-**With a true record, rule 4 is safe.** The library replays the journal and refuses to nullify a view that it voted to
-finalize. Above T there are no earlier votes, since the journal's own certificates count towards V.
-
-**Views 1 and 2** have no vote that a nullify could conflict with. A running chain is not taken for a new one if any
-peer that answers is honest and has a certificate, or if the node's own state has a sealed block.
-
-**A trap in the library.** If signing a nullify fails, the library still marks it as sent. Once the gate opens, it signs
-the "retry" without writing it to the journal. That is harmless here: the next run fixes a T at or above that view, and
-so votes for no block in it. For the same reason nullify votes are never used as evidence against a record.
-
-### What remains
-
-1. **A restored disk on a stalled chain, when no answering peer holds any vote that the disk lacks.** The validator may
-   nullify a view that it voted to finalize. Its disk and every message are then exactly as after an honest crash a
-   moment earlier, where it must resume, so no rule can tell the two apart. It also takes that no answer shows the
-   view's notarization, or that the block cannot be had before its deadlines. A test builds this case, and sees one double
-   vote and no fork.
-2. **The same disk, when rule 4 fixes T from q - 1 answers** and all f faults among them hide the latest views. T can
-   then be too low.
-3. **An empty disk whose q - 1 answers all come from liars, empty disks or validators that never ran** is taken for a
-   new chain. That is the price of starting with f absent.
-
-In each, the validator is one more faulty validator. A fork needs f + 1 of them, liars included.
-
-## Liveness
-
-Assumptions: q honest validators with true records are running, connected and caught up, and delays are bounded. A seal that
-an answer shows goes to simplex at once, so catching up to it does not depend on its sender.
-
-Each gets q - 1 answers from the others. If views advance, it passes its T, which is fixed. If they do not, its own
-timer declares the stall, whatever peers say. It then gives up each doubtful view at once, and the others follow by
-their deadlines, or sooner when the view cannot reach a quorum. The certificates in the answers are fed to simplex, so
-all are in the same view. A notarized view either certifies, which enters the next one, or is given up at its deadlines.
-
-A true record is never contradicted: a vote for a block is synced before it leaves, and evidence below S or at pruned
-views is ignored. Simplex starts only after q - 1 answers, since following the chain would otherwise move the journal's
-last final view past the evidence.
-
-A validator with no record needs the others to pass T. If more than f have none, the chain stays stopped. Letting them
-nullify when all n answer would be safe unless someone lies, but they already exceed the fault bound, so we do not.
+Resuming by itself once all n have answered, although records are contradicted, was rejected. The restored quorum may have finalized blocks while the
+intact validator was away, and then nobody would know that payments were lost.
 
 ### A liar at the founding
 
-Before rule 6, one liar of four could stop a new chain. It answered two validators, which had all three answers and began at
+Before the wait for records, one liar of four could stop a new chain. It answered two validators, which had all three answers and began at
 once. It withheld its answer from the third, which waited its 2 s. By then the liar and the two had made a certificate, so the third
 got T above 2 and no record for the views up to it. The liar then stopped voting.
 

@@ -28,7 +28,7 @@ mod shared;
 mod voter;
 
 pub use app::{Ancestors, App};
-pub use comeback::Discard;
+pub use comeback::{Discard, Provenance, Wait};
 pub use network::{Link, Links, Network};
 pub use protocol::{Committee, Keys};
 pub use voter::{Floor, Status, Voter};

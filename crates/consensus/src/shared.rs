@@ -2,16 +2,22 @@
 
 use crate::{
     Committee, Link,
-    comeback::Witness,
+    comeback::{Attendance, Wait, Witness},
     network::Inbox,
     pacer::Pacer,
     protocol::{Certificate, Gate, Timeouts},
 };
 use commonware_codec::Encode;
 use parking_lot::Mutex;
-use std::sync::{Arc, atomic::AtomicBool};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 use stepwise_host::Host;
-use stepwise_types::Height;
+use stepwise_types::{Height, PublicKey};
 use tokio::sync::{Notify, watch};
 
 /// What the tasks of one validator share. It holds no app, so an app may hold a `Voter`.
@@ -28,7 +34,11 @@ pub struct Shared {
     pub certificates: Inbox,
     /// The node is known to hold every block up to here.
     pub applied: watch::Sender<Height>,
-    /// Whether a quorum has answered the roll call.
+    pub attendance: Mutex<Attendance>,
+    /// Whom the muster waits for.
+    pub awaited: Mutex<Option<Wait>>,
+    pub has_lost_record: AtomicBool,
+    /// Whether the muster is complete.
     pub answered: watch::Sender<bool>,
     pub caught_up: AtomicBool,
     /// Whether the vote record covers the current view.
@@ -50,6 +60,29 @@ impl Shared {
     /// How many more validators are connected than a quorum needs.
     pub fn spare(&self) -> Option<usize> {
         (self.roll_call.connected.lock().len() + 1).checked_sub(self.committee.quorum())
+    }
+
+    /// The connected validators that have voted lately, and have not said since that they abstain.
+    pub fn voters(&self) -> BTreeSet<PublicKey> {
+        let since = self.host.elapsed().saturating_sub(self.timeouts.skip());
+        self.connected_where(|attendance, index| attendance.is_voting(index, since))
+    }
+
+    pub fn wait(&self) -> Option<Wait> {
+        let since = self.host.elapsed().saturating_sub(self.timeouts.silence + self.timeouts.last_roll_call);
+        let mut lost = self.connected_where(|attendance, index| attendance.has_lost_record(index, since));
+        if self.has_lost_record.load(Ordering::SeqCst) {
+            lost.insert(self.committee.members()[self.index]);
+        }
+        let awaited = self.awaited.lock().clone();
+        awaited.or((lost.len() > self.committee.faults()).then_some(Wait::LostRecords(lost)))
+    }
+
+    fn connected_where(&self, is_wanted: impl Fn(&Attendance, usize) -> bool) -> BTreeSet<PublicKey> {
+        let (peers, attendance) = (self.roll_call.peers(), self.attendance.lock());
+        let is_wanted =
+            |peer: &PublicKey| self.committee.index(peer).is_some_and(|it| is_wanted(&attendance, it));
+        peers.into_iter().filter(is_wanted).collect()
     }
 
     pub fn end_if_hopeless(&self) {

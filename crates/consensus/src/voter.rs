@@ -2,7 +2,7 @@
 
 use crate::{
     App, Error, Network,
-    comeback::{self, Record, Witness},
+    comeback::{self, Attendance, Record, Wait, Witness},
     engine::{self, Anchor},
     pacer::Pacer,
     protocol::{Certificate, Gate, Marshal, Timeouts},
@@ -10,11 +10,12 @@ use crate::{
 };
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering},
 };
-use stepwise_types::{Header, Height, Seal};
+use stepwise_types::{Header, Height, PublicKey, Seal};
 use tokio::sync::{Notify, watch};
 
 /// The block that the node has applied, above which delivery starts.
@@ -27,20 +28,24 @@ pub enum Floor {
 }
 
 /// Where a validator stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
     /// The current view.
     pub view: u64,
-    /// The highest final height heard of. `None` until a quorum, this validator included, has
-    /// answered since the start.
+    /// The highest final height heard of. `None` until enough validators have answered since the start
+    /// to rule out a higher one.
     pub tip: Option<Height>,
     /// Whether it votes in the current view.
     pub signing: bool,
     /// Whether the others can count on it: it votes, or would if the chain stalled. One that has lost
     /// its vote record cannot until the chain has moved on without it.
     pub dependable: bool,
-    /// How many other validators are connected.
-    pub peers: usize,
+    /// The other validators that are connected.
+    pub connected: BTreeSet<PublicKey>,
+    /// Those of them that vote. One that halts or restarts leaves at once, and a frozen one within two views.
+    pub voters: BTreeSet<PublicKey>,
+    /// Why the chain cannot go on, or may be further on than this validator knows.
+    pub wait: Option<Wait>,
 }
 
 /// Controls a running validator. Dropping it changes nothing.
@@ -59,7 +64,7 @@ impl Network {
     /// must fetch blocks itself and call [`Voter::raise_floor`].
     pub async fn vote(self, app: Arc<dyn App>, floor: Floor) -> Result<Voter, Error> {
         let prefix = self.prefix();
-        let Self { host, context, keys, committee, oracle, channels, roll_call, wrap } = self;
+        let Self { host, context, keys, committee, oracle, channels, roll_call, provenance, wrap } = self;
         let app = wrap.into_iter().fold(app, |app, wrap| wrap(app));
         let identity = keys.identity.public();
         let mut witness = Witness::new(committee.members().len());
@@ -79,6 +84,9 @@ impl Network {
         let index = committee.index(&identity).expect("the keys were checked");
         let shared = Arc::new(Shared {
             pacer: Pacer::new(host.clone(), timeouts, index),
+            attendance: Mutex::new(Attendance::new(committee.members().len())),
+            awaited: Mutex::default(),
+            has_lost_record: AtomicBool::new(false),
             index,
             host,
             committee,
@@ -96,9 +104,9 @@ impl Network {
         let parts = engine::Parts { shared: shared.clone(), app, scheme, oracle, prefix, anchor };
         let (ready, marshal) = tokio::sync::oneshot::channel();
         let engine = context.child("engine").spawn(|context| parts.run(context, channels, ready));
-        shared.host.spawn("roll call", comeback::run(shared.clone(), record));
         // Storage that cannot be opened is a panic, which stops the host and this task with it.
         let Ok(marshal) = marshal.await else { return std::future::pending().await };
+        shared.host.spawn("roll call", comeback::run(shared.clone(), record, provenance));
         Ok(Voter { shared, marshal, engine: Arc::new(engine) })
     }
 }
@@ -144,7 +152,9 @@ impl Voter {
             tip: answered.then(|| shared.witness.lock().height()),
             signing: shared.gate.is_open(view),
             dependable: shared.gate.is_open(view) || shared.covered.load(Ordering::SeqCst),
-            peers: shared.roll_call.connected.lock().len(),
+            connected: shared.roll_call.peers().into_iter().collect(),
+            voters: shared.voters(),
+            wait: shared.wait(),
         }
     }
 
@@ -152,5 +162,6 @@ impl Voter {
     pub fn stop(&self) {
         self.shared.gate.lock_shut();
         self.engine.abort();
+        comeback::say_stopped(&self.shared);
     }
 }

@@ -63,7 +63,9 @@ pub fn found(
     // The document is checked once, since that takes a signature check for each of its keys.
     let homes = sites.par_iter().zip(keys).map(|(site, keys)| {
         let config = Config { api: site.api, listen: site.listen, peers: peers.clone(), ..template.clone() };
-        Home { dir: site.home.clone(), config, genesis: genesis.clone(), keys: Some(keys) }.save()
+        let home =
+            Home { dir: site.home.clone(), config, genesis: genesis.clone(), keys: Some(keys) }.save()?;
+        home.mark_original().map(|()| home)
     });
     homes.collect()
 }

@@ -1,5 +1,6 @@
 //! A node's folder: settings, keys, the genesis document and its data. Also the ceremony that founds a network.
 
+mod birthmarks;
 mod ceremony;
 mod config;
 mod founding;
@@ -9,10 +10,10 @@ mod lock;
 pub use ceremony::{Card, CeremonyError, Charter};
 pub use config::Config;
 pub use founding::{Site, found, split_address};
-pub use keys::{read_keys, write_keys};
+pub use keys::{read_keys, write_new_keys};
 pub use lock::{Lock, running_chains, running_pid};
 
-use keys::KEYS;
+use keys::{KEYS, write_keys};
 use std::{
     fmt::Display,
     fs::{self, File, OpenOptions},

@@ -1,9 +1,13 @@
 //! Whether a node may answer clients.
 
 use crate::{Halt, Unavailable, Work};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+use stepwise_consensus::Wait;
 use stepwise_engine::State;
-use stepwise_types::Height;
+use stepwise_types::{Height, PublicKey};
 
 /// A node refuses clients when it is behind by this many blocks, and by this long.
 const STALE_BLOCKS: u32 = 5;
@@ -55,6 +59,11 @@ pub struct Condition {
     pub voting: bool,
     pub dependable: bool,
     pub peers: usize,
+    pub connected: BTreeSet<PublicKey>,
+    pub voters: BTreeSet<PublicKey>,
+    /// Whether this is a validator that has yet to reach the highest block that its roll call shows.
+    pub is_coming_back: bool,
+    pub wait: Option<Wait>,
     /// Whether the latest block is durable in the history only, and its state is still being written.
     pub is_storing: bool,
     pub work: BTreeMap<Height, Work>,
@@ -74,6 +83,14 @@ impl Condition {
         if let Some(halt) = self.halt.as_ref().or(self.obstacle.as_ref()) {
             return Err(Unavailable::Halted(halt.clone()));
         }
+        if let Some(wait) = &self.wait {
+            return Err(Unavailable::Waiting(wait.clone()));
+        }
+        if self.is_coming_back { Err(Unavailable::Syncing) } else { self.level(now, block_time) }
+    }
+
+    /// The state, if it is level with the peers that answer. They may all be behind.
+    pub fn level(&self, now: Duration, block_time: Duration) -> Result<&State, Unavailable> {
         let state = self.caught_up.and(self.state.as_ref()).ok_or(Unavailable::Syncing)?;
         if self.is_stale(now, block_time) { Err(Unavailable::Stale) } else { Ok(state) }
     }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use stepwise_consensus::Wait;
 use stepwise_engine::Rejection;
 use stepwise_types::{Hash, Header, Height, PublicKey};
 
@@ -14,6 +15,9 @@ pub enum Unavailable {
     /// It has heard of no finalized block for too long.
     #[error("the node has seen no finalized block for too long")]
     Stale,
+    /// It cannot know yet how far the chain got, or the chain cannot go on.
+    #[error("{0}")]
+    Waiting(Wait),
     /// It stopped voting and serving.
     #[error("the node has halted: {0}")]
     Halted(Halt),

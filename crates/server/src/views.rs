@@ -3,7 +3,7 @@
 use crate::App;
 use std::time::Duration;
 use stepwise_engine::{Cursor, Ended, Ending, Pause, Pending, Reports, Scheduled, State};
-use stepwise_node::{Health, TransactionStatus, Unavailable, Work};
+use stepwise_node::{Health, TransactionStatus, Unavailable, Wait, Work};
 use stepwise_types::{
     Genesis, Hash, Height, Outcome, Phase, Protocol, PublicKey, Validator,
     api::{self, Condition, Fate, Stage},
@@ -188,8 +188,8 @@ pub fn node(health: Health) -> api::NodeStatus {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         condition: match health.unavailable {
             None => Condition::Serving,
-            Some(Unavailable::Syncing) => Condition::Syncing,
-            Some(Unavailable::Stale) => Condition::Stale,
+            Some(Unavailable::Stale | Unavailable::Waiting(Wait::LostRecords(_))) => Condition::Stale,
+            Some(Unavailable::Syncing | Unavailable::Waiting(_)) => Condition::Syncing,
             Some(Unavailable::Halted(_)) => Condition::Halted,
         },
         reason: health.unavailable.map(|reason| reason.to_string()),

@@ -18,7 +18,7 @@ use std::{
     },
 };
 use stepwise_chain::{Disks, Options, Request, Response, Source, SourceError};
-use stepwise_consensus::{Keys, Network, hooks::wrap_app};
+use stepwise_consensus::{Keys, Network, Provenance, hooks::wrap_app};
 use stepwise_host::{
     Host,
     sim::{DiskImage, Machine},
@@ -73,6 +73,8 @@ pub struct Site {
     pub height: Height,
     pub sealed: Height,
     pub has_voted: bool,
+    /// What its home knows about itself. Any other disk that is put back passes for the original.
+    pub provenance: Provenance,
     halt: Option<Halt>,
     has_ended: Arc<AtomicBool>,
     /// The processes in a row that a panic has ended.
@@ -101,6 +103,7 @@ impl Site {
             height: 0,
             sealed: 0,
             has_voted: false,
+            provenance: Provenance::Original,
             halt: None,
             has_ended: Arc::default(),
             panics: 0,
@@ -158,7 +161,8 @@ impl Site {
             return Role::Follower((0..world.scenario.validators).map(upstream).collect());
         };
         let started = Network::start(host, &keys, &world.founding.genesis, self.machine.address(), peers);
-        let (mut network, mut links) = started.await.expect("the keys and addresses are sound");
+        let (network, mut links) = started.await.expect("the keys and addresses are sound");
+        let mut network = network.with_provenance(self.provenance);
         let (world, site, lies) = (world.clone(), self.number, self.character == Character::Liar);
         if lies {
             liars::corrupt(&world, &mut network, &mut links);

@@ -120,7 +120,7 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
 fn card(name: &str, address: &str, out: &Path, output: Output) -> anyhow::Result<()> {
     let (operator, validator) = (keys::generate(), Keys::generate());
     let card = Card::new(name, address, &operator, &validator)?;
-    home::write_keys(out, &validator)?;
+    home::write_new_keys(out, &validator)?;
     keys::write_folder(&out.join(OPERATOR), &[operator])?;
     write_json(&out.join(CARD), &card)?;
     let text = format!("Send {} to the others. The keys beside it are private.", out.join(CARD).display());
@@ -177,6 +177,7 @@ impl Join {
         if let Some(dir) = &self.check.genesis {
             seed(&[&home], &open_genesis(dir)?)?;
         }
+        home.inherit_from(&self.keys)?;
         Ok((charter, genesis))
     }
 }

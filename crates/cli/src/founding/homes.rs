@@ -1,4 +1,4 @@
-//! `node init`, `node seed` and `node follow`.
+//! `node init`, `node seed`, `node vouch` and `node follow`.
 
 use super::terms::Founding;
 use crate::{
@@ -25,6 +25,14 @@ pub enum Command {
         /// The genesis folder that the network was founded on
         #[arg(long, value_name = "DIR")]
         genesis: PathBuf,
+    },
+    /// Say that a stopped validator's home holds its latest votes, although it was copied or made again
+    ///
+    /// It is for a home that was moved, or whose chain has never begun. Vouching for a backup can revert final payments.
+    Vouch {
+        /// The node's folder
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
     },
     /// Write the home of a follower, which serves clients and does not vote
     Follow(Follow),
@@ -65,6 +73,12 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let homes = match command {
         Command::Init(arguments) => init(arguments)?,
         Command::Follow(arguments) => vec![follow(arguments).await?],
+        Command::Vouch { home } => {
+            let home = Home::open(&home)?;
+            let _lock = home.lock()?;
+            home.mark_original()?;
+            vec![home]
+        }
         Command::Seed { home, genesis } => {
             let home = Home::open(&home)?;
             stepwise_devnet::network::seed(&[&home], &Snapshot::open(&genesis, Runtimes::default())?)?;

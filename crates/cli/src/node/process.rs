@@ -7,7 +7,7 @@ use sd_notify::NotifyState;
 use serde_json::json;
 use std::{io, mem::ManuallyDrop, process, sync::Arc, thread, time::Duration};
 use stepwise_client::Client;
-use stepwise_consensus::Network;
+use stepwise_consensus::{Network, Provenance};
 use stepwise_home::{Config, Home};
 use stepwise_host::{Host, HostConfig};
 use stepwise_node::{Node, Role, Upstream, Validator, give_way_to_blocks};
@@ -52,7 +52,11 @@ fn serve(home: &Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<(
             .await?
             .with_context(|| format!("cannot listen on {api}"))?;
         let stopped = stop_requested(stop_with_stdin)?;
-        let role = role(&host, home).await?;
+        let provenance = home.provenance()?;
+        let role = role(&host, home, provenance).await?;
+        if home.keys().is_some() {
+            host.spawn("birthmarks", keep_marked(host.clone(), node.clone(), home.clone()));
+        }
         tracing::info!(%api, chain = %node.chain_id(), "started");
         let rate = home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND);
         let names = home.config().api_hosts.clone();
@@ -99,13 +103,29 @@ async fn tell_systemd(node: Node) {
     }
 }
 
-async fn role(host: &Host, home: &Home) -> anyhow::Result<Role> {
+/// Marks the home as the original at every block, once its vote record is known to be good.
+async fn keep_marked(host: Host, node: Node, home: Home) {
+    let (home, mut heights) = (Arc::new(home), node.heights());
+    while heights.changed().await.is_ok() {
+        let (home, has_begun, is_original) = (home.clone(), *heights.borrow() > 0, !node.is_rejoining());
+        let marked = host.blocking(move || {
+            has_begun.then(|| home.mark_served()).transpose()?;
+            is_original.then(|| home.mark_original()).transpose()
+        });
+        if let Err(error) = marked.await {
+            tracing::warn!(%error, "could not mark the home as the original");
+        }
+    }
+}
+
+async fn role(host: &Host, home: &Home, provenance: Provenance) -> anyhow::Result<Role> {
     let config = home.config();
     let Some(keys) = home.keys().cloned() else {
         let connect = |url: &String| Ok(Arc::new(Http(Client::new(url)?)) as Arc<dyn Upstream>);
         return Ok(Role::Follower(config.upstream.iter().map(connect).collect::<anyhow::Result<_>>()?));
     };
     let (network, links) = Network::start(host, &keys, home.genesis(), config.listen, &config.peers).await?;
+    let network = network.with_provenance(provenance);
     Ok(Role::Validator(Box::new(Validator { keys, network, links, failed_runs: restart::panics() })))
 }
 

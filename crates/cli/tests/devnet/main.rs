@@ -7,4 +7,5 @@ mod faults;
 mod harness;
 mod load;
 mod network;
+mod restores;
 mod upgrades;

@@ -1,16 +1,13 @@
-//! Coming back: how a validator starts signing without trusting its disk.
-//!
-//! A vote record cannot be fetched again, and an old disk looks valid. So at every start a validator
-//! calls the roll with a fresh nonce, and peers answer with their highest certificates and the last
-//! votes that they have seen from it. It then abstains through the highest certified view + 2, above
-//! which no earlier run can have voted. If the chain stalls meanwhile, and it has a record that
-//! nothing contradicts, it helps to give up the doubtful views, and still votes for no block in
-//! them. `journal/coming-back.md` has the argument and its assumptions.
+#![doc = include_str!("argument.md")]
 
+mod attendance;
+mod muster;
 mod record;
 mod rules;
 mod witness;
 
+pub use attendance::{Attendance, Wait};
+pub use muster::Provenance;
 pub use record::{Discard, Record, journal_partition};
 pub use witness::Witness;
 
@@ -22,7 +19,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_consensus::Viewable;
-use rules::{Reply, Rules, Situation};
+use muster::Standing;
+use rules::{Reply, Rules, Situation, Waits};
 use std::{
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -35,8 +33,29 @@ const LEAST_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Message {
-    Call { nonce: [u8; 32] },
-    Answer { nonce: [u8; 32], informed: bool, stuck: bool, testimony: Box<Testimony> },
+    Call {
+        nonce: [u8; 32],
+    },
+    /// From a validator whose muster is complete.
+    Answer(Answer),
+    Restarted(Answer),
+    Doubtful(Answer),
+    /// Follows each call of a validator whose record does not cover the present view.
+    LostRecord,
+    Stopped,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Answer {
+    nonce: [u8; 32],
+    informed: bool,
+    stuck: bool,
+    testimony: Box<Testimony>,
+}
+
+/// Tells the others not to count on this validator's votes.
+pub fn say_stopped(shared: &Shared) {
+    shared.roll_call.broadcast(encode(&Message::Stopped).into());
 }
 
 struct RollCall {
@@ -48,11 +67,12 @@ struct RollCall {
 }
 
 /// Calls the roll until the validator votes again, and answers the others' calls for ever.
-pub async fn run(shared: Arc<Shared>, mut record: Record) {
+pub async fn run(shared: Arc<Shared>, mut record: Record, provenance: Provenance) {
     let host = shared.host.clone();
     let memory = std::mem::take(&mut record.memory);
+    let waits = Waits { stall: shared.timeouts.view(), muster: shared.timeouts.muster };
     let mut call = RollCall {
-        rules: Rules::new(shared.committee.members().len(), shared.timeouts.view(), memory),
+        rules: Rules::new(shared.committee.members().len(), waits, provenance, memory),
         nonce: host.random(),
         started: host.elapsed(),
         permit: Permit::default(),
@@ -110,9 +130,12 @@ impl RollCall {
         let (view, _) = shared.pacer.view();
         if !shared.gate.is_open(view) {
             shared.roll_call.broadcast(encode(&Message::Call { nonce: self.nonce }).into());
+            if self.rules.has_lost_record(self.situation().certified) {
+                shared.roll_call.broadcast(encode(&Message::LostRecord).into());
+            }
         }
         // On a stalled chain nothing else would bring simplex to the latest view.
-        if self.rules.is_answered() {
+        if self.rules.muster().is_complete() {
             let witness = shared.witness.lock();
             witness
                 .highest()
@@ -130,33 +153,67 @@ impl RollCall {
         }
         self.permit = permit;
         self.shared.covered.store(self.rules.covers(self.shared.pacer.view().0), Ordering::SeqCst);
-        let answered = self.rules.is_answered();
+        self.shared
+            .has_lost_record
+            .store(self.rules.has_lost_record(self.situation().certified), Ordering::SeqCst);
+        *self.shared.awaited.lock() = self.awaited();
+        let answered = self.rules.muster().is_complete();
         self.shared.answered.send_if_modified(|known| std::mem::replace(known, answered) != answered);
+    }
+
+    /// Whom the muster waits for, unless it only lacks a quorum as any start does.
+    fn awaited(&self) -> Option<Wait> {
+        let (muster, shared) = (self.rules.muster(), &self.shared);
+        if muster.is_complete() || !muster.has_quorum() && muster.own() != Standing::Doubtful {
+            return None;
+        }
+        let others =
+            shared.committee.members().iter().enumerate().filter(|(index, _)| *index != shared.index);
+        let silent =
+            others.filter(|(index, _)| !muster.has_answered(*index)).map(|(_, peer)| *peer).collect();
+        Some(if muster.is_bounded() { Wait::Briefly(silent) } else { Wait::Silent(silent) })
     }
 
     fn receive(&mut self, peer: PublicKey, message: &[u8]) {
         let Some(index) = self.shared.committee.index(&peer) else { return };
         match borsh::from_slice(message) {
-            Ok(Message::Call { nonce }) => self.answer(peer, index, nonce),
-            Ok(Message::Answer { nonce, informed, stuck, testimony }) => {
-                // Once we have voted, a vote of ours in an answer may be a new one.
-                if nonce == self.nonce && !self.shared.gate.is_settled() && self.weigh(*testimony).is_some() {
-                    let stuck_at = stuck.then(|| self.situation().now);
-                    self.rules.reply(index, Reply { informed, stuck_at });
-                }
+            Ok(Message::Call { nonce }) => {
+                self.shared.attendance.lock().abstains(index);
+                self.answer(peer, index, nonce);
             }
+            Ok(Message::Answer(answer)) => self.take(index, answer, Standing::Checked),
+            Ok(Message::Restarted(answer)) => self.take(index, answer, Standing::Restarted),
+            Ok(Message::Doubtful(answer)) => self.take(index, answer, Standing::Doubtful),
+            Ok(Message::LostRecord) => {
+                self.shared.attendance.lock().lost_record(index, self.shared.host.elapsed());
+            }
+            Ok(Message::Stopped) => self.shared.attendance.lock().abstains(index),
             Err(_) => tracing::debug!(%peer, "ignored a malformed roll call"),
+        }
+    }
+
+    fn take(&mut self, index: usize, answer: Answer, standing: Standing) {
+        let Answer { nonce, informed, stuck, testimony } = answer;
+        // Once we have voted, a vote of ours in an answer may be a new one.
+        if nonce == self.nonce && !self.shared.gate.is_settled() && self.weigh(*testimony).is_some() {
+            let stuck_at = stuck.then(|| self.situation().now);
+            self.rules.reply(index, Reply { informed, standing, stuck_at });
         }
     }
 
     fn answer(&self, caller: PublicKey, index: usize, nonce: [u8; 32]) {
         let shared = &self.shared;
         let (view, idle) = shared.pacer.view();
-        let answer = Message::Answer {
+        let answer = Answer {
             nonce,
             informed: self.rules.complete_from().is_some(),
             stuck: !shared.gate.is_open(view) || idle >= shared.timeouts.leader() + shared.timeouts.grace,
             testimony: Box::new(shared.witness.lock().testify(index)),
+        };
+        let answer = match self.rules.muster().own() {
+            Standing::Checked => Message::Answer(answer),
+            Standing::Restarted => Message::Restarted(answer),
+            Standing::Doubtful => Message::Doubtful(answer),
         };
         shared.roll_call.send(caller, encode(&answer).into());
     }

@@ -1,5 +1,6 @@
 //! When a validator that has just started may sign. No clock, disk or socket.
 
+use super::muster::{Muster, Provenance, Standing};
 use crate::protocol::Permit;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -56,18 +57,26 @@ pub struct Situation {
 pub struct Reply {
     /// Whether the peer has a record, and so remembers the certificates behind its own votes.
     pub informed: bool,
+    pub standing: Standing,
     /// When it last said that it cannot sign, or that its view is overdue.
     pub stuck_at: Option<Duration>,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Waits {
+    /// A view that lasts this long has stalled.
+    pub stall: Duration,
+    /// How long silent validators are waited for when most have just restarted.
+    pub muster: Duration,
+}
+
 pub struct Rules {
     validators: usize,
-    /// A view that lasts this long has stalled.
-    patience: Duration,
+    waits: Waits,
+    provenance: Provenance,
+    muster: Muster,
     memory: Memory,
     replies: BTreeMap<usize, Reply>,
-    /// When a quorum had first answered.
-    answered_at: Option<Duration>,
     /// The highest view in which we are known to have voted for a block.
     voted: u64,
     /// The last view in which an earlier run may have voted, once that is known.
@@ -79,14 +88,15 @@ pub struct Rules {
 }
 
 impl Rules {
-    pub fn new(validators: usize, patience: Duration, memory: Memory) -> Self {
+    pub fn new(validators: usize, waits: Waits, provenance: Provenance, memory: Memory) -> Self {
         let voted = memory.ballots.last().map_or(0, |ballot| ballot.view);
         Self {
             validators,
-            patience,
+            waits,
+            provenance,
+            muster: Muster::new(validators, provenance, memory.complete_from.is_some()),
             memory,
             replies: BTreeMap::new(),
-            answered_at: None,
             voted,
             through: None,
             resumed: false,
@@ -103,9 +113,17 @@ impl Rules {
         self.memory.complete_from
     }
 
-    /// Whether a quorum, this validator included, has answered.
-    pub fn is_answered(&self) -> bool {
-        self.replies.len() + 1 >= self.quorum()
+    pub fn muster(&self) -> &Muster {
+        &self.muster
+    }
+
+    /// Whether the chain has begun, and this validator cannot help it past its present view.
+    pub fn has_lost_record(&self, certified: u64) -> bool {
+        (certified > 0 || self.provenance == Provenance::Replacement) && !self.has_record_of(certified + 1)
+    }
+
+    fn has_record_of(&self, view: u64) -> bool {
+        self.memory.complete_from.is_some_and(|from| from <= view.max(MARGIN + 1))
     }
 
     /// Whether the last view in which an earlier run may have voted is known.
@@ -115,11 +133,12 @@ impl Rules {
 
     /// Whether the record covers `view`, so that a chain that stalls there can go on with this validator.
     pub fn covers(&self, view: u64) -> bool {
-        self.is_answered() && self.memory.complete_from.is_some_and(|from| from <= view.max(MARGIN + 1))
+        self.muster.is_complete() && self.has_record_of(view)
     }
 
     /// Notes a peer's answer to this run's nonce. Its certificates and votes come first.
     pub fn reply(&mut self, peer: usize, reply: Reply) {
+        self.muster.note(peer, reply.standing);
         self.replies.insert(peer, reply);
     }
 
@@ -155,10 +174,15 @@ impl Rules {
     pub fn permit(&mut self, situation: &Situation) -> Permit {
         let informed = self.replies.values().filter(|reply| reply.informed).count();
         let bound = (situation.certified + MARGIN).max(self.voted);
-        self.answered_at = self.answered_at.or(self.is_answered().then_some(situation.now));
-        let waited = self.answered_at.map_or(Duration::ZERO, |at| situation.now.saturating_sub(at));
         let is_new = bound == MARGIN;
-        let founding = is_new && (self.replies.len() + 1 == self.validators || waited >= FOUNDING_WAIT);
+        self.muster.review(situation.now, if is_new { FOUNDING_WAIT } else { self.waits.muster });
+        if !self.muster.is_complete() {
+            return Permit::default();
+        }
+        let waited = self.muster.waited(situation.now);
+        let founding = is_new
+            && self.provenance != Provenance::Replacement
+            && (self.muster.has_everyone() || waited >= FOUNDING_WAIT);
         // The first certificate would shut out a peer that has yet to find the chain new.
         let is_too_early = is_new && (!founding || informed < self.replies.len() && waited < RECORD_WAIT);
         self.resumed |= self.memory.complete_from.is_some()
@@ -186,7 +210,7 @@ impl Rules {
     fn is_stalled(&self, situation: &Situation) -> bool {
         let is_stuck = |reply: &&Reply| reply.stuck_at.is_some_and(|at| situation.now <= at + FRESH);
         self.replies.values().filter(is_stuck).count() > faults(self.validators)
-            || situation.idle >= self.patience
+            || situation.idle >= self.waits.stall
     }
 
     /// Giving up a view conflicts only with a vote to finalize it, which needs a notarization. So a
@@ -194,7 +218,7 @@ impl Rules {
     fn may_give_up(&self, situation: &Situation) -> bool {
         situation.view > situation.certified
             || self.given_up == Some(situation.view)
-            || situation.view == situation.certified && situation.idle >= self.patience
+            || situation.view == situation.certified && situation.idle >= self.waits.stall
     }
 }
 
@@ -203,6 +227,8 @@ mod tests {
     use super::*;
 
     const PATIENCE: Duration = Duration::from_secs(10);
+    const WAITS: Waits = Waits { stall: PATIENCE, muster: Duration::from_secs(15) };
+    const INFORMED: Reply = Reply { informed: true, standing: Standing::Checked, stuck_at: None };
     const CLOSED: Permit = Permit { from: None, nullify: None };
     const AT_TIP: Situation =
         Situation { now: Duration::ZERO, view: 21, idle: Duration::ZERO, certified: 20, caught_up: true };
@@ -214,18 +240,18 @@ mod tests {
 
     /// One of seven validators, with this many answers from peers that have a record.
     fn rules(complete_from: Option<u64>, answers: usize) -> Rules {
-        let mut rules =
-            Rules::new(7, PATIENCE, Memory { complete_from, finalized: 15, ballots: [ballot(16)].into() });
-        (0..answers).for_each(|peer| rules.reply(peer, Reply { informed: true, stuck_at: None }));
+        let memory = Memory { complete_from, finalized: 15, ballots: [ballot(16)].into() };
+        let mut rules = Rules::new(7, WAITS, Provenance::Original, memory);
+        (0..answers).for_each(|peer| rules.reply(peer, INFORMED));
         rules
     }
 
     #[test]
     fn without_a_stall_the_bound_needs_a_quorum_of_others_that_remember() {
         let mut rules = rules(Some(3), 4);
-        rules.reply(4, Reply { informed: false, stuck_at: None });
+        rules.reply(4, Reply { informed: false, ..INFORMED });
         assert_eq!(rules.permit(&AT_TIP), CLOSED);
-        rules.reply(5, Reply { informed: true, stuck_at: None });
+        rules.reply(5, INFORMED);
         assert_eq!(rules.permit(&AT_TIP), Permit { from: Some(23), nullify: None });
         assert_eq!(rules.permit(&Situation { view: 31, certified: 30, ..AT_TIP }).from, Some(23));
     }
@@ -234,15 +260,15 @@ mod tests {
     fn a_new_chain_waits_a_while_for_each_peer_that_answers_to_have_a_record() {
         let new = |now| Situation { now, view: 1, certified: 0, ..AT_TIP };
         let gathered = || {
-            let mut rules = Rules::new(4, PATIENCE, Memory::default());
-            (0..3).for_each(|peer| rules.reply(peer, Reply { informed: peer > 0, stuck_at: None }));
+            let mut rules = Rules::new(4, WAITS, Provenance::Original, Memory::default());
+            (0..3).for_each(|peer| rules.reply(peer, Reply { informed: peer > 0, ..INFORMED }));
             assert_eq!((rules.permit(&new(PATIENCE)), rules.complete_from()), (CLOSED, Some(3)));
             rules
         };
         let open = Permit { from: Some(3), nullify: Some(1) };
         let mut rules = gathered();
         assert_eq!(rules.permit(&new(PATIENCE + 2 * FOUNDING_WAIT)), CLOSED);
-        rules.reply(0, Reply { informed: true, stuck_at: None });
+        rules.reply(0, INFORMED);
         assert_eq!(rules.permit(&new(PATIENCE + 2 * FOUNDING_WAIT)), open);
         assert_eq!(gathered().permit(&new(PATIENCE + RECORD_WAIT)), open);
         assert_eq!(gathered().permit(&Situation { certified: 1, ..new(PATIENCE) }), open);
@@ -251,7 +277,7 @@ mod tests {
     #[test]
     fn f_liars_cannot_declare_a_stall() {
         let mut rules = rules(Some(3), 5);
-        let stuck = Reply { informed: true, stuck_at: Some(Duration::ZERO) };
+        let stuck = Reply { stuck_at: Some(Duration::ZERO), ..INFORMED };
         (0..2).for_each(|peer| rules.reply(peer, stuck));
         assert_eq!(rules.permit(&AT_TIP).nullify, None);
         rules.reply(2, stuck);
@@ -281,6 +307,7 @@ mod tests {
     fn a_lost_or_contradicted_record_covers_no_view_below_the_bound() {
         assert!(!rules(Some(3), 3).covers(21));
         let mut old = rules(Some(3), 5);
+        old.permit(&AT_TIP);
         assert!(old.covers(21));
         old.evidence(&ballot(17));
         for mut rules in [old, rules(None, 5)] {

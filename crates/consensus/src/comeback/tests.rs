@@ -68,7 +68,7 @@ fn among_sixty_the_pause_stays_short() {
 
 #[test]
 fn a_roll_call_and_its_answer_are_pinned() {
-    use super::{Message, Testimony, encode};
+    use super::{Answer, Message, Testimony, encode};
     let nonce = [7; 32];
     assert_eq!(encode(&Message::Call { nonce }), [&[0], &nonce[..]].concat());
     let testimony = Box::new(Testimony {
@@ -77,7 +77,7 @@ fn a_roll_call_and_its_answer_are_pinned() {
         tip: None,
     });
     assert_eq!(
-        encode(&Message::Answer { nonce, informed: true, stuck: false, testimony }),
+        encode(&Message::Answer(Answer { nonce, informed: true, stuck: false, testimony })),
         [&[1], &nonce[..], b"\x01\0", b"\x01\x01\0\0\0\x08\0\0\0", b"\0\x01\x01\0\0\0\x09", b"\0"].concat()
     );
 }

@@ -10,7 +10,9 @@ use crate::{
     App,
     comeback::journal_partition,
     network::{Channels, Inbox, Sender},
-    protocol::{Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Peer, Scheme, Variant},
+    protocol::{
+        Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Peer, Scheme, Variant, to_seal,
+    },
     shared::Shared,
 };
 use adapter::Adapter;
@@ -20,7 +22,7 @@ use commonware_consensus::{
         self, Start,
         coding::{
             Marshaled, MarshaledConfig, shards,
-            types::{CodedBlock, coding_config_for_participants},
+            types::{CodedBlock, StoredCodedBlock, coding_config_for_participants},
         },
     },
     simplex::{
@@ -37,11 +39,14 @@ use commonware_cryptography::{
 use commonware_p2p::{authenticated::lookup, utils::StaticProvider};
 use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, Spawner, Supervisor};
-use commonware_storage::{archive::prunable, translator::EightCap};
+use commonware_storage::{
+    archive::{Archive, Identifier, prunable},
+    translator::EightCap,
+};
 use commonware_utils::{NZDuration, NZU64, NZUsize};
 use delivery::Delivery;
 use observer::Observer;
-use outlet::Outlet;
+use outlet::{Inlet, Outlet};
 use relay::Relay;
 use std::{
     num::{NonZeroU64, NonZeroUsize},
@@ -181,6 +186,16 @@ impl Parts {
         let blocks = self.archive("blocks", ());
         let blocks =
             prunable::Archive::init(context.child("blocks"), blocks).await.expect("cannot open the blocks");
+        // The node's own data may have been put back to an earlier height.
+        if let Some(height) = seals.last_index() {
+            let seal: Option<Finalization> =
+                seals.get(Identifier::Index(height)).await.expect("cannot read the seals");
+            let block: Option<StoredCodedBlock<Envelope, Code, Sha256>> =
+                blocks.get(Identifier::Index(height)).await.expect("cannot read the blocks");
+            if let Some((seal, block)) = seal.zip(block) {
+                self.shared.witness.lock().sealed(&block.inner().block.header, &to_seal(&seal));
+            }
+        }
         let config = marshal::Config {
             provider: self.schemes(),
             epocher: epocher(),
@@ -264,7 +279,10 @@ impl Parts {
         };
         let engine =
             simplex::Engine::new(context.child("engine").with_view_clock(shared.pacer.clock.clone()), config);
-        let votes = (Outlet { inner: votes.0, shared: shared.clone() }, votes.1);
+        let votes = (
+            Outlet { inner: votes.0, shared: shared.clone() },
+            Inlet { inner: votes.1, shared: shared.clone() },
+        );
         let relay = Relay::new(certificates.0, shared.clone());
         let mut engine = engine.start(votes, (relay.clone(), relay), repair);
         while shared.host.timeout(timeouts.grace / 4, &mut engine).await.is_none() {

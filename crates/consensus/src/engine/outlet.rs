@@ -1,16 +1,17 @@
-//! The way out for votes. In a simulation, they are noted as they leave.
+//! The ways in and out for votes. Their senders are noted as they come, and in a simulation they are
+//! noted as they leave.
 
 use crate::{
-    network::Sender,
+    network::{Inbox, Sender},
     protocol::{Peer, Vote},
     shared::Shared,
 };
 use commonware_actor::{Feedback, Unreliable};
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::Viewable;
-use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
+use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
 use commonware_runtime::IoBufs;
-use std::{sync::Arc, time::SystemTime};
+use std::{convert::Infallible, fmt, num::NonZeroUsize, sync::Arc, time::SystemTime};
 use stepwise_host::{
     runtime::Context,
     sim::{Choice, SignedVote},
@@ -47,6 +48,34 @@ impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
             boot.observe(SignedVote { signer, view: vote.view().get(), choice: choice(&vote) });
         }
         self.inner.map_or(Unreliable::new(Feedback::Ok), |inner| inner.send(message, priority))
+    }
+}
+
+pub struct Inlet {
+    pub inner: Inbox,
+    pub shared: Arc<Shared>,
+}
+
+impl fmt::Debug for Inlet {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Inlet").finish_non_exhaustive()
+    }
+}
+
+impl Receiver for Inlet {
+    type Error = Infallible;
+    type PublicKey = Peer;
+
+    async fn recv(&mut self) -> Result<Message<Peer>, Infallible> {
+        let (peer, message) = self.inner.pop().await;
+        if let Some(index) = self.shared.committee.peers().position(&peer) {
+            self.shared.attendance.lock().voted(index, self.shared.host.elapsed());
+        }
+        Ok((peer, message))
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.inner.capacity()
     }
 }
 

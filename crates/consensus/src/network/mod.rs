@@ -8,7 +8,7 @@ pub(crate) use link::Sender;
 pub use link::{Link, Links};
 
 use crate::{
-    Committee, Error, Keys,
+    Committee, Error, Keys, Provenance,
     protocol::{Peer, Scheme, Timeouts, Variant, to_public},
 };
 use bytes::Bytes;
@@ -54,6 +54,7 @@ pub struct Network {
     pub(crate) oracle: lookup::Oracle<Peer>,
     pub(crate) channels: Channels,
     pub(crate) roll_call: Link,
+    pub(crate) provenance: Provenance,
     /// Only a simulation sets it.
     pub(crate) wrap: Option<crate::hooks::Wrap>,
 }
@@ -116,7 +117,16 @@ impl Network {
         };
         builder.start(6);
         let (host, context, keys) = (host.clone(), context.child("consensus"), keys.clone());
-        Ok((Self { host, context, keys, committee, oracle, channels, roll_call, wrap: None }, links))
+        let provenance = Provenance::default();
+        Ok((
+            Self { host, context, keys, committee, oracle, channels, roll_call, provenance, wrap: None },
+            links,
+        ))
+    }
+
+    /// Says what the validator's home knows about itself. A host's storage counts as original otherwise.
+    pub fn with_provenance(self, provenance: Provenance) -> Self {
+        Self { provenance, ..self }
     }
 
     /// The chain's validators.

@@ -25,6 +25,8 @@ pub struct Timeouts {
     pub roll_call: Duration,
     /// The longest pause. Among many, calls that all repeat would crowd out the votes that end them.
     pub last_roll_call: Duration,
+    /// For silent validators, when most have just restarted. Blocks then resume within 3 block times, or 18 s.
+    pub muster: Duration,
 }
 
 impl Committee {
@@ -55,6 +57,7 @@ impl Timeouts {
             ban: (5 * block_time).max(Duration::from_secs(10)),
             roll_call,
             last_roll_call: roll_call * (validators / 125).max(1),
+            muster: (2 * block_time).max(Duration::from_secs(12)),
         }
     }
 

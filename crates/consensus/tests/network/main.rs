@@ -6,6 +6,7 @@ mod crowd;
 mod formats;
 mod links;
 mod random_faults;
+mod restores;
 mod steady;
 mod tcp;
 mod toy;

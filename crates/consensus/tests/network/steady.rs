@@ -33,7 +33,7 @@ fn leaders_rotate_and_every_block_keeps_its_slot() {
             assert!(committee.verify(&pair[0].block.header, pair[0].seal.as_ref().unwrap()));
             assert!(!committee.verify(&pair[1].block.header, pair[0].seal.as_ref().unwrap()));
         }
-        assert_eq!(cluster.nodes[0].status().unwrap().peers, 3);
+        assert_eq!(cluster.nodes[0].status().unwrap().connected.len(), 3);
     });
 }
 

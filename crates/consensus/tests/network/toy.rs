@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
-use stepwise_consensus::{Ancestors, App, Discard, Floor, Keys, Link, Network, Voter};
+use stepwise_consensus::{Ancestors, App, Discard, Floor, Keys, Link, Network, Provenance, Voter};
 use stepwise_host::Host;
 use stepwise_types::{
     Block, Body, Genesis, Hash, Header, Height, Nonce, Params, Progress, PublicKey, Seal, Signature,
@@ -86,6 +86,7 @@ pub struct Behaviour {
     pub lagging: bool,
     /// What it removes before it votes.
     pub discard: Option<Discard>,
+    pub provenance: Provenance,
 }
 
 #[derive(Clone)]
@@ -110,6 +111,7 @@ impl Toy {
     pub async fn run(self, listen: SocketAddr, peers: BTreeMap<PublicKey, String>) {
         let (network, links) =
             Network::start(&self.host, &self.keys, &self.genesis, listen, &peers).await.unwrap();
+        let network = network.with_provenance(self.behaviour.lock().provenance);
         let discard = self.behaviour.lock().discard;
         if let Some(what) = discard {
             network.discard(what).await.unwrap();

@@ -14,7 +14,7 @@ impl Node {
             4.. => Discard::Everything,
         };
         let stalled = async {
-            while self.serving().err() != Some(Unavailable::Stale) {
+            while self.level().err() != Some(Unavailable::Stale) {
                 self.host.sleep(self.tick()).await;
             }
         };

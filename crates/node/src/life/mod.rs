@@ -24,7 +24,7 @@ pub use halt::{MIN_FREE_BYTES, recorded_differences, recorded_halt, remove_recor
 pub use validator::Validator;
 
 use crate::{
-    Halt, Node, Upstream,
+    Halt, Node, Unavailable, Upstream,
     gossip::{Exchange, Vouching},
 };
 use std::{
@@ -123,11 +123,16 @@ impl Node {
         halt
     }
 
+    /// Whether the node keeps up with the peers that answer, even if it may not serve yet.
+    fn level(&self) -> std::result::Result<(), Unavailable> {
+        self.condition.lock().level(self.host.elapsed(), self.block_time()).map(drop)
+    }
+
     /// Waits until the node has caught up, and has committed a few blocks since.
     async fn follow_a_while(&self) {
         // The node holds the sender, so these never fail.
         let mut heights = self.heights();
-        while self.serving().is_err() && heights.changed().await.is_ok() {}
+        while self.level().is_err() && heights.changed().await.is_ok() {}
         let recovered = *heights.borrow() + RECOVERED_BLOCKS;
         drop(heights.wait_for(|&height| height >= recovered).await);
     }

@@ -9,6 +9,9 @@ use std::{
 use stepwise_chain::{Data, Error, Peers, Result, Sealed};
 use stepwise_consensus::{Floor, Keys, Links, Network, Voter};
 
+/// The least time between two lines about whom the validator waits for.
+const LOG_PAUSE: Duration = Duration::from_secs(2);
+
 /// A validator's keys and connections.
 pub struct Validator {
     /// Its private keys.
@@ -32,6 +35,7 @@ impl Node {
         let Validator { keys, network, links, failed_runs } = validator;
         let committee = network.committee().clone();
         let patience = 2 * self.block_time() + Duration::from_secs(1);
+        self.condition.lock().is_coming_back = true;
         let voting = async {
             self.cure(&network, failed_runs).await?;
             self.vote(network, &data, voter).await
@@ -72,20 +76,32 @@ impl Node {
             .await
             .map_err(|error| Error::Fault(error.to_string()))?;
         let voter = voter.get_or_init(|| started);
-        let mut first_tip = None;
+        let (mut first_tip, mut logged) = (None, (None, self.host.elapsed()));
         loop {
             let status = voter.status();
             first_tip = first_tip.or(status.tip);
             self.hear(status.tip.unwrap_or(0));
-            let (is_level, has_fetched) = {
+            let (is_level, has_fetched, has_changed) = {
                 let mut condition = self.condition.lock();
-                (condition.voting, condition.peers) = (status.signing, status.peers);
+                (condition.voting, condition.peers) = (status.signing, status.connected.len());
+                (condition.connected, condition.voters) = (status.connected, status.voters);
                 condition.dependable = status.dependable;
                 condition.view = condition.view.max(status.view);
                 let is_level =
                     condition.caught_up.is_some() && first_tip.is_some_and(|tip| condition.height() >= tip);
-                (is_level, std::mem::take(&mut condition.has_fetched))
+                let has_changed = condition.wait != status.wait || condition.is_coming_back && is_level;
+                condition.is_coming_back &= !is_level;
+                condition.wait = status.wait.clone();
+                (is_level, std::mem::take(&mut condition.has_fetched), has_changed)
             };
+            if has_changed {
+                self.heights.send_modify(|_| ());
+            }
+            // A wait that is over within a moment is part of any start.
+            if status.wait != logged.0 && self.host.elapsed() >= logged.1 + LOG_PAUSE {
+                status.wait.iter().for_each(|wait| tracing::warn!("{wait}"));
+                logged = (status.wait, self.host.elapsed());
+            }
             if has_fetched && let Some(Sealed { header, seal }) = data.sealed() {
                 voter.raise_floor(header, seal);
             }

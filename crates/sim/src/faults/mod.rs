@@ -2,6 +2,7 @@
 
 mod aim;
 mod effects;
+mod restoration;
 mod strike;
 
 pub use effects::Effects;

@@ -30,10 +30,11 @@ pub enum Fault {
     Skew,
     Slowness,
     Twins,
+    Restoration,
 }
 
 impl Fault {
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::Overload,
         Self::Pause,
         Self::Outage,
@@ -55,6 +56,7 @@ impl Fault {
         Self::Skew,
         Self::Slowness,
         Self::Twins,
+        Self::Restoration,
     ];
 
     fn name(self) -> &'static str {
@@ -80,6 +82,7 @@ impl Fault {
             Self::Skew => "skewed clocks",
             Self::Slowness => "slow machines",
             Self::Twins => "twins",
+            Self::Restoration => "restored quorums",
         }
     }
 
@@ -88,7 +91,7 @@ impl Fault {
         use Character::{Follower, Frail, Liar, Steady, Twin};
         match self {
             Self::Rollback | Self::Wipe | Self::FlippedBytes => &[Frail, Follower],
-            Self::FlippedVoteByte => &[Frail],
+            Self::FlippedVoteByte | Self::Restoration => &[Frail],
             Self::Twins => &[Twin],
             Self::FailedVoteWrites | Self::Isolation | Self::OneWayCut | Self::Slowness => {
                 &[Steady, Frail, Liar]
@@ -207,6 +210,7 @@ impl Cluster {
                 }
             }
             Fault::Twins => self.raise_twin(site, &validators).await,
+            Fault::Restoration => self.restore_quorum(time).await,
         }
     }
 

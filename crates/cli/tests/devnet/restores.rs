@@ -1,0 +1,74 @@
+//! Three of four homes that are put back, made again or moved, with the tools that operators use.
+
+use crate::harness::{Network, Running, eventually};
+use std::process::Command;
+
+/// Runs a script once for each of the first three homes, whose name is `$node`.
+fn for_three(network: &Network, script: &str) {
+    let script = format!("for node in node0 node1 node2; do {script}; done");
+    assert!(
+        Command::new("sh").args(["-ec", &script]).current_dir(network.path()).status().unwrap().success()
+    );
+}
+
+fn start(network: &Network, nodes: std::ops::Range<usize>) -> Vec<Running> {
+    nodes.map(|node| network.start(&format!("node --home net/node{node}"))).collect()
+}
+
+/// Waits until a node gives this reason at `height` or above. It must not serve meanwhile.
+fn refuses(network: &Network, node: usize, reason: &str, height: u64) {
+    eventually(reason, || {
+        let status = network.ask(node, async |client| client.node().await).ok()?;
+        assert!(status.reason.is_some() || status.applied_height >= height, "it serves {status:?}");
+        (status.reason?.contains(reason) && status.applied_height >= height).then_some(())
+    });
+}
+
+/// Stops the network after some blocks, and gives its height and the identity of its last node.
+fn run_a_while(network: &Network) -> (u64, String) {
+    let height = network.status_when(3, "a status", |_| true).height;
+    let status = network.status_when(3, "more blocks", |status| status.height > height + 3);
+    network.run("devnet down --dir net");
+    (status.height, status.node.identity.unwrap().to_string())
+}
+
+#[test]
+fn a_quorum_that_is_put_back_reverts_nothing_and_says_why_it_waits() {
+    for restore in [
+        "rm -r net/$node; cp -a backup/$node net",
+        "rm -r net/$node/*; tar -C backup -c $node | tar -C net -x",
+        "rm -r net/$node/state net/$node/history net/$node/consensus",
+    ] {
+        let network = Network::up(50);
+        run_a_while(&network);
+        for_three(&network, "mkdir -p backup; cp -a net/$node backup");
+        network.run("devnet up --dir net");
+        let (height, intact) = run_a_while(&network);
+        for_three(&network, restore);
+        if restore.ends_with("consensus") {
+            for node in 0..3 {
+                network.run(&format!("node seed --home net/node{node} --genesis genesis"));
+            }
+        }
+
+        let _restored = start(&network, 0..3);
+        for node in 0..3 {
+            refuses(&network, node, &format!("later blocks: {intact}. "), 0);
+            assert!(network.ask(node, async |client| client.ready().await).is_err());
+        }
+        let _intact = start(&network, 3..4);
+        (0..4).for_each(|node| refuses(&network, node, "vote records", height));
+    }
+}
+
+#[test]
+fn a_quorum_that_was_moved_goes_on_without_the_rest_once_operators_vouch_for_it() {
+    let network = Network::up(50);
+    let (height, _) = run_a_while(&network);
+    for_three(&network, "cp -a net/$node moved; rm -r net/$node; mv moved net/$node");
+    for node in 0..2 {
+        network.run(&format!("node vouch --home net/node{node}"));
+    }
+    let _moved = start(&network, 0..3);
+    network.status_when(2, "more blocks", |status| status.height > height + 3);
+}

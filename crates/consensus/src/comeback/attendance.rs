@@ -1,0 +1,84 @@
+//! Who votes, and who is kept from it. Nothing here decides what may be signed.
+
+use std::{collections::BTreeSet, fmt, time::Duration};
+use stepwise_types::PublicKey;
+
+/// Why a validator that has started can neither vote nor answer clients.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// Too many have just restarted to know that none had its disk put back, so these silent
+    /// validators are given some time.
+    Briefly(BTreeSet<PublicKey>),
+    /// Too many homes are copies or replacements, so only these silent validators may hold the last blocks.
+    Silent(BTreeSet<PublicKey>),
+    /// The vote records of these validators, who are more than f, are lost or old.
+    LostRecords(BTreeSet<PublicKey>),
+}
+
+/// The most validators that a message names.
+const NAMED: usize = 20;
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self::Briefly(validators) | Self::Silent(validators) | Self::LostRecords(validators)) = self;
+        let mut names = Vec::from_iter(validators.iter().take(NAMED).map(PublicKey::to_string)).join(", ");
+        if validators.len() > NAMED {
+            names += &format!(" and {} more", validators.len() - NAMED);
+        }
+        match self {
+            Self::Briefly(_) => {
+                write!(
+                    f,
+                    "most validators have just restarted, so it waits a moment for the silent ones: {names}"
+                )
+            }
+            Self::Silent(_) => write!(
+                f,
+                "too many homes are copies or new to tell how far the chain got, so it waits for validators \
+                 that may hold later blocks: {names}. Start them. If they are gone for good, see docs/disaster-recovery.md"
+            ),
+            Self::LostRecords(_) => write!(
+                f,
+                "the chain has stopped, because the vote records of a third of the validators or more are lost \
+                 or old: {names}. It cannot resume without a recovery: see docs/disaster-recovery.md"
+            ),
+        }
+    }
+}
+
+/// The last thing heard from a validator, and when.
+#[derive(Clone, Copy)]
+enum Sign {
+    Vote(Duration),
+    LostRecord(Duration),
+}
+
+/// By the validators' places in the committee.
+pub struct Attendance(Vec<Option<Sign>>);
+
+impl Attendance {
+    pub fn new(validators: usize) -> Self {
+        Self(vec![None; validators])
+    }
+
+    pub fn voted(&mut self, validator: usize, now: Duration) {
+        self.0[validator] = Some(Sign::Vote(now));
+    }
+
+    /// Notes that a validator has halted, or is coming back.
+    pub fn abstains(&mut self, validator: usize) {
+        self.0[validator].take_if(|sign| matches!(sign, Sign::Vote(_)));
+    }
+
+    pub fn lost_record(&mut self, validator: usize, now: Duration) {
+        self.0[validator] = Some(Sign::LostRecord(now));
+    }
+
+    pub fn is_voting(&self, validator: usize, since: Duration) -> bool {
+        matches!(self.0[validator], Some(Sign::Vote(at)) if at >= since)
+    }
+
+    pub fn has_lost_record(&self, validator: usize, since: Duration) -> bool {
+        matches!(self.0[validator], Some(Sign::LostRecord(at)) if at >= since)
+    }
+}

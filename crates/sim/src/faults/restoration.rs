@@ -1,0 +1,64 @@
+//! What people do in a disaster: they put back, or make again, the homes of a whole quorum.
+
+use super::Effect;
+use crate::{
+    cluster::{Cluster, TICK},
+    site::Backup,
+};
+use rand::seq::SliceRandom;
+use std::time::Duration;
+use stepwise_consensus::Provenance;
+use stepwise_types::quorum;
+
+/// Longer than validators wait for silent ones when they cannot know that their homes are old.
+const WAIT: Duration = Duration::from_secs(20);
+
+/// Shorter than that.
+const BRIEF_WAIT: Duration = Duration::from_secs(8);
+
+impl Cluster {
+    /// The quorum runs on old homes while the rest are off, and must neither vote nor serve. Then the
+    /// true disks are found, since nothing else would let the chain go on.
+    pub(super) async fn restore_quorum(&mut self, age: Duration) {
+        let world = self.world.clone();
+        self.heal();
+        let mut validators = Vec::from_iter(0..world.scenario.validators);
+        validators.shuffle(&mut *world.random());
+        let (restored, rest) = validators.split_at(quorum(validators.len()));
+        let provenance = world.pick(&[Provenance::Copy, Provenance::Replacement, Provenance::Original]);
+        let old = |site: usize| match provenance {
+            Provenance::Replacement => Backup { folders: world.founding.folders.copy(), ..Backup::default() },
+            _ => self.sites[site].backup(),
+        };
+        let mut disks = Vec::from_iter(restored.iter().map(|&site| old(site)));
+        self.pass(age).await;
+
+        let time = if provenance == Provenance::Original { BRIEF_WAIT } else { WAIT };
+        for &site in rest {
+            self.sites[site].cut_power(&world).await;
+            self.impose(Duration::ZERO..time + world.block_time(), Effect::Off(site));
+        }
+        self.swap_disks(restored, &mut disks, provenance).await;
+        self.pass(time).await;
+        self.swap_disks(restored, &mut disks, Provenance::Original).await;
+    }
+
+    /// The heights that these machines are known to hold stay, so that serving or voting below them is caught.
+    async fn swap_disks(&mut self, sites: &[usize], disks: &mut [Backup], provenance: Provenance) {
+        for (&number, disk) in sites.iter().zip(disks) {
+            let site = &mut self.sites[number];
+            site.cut_power(&self.world).await;
+            let (held, heights) = (site.backup(), (site.height, site.sealed));
+            site.restore(&std::mem::replace(disk, held));
+            (site.provenance, (site.height, site.sealed)) = (provenance, heights);
+        }
+    }
+
+    async fn pass(&mut self, time: Duration) {
+        let end = self.world.now() + time;
+        while self.world.now() < end {
+            self.tend().await;
+            self.world.host.sleep(TICK).await;
+        }
+    }
+}
