@@ -50,6 +50,6 @@ pub use proof::check_query;
 pub use replay::Replay;
 pub use runtimes::Runtimes;
 pub use schedule::{Reports, Scheduled};
-pub use signatures::all_signed;
+pub use signatures::{all_signed, survives_panic};
 pub use state::State;
 pub use system::{Ended, Ending, Pending, Protocols, SinceV2, System};

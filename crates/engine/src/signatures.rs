@@ -1,8 +1,8 @@
 //! Checks many transactions' signatures at once.
 //!
 //! There are two libraries. Both follow ZIP-215, which leaves no signature open to interpretation, so they agree. The
-//! wide one is faster, but young. So it sees only what a validator has vouched for, and its "no" is never final:
-//! a bug in it cannot stop the chain, and only a validator could exploit one. `journal/dependencies-runtime.md` has the reasons.
+//! wide one is faster, but young. So it sees only what a validator has vouched for, and neither its "no" nor its panic is
+//! final: a bug in it cannot stop the chain, and only a validator could exploit one. `journal/dependencies-runtime.md` has the reasons.
 
 #![allow(
     clippy::disallowed_methods,
@@ -15,7 +15,12 @@ use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use commonware_parallel::Sequential;
 use ed25519_zebra::{VerificationKeyBytes, batch::Verifier};
 use rayon::prelude::*;
-use std::ops::RangeInclusive;
+use std::{
+    cell::Cell,
+    ops::RangeInclusive,
+    panic::{self, UnwindSafe},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 use stepwise_types::{Hash, Transaction};
 
 /// The signatures checked together: each core gets an equal share, within these bounds.
@@ -24,11 +29,45 @@ const BATCH: RangeInclusive<usize> = 256..=4096;
 /// Fewer signatures than this gain nothing from the wide library.
 const SMALLEST_WIDE_BATCH: usize = 4;
 
+/// The wide library, until its first panic.
+static WIDE: Fuse = Fuse::new();
+
+thread_local! {
+    static IS_FUSED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a panic on this thread, at this moment, is caught and does no harm. A panic hook must then return.
+pub fn survives_panic() -> bool {
+    IS_FUSED.get()
+}
+
+/// Guards a check that has a slower stand-in.
+struct Fuse {
+    is_blown: AtomicBool,
+}
+
+impl Fuse {
+    const fn new() -> Self {
+        Self { is_blown: AtomicBool::new(false) }
+    }
+
+    /// Whether `check`, which must stay on this thread, says yes. Once one has panicked, none is run.
+    fn accepts(&self, check: impl FnOnce() -> bool + UnwindSafe) -> bool {
+        if self.is_blown.load(Relaxed) {
+            return false;
+        }
+        IS_FUSED.set(true);
+        let verdict = panic::catch_unwind(check);
+        IS_FUSED.set(false);
+        verdict.inspect_err(|_| self.is_blown.store(true, Relaxed)).unwrap_or(false)
+    }
+}
+
 /// Whether every signature holds, in a validator's block or in what it forwards.
 pub fn all_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
     in_batches(transactions, |batch| {
         let is_wide = batch.len() >= SMALLEST_WIDE_BATCH && has_wide_lanes();
-        is_wide && is_signed(chain_id, batch, true) || is_signed(chain_id, batch, false)
+        is_wide && WIDE.accepts(|| is_signed(chain_id, batch, true)) || is_signed(chain_id, batch, false)
     })
 }
 
@@ -115,6 +154,14 @@ mod tests {
             Transaction::sign(&CHAIN, &key, index as u64, Nonce::default(), "x".repeat(index % 300))
         };
         (0..count).map(sign).collect()
+    }
+
+    #[test]
+    fn a_panic_counts_as_a_no_and_turns_the_check_off() {
+        let fuse = Fuse::new();
+        assert!(fuse.accepts(survives_panic) && !fuse.accepts(|| false) && fuse.accepts(|| true));
+        assert!(!fuse.accepts(|| panic!("a bug in the library")));
+        assert!(!survives_panic() && !fuse.accepts(|| true));
     }
 
     #[test]

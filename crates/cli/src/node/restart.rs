@@ -32,9 +32,12 @@ pub fn on_panic(home: &Home) {
     let (disk, started) = (OsDisk::new(home.consensus_dir()), Instant::now());
     let halted = Once::new();
     panic::set_hook(Box::new(move |panic| {
+        if stepwise_engine::survives_panic() {
+            tracing::error!("the fast signature library failed, and is off until the next start ({panic})");
+            return;
+        }
         let file = panic.location().map_or("", |location| location.file());
-        if file.contains("commonware-") || file.contains("crates/consensus/") || file.contains("crates/host/")
-        {
+        if is_consensus(file) {
             let is_full = disk.free_bytes().is_ok_and(|free| free < MIN_FREE_BYTES);
             let cause = panic.payload_as_str().unwrap_or("no reason given");
             if is_full {
@@ -54,6 +57,12 @@ pub fn on_panic(home: &Home) {
         log::flush();
         process::abort();
     }));
+}
+
+/// Whether a source file is one that consensus runs on. Curves also serve transactions, and touch no storage.
+fn is_consensus(file: &str) -> bool {
+    ["commonware-", "crates/consensus/", "crates/host/"].iter().any(|part| file.contains(part))
+        && !file.contains("commonware-cryptography")
 }
 
 /// The standard report would wait for stderr, and leave the node half alive meanwhile.
