@@ -19,7 +19,7 @@ const ADVICE: [(&str, &str); 7] = [
     ("floating", FLOATS),
     (
         "the host has no function",
-        "A runtime has only the ledger: no clock, randomness, files or JavaScript. Remove the `extern` block \
+        "A runtime has only the ledger and its block's time: no randomness, files or JavaScript. Remove the `extern` block \
          or the dependency that wants this, and build with `stepwise runtime build`",
     ),
     ("in one function", "Split the largest function, and mark its parts `#[inline(never)]`"),

@@ -1,7 +1,7 @@
 //! Runs a block's calls in order, and weighs them.
 
 use crate::{
-    Conversion, Fault,
+    Conversion, Fault, Holds, State,
     error::clipped,
     fold::Obstacle,
     item::account_key,
@@ -11,8 +11,8 @@ use crate::{
 use foldhash::fast::RandomState;
 use rayon::prelude::*;
 use std::collections::{BTreeSet, HashSet};
-use stepwise_types::{Hash, Outcome};
-use stepwise_vm::{Instance, Place, Runtime, Signer, Stop};
+use stepwise_types::{Hash, Outcome, Rules};
+use stepwise_vm::{Block, Instance, Place, Runtime, Signer, Stop};
 
 /// Calls that are prepared together. It bounds the work between two checks of weight or time.
 pub(crate) const BATCH: usize = 4096;
@@ -23,6 +23,7 @@ pub const CALLS_PER_THREAD: usize = 64;
 /// The calls of one block, on top of its stored accounts.
 pub(crate) struct Calls<'a> {
     instance: Instance,
+    rules: &'static Rules,
     ledger: Ledger<'a>,
     /// The weight of the calls so far.
     pub weight: u64,
@@ -34,7 +35,7 @@ pub(crate) struct Calls<'a> {
 
 /// Does the work on a block's calls that no other call can affect, so it may run while earlier ones do.
 pub(crate) struct Preparer<'a> {
-    runtime: &'a Runtime,
+    pub runtime: &'a Runtime,
     stored: Stored<'a>,
     /// The accounts whose headers were in a batch.
     fetched: HashSet<Hash, RandomState>,
@@ -62,6 +63,8 @@ pub(crate) enum Deferred {
     Parked(String),
     #[error("it needs account {0:?}, which is being converted")]
     Converting(String),
+    #[error("the operators hold calls of its kind")]
+    Held,
     #[error("its weight of {0} does not fit")]
     TooHeavy(u64),
 }
@@ -106,10 +109,17 @@ impl<'a> Preparer<'a> {
 }
 
 impl<'a> Calls<'a> {
-    pub fn new(runtime: &Runtime, stored: Stored<'a>, room: u64) -> Result<Self, Fault> {
+    pub fn new(
+        runtime: &Runtime,
+        stored: Stored<'a>,
+        rules: &'static Rules,
+        block: Block,
+        room: u64,
+    ) -> Result<Self, Fault> {
         Ok(Self {
             instance: runtime.instance()?,
-            ledger: Ledger::new(stored),
+            rules,
+            ledger: Ledger::new(stored, block),
             weight: 0,
             room,
             awaited: BTreeSet::new(),
@@ -156,11 +166,12 @@ impl<'a> Calls<'a> {
         for place in &prepared.places {
             self.ledger.touch(place).map_err(Halted::Fault)?;
         }
-        let ran = (self.instance.execute(signer, prepared.call, &mut self.ledger))
+        let execute = if self.rules.checks_totals { Instance::execute_balanced } else { Instance::execute };
+        let ran = execute(&mut self.instance, signer, prepared.call, &mut self.ledger)
             .map_err(|stop| halted(stop, &mut self.ledger))?;
         let (outcome, writes) = match ran.result {
             Ok(writes) => (Outcome::Succeeded, writes),
-            Err(failure) => (Outcome::Failed(clipped(failure)), Vec::new()),
+            Err(failure) => (Outcome::Failed(self.rules.stored(clipped(failure.coded()))), Vec::new()),
         };
         let slots = self.ledger.reserve(&writes)?;
         let weight = weight::TRANSACTION
@@ -174,6 +185,24 @@ impl<'a> Calls<'a> {
         self.weight += weight;
         Ok(Ok(outcome))
     }
+}
+
+impl State {
+    /// For each call, whether the operators hold it. A pool refuses such a call for now.
+    pub fn held(&self, calls: &[&str]) -> Result<Vec<bool>, Fault> {
+        held(self.holds(), &self.runtime()?, calls)
+    }
+}
+
+/// For each call, whether `holds` keep it out of a block that `runtime` runs. Any hold covers a call of no known kind.
+pub(crate) fn held(holds: &Holds, runtime: &Runtime, calls: &[&str]) -> Result<Vec<bool>, Fault> {
+    if holds.all || holds.is_empty() {
+        return Ok(vec![holds.all; calls.len()]);
+    }
+    for_each_call(runtime, calls, |instance, call| {
+        let kinds = instance.kinds(call)?;
+        Ok(kinds.is_empty() || holds.covers(&kinds))
+    })
 }
 
 /// Why a call on `ledger` stopped without a result.

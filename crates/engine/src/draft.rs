@@ -117,7 +117,7 @@ impl Draft {
         let block_weight = self.last().system.block_weight;
         let steps =
             self.leaving_room(steps, weight::TYPICAL_TRANSACTION.saturating_mul(candidates.len() as u64));
-        let mut execution = self.execution(steps)?;
+        let mut execution = self.execution(steps, time_ms)?;
         let (mut body, mut set_aside) = (Body::default(), Vec::new());
         body.governance = execution.accepted(governance)?;
 
@@ -184,7 +184,7 @@ impl Draft {
             }
             self.step()?;
         }
-        let mut execution = self.execution(header.sweep_steps)?;
+        let mut execution = self.execution(header.sweep_steps, header.time_ms)?;
         for message in &body.governance {
             let added = execution.message(message)?;
             added.map_err(|error| ApplyError::Invalid(format!("a governance message: {error}")))?;
@@ -205,7 +205,7 @@ impl Draft {
         fitting.max(1).min(steps).min(self.steps())
     }
 
-    fn execution(&self, steps: u32) -> Result<Execution<'_>, Fault> {
+    fn execution(&self, steps: u32, time_ms: u64) -> Result<Execution<'_>, Fault> {
         let stage = &self.stages[steps as usize];
         let stored = Stored {
             tree: &stage.tree,
@@ -213,7 +213,7 @@ impl Draft {
             conversion: self.conversion.as_ref(),
             step_weight: self.parent.params().step_weight,
         };
-        Execution::new(&self.parent, stage, &self.runtime, stored)
+        Execution::new(&self.parent, stage, &self.runtime, stored, time_ms)
     }
 
     fn sweep(&self) -> Option<Sweep<'_>> {

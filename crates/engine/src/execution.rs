@@ -3,7 +3,7 @@
 
 use crate::{
     Applied, Fault, MessageError, Rejection, State, System,
-    calls::{Batch, Calls, Deferred, Preparer},
+    calls::{Batch, Calls, Deferred, Preparer, held},
     governance::Governance,
     ledger::{Replaced, Stored},
     migration::Count,
@@ -20,7 +20,7 @@ use stepwise_types::{
     limits::{MAX_GOVERNANCE_BYTES, MAX_GOVERNANCE_MESSAGES, MAX_TRANSACTIONS_BYTES},
     receipts_hash,
 };
-use stepwise_vm::{Runtime, Signer};
+use stepwise_vm::{Block, Runtime, Signer};
 
 /// In a fold, a batch ends once its accounts weigh this many steps. They are converted before any call is
 /// weighed, so nothing else bounds that work and its memory.
@@ -83,6 +83,12 @@ impl<'t> Checked<'t> {
                 (id, fate)
             })
             .collect();
+        let texts = Vec::from_iter(batch.iter().map(|transaction| transaction.call.as_str()));
+        for ((_, fate), is_held) in fates.iter_mut().zip(held(parent.holds(), preparer.runtime, &texts)?) {
+            if is_held && fate.is_ok() {
+                *fate = Err(LeftOut::Deferred(Deferred::Held));
+            }
+        }
         let runnable = batch.iter().zip(&fates).filter(|(_, (_, fate))| fate.is_ok());
         let calls: Vec<_> = runnable.map(|(transaction, _)| transaction.call.as_str()).collect();
         let runnable = preparer.prepare(&calls, parent.params().step_weight.saturating_mul(BATCH_STEPS))?;
@@ -99,7 +105,9 @@ impl<'a> Execution<'a> {
         stage: &Stage,
         runtime: &'a Runtime,
         stored: Stored<'a>,
+        time_ms: u64,
     ) -> Result<Self, Fault> {
+        let block = Block { height: parent.height() + 1, time_ms };
         Ok(Self {
             parent,
             governance: parent.next_governance(),
@@ -107,7 +115,13 @@ impl<'a> Execution<'a> {
             changes: Changes::default(),
             runtime,
             stored,
-            calls: Calls::new(runtime, stored, stage.system.block_weight.saturating_sub(stage.weight))?,
+            calls: Calls::new(
+                runtime,
+                stored,
+                stage.system.rules(),
+                block,
+                stage.system.block_weight.saturating_sub(stage.weight),
+            )?,
             sweep_weight: stage.weight,
             messages: 0,
             message_bytes: 0,

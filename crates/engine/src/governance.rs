@@ -291,6 +291,11 @@ pub(crate) fn fits(
     manifest: &Manifest,
     upgrade: &Upgrade,
 ) -> Result<(), String> {
+    if manifest.reads_block && !system.rules().shows_block {
+        return Err(
+            "the module reads the block's height or time: run `stepwise upgrade protocol` first".into()
+        );
+    }
     if manifest.layout != upgrade.layout {
         return Err(format!(
             "the module stores layout {}, but {} is authorized",

@@ -56,8 +56,9 @@ impl Replay {
         let tree = self.tree.tidy().map_err(Fault::from)?;
         let (layout, conversion) = (runtime.manifest().layout, self.conversion.as_ref());
         let stored = Stored { tree: &tree, layout, conversion, step_weight: 0 };
-        let (mut calls, mut preparer) =
-            (Calls::new(runtime, stored, u64::MAX)?, Preparer::new(runtime, stored));
+        let now = stepwise_vm::Block { height, time_ms: block.header.time_ms };
+        let mut calls = Calls::new(runtime, stored, self.system.rules(), now, u64::MAX)?;
+        let mut preparer = Preparer::new(runtime, stored);
 
         let governance = Governance { chain_id: &self.chain_id, genesis: &self.genesis, height };
         for message in block.body.governance.iter().filter(|message| !matches!(message, Message::Demand(_))) {

@@ -325,7 +325,8 @@ impl State {
             )));
         }
         let conversion = self.conversion()?;
-        let mut ledger = Ledger::new(self.stored(conversion.as_ref()));
+        let block = stepwise_vm::Block { height: self.height(), time_ms: self.header.time_ms };
+        let mut ledger = Ledger::new(self.stored(conversion.as_ref()), block);
         let mut instance = self.runtime()?.instance().map_err(Fault::from)?;
         match instance.query(request, &mut ledger).map_err(|stop| halted(stop, &mut ledger)) {
             Ok(answer) => answer.result.map_err(|failure| QueryError::Rejected(clipped(failure))),

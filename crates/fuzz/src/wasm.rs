@@ -47,7 +47,7 @@ pub fn rewriter(input: &[u8]) {
         match &call.result {
             Ok(digest) => assert_eq!(run_plain(&plain, request).as_ref(), Some(digest)),
             Err(Failure::OutOfGas) => {}
-            Err(Failure::Trapped(reason)) if reason.contains("too deep") => {}
+            Err(failure) if failure.to_string().contains("too deep") => {}
             Err(_) => assert_eq!(run_plain(&plain, request), None),
         }
         (call.gas, call.result)

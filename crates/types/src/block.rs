@@ -16,7 +16,7 @@ pub struct Header {
     pub height: Height,
     /// The parent header's hash. At height 0, the chain id.
     pub parent: Hash,
-    /// The leader's stamp, in Unix milliseconds. No result depends on it.
+    /// The leader's stamp, in Unix milliseconds. From protocol 2 on, calls can read it.
     pub time_ms: u64,
     /// The sweep steps that the block runs before anything else.
     pub sweep_steps: u32,

@@ -19,6 +19,10 @@ pub struct Rules {
     pub concurrent_motions: bool,
     /// A motion can hold calls back.
     pub holds_calls: bool,
+    /// A call fails if it changes an asset's total without declaring that, in a module that describes its buckets.
+    pub checks_totals: bool,
+    /// A module may read its block's height and time.
+    pub shows_block: bool,
     /// A block may be stamped before its parent, when a quorum's clocks show the parent's stamp to be in the future.
     pub stamps_return: bool,
 }
@@ -39,6 +43,8 @@ static TABLE: [Rules; 2] = [
         coded_reasons: false,
         concurrent_motions: false,
         holds_calls: false,
+        checks_totals: false,
+        shows_block: false,
         stamps_return: false,
     },
     Rules {
@@ -48,6 +54,8 @@ static TABLE: [Rules; 2] = [
         coded_reasons: true,
         concurrent_motions: true,
         holds_calls: true,
+        checks_totals: true,
+        shows_block: true,
         stamps_return: true,
     },
 ];

@@ -14,10 +14,11 @@ pub(crate) enum EntryPoint {
     FoldBegin,
     FoldStep,
     FoldFinish,
+    Kinds,
 }
 
 impl EntryPoint {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Prepare,
         Self::Execute,
         Self::Query,
@@ -28,6 +29,7 @@ impl EntryPoint {
         Self::FoldBegin,
         Self::FoldStep,
         Self::FoldFinish,
+        Self::Kinds,
     ];
 
     pub fn name(self) -> &'static str {
@@ -42,6 +44,7 @@ impl EntryPoint {
             Self::FoldBegin => "fold_begin",
             Self::FoldStep => "fold_step",
             Self::FoldFinish => "fold_finish",
+            Self::Kinds => "kinds",
         }
     }
 
@@ -51,7 +54,7 @@ impl EntryPoint {
 
     pub fn gas_limit(self) -> u64 {
         match self {
-            Self::Prepare => gas::PREPARE_LIMIT,
+            Self::Prepare | Self::Kinds => gas::PREPARE_LIMIT,
             Self::Execute => gas::EXECUTE_LIMIT,
             Self::Query => gas::QUERY_LIMIT,
             Self::Convert | Self::FoldBegin | Self::FoldStep | Self::FoldFinish => gas::CONVERT_LIMIT,

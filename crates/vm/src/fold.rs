@@ -5,6 +5,7 @@
 use crate::entry_point::EntryPoint;
 use crate::{Failure, Fault, Instance, Metered};
 use stepwise_abi as abi;
+use stepwise_types::reason::Reason;
 
 /// The entries that a fold has given, in the order given. Nothing here checks that sub-keys differ.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -45,7 +46,7 @@ impl Instance {
         self.head.push(settings.into());
         self.call_pure(EntryPoint::FoldBegin, old_header, |output| {
             if output.first() != Some(&0) {
-                return Err(Failure::trapped("the beginning of a fold gives only an accumulator"));
+                return Err(Failure::trapped(Reason::EarlyEntries));
             }
             keep(output, accumulator, &mut NewEntries::default())
         })

@@ -42,6 +42,12 @@ pub const WRITE: u64 = 4_000;
 /// Each byte of id, sub-key and body that is written.
 pub const WRITE_BYTE: u64 = 10;
 
+/// Reading the block's height and time, besides their bytes.
+pub const BLOCK: u64 = 200;
+
+/// Each byte of holdings that the check of a call's totals adds up. That check may use [`EXECUTE_LIMIT`] too.
+pub const TOTALLED_BYTE: u64 = 10;
+
 /// The cost of one instruction.
 pub(crate) fn instruction(operator: &Operator) -> u64 {
     use Operator::*;

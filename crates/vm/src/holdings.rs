@@ -4,6 +4,7 @@ use crate::Failure;
 use crate::limits::MAX_HOLDINGS;
 use std::collections::BTreeMap;
 use stepwise_abi as abi;
+use stepwise_types::reason::Reason;
 
 /// Money that one item holds.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,7 +37,7 @@ pub(crate) fn append_canonical(output: &[u8], out: &mut Vec<u8>) -> Result<(), F
         previous = name;
     }
     if !rest.is_empty() {
-        return Err(Failure::Trapped(format!("an item may report at most {MAX_HOLDINGS} holdings")));
+        return Err(Failure::Trapped(Reason::ManyHoldings.with(&[&MAX_HOLDINGS])));
     }
     if !canonical {
         return append_merged(output, out);
@@ -49,8 +50,7 @@ fn append_merged(mut output: &[u8], out: &mut Vec<u8>) -> Result<(), Failure> {
     let mut totals = BTreeMap::<_, u128>::new();
     while let Some(holding) = read(&mut output)? {
         let total = totals.entry((holding.asset, holding.bucket)).or_default();
-        *total =
-            total.checked_add(holding.amount).ok_or_else(|| Failure::trapped("holdings pass 2^128-1"))?;
+        *total = total.checked_add(holding.amount).ok_or_else(|| Failure::trapped(Reason::LargeHoldings))?;
     }
     for ((asset, bucket), amount) in totals.into_iter().filter(|&(_, amount)| amount != 0) {
         abi::Holding { asset, bucket, amount }.write(out);
@@ -63,5 +63,5 @@ fn read<'a>(output: &mut &'a [u8]) -> Result<Option<abi::Holding<'a>>, Failure> 
     if output.is_empty() {
         return Ok(None);
     }
-    abi::Holding::read(output).map(Some).ok_or_else(|| Failure::trapped("malformed holdings"))
+    abi::Holding::read(output).map(Some).ok_or_else(|| Failure::trapped(Reason::MalformedHoldings))
 }

@@ -6,6 +6,7 @@ use crate::limits::{MAX_BODY_BYTES, MAX_KEY_BYTES};
 use crate::{Failure, Place, gas};
 use std::ops::Range;
 use stepwise_abi::{self as abi, ABSENT, HOST_MODULE};
+use stepwise_types::reason::Reason;
 use wasmtime::{Caller, Engine, Global, Linker, Memory, Val};
 
 /// A host function's name, and how many `i32` values it takes and gives.
@@ -15,11 +16,12 @@ pub(crate) struct Import {
     pub results: usize,
 }
 
-pub(crate) const IMPORTS: [Import; 5] = [
+pub(crate) const IMPORTS: [Import; 6] = [
     Import { name: "get", parameters: 5, results: 1 },
     Import { name: "next", parameters: 5, results: 1 },
     Import { name: "put", parameters: 6, results: 0 },
     Import { name: "delete", parameters: 4, results: 0 },
+    Import { name: "block", parameters: 1, results: 0 },
     Import { name: "panic", parameters: 2, results: 0 },
 ];
 
@@ -37,6 +39,9 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
     })?;
     linker.func_wrap(HOST_MODULE, "delete", |guest: Guest, id, id_length, key, key_length| {
         serve(guest, |request| request.put((id, id_length), (key, key_length), None))
+    })?;
+    linker.func_wrap(HOST_MODULE, "block", |guest: Guest, buffer| {
+        serve(guest, |request| request.block(buffer))
     })?;
     linker.func_wrap(HOST_MODULE, "panic", |guest: Guest, text, length| {
         serve(guest, |request| request.panic((text, length)))
@@ -65,7 +70,7 @@ pub(crate) fn slice(memory: &[u8], (address, length): Span) -> Result<&[u8], Fai
 }
 
 pub(crate) fn outside_memory() -> Failure {
-    Failure::trapped("memory access out of bounds")
+    Failure::trapped(Reason::OutsideMemory)
 }
 
 /// One call of a host function.
@@ -116,11 +121,17 @@ impl Request<'_> {
     fn put(&mut self, account: Span, key: Span, body: Option<Span>) -> Result<(), Interrupt> {
         let place = self.place(account, key)?;
         let length = body.map_or(0, |(_, length)| length);
-        at_most(length, MAX_BODY_BYTES, "a body")?;
+        at_most(length, MAX_BODY_BYTES, Reason::LongBody)?;
         let header_check = if place.entry.is_some() { gas::READ } else { 0 };
         self.pay(header_check + gas::WRITE + gas::WRITE_BYTE * u64::from(account.1 + key.1 + length))?;
         let body = body.map(|body| slice(self.memory, body)).transpose()?.map(<[u8]>::to_vec);
         self.host.session.with(|session| session.put(place, body))
+    }
+
+    fn block(&mut self, buffer: u32) -> Result<(), Interrupt> {
+        self.pay(gas::BLOCK)?;
+        let block = self.host.session.with(|session| Ok(session.block()))?;
+        self.deliver(buffer, &[], block.encode().as_flattened()).map(drop)
     }
 
     fn panic(&mut self, text: Span) -> Result<(), Interrupt> {
@@ -128,10 +139,10 @@ impl Request<'_> {
     }
 
     fn place(&self, account: Span, key: Span) -> Result<Place, Failure> {
-        at_most(account.1, abi::MAX_ACCOUNT_BYTES, "an account id")?;
-        at_most(key.1, MAX_KEY_BYTES, "a sub-key")?;
+        at_most(account.1, abi::MAX_ACCOUNT_BYTES, Reason::LongAccount)?;
+        at_most(key.1, MAX_KEY_BYTES, Reason::LongKey)?;
         let account = str::from_utf8(slice(self.memory, account)?);
-        let account = account.map_err(|_| Failure::trapped("an account id must be UTF-8"))?;
+        let account = account.map_err(|_| Failure::trapped(Reason::AccountNotText))?;
         Ok(if key.1 == 0 { Place::header(account) } else { Place::entry(account, slice(self.memory, key)?) })
     }
 
@@ -153,10 +164,6 @@ impl Request<'_> {
     }
 }
 
-pub(crate) fn at_most(length: u32, limit: usize, what: &str) -> Result<(), Failure> {
-    if length as usize <= limit {
-        Ok(())
-    } else {
-        Err(Failure::Trapped(format!("{what} may have at most {limit} bytes")))
-    }
+pub(crate) fn at_most(length: u32, limit: usize, reason: Reason) -> Result<(), Failure> {
+    if length as usize <= limit { Ok(()) } else { Err(Failure::Trapped(reason.with(&[&limit]))) }
 }

@@ -3,11 +3,13 @@
 use crate::entry_point::EntryPoint;
 use crate::host::at_most;
 use crate::ledger::Session;
-use crate::limits::{MAX_BODY_BYTES, MAX_PLACES, MAX_TEXT_BYTES};
+use crate::limits::{MAX_BODY_BYTES, MAX_DECLARED_BYTES, MAX_PLACES, MAX_TEXT_BYTES};
 use crate::machine::Machine;
 use crate::{Failure, Fault, Ledger, Metered, Place, Runtime, Stop, Writes, holdings};
+use serde_json::value::RawValue;
+use std::collections::BTreeMap;
 use stepwise_abi as abi;
-use stepwise_types::{Layout, PublicKey};
+use stepwise_types::{Layout, PublicKey, reason::Reason};
 
 /// Who authorized a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,11 +38,13 @@ pub struct Instance {
     machine: Option<Machine>,
     /// The start of the next input, kept to save an allocation.
     pub(crate) head: Vec<u8>,
+    /// The holdings before and after the last checked call, kept likewise.
+    pub(crate) sides: [Vec<u8>; 2],
 }
 
 impl Instance {
     pub(crate) fn new(runtime: Runtime, machine: Machine) -> Self {
-        Self { runtime, machine: Some(machine), head: Vec::new() }
+        Self { runtime, machine: Some(machine), head: Vec::new(), sides: Default::default() }
     }
 
     /// The module that this is an instance of.
@@ -53,6 +57,24 @@ impl Instance {
         self.call_pure(EntryPoint::Prepare, call.as_bytes(), places)
     }
 
+    /// The kinds of call that `call` is or contains: the names at the top of its JSON, and those that the module adds.
+    pub fn kinds(&mut self, call: &str) -> Result<Vec<String>, Fault> {
+        let fields = serde_json::from_str::<BTreeMap<String, &RawValue>>(call);
+        let mut kinds = match fields {
+            Ok(fields) => Vec::from_iter(fields.into_keys()),
+            Err(_) => Vec::from_iter(serde_json::from_str::<String>(call)),
+        };
+        if self.runtime.manifest().names_kinds {
+            // A call that the module cannot read fails when it runs, whatever it contains.
+            self.call_pure(EntryPoint::Kinds, call.as_bytes(), |mut output| {
+                let names = std::iter::from_fn(|| abi::read_short(&mut output));
+                kinds.extend(names.map(|name| String::from_utf8_lossy(name).into_owned()));
+                Ok(())
+            })?;
+        }
+        Ok(kinds)
+    }
+
     /// Runs a call. It reads its own writes, which are returned only if it succeeds.
     pub fn execute(
         &mut self,
@@ -60,14 +82,26 @@ impl Instance {
         call: &str,
         ledger: &mut dyn Ledger,
     ) -> Result<Metered<Writes>, Stop> {
+        let Metered { gas, result } = self.execute_declaring(signer, call, ledger)?;
+        Ok(Metered { gas, result: result.map(|(writes, _)| writes) })
+    }
+
+    /// Also gives the call's output: the assets whose totals it may change.
+    pub(crate) fn execute_declaring(
+        &mut self,
+        signer: Signer,
+        call: &str,
+        ledger: &mut dyn Ledger,
+    ) -> Result<Metered<(Writes, Vec<u8>)>, Stop> {
         match signer {
             Signer::Member(key) => abi::Signer::Member(key.0).write(&mut self.head),
             Signer::Operators => abi::Signer::Operators.write(&mut self.head),
         }
         let mut session = Session::new(ledger, true);
+        let declared = |output: &[u8]| Ok(output[..output.len().min(MAX_DECLARED_BYTES)].to_vec());
         let Metered { gas, result } =
-            self.call(EntryPoint::Execute, call.as_bytes(), Some(&mut session), |_| Ok(()))?;
-        Ok(Metered { gas, result: result.map(|()| session.into_writes()) })
+            self.call(EntryPoint::Execute, call.as_bytes(), Some(&mut session), declared)?;
+        Ok(Metered { gas, result: result.map(|declared| (session.into_writes(), declared)) })
     }
 
     /// Answers a query.
@@ -88,7 +122,7 @@ impl Instance {
         };
         abi::Item { layout, settings, entry }.write(&mut self.head);
         self.call_pure(EntryPoint::Convert, old, |body| {
-            at_most(body.len() as u32, MAX_BODY_BYTES, "a body")?;
+            at_most(body.len() as u32, MAX_BODY_BYTES, Reason::LongBody)?;
             out.extend_from_slice(body);
             Ok(())
         })
@@ -190,7 +224,9 @@ fn places(mut output: &[u8]) -> Result<Vec<Place>, Failure> {
 }
 
 fn line(output: &[u8]) -> Result<String, Failure> {
-    at_most(output.len() as u32, MAX_TEXT_BYTES, "an answer or a row")?;
+    if output.len() > MAX_TEXT_BYTES {
+        return Err(Failure::Trapped(format!("an answer or a row may have at most {MAX_TEXT_BYTES} bytes")));
+    }
     let line = str::from_utf8(output).ok().filter(|text| !text.contains('\n'));
     line.map(str::to_owned).ok_or_else(|| Failure::trapped("an answer or a row must be one line of UTF-8"))
 }

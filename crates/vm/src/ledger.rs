@@ -5,6 +5,8 @@ use crate::limits::{MAX_READS, MAX_WRITES};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use stepwise_abi::Block;
+use stepwise_types::reason::Reason;
 
 /// A header or one entry. A header sorts just before its account's entries.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,6 +43,11 @@ pub trait Ledger {
 
     /// The sub-key and body of the account's first entry whose sub-key is greater than `after`.
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort>;
+
+    /// The block that the call runs in. A ledger outside any chain is at height and time 0.
+    fn block(&self) -> Block {
+        Block::default()
+    }
 }
 
 /// Why a host function ends the call.
@@ -73,7 +80,7 @@ impl<'a> Session<'a> {
     }
 
     pub fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Interrupt> {
-        count(&mut self.reads, MAX_READS, "reads")?;
+        count(&mut self.reads, MAX_READS, Reason::ManyReads)?;
         match self.changes.get(place) {
             Some(body) => Ok(body.clone().map(Bytes::from)),
             None => Ok(self.ledger.get(place)?),
@@ -90,7 +97,7 @@ impl<'a> Session<'a> {
         // Each stored entry that this call has changed is skipped, and counts as a read.
         let mut after = after.to_vec();
         let stored = loop {
-            count(&mut self.reads, MAX_READS, "reads")?;
+            count(&mut self.reads, MAX_READS, Reason::ManyReads)?;
             match self.ledger.next_entry(account, &after)? {
                 Some((key, _)) if self.changes.contains_key(&Place::entry(account, &key)) => after = key,
                 stored => break stored,
@@ -104,15 +111,19 @@ impl<'a> Session<'a> {
         if !self.writable {
             return Err(Failure::trapped("a query cannot write").into());
         }
-        count(&mut self.writes, MAX_WRITES, "writes")?;
+        count(&mut self.writes, MAX_WRITES, Reason::ManyWrites)?;
         if place.entry.is_none() && body.is_none() {
-            return Err(Failure::trapped("a header cannot be deleted").into());
+            return Err(Failure::trapped(Reason::HeaderDeleted).into());
         }
         if place.entry.is_some() && self.get(&Place::header(&place.account))?.is_none() {
-            return Err(Failure::trapped("an entry needs its account's header").into());
+            return Err(Failure::trapped(Reason::NoHeader).into());
         }
         self.changes.insert(place, body);
         Ok(())
+    }
+
+    pub fn block(&self) -> Block {
+        self.ledger.block()
     }
 
     pub fn into_writes(self) -> Writes {
@@ -120,11 +131,7 @@ impl<'a> Session<'a> {
     }
 }
 
-fn count(counter: &mut usize, limit: usize, what: &str) -> Result<(), Failure> {
+fn count(counter: &mut usize, limit: usize, reason: Reason) -> Result<(), Failure> {
     *counter += 1;
-    if *counter > limit {
-        Err(Failure::Trapped(format!("a call may make at most {limit} {what}")))
-    } else {
-        Ok(())
-    }
+    if *counter > limit { Err(Failure::Trapped(reason.with(&[&limit]))) } else { Ok(()) }
 }

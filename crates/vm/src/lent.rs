@@ -6,6 +6,7 @@ use crate::Failure;
 use crate::host::Host;
 use crate::ledger::{Interrupt, Session};
 use std::ptr::NonNull;
+use stepwise_types::reason::Reason;
 use wasmtime::Store;
 
 /// The running call's session, if it has one.
@@ -38,7 +39,7 @@ impl LentSession {
         &mut self,
         act: impl FnOnce(&mut Session) -> Result<T, Interrupt>,
     ) -> Result<T, Interrupt> {
-        let mut session = self.0.ok_or_else(|| Failure::trapped("this entry point cannot use the ledger"))?;
+        let mut session = self.0.ok_or_else(|| Failure::trapped(Reason::NoLedger))?;
         // SAFETY: `lend` holds the only reference to the session until it clears the pointer, even
         // when unwinding. `act` must accept any lifetime, so it cannot rely on the false `'static`.
         act(unsafe { session.as_mut() })

@@ -23,6 +23,7 @@ pub mod limits;
 mod machine;
 mod outcome;
 mod runtime;
+mod totals;
 
 pub use check::{Manifest, Refusal, check};
 pub use fold::NewEntries;
@@ -31,3 +32,4 @@ pub use instance::{Imported, Instance, Signer};
 pub use ledger::{Abort, Ledger, Place, Writes};
 pub use outcome::{Failure, Fault, Metered, Stop};
 pub use runtime::{CompileError, Runtime};
+pub use stepwise_abi::{Block, Bucket};

@@ -60,6 +60,9 @@ pub const MAX_HOLDINGS: usize = 256;
 /// The places that `prepare` names.
 pub const MAX_PLACES: usize = 64;
 
+/// How much of the output of `execute` is read for the assets whose totals may change.
+pub const MAX_DECLARED_BYTES: usize = 4096;
+
 /// The reads in one call or query.
 pub const MAX_READS: usize = 1024;
 

@@ -1,6 +1,9 @@
 //! How a call ends: with a result that every node shares, or with a fault of this node.
 
-use stepwise_types::limits::MAX_ERROR_BYTES;
+use stepwise_types::{
+    limits::MAX_ERROR_BYTES,
+    reason::{Reason, in_words},
+};
 
 /// The result of a call and the gas that it used. Both are the same on every node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,23 +14,32 @@ pub struct Metered<T> {
     pub result: Result<T, Failure>,
 }
 
-/// Why a call gave no output. The text is deterministic, short and free of control characters.
+/// Why a call gave no output. It is displayed in words that are deterministic, short and free of control characters.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}", in_words(self.coded()))]
 pub enum Failure {
     /// The logic said no.
-    #[error("{0}")]
     Rejected(String),
-    /// The logic panicked, trapped or broke a rule of the ABI.
-    #[error("the runtime trapped: {0}")]
+    /// The logic panicked, trapped or broke a rule of the ABI. A reason of the host's that can reach a block is coded.
     Trapped(String),
     /// The call passed its gas limit.
-    #[error("the runtime ran out of gas")]
     OutOfGas,
+    /// The call's writes change an asset's total, and it did not declare that. The reason is coded.
+    Unbalanced(String),
 }
 
 impl Failure {
-    pub(crate) fn trapped(reason: &str) -> Self {
-        Self::Trapped(reason.to_owned())
+    /// The form for a receipt or a record, which holds none of the node's own words.
+    pub fn coded(&self) -> String {
+        match self {
+            Self::Rejected(reason) | Self::Unbalanced(reason) => reason.clone(),
+            Self::Trapped(reason) => Reason::Trapped.with(&[reason]),
+            Self::OutOfGas => Reason::OutOfGas.into(),
+        }
+    }
+
+    pub(crate) fn trapped(reason: impl Into<String>) -> Self {
+        Self::Trapped(reason.into())
     }
 }
 

@@ -5,7 +5,7 @@ mod common;
 mod large_frame;
 
 use bytes::Bytes;
-use common::{Items, instance, reply, run, trapped};
+use common::{Items, instance, reply, run, trapped, worded};
 use stepwise_vm::limits::*;
 use stepwise_vm::{Abort, Failure, Holding, Ledger, Metered, Place, Signer, Stop, decode_holdings, gas};
 
@@ -43,7 +43,7 @@ fn every_trap_has_our_own_words() {
         ("(call_indirect (i32.const 1))", "invalid indirect call"),
         ("(call_indirect (i32.const 2))", "invalid indirect call"),
     ] {
-        assert_eq!(run(table, body, &mut Items::default()).result, trapped(reason), "{body}");
+        assert_eq!(worded(run(table, body, &mut Items::default()).result), trapped(reason), "{body}");
     }
 }
 
@@ -105,7 +105,7 @@ fn our_counter_stops_recursion_before_the_native_stack_ends() {
     let overflow_all = move || {
         for declarations in cases {
             let outcome = run(&declarations, "(call $f (i64.const 1))", &mut Items::default());
-            assert_eq!(outcome.result, trapped("the call stack is too deep"));
+            assert_eq!(worded(outcome.result), trapped("the call stack is too deep"));
         }
     };
     std::thread::Builder::new().stack_size(THREAD_STACK_BYTES).spawn(overflow_all).unwrap().join().unwrap();
@@ -127,7 +127,10 @@ fn every_way_out_of_a_function_releases_its_frame() {
 fn messages_are_short_and_plain() {
     let text = format!(r#"(data (i32.const 0) "no\0a\1b\ff{}")"#, "é".repeat(200));
     let expected = format!("no  \u{fffd}{}", "é".repeat(96));
-    assert_eq!(run(&text, &call("panic", &[0, 400]), &mut Items::default()).result, trapped(&expected));
+    assert_eq!(
+        worded(run(&text, &call("panic", &[0, 400]), &mut Items::default()).result),
+        trapped(&expected)
+    );
     let rejection = run(&text, "(return (i64.const 0x8000_0190_0000_0000))", &mut Items::default());
     assert_eq!(rejection.result, Err(Failure::Rejected(expected)));
 }
@@ -150,7 +153,11 @@ fn host_functions_check_their_arguments() {
         (forever(call("get", &[0, 1, 0, 0, 64])), "a call may make at most 1024 reads"),
         (forever(call("delete", &[0, 1, 1, 1])), "a call may make at most 256 writes"),
     ] {
-        assert_eq!(run(NAMES, &body, &mut account_with_entries(b"1")).result, trapped(reason), "{body}");
+        assert_eq!(
+            worded(run(NAMES, &body, &mut account_with_entries(b"1")).result),
+            trapped(reason),
+            "{body}"
+        );
     }
 }
 
@@ -159,12 +166,28 @@ fn only_a_call_writes_and_only_calls_and_queries_read() {
     let mut writer = instance(NAMES, &format!("{} (i64.const 0)", call("put", &[0, 1, 0, 0, 1, 2])));
     let written = writer.execute(Signer::Operators, "", &mut Items::default()).unwrap().result;
     assert_eq!(written, Ok(vec![(Place::header("a"), Some(b"12".to_vec()))]));
-    assert_eq!(writer.query("", &mut Items::default()).unwrap().result, trapped("a query cannot write"));
+    assert_eq!(
+        worded(writer.query("", &mut Items::default()).unwrap().result),
+        trapped("a query cannot write")
+    );
 
     let mut reader = instance(NAMES, &format!("{} (i64.const 0)", call("get", &[0, 1, 0, 0, 64])));
     assert!(reader.query("", &mut Items::default()).unwrap().result.is_ok());
     let converted = reader.convert(None, false, b"", &mut Vec::new()).unwrap().result;
-    assert_eq!(converted, trapped("this entry point cannot use the ledger"));
+    assert_eq!(worded(converted), trapped("this entry point cannot use the ledger"));
+}
+
+#[test]
+fn a_conversion_cannot_read_the_block() {
+    let import = r#"(module (import "stepwise" "block" (func $block (param i32)))"#;
+    let text = common::text("", &format!("(call $block (i32.const 0)) {}", reply(0, 16)));
+    let runtime =
+        stepwise_vm::Runtime::compile(&common::assemble(&text.replacen("(module", import, 1))).unwrap();
+    assert!(runtime.manifest().reads_block);
+    let mut instance = runtime.instance().unwrap();
+    assert_eq!(instance.query("", &mut Items::default()).unwrap().result, Ok("\0".repeat(16)));
+    let converted = instance.convert(None, false, b"", &mut Vec::new()).unwrap().result;
+    assert_eq!(worded(converted), trapped("this entry point cannot use the ledger"));
 }
 
 #[test]
@@ -219,14 +242,23 @@ fn outputs_are_checked() {
     };
     let mut out = Vec::new();
     let too_long = giving(b"", MAX_BODY_BYTES + 1).convert(None, false, b"", &mut out).unwrap();
-    assert_eq!((too_long.result, out.len()), (trapped("a body may have at most 65536 bytes"), 0));
-    assert_eq!(giving(b"", 262145).prepare("").unwrap().result, trapped("memory access out of bounds"));
-    assert_eq!(giving(b"\x05ab", 3).prepare("").unwrap().result, trapped("malformed places"));
-    assert_eq!(giving(b"", 130).prepare("").unwrap().result, trapped("a call may name at most 64 places"));
-    assert_eq!(giving(b"\x09\0\0\0x", 5).import(None, "").unwrap().result, trapped("malformed import"));
+    assert_eq!((worded(too_long.result), out.len()), (trapped("a body may have at most 65536 bytes"), 0));
+    assert_eq!(
+        worded(giving(b"", 262145).prepare("").unwrap().result),
+        trapped("memory access out of bounds")
+    );
+    assert_eq!(worded(giving(b"\x05ab", 3).prepare("").unwrap().result), trapped("malformed places"));
+    assert_eq!(
+        worded(giving(b"", 130).prepare("").unwrap().result),
+        trapped("a call may name at most 64 places")
+    );
+    assert_eq!(
+        worded(giving(b"\x09\0\0\0x", 5).import(None, "").unwrap().result),
+        trapped("malformed import")
+    );
     for row in [b"a\nb", b"a\xffb"] {
         let exported = giving(row, 3).export("a", None, b"").unwrap().result;
-        assert_eq!(exported, trapped("an answer or a row must be one line of UTF-8"));
+        assert_eq!(worded(exported), trapped("an answer or a row must be one line of UTF-8"));
     }
     let huge = giving(b"", 0).import(None, &" ".repeat(MAX_INPUT_BYTES)).unwrap().result;
     assert_eq!(huge, Err(Failure::Rejected("an input may have at most 262144 bytes".into())));
@@ -256,7 +288,7 @@ fn equal_holdings_have_equal_bytes() {
     assert_eq!(canonical(&[("A", "x", 2), ("A", "x", 3), ("B", "x", 1)]).unwrap(), plain);
     assert_eq!(canonical(&[("A", "x", 5), ("B", "x", 1), ("C", "x", 0)]).unwrap(), plain);
     assert_ne!(canonical(&[("A", "y", 5), ("B", "x", 1)]).unwrap(), plain);
-    assert_eq!(canonical(&[("A", "x", u128::MAX), ("A", "x", 1)]), trapped("holdings pass 2^128-1"));
-    assert_eq!(canonical(&[("", "x", 1)]), trapped("malformed holdings"));
-    assert_eq!(canonical(&[("A", "x", 1); 257]), trapped("an item may report at most 256 holdings"));
+    assert_eq!(worded(canonical(&[("A", "x", u128::MAX), ("A", "x", 1)])), trapped("holdings pass 2^128-1"));
+    assert_eq!(worded(canonical(&[("", "x", 1)])), trapped("malformed holdings"));
+    assert_eq!(worded(canonical(&[("A", "x", 1); 257])), trapped("an item may report at most 256 holdings"));
 }

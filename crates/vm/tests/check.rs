@@ -33,6 +33,9 @@ fn the_manifest_is_read() {
         converts_from: Some(1),
         audits_previous: false,
         folds: false,
+        buckets: None,
+        names_kinds: false,
+        reads_block: false,
     };
     assert_eq!(check(&declaring("")), Ok(expected));
 }
@@ -217,7 +220,7 @@ fn every_damaged_module_is_refused_or_runs_without_a_fault() {
 #[test]
 fn shipped_modules_match_their_sums_and_are_named_as_their_files() {
     let sums = include_str!("../../../runtimes/dist/SHA256SUMS");
-    assert_eq!(sums.lines().count(), 21);
+    assert_eq!(sums.lines().count(), 24);
     for (sum, file) in sums.lines().map(|line| line.split_once("  ").unwrap()) {
         let path = file.strip_suffix(".wasm").unwrap();
         let code = shipped(path);

@@ -222,3 +222,61 @@ fn planted_bugs_fail_where_they_should() {
     assert!(call(&mut logic, &mut right.clone(), Signer::Member(OWNER), open).is_err());
     assert!(call(&mut repair, &mut right.clone(), Signer::Member(OWNER), open).is_ok());
 }
+
+fn transfer(amount: u64) -> Value {
+    json!({"transfer": {"from": "b", "to": "a", "amount": amount}})
+}
+
+#[test]
+fn a_call_that_changes_a_total_fails_unless_it_is_declared() {
+    let mut v2 = V2.instance().unwrap();
+    let (mut items, _) = migrate(&old_ledger(), &mut v2);
+    let mut run = |instance: &mut Instance, signer, call: Value| {
+        let ran = instance.execute_balanced(signer, &call.to_string(), &mut items).unwrap();
+        ran.result.map(|writes| items.apply(writes)).map_err(|failure| failure.to_string())
+    };
+    let owner = Signer::Member(OWNER);
+    let add = json!({"add_currency": {"currency": "EUR", "decimals": 2, "issuer": OWNER}});
+    assert_eq!(run(&mut v2, Signer::Operators, add), Ok(()));
+    for call in [
+        transfer(4242),
+        json!({"open": {"account": "c"}}),
+        json!({"place_hold": {"account": "a", "hold": 9, "amount": 7}}),
+        json!({"release_hold": {"account": "a", "hold": 1}}),
+        json!({"issue": {"currency": "EUR", "to": "c", "amount": u128::MAX.to_string()}}),
+    ] {
+        assert_eq!(run(&mut v2, owner, call), Ok(()));
+    }
+    let mut mint = variant("mint");
+    assert_eq!(run(&mut mint, owner, transfer(4241)), Ok(()));
+    let refusal = "the call would create MRW, and does not declare it";
+    assert_eq!(run(&mut mint, owner, transfer(4242)), Err(refusal.into()));
+    assert_eq!(run(&mut variant("mint-declared"), owner, transfer(4242)), Ok(()));
+}
+
+#[test]
+fn a_module_that_describes_no_buckets_is_not_checked() {
+    let mut released = compile("../released/marrow-v2").instance().unwrap();
+    let (mut items, _) = migrate(&old_ledger(), &mut released);
+    let call = json!({"place_hold": {"account": "a", "hold": 9, "amount": 7}}).to_string();
+    let plain = released.execute(Signer::Member(OWNER), &call, &mut items).unwrap();
+    assert!(plain.result.is_ok());
+    assert_eq!(released.execute_balanced(Signer::Member(OWNER), &call, &mut items).unwrap(), plain);
+}
+
+#[test]
+fn the_shipped_upgrades_are_checked_and_need_no_import_that_protocol_1_lacks() {
+    for name in ["marrow-v2", "marrow-v2.1", "marrow-v3", "marrow-v2-padded"] {
+        let manifest = stepwise_vm::check(&shipped(name)).unwrap();
+        assert!(manifest.buckets.is_some() && !manifest.reads_block, "{name}");
+    }
+}
+
+#[test]
+fn a_batch_names_the_kinds_inside_it() {
+    let batch = json!({"batch": {"transfers": [transfer(1)["transfer"]]}}).to_string();
+    assert_eq!(compile("marrow-v2.1").instance().unwrap().kinds(&batch).unwrap(), ["batch", "transfer"]);
+    let mut v1 = V1.instance().unwrap();
+    assert_eq!(v1.kinds(r#" {"\u0074ransfer": {"open": 1}}"#).unwrap(), ["transfer"]);
+    assert_eq!(v1.kinds(r#""tick""#).unwrap(), ["tick"]);
+}

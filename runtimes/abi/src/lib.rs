@@ -9,11 +9,13 @@ extern crate alloc;
 
 mod fold;
 mod manifest;
+mod totals;
 mod wire;
 
 pub use fold::{Folded, MAX_FOLD_ENTRIES, NewEntry};
 pub use manifest::Manifest;
-pub use wire::{Holding, Imported, Item, Place, Reply, Signer, read_optional, read_short};
+pub use totals::{Bucket, Imbalance, imbalance};
+pub use wire::{Block, Holding, Imported, Item, Place, Reply, Signer, read_optional, read_short};
 pub use wire::{write_optional, write_short};
 
 /// Covers the encodings here, the accepted modules and the gas costs.
@@ -21,6 +23,9 @@ pub const VERSION: u8 = 1;
 
 /// The custom section that holds the [`Manifest`].
 pub const MANIFEST_SECTION: &str = "stepwise";
+
+/// The custom section that holds the [`Bucket`]s. A module that has it asks the host to check its calls' totals.
+pub const BUCKETS_SECTION: &str = "stepwise-buckets";
 
 /// The module name of the host's functions.
 pub const HOST_MODULE: &str = "stepwise";

@@ -63,6 +63,28 @@ impl Signer {
     }
 }
 
+/// The block that a call runs in, or that a query is answered after.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Block {
+    /// Its height.
+    pub height: u64,
+    /// Its leader's stamp, in Unix milliseconds.
+    pub time_ms: u64,
+}
+
+impl Block {
+    /// What the host's `block` writes to its buffer.
+    pub fn encode(self) -> [[u8; 8]; 2] {
+        [self.height, self.time_ms].map(u64::to_le_bytes)
+    }
+
+    /// The inverse of [`Block::encode`].
+    pub fn decode(bytes: [[u8; 8]; 2]) -> Self {
+        let [height, time_ms] = bytes.map(u64::from_le_bytes);
+        Self { height, time_ms }
+    }
+}
+
 /// What kind of item a body is. It precedes the body for `convert`, `holdings` and `export`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Item<'a> {

@@ -14,6 +14,7 @@ pub struct Open {
 impl Open {
     /// Names what the call reads.
     pub fn prepare(&self, places: &mut Places) -> Result<()> {
+        places.kind("open");
         places.header(&self.account);
         Ok(())
     }
@@ -44,6 +45,7 @@ pub struct Transfer<B: Book> {
 impl<B: Book> Transfer<B> {
     /// Checks the amount and names what the call reads.
     pub fn prepare(&self, places: &mut Places) -> Result<()> {
+        places.kind("transfer");
         places.header(&self.from);
         places.header(&self.to);
         prepare_money::<B>(self.currency, self.amount, places)
@@ -88,6 +90,7 @@ pub struct PlaceHold<B: Book> {
 impl<B: Book> PlaceHold<B> {
     /// Checks the amount and names what the call reads.
     pub fn prepare(&self, places: &mut Places) -> Result<()> {
+        places.kind("place_hold");
         places.header(&self.account);
         B::prefetch_hold(&self.account, &self.hold.key(), &self.currency, places);
         prepare_money::<B>(self.currency, self.amount, places)
@@ -122,6 +125,7 @@ pub struct ReleaseHold<B: Book> {
 impl<B: Book> ReleaseHold<B> {
     /// Names what the call reads.
     pub fn prepare(&self, places: &mut Places) -> Result<()> {
+        places.kind("release_hold");
         places.header(&self.account);
         B::prefetch_hold(&self.account, &self.hold.key(), &self.currency, places);
         Ok(())

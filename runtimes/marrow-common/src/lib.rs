@@ -19,13 +19,16 @@ pub use purse::Purse;
 
 use alloc::vec::Vec;
 use serde::{Serialize, de::DeserializeOwned};
-use stepwise_sdk::{Layout, Ledger, Places, PublicKey, Result, Text};
+use stepwise_sdk::{Bucket, Layout, Ledger, Places, PublicKey, Result, Text};
 
 /// The code of the original currency. Its smallest unit is a cent.
 pub const ORIGINAL: &str = "MRW";
 
 /// The bucket of a hold's own amount. It repeats what its header reports as `held`.
 pub const HOLD_BUCKET: &str = "hold";
+
+/// An account's `held` is the sum of its holds, so only one of the two counts towards a total.
+pub const BUCKETS: &[Bucket] = &[Bucket::sum("held"), Bucket::detail(HOLD_BUCKET)];
 
 /// How one version of Marrow keeps accounts (headers) and holds (entries).
 pub trait Book: Layout + Sized {

@@ -11,6 +11,9 @@
 //! | `swap-owner` | converting an account reverses its owner's key, which holdings cannot show |
 //! | `fail-all` | every conversion fails |
 //! | `trap-transfer` | every transfer panics |
+//! | `mint` | a transfer of exactly 4242 leaves the payer's money where it was |
+//! | `mint-declared` | the same, and it tells the host that it may change the total |
+//! | `clock` | opening the id `when` fails with the block's height and time |
 //! | `repair` | it also audits layout 1 itself; it has no bug |
 //! | `logic` | it converts nothing, and refuses to open an id that starts with `reserved-` |
 //! | `padded` | converting an account does about 120 µs of extra work |
@@ -22,9 +25,9 @@ extern crate alloc;
 
 mod work;
 
-use alloc::string::String;
+use alloc::{format, string::String};
 use core::hint::black_box;
-use marrow_common::rows::Row;
+use marrow_common::{ORIGINAL, rows::Row};
 use marrow_v1::LayoutV1;
 use marrow_v2::{Account, Call, Currency, Hold, LayoutV2, MarrowV2, Query};
 use stepwise_sdk::{Imported, Integer, Ledger, Places, Record, Result, Runtime, Signer, Upgrade, require};
@@ -35,6 +38,8 @@ stepwise_sdk::export_runtime!(Variant);
 stepwise_sdk::export_runtime!(Variant, converts);
 
 const MARK: Integer = Integer(424_242);
+const MINTED: Integer = Integer(4242);
+const MINTS: bool = cfg!(any(feature = "mint", feature = "mint-declared"));
 
 macro_rules! name_of {
     ($($feature:literal),*) => {
@@ -49,7 +54,7 @@ impl Runtime for Variant {
     #[rustfmt::skip]
     const NAME: &str = name_of!(
         "trap-one", "loop-one", "lose-cent", "swap-buckets", "swap-owner", "fail-all", "trap-transfer",
-        "repair", "logic", "padded", "slow"
+        "repair", "logic", "padded", "slow", "mint", "mint-declared", "clock"
     );
     type Layout = LayoutV2;
     type Call = Call;
@@ -65,6 +70,17 @@ impl Runtime for Variant {
             Call::Transfer(_) if cfg!(feature = "trap-transfer") => panic!("planted bug in transfer"),
             Call::Open(open) if cfg!(feature = "logic") && open.account.starts_with("reserved-") => {
                 Err("ids that start with `reserved-` cannot be opened".into())
+            }
+            Call::Open(open) if cfg!(feature = "clock") && &*open.account == "when" => {
+                Err(format!("block {} at {}", ledger.height(), ledger.time_ms()).into())
+            }
+            Call::Transfer(transfer) if MINTS && transfer.amount == MINTED => {
+                let (id, payer) = (String::from(&*transfer.from), ledger.header(&transfer.from)?);
+                MarrowV2::execute(ledger, signer, call)?;
+                if cfg!(feature = "mint-declared") {
+                    ledger.may_change_total(ORIGINAL);
+                }
+                payer.map_or(Ok(()), |payer| ledger.set_header(&id, &payer))
             }
             _ => MarrowV2::execute(ledger, signer, call),
         }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrow_common::{Book, HOLD_BUCKET, HoldId, ORIGINAL, Purse};
 use serde::{Deserialize, Deserializer, Serialize, de};
-use stepwise_sdk::{Holdings, Integer, Layout, Ledger, Places, PublicKey, Result, Text};
+use stepwise_sdk::{Bucket, Holdings, Integer, Layout, Ledger, Places, PublicKey, Result, Text};
 
 /// An account's header.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -30,6 +30,7 @@ pub struct LayoutV1;
 
 impl Layout for LayoutV1 {
     const VERSION: u16 = 1;
+    const BUCKETS: &[Bucket] = marrow_common::BUCKETS;
     type Header = Account;
     type Entry = Hold;
     type Setting = ();

@@ -111,6 +111,7 @@ pub struct AddCurrency {
 impl AddCurrency {
     /// Checks what needs no state, and names what the call reads.
     pub fn prepare(&self, places: &mut Places) -> Result<()> {
+        places.kind("add_currency");
         places.setting(self.currency.as_bytes());
         require(self.decimals.0 <= MAX_DECIMALS, "a currency may have at most 18 decimals")
     }
@@ -145,6 +146,7 @@ pub struct Issue {
 impl Issue {
     /// Checks what needs no state, and names what the call reads.
     pub fn prepare(&self, places: &mut Places) -> Result<()> {
+        places.kind("issue");
         places.setting(self.currency.as_bytes());
         places.header(&self.to);
         require(self.currency != Code::ORIGINAL, "the original currency cannot be issued")
@@ -164,6 +166,7 @@ impl Issue {
             currency.supply.0.checked_add(amount).ok_or("a currency's supply may be at most 2^128-1")?;
         let purse = B::purse(&receiver, code).credit(amount);
         B::set_purse(&mut receiver, code, purse)?;
+        ledger.may_change_total(code.as_bytes());
         ledger.set_setting(code.as_bytes(), &currency)?;
         ledger.set_header(&to, &receiver)
     }

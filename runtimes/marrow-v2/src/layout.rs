@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrow_common::{Book, HOLD_BUCKET, HoldId, ORIGINAL, Purse};
 use serde::Serialize;
-use stepwise_sdk::{Holdings, Integer, Layout, Ledger, Places, PublicKey, Result, Text, require};
+use stepwise_sdk::{Bucket, Holdings, Integer, Layout, Ledger, Places, PublicKey, Result, Text, require};
 
 /// The currencies that an account can hold at once, besides the original one.
 const MAX_OTHER_CURRENCIES: usize = 32;
@@ -52,6 +52,7 @@ pub struct LayoutV2;
 
 impl Layout for LayoutV2 {
     const VERSION: u16 = 2;
+    const BUCKETS: &[Bucket] = marrow_common::BUCKETS;
     type Header = Account;
     type Entry = Hold;
     type Setting = Currency;

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use marrow_common::{AccountId, Book, HoldId, Purse, rows::Row};
 use marrow_v2::{Code, Currency, Hold, LayoutV2, MarrowV2};
 use serde::{Deserialize, Serialize};
-use stepwise_sdk::{Holdings, Imported, Integer, Layout, Ledger, Places, PublicKey};
+use stepwise_sdk::{Bucket, Holdings, Imported, Integer, Layout, Ledger, Places, PublicKey};
 use stepwise_sdk::{Record, Result, Runtime, Text, json};
 
 const ORIGINAL: &[u8] = marrow_common::ORIGINAL.as_bytes();
@@ -71,6 +71,7 @@ pub struct LayoutV3;
 
 impl Layout for LayoutV3 {
     const VERSION: u16 = 3;
+    const BUCKETS: &[Bucket] = marrow_common::BUCKETS;
     type Header = Account;
     type Entry = Hold;
     type Setting = Currency;

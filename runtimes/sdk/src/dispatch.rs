@@ -7,16 +7,25 @@ use alloc::{string::String, vec::Vec};
 use stepwise_abi::{self as abi, Item};
 
 pub(crate) fn prepare<R: Runtime>(call: &str) -> Result<Vec<u8>> {
-    let mut places = Places(Some(Vec::with_capacity(128)));
-    R::prepare(&json::from_str(call)?, &mut places)?;
-    Ok(places.0.unwrap_or_default())
+    let mut named = Places { places: Some(Vec::with_capacity(128)), kinds: None };
+    R::prepare(&json::from_str(call)?, &mut named)?;
+    Ok(named.places.unwrap_or_default())
 }
 
-pub(crate) fn execute<R: Runtime>(storage: &mut dyn Storage, signer: Signer, call: &str) -> Result<()> {
+pub(crate) fn kinds<R: Runtime>(call: &str) -> Result<Vec<u8>> {
+    let mut named = Places { places: None, kinds: Some(Vec::new()) };
+    R::prepare(&json::from_str(call)?, &mut named)?;
+    Ok(named.kinds.unwrap_or_default())
+}
+
+/// Gives the assets whose totals the call may change.
+pub(crate) fn execute<R: Runtime>(storage: &mut dyn Storage, signer: Signer, call: &str) -> Result<Vec<u8>> {
     let call = json::from_str(call)?;
     // Operators' calls are not admitted, and a member's may have been admitted by older code.
-    R::prepare(&call, &mut Places(None))?;
-    R::execute(&mut Ledger::new(storage), signer, call)
+    R::prepare(&call, &mut Places::default())?;
+    let mut ledger = Ledger::new(storage);
+    R::execute(&mut ledger, signer, call)?;
+    Ok(ledger.declared)
 }
 
 pub(crate) fn query<R: Runtime>(storage: &mut dyn Storage, request: &str) -> Result<String> {

@@ -39,6 +39,7 @@ mod host {
             length: usize,
         );
         pub fn delete(id: *const u8, id_length: usize, key: *const u8, key_length: usize);
+        pub fn block(buffer: *mut [[u8; 8]; 2]);
         pub fn panic(text: *const u8, length: usize) -> !;
     }
 }
@@ -71,12 +72,16 @@ pub fn prepare<R: Runtime>(input: &[u8]) -> Result<Vec<u8>> {
     dispatch::prepare::<R>(text(input)?)
 }
 
+pub fn kinds<R: Runtime>(input: &[u8]) -> Result<Vec<u8>> {
+    dispatch::kinds::<R>(text(input)?)
+}
+
 pub fn execute<R: Runtime>(mut input: &[u8]) -> Result<Vec<u8>> {
     let signer = match abi::Signer::read(&mut input).ok_or(MALFORMED)? {
         abi::Signer::Member(key) => Signer::Member(PublicKey(key)),
         abi::Signer::Operators => Signer::Operators,
     };
-    dispatch::execute::<R>(&mut Host, signer, text(input)?).map(|()| Vec::new())
+    dispatch::execute::<R>(&mut Host, signer, text(input)?)
 }
 
 pub fn query<R: Runtime>(input: &[u8]) -> Result<Vec<u8>> {
@@ -112,6 +117,14 @@ pub fn upgrade_holdings<U: Upgrade>(mut input: &[u8]) -> Result<Vec<u8>> {
     } else {
         dispatch::holdings::<U::Layout>(item, input)
     }
+}
+
+/// This is no method of `Storage`, so that only a module which calls it imports it.
+pub(crate) fn block() -> abi::Block {
+    let mut bytes = [[0; 8]; 2];
+    // SAFETY: the host writes exactly these 16 bytes.
+    unsafe { host::block(&mut bytes) };
+    abi::Block::decode(bytes)
 }
 
 struct Host;

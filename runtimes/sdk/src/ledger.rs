@@ -4,7 +4,7 @@ use crate::{Layout, Result, require};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use core::marker::PhantomData;
-use stepwise_abi::{Place, SETTINGS_ACCOUNT};
+use stepwise_abi::{Block, Place, SETTINGS_ACCOUNT, write_short};
 
 /// Where bodies are kept: with the host, or in memory for a test.
 pub(crate) trait Storage {
@@ -13,6 +13,8 @@ pub(crate) trait Storage {
     fn next_key(&self, account: &str, after: &[u8]) -> Option<Vec<u8>>;
     /// Writes a body, or deletes it.
     fn put(&mut self, place: Place, body: Option<&[u8]>);
+    #[cfg(not(target_arch = "wasm32"))]
+    fn block(&self) -> Block;
 }
 
 /// The ledger, as one call or query sees it. A call reads its own writes.
@@ -20,12 +22,39 @@ pub(crate) trait Storage {
 /// Account ids have 1 to 255 bytes, and keys 1 to 64. Accounts cannot be deleted.
 pub struct Ledger<'a, L> {
     storage: &'a mut dyn Storage,
+    /// The assets whose totals the call may change.
+    pub(crate) declared: Vec<u8>,
     layout: PhantomData<L>,
 }
 
 impl<'a, L: Layout> Ledger<'a, L> {
     pub(crate) fn new(storage: &'a mut dyn Storage) -> Self {
-        Self { storage, layout: PhantomData }
+        Self { storage, declared: Vec::new(), layout: PhantomData }
+    }
+
+    /// Lets this call create or destroy money of `asset`. Without it, the host fails a call that would.
+    pub fn may_change_total(&mut self, asset: impl AsRef<[u8]>) {
+        write_short(asset.as_ref(), &mut self.declared);
+    }
+
+    /// The height of the call's block. A query gets that of the block after which it is answered.
+    ///
+    /// A module that uses this or [`Ledger::time_ms`] needs a chain of protocol 2.
+    pub fn height(&self) -> u64 {
+        self.block().height
+    }
+
+    /// That block's time, in Unix milliseconds. It can step back after the validators' clocks were wrong,
+    /// so do not subtract one time from another unchecked.
+    pub fn time_ms(&self) -> u64 {
+        self.block().time_ms
+    }
+
+    fn block(&self) -> Block {
+        cfg_select! {
+            target_arch = "wasm32" => { crate::guest::block() }
+            _ => { self.storage.block() }
+        }
     }
 
     /// An account's header, if the account exists.

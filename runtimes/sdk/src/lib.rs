@@ -23,6 +23,7 @@ mod values;
 pub use error::{Error, Result, require};
 pub use fold::{Entries, Fold};
 pub use ledger::Ledger;
+pub use stepwise_abi::Bucket;
 pub use values::{Integer, PublicKey, Text};
 
 use alloc::{string::String, vec::Vec};
@@ -41,7 +42,11 @@ pub trait Layout {
     /// A record that belongs to no account, under a key. Use `()` if there are none.
     type Setting: BorshSerialize + BorshDeserialize;
 
-    /// Reports the money in a header. The host refuses a conversion that changes it.
+    /// The buckets that are not plain money in whole units. The host adds up an asset's total by these.
+    const BUCKETS: &[Bucket] = &[];
+
+    /// Reports the money in a header. The host refuses a conversion that changes it, and a call that
+    /// changes an asset's total without [`Ledger::may_change_total`].
     fn header_holdings(header: &Self::Header, holdings: &mut Holdings);
 
     /// Reports the money in an entry.
@@ -145,10 +150,24 @@ impl Holdings {
     }
 }
 
-/// The items that a call will read, so that the node can fetch them early. It is only a hint.
-pub struct Places(Option<Vec<u8>>);
+/// The items that a call will read, so that the node can fetch them early and run it beside other calls.
+/// They are only a hint: a call that reads others is slower, and has the same result.
+#[derive(Default)]
+pub struct Places {
+    places: Option<Vec<u8>>,
+    kinds: Option<Vec<u8>>,
+}
 
 impl Places {
+    /// Says that the call is or contains one of this kind, so that operators who hold that kind hold
+    /// this call too. The name at the top of its JSON counts without being named here.
+    #[inline(always)]
+    pub fn kind(&mut self, kind: &str) {
+        if let Some(out) = &mut self.kinds {
+            abi::write_short(kind.as_bytes(), out);
+        }
+    }
+
     /// Names an account's header.
     pub fn header(&mut self, account: &str) {
         self.add(abi::Place { account, entry: None });
@@ -165,7 +184,7 @@ impl Places {
     }
 
     fn add(&mut self, place: abi::Place) {
-        if let Some(out) = &mut self.0 {
+        if let Some(out) = &mut self.places {
             place.write(out);
         }
     }
@@ -190,7 +209,12 @@ macro_rules! export_runtime {
             #[used]
             #[unsafe(link_section = "stepwise")]
             static MANIFEST: $crate::guest::ManifestBytes = $crate::guest::$manifest::<$runtime>();
-            $crate::export_runtime!(@entries $runtime: prepare = prepare, execute = execute, query = query,
+            #[used]
+            #[unsafe(link_section = "stepwise-buckets")]
+            static BUCKETS: [u8; $crate::Bucket::SECTION_BYTES] = $crate::Bucket::encode(
+                <<$runtime as $crate::Runtime>::Layout as $crate::Layout>::BUCKETS,
+            );
+            $crate::export_runtime!(@entries $runtime: prepare = prepare, kinds = kinds, execute = execute, query = query,
                 import = import, export = export, holdings = $holdings $(, $convert = $convert)*);
         };
     };

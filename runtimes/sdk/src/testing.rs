@@ -13,9 +13,9 @@ pub struct TestLedger<R> {
     runtime: PhantomData<R>,
 }
 
-/// Bodies by account and sub-key. A header's sub-key is empty.
+/// Bodies by account and sub-key, and the current block. A header's sub-key is empty.
 #[derive(Clone, Default)]
-struct Items(BTreeMap<(String, Vec<u8>), Vec<u8>>);
+struct Items(BTreeMap<(String, Vec<u8>), Vec<u8>>, abi::Block);
 
 impl<R> Default for TestLedger<R> {
     fn default() -> Self {
@@ -37,13 +37,40 @@ impl<R: Runtime> TestLedger<R> {
         Ok(())
     }
 
-    /// Admits and runs a call. If it fails, nothing changes.
+    /// Sets the height and the time that later calls and queries see. Both start at 0.
+    pub fn set_block(&mut self, height: u64, time_ms: u64) {
+        self.items.1 = abi::Block { height, time_ms };
+    }
+
+    /// The kinds that a call names with [`Places::kind`](crate::Places::kind).
+    pub fn kinds(call: &str) -> Result<Vec<String>> {
+        let output = dispatch::kinds::<R>(call)?;
+        let mut rest = output.as_slice();
+        Ok(std::iter::from_fn(|| abi::read_short(&mut rest))
+            .map(|it| String::from_utf8_lossy(it).into())
+            .collect())
+    }
+
+    /// Admits and runs a call, and checks the totals as the host does. If it fails, nothing changes.
     pub fn call(&mut self, signer: Signer, call: &str) -> Result<()> {
         dispatch::prepare::<R>(call)?;
-        let mut items = self.items.clone();
-        dispatch::execute::<R>(&mut items, signer, call)?;
-        self.items = items;
+        let mut next = self.switch::<R>();
+        let declared = dispatch::execute::<R>(&mut next.items, signer, call)?;
+        let (before, after) = (self.holdings_unlike(&next)?, next.holdings_unlike(self)?);
+        if let Some(imbalance) = abi::imbalance(R::Layout::BUCKETS, [&before, &after], &declared) {
+            return Err(imbalance.to_string().into());
+        }
+        *self = next;
         Ok(())
+    }
+
+    /// The holdings of the items that `other` lacks or has another body for.
+    fn holdings_unlike(&self, other: &Self) -> Result<Vec<u8>> {
+        let changed = self.stored().filter(|&(account, Item { entry, .. }, body)| {
+            other.items.get(Place { account, entry }).as_deref() != Some(body)
+        });
+        let holdings = changed.map(|(_, item, body)| dispatch::holdings::<R::Layout>(item, body));
+        Ok(holdings.collect::<Result<Vec<_>>>()?.concat())
     }
 
     /// Answers a query.
@@ -167,6 +194,10 @@ impl Storage for Items {
 
     fn next_key(&self, account: &str, after: &[u8]) -> Option<Vec<u8>> {
         self.next(account, after).map(|(key, _)| key)
+    }
+
+    fn block(&self) -> abi::Block {
+        self.1
     }
 
     fn put(&mut self, place: Place, body: Option<&[u8]>) {

@@ -45,11 +45,17 @@ impl<const N: u16> Runtime for Cards<N> {
     type Row = Award;
 
     fn prepare(award: &Award, places: &mut Places) -> Result<()> {
+        places.kind("award");
         places.header(&award.account);
         require(award.points.0 <= 1000, "an award has at most 1000 points")
     }
 
     fn execute(ledger: &mut Ledger<Self>, signer: Signer, award: Award) -> Result<()> {
+        // Awards create points, which the host allows only if the call says so.
+        if award.account != "undeclared" {
+            ledger.may_change_total("POINT");
+        }
+        require(ledger.time_ms() < 1000 * (ledger.height() + 1), "awards have ended")?;
         let before = ledger.header(&award.account)?.map_or(0, |card| card.points.0);
         ledger.set_header(&award.account, &Card { points: Integer(before + award.points.0) })?;
         require(signer == Signer::Operators, "only the operators award points")
@@ -97,6 +103,24 @@ fn a_failed_call_leaves_no_writes() {
     assert_eq!(ledger.query("\"a\"").unwrap(), "null");
     ledger.call(Signer::Operators, AWARD).unwrap();
     assert_eq!(ledger.query("\"a\"").unwrap(), "\"5\"");
+}
+
+#[test]
+fn a_call_must_declare_the_money_that_it_creates() {
+    let mut ledger = TestLedger::<Cards<1>>::default();
+    let error = ledger.call(Signer::Operators, r#"{"account":"undeclared","points":"5"}"#);
+    assert_eq!(error, Err("the call would create POINT, and does not declare it".into()));
+    assert_eq!(ledger.export().unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_call_sees_its_block_and_names_its_kinds() {
+    let mut ledger = TestLedger::<Cards<1>>::default();
+    ledger.set_block(2, 3000);
+    assert_eq!(ledger.call(Signer::Operators, AWARD), Err("awards have ended".into()));
+    ledger.set_block(3, 3000);
+    ledger.call(Signer::Operators, AWARD).unwrap();
+    assert_eq!(TestLedger::<Cards<1>>::kinds(AWARD).unwrap(), ["award"]);
 }
 
 #[test]

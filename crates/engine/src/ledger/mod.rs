@@ -21,7 +21,7 @@ use std::{
 };
 use stepwise_state::{Range, Tree};
 use stepwise_types::Hash;
-use stepwise_vm::{Abort, Place};
+use stepwise_vm::{Abort, Block, Place};
 use stored::{Slot, in_key_order};
 
 /// Why the ledger stopped a call.
@@ -34,6 +34,7 @@ pub(crate) enum Halted {
 /// The items that a block has touched.
 pub(crate) struct Ledger<'a> {
     stored: Stored<'a>,
+    block: Block,
     accounts: HashMap<String, Account, RandomState>,
     slots: Vec<Slot>,
     /// The slots that the current call was the first to touch.
@@ -70,9 +71,10 @@ pub(crate) struct Replaced {
 }
 
 impl<'a> Ledger<'a> {
-    pub fn new(stored: Stored<'a>) -> Self {
+    pub fn new(stored: Stored<'a>, block: Block) -> Self {
         Self {
             stored,
+            block,
             accounts: HashMap::default(),
             slots: Vec::new(),
             first_touched: Vec::new(),
@@ -320,5 +322,9 @@ impl stepwise_vm::Ledger for Ledger<'_> {
 
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
         self.entry_after(account, after).map_err(|halted| self.abort(halted))
+    }
+
+    fn block(&self) -> Block {
+        self.block
     }
 }

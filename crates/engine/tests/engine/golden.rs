@@ -49,12 +49,12 @@ fn governance_is_pinned() {
     chain.decide(Action::AddMembers(vec![validator(9).public()]));
     chain.decide(Action::RemoveMembers(vec![validator(9).public()]));
     chain.decide(Action::BlockWeight(20_000_000));
-    assert_eq!(chain.decide(Action::Upgrade(chain.terms("marrow-v2"))), None);
+    assert_eq!(chain.decide(Action::Upgrade(chain.terms("../released/marrow-v2"))), None);
     assert_eq!(chain.decide(Action::Cancel), None);
 
-    let terms = chain.terms("marrow-v2");
+    let terms = chain.terms("../released/marrow-v2");
     chain.decide(Action::Upgrade(terms));
-    chain.govern(vec![Message::Upload(code("marrow-v2"))]);
+    chain.govern(vec![Message::Upload(code("../released/marrow-v2"))]);
     let sequence = chain.state.system().pending.as_ref().unwrap().sequence;
     let report = Readiness::sign(chain.state.chain_id(), &validator(0), sequence, Some("no".into()));
     assert_eq!(chain.govern(vec![Message::Readiness(report)]), 1);
@@ -66,7 +66,7 @@ fn governance_is_pinned() {
 #[test]
 fn a_sweep_that_parks_items_and_its_repair_are_pinned() {
     let mut chain = chain();
-    chain.prepare("faulty/marrow-v2-trap-one");
+    chain.prepare("../released/faulty/marrow-v2-trap-one");
     traffic(&mut chain, 1);
     chain.decide(Action::Pause);
     chain.decide(Action::Pace(Ceiling { steps: Some(3), items: Some(100) }));
@@ -82,7 +82,7 @@ fn a_sweep_that_parks_items_and_its_repair_are_pinned() {
     );
 
     assert_eq!(chain.sweep(), Phase::NeedsRepair);
-    chain.prepare("faulty/marrow-v2-repair");
+    chain.prepare("../released/faulty/marrow-v2-repair");
     chain.block(0, &[transfer("a1", "bad", 5)]);
     assert_eq!(chain.sweep(), Phase::Finished);
     check(&chain, "690df83d6f4804299d109118b64e7f5f6e81cfcdd6b4a9ee0b1c865c14045975");
@@ -91,7 +91,7 @@ fn a_sweep_that_parks_items_and_its_repair_are_pinned() {
 #[test]
 fn a_sweep_that_pauses_itself_is_pinned() {
     let mut chain = Chain::with_params(&accounts(1100, 0), *chain().state.params());
-    chain.prepare("faulty/marrow-v2-fail-all");
+    chain.prepare("../released/faulty/marrow-v2-fail-all");
     assert_eq!(chain.sweep(), Phase::Paused);
     check(&chain, "482ec3294ac02052354195c26770e3ad47d5494388c2868e26359afe4971509c");
 }
@@ -99,16 +99,16 @@ fn a_sweep_that_pauses_itself_is_pinned() {
 #[test]
 fn a_fold_that_parks_accounts_and_its_repair_are_pinned() {
     let mut chain = chain();
-    chain.prepare("marrow-v2");
+    chain.prepare("../released/marrow-v2");
     chain.sweep();
-    chain.prepare("faulty/marrow-v3-lose-cent");
+    chain.prepare("../released/faulty/marrow-v3-lose-cent");
     traffic(&mut chain, 1);
     assert_eq!(chain.govern(["a0", "large"].map(|id| Message::Demand(id.into())).into()), 2);
     (0..4).for_each(|_| traffic(&mut chain, 3));
     check(&chain, "477ad046cfab2a735e9e5ab738ce5501ddc022287396cea31dc042fa5f004db2");
 
     assert_eq!(chain.sweep(), Phase::NeedsRepair);
-    chain.prepare("faulty/marrow-v3-repair");
+    chain.prepare("../released/faulty/marrow-v3-repair");
     chain.block(0, &[transfer("a1", "small", 5)]);
     assert_eq!(chain.sweep(), Phase::Finished);
     check(&chain, "9fd14d2b533f3ce6c6f33a35750f0abb168d3adaef4a6500fd165dd5eb3ae819");

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod chain;
+mod containment;
 mod fold;
 mod golden;
 mod migration;

@@ -64,7 +64,7 @@ impl TransactionStatus {
     pub fn ran(id: Hash, height: Height, outcome: Outcome) -> Self {
         let (status, error) = match outcome {
             Outcome::Succeeded => (Fate::Succeeded, None),
-            Outcome::Failed(error) => (Fate::Failed, Some(error)),
+            Outcome::Failed(error) => (Fate::Failed, Some(crate::reason::in_words(error))),
         };
         Self { id, status, height: Some(height), error }
     }

@@ -38,6 +38,12 @@ pub struct Manifest {
     pub audits_previous: bool,
     /// Whether it converts whole accounts, by a fold, and not single items.
     pub folds: bool,
+    /// How its buckets add up, if it asks the host to check that its calls keep each asset's total.
+    pub buckets: Option<Vec<abi::Bucket>>,
+    /// Whether it can say which kinds of call a call contains.
+    pub names_kinds: bool,
+    /// Whether it reads the block's height or time.
+    pub reads_block: bool,
 }
 
 /// Why a module cannot be a runtime. Whether it is refused is protocol. The text is not: it can
@@ -74,6 +80,8 @@ pub(crate) struct Outline<'a> {
     pub sections: [Option<&'a [u8]>; 12],
     table_slots: usize,
     manifest: Option<&'a [u8]>,
+    buckets: Option<&'a [u8]>,
+    reads_block: bool,
 }
 
 /// A global, with its initial value.
@@ -141,6 +149,11 @@ impl<'a> Outline<'a> {
             Payload::CustomSection(section) if section.name() == abi::MANIFEST_SECTION => {
                 require(self.manifest.replace(section.data()).is_none(), "the module has two manifests")
             }
+            // Protocol 1 accepts any custom section, so nothing here can be a reason to refuse.
+            Payload::CustomSection(section) if section.name() == abi::BUCKETS_SECTION => {
+                self.buckets = Some(section.data());
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
@@ -174,6 +187,7 @@ impl<'a> Outline<'a> {
             )?;
             self.function_types.push(index);
             self.imports += 1;
+            self.reads_block |= offered.name == "block";
         }
         Ok(())
     }
@@ -205,8 +219,9 @@ impl<'a> Outline<'a> {
                 continue;
             };
             let fits = export.kind == ExternalKind::Func && *self.type_of(export.index) == expected;
-            // A module that does not fold may use the fold's names for anything.
-            require(fits || entry.is_fold(), &format!("`{}` must have the type {expected}", export.name))?;
+            // A module that has no use for these may give their names to anything.
+            let is_optional = entry.is_fold() || entry == EntryPoint::Kinds;
+            require(fits || is_optional, &format!("`{}` must have the type {expected}", export.name))?;
             self.entry_points[entry as usize] = fits.then_some(export.index);
         }
         Ok(())
@@ -272,12 +287,23 @@ impl<'a> Outline<'a> {
         for entry in EntryPoint::ALL {
             let optional = match entry {
                 EntryPoint::Convert => converts_from.is_none() || folds,
+                EntryPoint::Kinds => true,
                 _ => entry.is_fold() && !folds,
             };
             let present = self.entry_points[entry as usize].is_some();
             require(present || optional, &format!("the module does not export `{}`", entry.name()))?;
         }
-        Ok(Manifest { name: name.to_owned(), layout, converts_from, audits_previous, folds })
+        let buckets = self.buckets.and_then(abi::Bucket::decode);
+        Ok(Manifest {
+            name: name.to_owned(),
+            layout,
+            converts_from,
+            audits_previous,
+            folds,
+            names_kinds: buckets.is_some() && self.entry_points[EntryPoint::Kinds as usize].is_some(),
+            buckets,
+            reads_block: self.reads_block,
+        })
     }
 }
 

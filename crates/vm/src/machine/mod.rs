@@ -15,6 +15,7 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::Arc;
 use stepwise_abi::Reply;
+use stepwise_types::reason::Reason;
 use wasmtime::{Global, InstancePre, Store, Trap, TypedFunc};
 
 /// Takes the input's address and length and the gas. Gives the reply and the gas left.
@@ -132,16 +133,14 @@ impl Machine {
             (Some(Interrupt::Aborted), _) => return Err(Stop::Aborted),
             (Some(Interrupt::Failed(failure)), _) => failure.clone(),
             (_, Some(Trap::UnreachableCodeReached)) if gas_left < 0 => Failure::OutOfGas,
-            (_, Some(Trap::UnreachableCodeReached)) if stack_left < 0 => {
-                Failure::trapped("the call stack is too deep")
-            }
-            (_, Some(Trap::UnreachableCodeReached)) => Failure::trapped("unreachable code was reached"),
+            (_, Some(Trap::UnreachableCodeReached)) if stack_left < 0 => Failure::trapped(Reason::DeepStack),
+            (_, Some(Trap::UnreachableCodeReached)) => Failure::trapped(Reason::Unreachable),
             (_, Some(Trap::MemoryOutOfBounds)) => host::outside_memory(),
             (_, Some(Trap::IntegerDivisionByZero | Trap::IntegerOverflow)) => {
-                Failure::trapped("invalid division")
+                Failure::trapped(Reason::Division)
             }
             (_, Some(Trap::TableOutOfBounds | Trap::IndirectCallToNull | Trap::BadSignature)) => {
-                Failure::trapped("invalid indirect call")
+                Failure::trapped(Reason::IndirectCall)
             }
             _ => return Err(Fault::of(error).into()),
         };

@@ -100,3 +100,11 @@ impl Ledger for Items {
         Ok(next.map(|(place, body)| (place.entry.clone().unwrap(), body.clone().into())))
     }
 }
+
+/// A result with a trap's reason in words, as [`trapped`] has it.
+pub fn worded<T>(result: Result<T, Failure>) -> Result<T, Failure> {
+    result.map_err(|failure| match failure {
+        Failure::Trapped(reason) => Failure::Trapped(stepwise_types::reason::in_words(reason)),
+        other => other,
+    })
+}

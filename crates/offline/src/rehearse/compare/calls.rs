@@ -9,7 +9,7 @@ use crate::{Error, Finding};
 use serde_json::{Value, json};
 use std::{collections::BTreeSet, convert::identity};
 use stepwise_engine::{Proposal, State};
-use stepwise_types::{Outcome, Transaction};
+use stepwise_types::{Outcome, Transaction, reason::in_words};
 
 impl Comparison<'_> {
     /// Runs the same calls on forks of both states. Compares their outcomes, and then the accounts and
@@ -87,9 +87,11 @@ impl Comparison<'_> {
 fn new_outcome(was: &Outcome, is: &Outcome) -> Option<(String, String)> {
     match (was, is) {
         (Outcome::Succeeded, Outcome::Failed(reason)) => {
+            let reason = in_words(reason.clone());
             Some((format!("fails: {reason}"), format!("succeeded, and now fails: {reason}")))
         }
         (Outcome::Failed(reason), Outcome::Succeeded) => {
+            let reason = in_words(reason.clone());
             Some((format!("no longer fails: {reason}"), format!("now succeeds, and failed: {reason}")))
         }
         _ => None,
