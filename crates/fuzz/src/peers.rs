@@ -7,7 +7,7 @@ use std::{
 };
 use stepwise_chain::{MAX_RESPONSE_BYTES, Part, Request, Response, Server};
 use stepwise_consensus::Committee;
-use stepwise_node::pace::{Capacity, Report};
+use stepwise_producer::pace::{Capacity, Report};
 use stepwise_state::{Chunk, ChunkId, ImportError, Importer, MemDisk, Proof, Range, Store, Tree};
 use stepwise_types::{Hash, Header, Height, Seal, Transaction, encode};
 

@@ -4,8 +4,7 @@ use crate::{
     Failure, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work,
     clock::Clock,
     condition::Condition,
-    driver::{Forks, Head},
-    pace::{Pace, Peers},
+    driver::{Driver, Head},
     pool::{Door, Forwarded, Messages, Pool},
 };
 use parking_lot::Mutex;
@@ -23,7 +22,7 @@ use tokio::sync::{Notify, watch};
 #[derive(Clone)]
 pub struct Node(Arc<Shared>);
 
-/// Locks are taken in the order of these fields. Only blocking work takes `forwarded` and `forks`.
+/// Locks are taken in the order of these fields. Only blocking work takes `forwarded`.
 pub struct Shared {
     pub(crate) host: Host,
     pub(crate) genesis: Genesis,
@@ -32,6 +31,7 @@ pub struct Shared {
     pub(crate) storage: Storage,
     pub(crate) opened: OnceLock<(Data, Server)>,
     pub(crate) clock: Clock,
+    pub(crate) driver: Driver,
     pub(crate) door: Door,
     /// The latest durable height. It is also sent again when the node becomes available or halts.
     pub(crate) heights: watch::Sender<Height>,
@@ -40,11 +40,8 @@ pub struct Shared {
     /// Told when `forwarded` may hold a whole batch.
     pub(crate) forwarded_due: Notify,
     pub(crate) forwarded: Mutex<Forwarded>,
-    pub(crate) forks: Mutex<Forks>,
     pub(crate) pool: Mutex<Pool>,
     pub(crate) messages: Mutex<Messages>,
-    pub(crate) pace: Mutex<Pace>,
-    pub(crate) peers: Mutex<Peers>,
     pub(crate) condition: Mutex<Condition>,
 }
 
@@ -65,16 +62,14 @@ impl Node {
             storage,
             opened: OnceLock::new(),
             clock: Clock::new(&genesis),
+            driver: Driver::new(&genesis, identity),
             door: Door::default(),
             heights: watch::Sender::new(0),
             head: watch::Sender::new(None),
             forwarded_due: Notify::new(),
             forwarded: Mutex::default(),
-            forks: Mutex::new(Forks::new(host.clone())),
             pool: Mutex::new(Pool::new(host.random(), genesis.validators.len())),
             messages: Mutex::default(),
-            pace: Mutex::new(Pace::new(&genesis.params)),
-            peers: Mutex::new(Peers::new(identity, genesis.validators.iter().map(|it| it.identity))),
             condition: Mutex::default(),
             host,
             genesis,

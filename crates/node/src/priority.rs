@@ -5,6 +5,7 @@
 use crate::Node;
 use std::time::Duration;
 use stepwise_host::Host;
+use stepwise_producer::Producer;
 
 /// How often waiting work looks for a gap.
 const LOOK_PAUSE: Duration = Duration::from_millis(10);
@@ -16,7 +17,7 @@ const NICENESS: i32 = 5;
 impl Node {
     /// Waits until the node is not sweeping, running or committing a block, or for `patience` at most.
     pub(crate) async fn between_blocks(&self, patience: Duration) {
-        wait_while(&self.host, patience, || self.forks.is_locked()).await
+        wait_while(&self.host, patience, || self.producer(Producer::is_busy)).await
     }
 
     /// The patience of work that a client or a peer waits for. A few pieces this far apart cost a block little.
@@ -25,7 +26,6 @@ impl Node {
     }
 }
 
-/// Taking the lock would not do: it is free for an instant after each step of a sweep.
 async fn wait_while(host: &Host, patience: Duration, is_busy: impl Fn() -> bool) {
     let end = host.elapsed() + patience;
     while is_busy() && host.elapsed() < end {

@@ -10,7 +10,7 @@ use stepwise_consensus::{
     hooks::{rewrite_sent, roll_call},
 };
 
-use stepwise_node::pace::{Capacity, MAX_STEPS, Report, Word};
+use stepwise_producer::pace::{Capacity, MAX_STEPS, Report, Word};
 use stepwise_types::{Block, Hash, Seal, encode};
 
 /// How the node's sync link marks an answer.

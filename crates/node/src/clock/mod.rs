@@ -5,11 +5,12 @@
 
 mod rules;
 
-use crate::{Node, condition::Anchor, pace::Word};
+use crate::{Node, condition::Anchor};
 use parking_lot::Mutex;
 use rules::{Clocks, Reading, Trouble};
 use std::{collections::BTreeMap, convert::Infallible, mem::discriminant, sync::OnceLock, time::Duration};
 use stepwise_consensus::{Committee, Link};
+use stepwise_producer::pace::Word;
 use stepwise_types::{Genesis, Header, PublicKey, faults};
 
 /// A wall clock that moves by this much against the monotonic one has been set, and is shown again at once.

@@ -1,9 +1,10 @@
 //! Makes finalized blocks durable, and only then lets clients see them.
 
-use super::{Executed, Head, timed};
-use crate::{Failure, Halt, Node, Work, condition::Anchor, pace::Measured};
+use super::Head;
+use crate::{Halt, Node, Work, condition::Anchor};
 use std::{sync::Arc, time::Duration};
-use stepwise_engine::{Applied, ApplyError, State};
+use stepwise_engine::{Applied, State};
+use stepwise_producer::{Answer, Commit, Disagreement, Request};
 use stepwise_types::{Block, Header, Seal};
 
 impl Node {
@@ -11,113 +12,94 @@ impl Node {
     /// if the node has halted, or lacks the blocks before.
     pub(crate) async fn finalize(&self, block: Arc<Block>, seal: Option<Seal>) -> bool {
         self.warm_before(&block).await;
+        let catching_up = self.condition.lock().caught_up.is_none();
+        let answer = self.ask(Request::Commit { block: block.clone(), seal, catching_up }).await;
         self.blocking(move |node| {
-            node.commit(&block, seal.as_ref()).unwrap_or_else(|halt| {
-                node.halt(halt);
-                false
-            })
+            let Some((data, server)) = node.opened.get() else { return false };
+            let is_held = match answer {
+                Answer::Stored => {
+                    server.expire(node.host.now());
+                    data.prune().map(|()| true)
+                }
+                Answer::Old => data.history().header(block.header.height).map(|ours| {
+                    if let Some(ours) = ours.filter(|ours| *ours != block.header) {
+                        let reason = "it holds another block".to_owned();
+                        node.disagree(&block.header, Disagreement { reason, ours: Some(ours), state: None });
+                    }
+                    !node.is_halted()
+                }),
+                _ => Ok(false),
+            };
+            is_held.map_err(|error| node.fault(error)).unwrap_or(false)
         })
         .await
     }
 
-    fn commit(&self, block: &Block, seal: Option<&Seal>) -> Result<bool, Halt> {
-        let header = &block.header;
-        let mut forks = self.forks.lock();
-        let (Some((data, server)), Some(parent)) = (self.opened.get(), forks.committed()) else {
-            return Ok(false);
-        };
-        let is_enactment = header.code_hash != parent.header().code_hash;
-        let (height, parent) = (parent.height(), parent.header().hash());
-        let fault = |error: stepwise_chain::Error| Failure::from(error).at(height);
-        if self.is_halted() || header.height > height + 1 {
-            return Ok(false);
-        }
-        if header.height <= height {
-            return match data.history().header(header.height).map_err(fault)? {
-                Some(ours) if ours != *header => {
-                    Err(disagreement(header, Some(&ours), "it holds another block"))
-                }
-                _ => Ok(true),
-            };
-        }
-        if header.parent != parent {
-            return Err(disagreement(header, None, "it holds another parent"));
-        }
-        forks.execute(block).map_err(|error| match error {
-            ApplyError::Invalid(reason) => disagreement(header, None, &reason),
-            ApplyError::Mismatch { ref ours, .. } => {
-                let disputed = forks.disputed(block);
-                self.condition.lock().disputed = disputed;
-                disagreement(header, Some(ours), &error.to_string())
-            }
-            ApplyError::Fault(fault) => Failure::from(fault).at(height),
-        })?;
-        let executed = forks.advance(header.hash()).expect("a child of the committed block has just run");
-        let catching_up = self.condition.lock().caught_up.is_none();
+    /// Writes a block and its state, and gives the time that went on telling clients.
+    pub(super) fn store(&self, commit: Commit<'_>) -> Option<Duration> {
+        let (data, _) = self.opened.get().filter(|_| !self.is_halted())?;
         // A restart replays what the history holds, so clients need not wait for the sweep's writes.
         let mut announcing = Duration::ZERO;
-        let announce = || announcing = timed(&self.host, || self.publish(&executed.applied, is_enactment)).1;
-        let (result, time) =
-            timed(&self.host, || data.commit_announcing(block, &executed.applied, seal, announce));
-        let result = result.map_err(|error| self.fault(error));
-        if result.is_ok() {
-            if self.head.borrow().as_ref().is_none_or(|head| forks.state(&head.hash).is_none()) {
-                self.head.send_replace(Some(Head::new(executed.applied.state.clone())));
-            }
-            self.account(
-                &executed,
-                is_enactment,
-                Work { commit: time.saturating_sub(announcing), catching_up, ..executed.work },
-            );
+        let announce = || {
+            let start = self.host.elapsed();
+            self.publish(&commit);
+            announcing = self.host.elapsed().saturating_sub(start);
+        };
+        let stored = data.commit_announcing(commit.block, commit.applied, commit.seal, announce);
+        if let Err(error) = stored {
+            self.condition.lock().is_storing = false;
+            self.fault(error);
+            return None;
         }
-        self.condition.lock().is_storing = false;
-        self.heights.send_modify(|_| ());
-        drop(forks);
-        if result.is_err() {
-            return Ok(false);
-        }
-
-        server.expire(self.host.now());
-        data.prune().map_err(fault)?;
-        Ok(true)
+        Some(announcing)
     }
 
-    fn publish(&self, Applied { state, receipts, .. }: &Applied, is_enactment: bool) {
-        let block_capacity = self.pace.lock().capacity(&[]).transactions;
+    fn publish(&self, commit: &Commit<'_>) {
+        let Applied { state, receipts, .. } = commit.applied;
         self.messages.lock().finalized(state);
 
         // Under the pool's lock, so that no client sees an outcome without its state, or the reverse.
         let mut pool = self.pool.lock();
-        pool.finalized(state, receipts, block_capacity, is_enactment);
-        let mut peers = self.peers.lock();
+        pool.finalized(state, receipts, commit.calls_per_block, commit.is_enactment);
         let mut condition = self.condition.lock();
         // After a long silence this block may be one of many, so the peers must be asked again.
         if condition.is_stale(self.host.elapsed(), self.block_time()) {
             condition.caught_up = None;
-            peers.stall(state.height());
         }
         condition.anchor = Some(Anchor { time_ms: state.header().time_ms, seen: self.host.elapsed() });
         condition.is_storing = true;
         let previous = condition.state.replace(state.clone());
-        drop((condition, peers, pool));
+        drop((condition, pool));
         self.heights.send_replace(state.height());
         drop(previous);
     }
 
-    fn account(&self, executed: &Executed, is_enactment: bool, work: Work) {
-        let Applied { state, receipts, sweep_weight } = &executed.applied;
-        self.pace.lock().observe(Measured {
-            transactions: receipts.len() as u64,
-            signatures: (!work.led).then_some(work.signatures),
-            execution: work.execution,
-            running: executed.running,
-            weight: state.header().weight - sweep_weight,
-            is_enactment,
-            sweep_bytes: executed.sweep_bytes,
-            commit: work.commit,
+    /// Records a block whose state is written, and moves the head on if it was a rival's.
+    pub(super) fn account(&self, state: State, transactions: usize, work: stepwise_producer::Work) {
+        let stepwise_producer::Work { sweep, signatures, execution, commit, discarded, led, catching_up } =
+            work;
+        let work = Work { sweep, signatures, execution, commit, discarded, led, catching_up };
+        log(&state, transactions, &work);
+        let (height, head) = (state.height(), self.head.borrow().as_ref().map(|head| head.hash));
+        if head.is_none_or(|head| self.producer(|it| it.state(&head).is_none())) {
+            self.head.send_replace(Some(Head::new(state)));
+        }
+        let mut condition = self.condition.lock();
+        condition.record(height, work, self.genesis.params.budget());
+        condition.is_storing = false;
+        drop(condition);
+        self.heights.send_modify(|_| ());
+    }
+
+    /// Halts over a final block that this node cannot reproduce.
+    pub(super) fn disagree(&self, finalized: &Header, Disagreement { reason, ours, state }: Disagreement) {
+        self.condition.lock().disputed = state;
+        self.halt(Halt::Disagreement {
+            height: finalized.height,
+            finalized_root: finalized.state_root(),
+            our_root: ours.as_ref().map(Header::state_root),
+            reason,
         });
-        self.condition.lock().record(state.height(), work, self.genesis.params.budget());
-        log(state, receipts.len(), &work);
     }
 
     /// Waits until the latest block's state is written, which completes its [`Node::work`] and lets
@@ -136,15 +118,6 @@ impl Node {
     pub fn latest_work(&self) -> Option<Work> {
         let condition = self.condition.lock();
         condition.work.get(&(condition.height() - u64::from(condition.is_storing))).copied()
-    }
-}
-
-fn disagreement(finalized: &Header, ours: Option<&Header>, reason: &str) -> Halt {
-    Halt::Disagreement {
-        height: finalized.height,
-        finalized_root: finalized.state_root(),
-        our_root: ours.map(Header::state_root),
-        reason: reason.to_owned(),
     }
 }
 

@@ -1,18 +1,19 @@
-//! The node's side of consensus: proposes, verifies and commits blocks.
+//! The node's side of consensus. It turns proposals and final blocks into requests to the producer, and runs its jobs.
 
 mod commit;
-mod forks;
+mod jobs;
 mod propose;
 mod reports;
 mod sweep;
 
-pub use forks::{Executed, Forks, timed};
+pub use jobs::{Driver, timed};
 
 use crate::Node;
 use futures::{FutureExt, future::BoxFuture};
 use std::{future::pending, sync::Arc};
 use stepwise_consensus::{Ancestors, App};
-use stepwise_engine::{ApplyError, State};
+use stepwise_engine::State;
+use stepwise_producer::{Answer, Request};
 use stepwise_types::{Block, Hash, Seal};
 
 /// The ancestors that a node fetches to reach one that it has run. Past this it waits to catch up.
@@ -110,17 +111,11 @@ impl Node {
         loop {
             // Commits go on meanwhile, so any of them may be here by now.
             let line: Vec<Hash> = missing.iter().map(|block| block.header.hash()).chain([wanted]).collect();
-            let (found, committed, parent_ms) = self
-                .blocking(move |node| {
-                    let forks = node.forks.lock();
-                    let here = |(index, hash)| Some((index, forks.state(hash)?.clone()));
-                    (
-                        line.iter().enumerate().find_map(here),
-                        forks.committed().map(State::height),
-                        line.get(1).and_then(|parent| Some(forks.state(parent)?.header().time_ms)),
-                    )
-                })
-                .await;
+            let (found, committed, parent_ms) = self.producer(|producer| {
+                let here = |(index, hash)| Some((index, producer.state(hash)?.clone()));
+                let parent_ms = line.get(1).and_then(|parent| Some(producer.state(parent)?.header().time_ms));
+                (line.iter().enumerate().find_map(here), producer.committed().map(State::height), parent_ms)
+            });
             match found {
                 Some((0, state)) => return Ok((state, parent_ms)),
                 Some((index, parent)) => match self.execute(parent, missing[index - 1].clone()).await {
@@ -157,18 +152,11 @@ impl Node {
             return Err(NoResult::Invalid("its stamp is before its slot".to_owned()));
         }
         self.warm_before(&block).await;
-        self.blocking(move |node| {
-            let result = node.forks.lock().execute(&block);
-            match result {
-                Ok(state) => state.ok_or(NoResult::Unknown),
-                Err(ApplyError::Fault(fault)) => {
-                    node.fault(fault);
-                    Err(NoResult::Unknown)
-                }
-                Err(error) => Err(NoResult::Invalid(error.to_string())),
-            }
-        })
-        .await
+        match self.ask(Request::Verify(block)).await {
+            Answer::Ran(state) => Ok(state),
+            Answer::Invalid(reason) => Err(NoResult::Invalid(reason)),
+            _ => Err(NoResult::Unknown),
+        }
     }
 
     /// Turns the sweep and the forwarding to a new head, unless a later block is committed already.

@@ -108,11 +108,9 @@ impl Node {
     /// then wait for a later state, on a chain that may be waiting for this validator.
     async fn give_up_state_below(&self, height: Height) -> bool {
         self.blocking(move |node| {
-            let mut forks = node.forks.lock();
-            if forks.committed().is_some_and(|state| state.height() >= height) {
+            if !node.forget_state_below(height) {
                 return false;
             }
-            forks.reset(None);
             node.head.send_replace(None);
             let mut condition = node.condition.lock();
             (condition.state, condition.caught_up) = (None, None);

@@ -9,6 +9,7 @@ use crate::{
 use std::time::Duration;
 use stepwise_chain::{Data, Peers, Result, Server};
 use stepwise_engine::State;
+use stepwise_producer::Event;
 use stepwise_types::{Height, limits::EXPIRY_WINDOW};
 
 /// The most blocks that are read for their outcomes at a start.
@@ -64,8 +65,6 @@ impl Node {
     pub(super) fn install(&self, data: &Data, state: State) -> Result<()> {
         state.compile_ahead()?;
         let outcomes = self.read_outcomes(data, state.height())?;
-        let mut forks = self.forks.lock();
-        forks.reset(Some(state.clone()));
         self.messages.lock().finalized(&state);
         self.head.send_replace(Some(Head::new(state.clone())));
         let mut pool = self.pool.lock();
@@ -74,7 +73,9 @@ impl Node {
         // Without this, a cluster that starts with its clocks behind would wait for them to catch up.
         condition.anchor = Some(Anchor { time_ms: state.header().time_ms, seen: self.host.elapsed() });
         condition.state = Some(state.clone());
-        drop(condition);
+        drop((condition, pool));
+        // Only now can a commit follow.
+        self.tell(Event::Start(state.clone()));
         self.heights.send_replace(state.height());
         Ok(())
     }

@@ -1,9 +1,7 @@
 //! What validators of different versions send each other, and what a node leaves in its home.
 
-use stepwise_node::{
-    Halt,
-    pace::{Capacity, Report, Word},
-};
+use stepwise_node::Halt;
+use stepwise_producer::pace::{Capacity, Report, Word};
 
 #[test]
 fn a_pace_report_is_pinned() {

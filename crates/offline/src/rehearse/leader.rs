@@ -15,7 +15,7 @@ use std::{
 };
 use stepwise_chain::History;
 use stepwise_engine::{Draft, Proposal, State, item::Item};
-use stepwise_node::pace::{Measured, Orders, Pace, Step, Turn};
+use stepwise_producer::pace::{Measured, Orders, Pace, Step, Turn};
 use stepwise_state::Store;
 use stepwise_types::{Outcome, Transaction};
 use stepwise_vm::Failure;
@@ -168,9 +168,7 @@ impl Leader {
         let waiting = self.waiting.iter().flatten().take(report.transactions as usize);
         let mut calls: Vec<_> = waiting.cloned().collect();
         let (admission, count) = (self.admission(&calls)?, calls.len() as u32);
-        let checking = admission.leading * count;
-        let turn =
-            Turn { steps, is_enactment, waiting: count, checking, reports: &[report], faults: 1, lag: 0 };
+        let turn = Turn { steps, is_enactment, waiting: count, reports: &[report], faults: 1, lag: 0 };
         let orders = self.pace.lead(&turn);
         calls.truncate(orders.plan.transactions as usize);
         Ok((orders, calls, admission))

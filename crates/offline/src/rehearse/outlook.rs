@@ -4,7 +4,7 @@
 //! more than twice the time. This puts each block's costs, multiplied, to the node's own [`Pace`].
 
 use indicatif::HumanCount;
-use stepwise_node::pace::{Capacity, Measured, Pace, Step};
+use stepwise_producer::pace::{Capacity, Measured, Pace, Step};
 use stepwise_types::Params;
 
 /// How many times as long the slowest validator is taken to need. Among 60 machines of one kind it needed

@@ -47,8 +47,6 @@ pub struct Turn<'a> {
     pub is_enactment: bool,
     /// The transactions that it could propose.
     pub waiting: u32,
-    /// The time that admitting them took.
-    pub checking: Duration,
     /// What its peers can take.
     pub reports: &'a [Capacity],
     /// How many of those may lie.

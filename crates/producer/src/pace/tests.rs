@@ -55,8 +55,7 @@ impl Machine {
     /// Plans a block, and cuts it short at its deadline.
     fn lead(&self, reports: &[Capacity], waiting: u32, data: &dyn Fn(usize) -> Step) -> Plan {
         let (steps, is_enactment) = (&self.sweep_ahead(data), data(0).is_enactment);
-        let turn =
-            Turn { steps, is_enactment, waiting, checking: Duration::ZERO, reports, faults: 1, lag: 0 };
+        let turn = Turn { steps, is_enactment, waiting, reports, faults: 1, lag: 0 };
         let Orders { plan, deadline, .. } = self.pace.lead(&turn);
         let cut = (FIRST_BATCH..plan.transactions).step_by(16).find(|&run| self.running(run) >= deadline);
         Plan { transactions: cut.unwrap_or(plan.transactions), ..plan }
@@ -285,8 +284,8 @@ fn a_pause_inside_one_block_costs_the_sweep_part_of_one_block() {
 fn a_heavy_conversion_on_access_takes_its_time_and_weight_from_the_sweep_from_the_first_block() {
     let mut pace = warm(Machine::new(1, 400)).remove(0).pace;
     let lead = |pace: &Pace, is_enactment| {
-        let (steps, checking) = (&[Step { is_enactment, ..step(30, 0) }; 60], Duration::ZERO);
-        pace.lead(&Turn { steps, is_enactment, waiting: USUAL, checking, reports: &[], faults: 1, lag: 0 })
+        let steps = &[Step { is_enactment, ..step(30, 0) }; 60];
+        pace.lead(&Turn { steps, is_enactment, waiting: USUAL, reports: &[], faults: 1, lag: 0 })
     };
     let usual = lead(&pace, false).plan.steps;
     assert_eq!(lead(&pace, true).plan, Plan { steps: 3, transactions: USUAL });

@@ -211,8 +211,7 @@ impl Pace {
 
     /// Decides on a block that this node leads.
     pub fn lead(&self, turn: &Turn<'_>) -> Orders {
-        let checking_ns = nanos(turn.checking) / (self.fixed_transactions() + u64::from(turn.waiting));
-        let own = Self { signature_ns: Estimate::exactly(checking_ns), ..self.clone() }.capacity(turn.steps);
+        let own = self.capacity(turn.steps);
         let plan = own.plan(turn.reports, turn.faults, turn.waiting, turn.lag);
         // Calls that are dearer than usual here are as much dearer everywhere. So the slowest validator
         // has spent its room when this one has spent what that many usually take.

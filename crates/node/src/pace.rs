@@ -1,0 +1,3 @@
+//! How blocks are sized.
+
+pub use stepwise_producer::pace::*;

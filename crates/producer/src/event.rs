@@ -1,0 +1,116 @@
+//! What goes into a producer, and what comes out.
+
+use crate::{Done, Job, Work, pace::Report};
+use std::sync::Arc;
+use stepwise_engine::{Fault, State};
+use stepwise_types::{Block, Hash, Header, PublicKey, Seal, Transaction, governance::Message};
+
+/// Pairs an answer with its request. The driver chooses it.
+pub type Ticket = u64;
+
+/// Something that has happened.
+pub enum Event {
+    /// The node continues from this durable state, and every fork is forgotten.
+    Start(State),
+    /// Whether the node is still reading its state into memory.
+    Cold(bool),
+    /// Another validator has reported.
+    Heard(PublicKey, Report),
+    /// The driver wants something. Each request gets one [`Output::Answer`].
+    Asked(Ticket, Request),
+    /// A job has ended.
+    Done(Done),
+}
+
+/// What a driver may ask for. Requests are served in order, but for `Prepare`, which gives way to all.
+pub enum Request {
+    /// Runs sweep steps ahead on an executed block, for as long as they fit in its child. Gives [`Answer::Prepared`].
+    Prepare {
+        /// That block.
+        parent: Hash,
+    },
+    /// Builds a block. Gives [`Answer::Built`].
+    Build(Offer),
+    /// Runs a block, whose body matches its header. Gives [`Answer::Ran`] or [`Answer::Invalid`].
+    Verify(Arc<Block>),
+    /// Runs a final block if need be, and makes it durable. Gives [`Answer::Stored`] or [`Answer::Old`].
+    Commit {
+        /// The block.
+        block: Arc<Block>,
+        /// Its own seal, if it has one.
+        seal: Option<Seal>,
+        /// Whether the node is replaying what it has missed.
+        catching_up: bool,
+    },
+}
+
+/// What a leader may put in its block.
+pub struct Offer {
+    /// The executed block to extend.
+    pub parent: Hash,
+    /// The stamp.
+    pub time_ms: u64,
+    /// Governance messages.
+    pub governance: Vec<Message>,
+    /// Transactions in order, with their signatures checked.
+    pub transactions: Vec<Transaction>,
+}
+
+/// What a driver must do, or know.
+pub enum Output {
+    /// Run this, and hand back its end.
+    Job(Job),
+    /// A request has been served.
+    Answer(Ticket, Answer),
+    /// A block is durable, and this is what it cost.
+    Committed {
+        /// The state after it.
+        state: State,
+        /// The transactions in it.
+        transactions: usize,
+        /// Its cost.
+        work: Work,
+    },
+    /// This node cannot reproduce this final block, and the producer has stopped.
+    Disagrees(Arc<Block>, Box<Disagreement>),
+    /// This machine has failed, and the producer has stopped.
+    Fault(Fault),
+}
+
+/// How a request ended.
+pub enum Answer {
+    /// The parent is not here or was dropped, a later request replaced this one, or the producer has stopped.
+    Unknown,
+    /// What this node can take in the next block.
+    Prepared(Report),
+    /// A leader's block.
+    Built(Box<Built>),
+    /// The state after the block.
+    Ran(State),
+    /// Why no node may accept the block.
+    Invalid(String),
+    /// The block is durable now.
+    Stored,
+    /// A block of that height was durable already. Only the history can say which.
+    Old,
+}
+
+/// A block that this node has built and run.
+pub struct Built {
+    /// The block.
+    pub block: Block,
+    /// The state after it.
+    pub state: State,
+    /// The offered transactions that cannot run yet.
+    pub set_aside: Vec<Hash>,
+}
+
+/// How a block differs from what this node makes of it.
+pub struct Disagreement {
+    /// What differs.
+    pub reason: String,
+    /// The header that this node computed, unless it refused the block outright.
+    pub ours: Option<Header>,
+    /// The state behind that header. It is kept only for a final block.
+    pub state: Option<State>,
+}

@@ -1,0 +1,211 @@
+//! All the work that blocks take. A job owns what it works on, so it can run on any thread.
+
+use crate::{
+    Built, Commit, Disagreement, Effort, Machine, Offer, Work,
+    forks::Fork,
+    machine::timed,
+    pace::{Measured, Orders, Step},
+};
+use std::{sync::Arc, time::Duration};
+use stepwise_engine::{Applied, ApplyError, Draft, Fault, State, all_signed};
+use stepwise_types::{Block, Hash, Seal};
+
+/// Work that may block.
+pub struct Job(pub(crate) Box<Task>);
+
+/// The end of a job, for [`crate::Event::Done`].
+pub struct Done(pub(crate) Box<Result<Outcome, Fault>>);
+
+pub(crate) enum Task {
+    /// Starts the draft on a block.
+    Open(State),
+    Step(Ahead),
+    Build(Ahead, Offer, Orders),
+    Run {
+        ahead: Ahead,
+        block: Arc<Block>,
+        is_final: bool,
+    },
+    Commit(Storing),
+    Free(Vec<Fork>),
+}
+
+pub(crate) enum Outcome {
+    Drafted(Ahead),
+    Built(Ahead, Executed, Built),
+    Ran(Ahead, Result<Executed, Disagreement>),
+    Stored(State, Work, Measured),
+    NotStored,
+    Freed,
+}
+
+/// The next block's sweep, as far as it has run.
+pub(crate) struct Ahead {
+    pub parent: Hash,
+    pub draft: Draft,
+    /// The first one's time includes `opening`.
+    pub steps: Vec<Step>,
+    /// The time that starting the draft took.
+    opening: Duration,
+}
+
+/// A block's result, and what it has cost so far.
+pub(crate) struct Executed {
+    pub applied: Applied,
+    pub work: Work,
+    is_enactment: bool,
+    sweep_bytes: u64,
+    /// The part of the execution that came before the roots, unless this node led.
+    running: Option<Duration>,
+}
+
+/// A final block on its way to the disk.
+pub(crate) struct Storing {
+    pub block: Arc<Block>,
+    pub seal: Option<Seal>,
+    pub executed: Executed,
+    pub calls_per_block: u32,
+    /// The parent's draft, which no block needs any more.
+    pub spent: Option<Ahead>,
+}
+
+impl Job {
+    /// Does the work.
+    pub fn run(self, machine: &dyn Machine) -> Done {
+        Done(Box::new(match *self.0 {
+            Task::Open(state) => Ahead::open(&state, machine).map(Outcome::Drafted),
+            Task::Step(mut ahead) => ahead.step(machine).map(|()| Outcome::Drafted(ahead)),
+            Task::Build(ahead, offer, orders) => ahead.build(offer, orders, machine),
+            Task::Run { ahead, block, is_final } => ahead.run(&block, is_final, machine),
+            Task::Commit(storing) => Ok(storing.commit(machine)),
+            Task::Free(forks) => {
+                drop(forks);
+                Ok(Outcome::Freed)
+            }
+        }))
+    }
+}
+
+impl Ahead {
+    fn open(parent: &State, machine: &dyn Machine) -> Result<Self, Fault> {
+        let (draft, opening) = timed(machine, || parent.draft());
+        Ok(Self { parent: parent.header().hash(), draft: draft?, steps: Vec::new(), opening })
+    }
+
+    /// Runs and times one more step.
+    fn step(&mut self, machine: &dyn Machine) -> Result<(), Fault> {
+        let draft = &mut self.draft;
+        let (is_awaited, written) = (draft.is_awaited(), draft.written_bytes());
+        let (stepped, time) = timed(machine, || draft.step().inspect(|()| machine.charge(Effort::Step)));
+        stepped?;
+        self.steps.push(Step {
+            time: time + if self.steps.is_empty() { self.opening } else { Duration::ZERO },
+            bytes: draft.written_bytes().saturating_sub(written),
+            is_awaited,
+            is_enactment: draft.enacts(),
+        });
+        Ok(())
+    }
+
+    fn build(self, offer: Offer, orders: Orders, machine: &dyn Machine) -> Result<Outcome, Fault> {
+        let Offer { time_ms, governance, mut transactions, .. } = offer;
+        transactions.truncate(orders.plan.transactions as usize);
+        let steps = self.draft.leaving_room(orders.plan.steps, orders.weight);
+        let start = machine.now();
+        let in_time = || machine.now() < start + orders.deadline;
+        let proposal = self.draft.propose(steps, time_ms, governance, transactions, &in_time)?;
+        let calls = proposal.applied.receipts.len() as u64;
+        machine.charge(Effort::Calls(calls));
+        machine.charge(Effort::Roots(calls));
+
+        let work = Work { execution: machine.now().saturating_sub(start), led: true, ..Work::default() };
+        let built = Built {
+            block: proposal.block,
+            state: proposal.applied.state.clone(),
+            set_aside: proposal.set_aside,
+        };
+        let executed = self.account(proposal.applied, work, None);
+        Ok(Outcome::Built(self, executed, built))
+    }
+
+    fn run(mut self, block: &Block, is_final: bool, machine: &dyn Machine) -> Result<Outcome, Fault> {
+        let result = match self.execute(block, machine) {
+            Ok(executed) => Ok(executed),
+            Err(ApplyError::Fault(fault)) => return Err(fault),
+            Err(ref error @ ApplyError::Mismatch { ref ours, .. }) => {
+                let state = is_final.then(|| self.draft.result_of(block).ok()).flatten().map(|it| it.state);
+                Err(Disagreement { reason: error.to_string(), ours: Some((**ours).clone()), state })
+            }
+            Err(error) => Err(Disagreement { reason: error.to_string(), ours: None, state: None }),
+        };
+        Ok(Outcome::Ran(self, result))
+    }
+
+    fn execute(&mut self, block: &Block, machine: &dyn Machine) -> Result<Executed, ApplyError> {
+        let (transactions, calls) = (&block.body.transactions, block.body.transactions.len() as u64);
+        let (is_signed, signatures) = timed(machine, || {
+            machine.charge(Effort::Signatures(calls));
+            all_signed(self.draft.parent().chain_id(), transactions)
+        });
+        if !is_signed {
+            return Err(ApplyError::Invalid("a transaction's signature does not hold".to_owned()));
+        }
+        while self.draft.steps() < block.header.sweep_steps && self.draft.can_step() {
+            self.step(machine)?;
+        }
+        let (start, mut running) = (machine.now(), None);
+        let applied = self.draft.apply_signed(block, || {
+            machine.charge(Effort::Calls(calls));
+            running = Some(machine.now().saturating_sub(start));
+        })?;
+        machine.charge(Effort::Roots(calls));
+        let execution = machine.now().saturating_sub(start);
+        Ok(self.account(applied, Work { signatures, execution, ..Work::default() }, running))
+    }
+
+    /// Charges a block for the steps that it took.
+    fn account(&self, applied: Applied, work: Work, running: Option<Duration>) -> Executed {
+        let (taken, discarded) = self.steps.split_at(applied.state.header().sweep_steps as usize);
+        let time = |steps: &[Step]| steps.iter().map(|step| step.time).sum::<Duration>();
+        let execution = work.execution + if taken.is_empty() { self.opening } else { Duration::ZERO };
+        Executed {
+            applied,
+            work: Work { sweep: time(taken), execution, discarded: time(discarded), ..work },
+            is_enactment: self.draft.enacts(),
+            sweep_bytes: taken.iter().map(|step| step.bytes).sum(),
+            running,
+        }
+    }
+}
+
+impl Storing {
+    fn commit(self, machine: &dyn Machine) -> Outcome {
+        let Self { block, seal, executed, calls_per_block, spent } = self;
+        let Executed { applied, work, is_enactment, sweep_bytes, running } = executed;
+        drop(spent);
+        let calls = applied.receipts.len() as u64;
+        let (uncounted, time) = timed(machine, || {
+            machine.charge(Effort::Commit { calls, sweep_bytes });
+            machine.commit(Commit {
+                block: &block,
+                seal: seal.as_ref(),
+                applied: &applied,
+                is_enactment,
+                calls_per_block,
+            })
+        });
+        let Some(uncounted) = uncounted else { return Outcome::NotStored };
+        let work = Work { commit: time.saturating_sub(uncounted), ..work };
+        let measured = Measured {
+            transactions: calls,
+            signatures: (!work.led).then_some(work.signatures),
+            execution: work.execution,
+            running,
+            weight: block.header.weight - applied.sweep_weight,
+            is_enactment,
+            sweep_bytes,
+            commit: work.commit,
+        };
+        Outcome::Stored(applied.state, work, measured)
+    }
+}

@@ -1,0 +1,29 @@
+//! What a block costs one node.
+
+use std::time::Duration;
+
+/// The wall time that this node spent on one block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Work {
+    /// The sweep steps that the block holds, wherever in the slot they ran.
+    pub sweep: Duration,
+    /// Signature checks. A leader has done them at admission, which is not counted.
+    pub signatures: Duration,
+    /// Governance, transactions and roots.
+    pub execution: Duration,
+    /// The durable writes.
+    pub commit: Duration,
+    /// Sweep steps run ahead that the block did not take. Not part of the total.
+    pub discarded: Duration,
+    /// Whether this node proposed the block.
+    pub led: bool,
+    /// Whether it ran the block while catching up.
+    pub catching_up: bool,
+}
+
+impl Work {
+    /// What counts against the budget.
+    pub fn total(&self) -> Duration {
+        self.sweep + self.signatures + self.execution + self.commit
+    }
+}
