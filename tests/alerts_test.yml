@@ -129,11 +129,11 @@ tests:
         exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseMigrationPaused", alertstate="firing", instance="bad", severity="info"}'}]
   - interval: 1m
     input_series:
-      - {series: 'stepwise_migration_items{state="remaining", instance="bad"}', values: 500x30}
+      - {series: 'stepwise_migration_items{state="swept", instance="bad"}', values: 500x30}
       - {series: 'stepwise_migration_phase{phase="migrating", instance="bad"}', values: 1x30}
-      - {series: 'stepwise_migration_items{state="remaining", instance="good"}', values: 500-1x30}
+      - {series: 'stepwise_migration_items{state="swept", instance="good"}', values: 500+1x30}
       - {series: 'stepwise_migration_phase{phase="migrating", instance="good"}', values: 1x30}
-      - {series: 'stepwise_migration_items{state="remaining", instance="just-resumed"}', values: 500x30}
+      - {series: 'stepwise_migration_items{state="swept", instance="just-resumed"}', values: 500x30}
       - {series: 'stepwise_migration_phase{phase="migrating", instance="just-resumed"}', values: 0x27 1x3}
     promql_expr_test:
       - expr: ALERTS{alertname="StepwiseMigrationStuck", alertstate="firing"}
@@ -148,3 +148,57 @@ tests:
       - expr: ALERTS{alertname="StepwiseItemsParked", alertstate="firing"}
         eval_time: 30m
         exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseItemsParked", alertstate="firing", instance="bad", severity="critical"}'}]
+  - interval: 1m
+    input_series:
+      - {series: 'stepwise_notice{instance="bad", kind="no-margin"}', values: 1x30}
+      - {series: 'stepwise_notice{instance="good", kind="no-margin"}', values: 0x29 1}
+      - {series: 'stepwise_notice{instance="good", kind="serving"}', values: 1x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseNoMargin", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseNoMargin", alertstate="firing", instance="bad", severity="critical"}'}]
+  - interval: 1m
+    input_series:
+      - {series: 'stepwise_notice{instance="bad", kind="payments-slowed"}', values: 1x30}
+      - {series: 'stepwise_notice{instance="good", kind="payments-slowed"}', values: 0x29 1}
+      - {series: 'stepwise_notice{instance="good", kind="serving"}', values: 1x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwisePaymentsSlowed", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwisePaymentsSlowed", alertstate="firing", instance="bad", severity="warning"}'}]
+  - interval: 1m
+    input_series:
+      - {series: 'stepwise_notice{instance="bad", kind="calls-fail"}', values: 1x30}
+      - {series: 'stepwise_notice{instance="good", kind="calls-fail"}', values: 0x29 1}
+      - {series: 'stepwise_notice{instance="good", kind="serving"}', values: 1x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseCallsFail", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseCallsFail", alertstate="firing", instance="bad", severity="critical"}'}]
+  - interval: 1m
+    input_series:
+      - {series: 'stepwise_notice{instance="bad", kind="calls-held"}', values: 1x30}
+      - {series: 'stepwise_notice{instance="good", kind="calls-held"}', values: 0x29 1}
+      - {series: 'stepwise_notice{instance="good", kind="serving"}', values: 1x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseCallsHeld", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseCallsHeld", alertstate="firing", instance="bad", severity="warning"}'}]
+  - interval: 1m
+    input_series:
+      - {series: 'stepwise_notice{instance="bad", kind="upgrade-lapsed"}', values: 1x30}
+      - {series: 'stepwise_notice{instance="good", kind="upgrade-lapsed"}', values: 0x29 1}
+      - {series: 'stepwise_notice{instance="good", kind="serving"}', values: 1x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseChangeLapsed", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseChangeLapsed", alertstate="firing", instance="bad", severity="warning"}'}]
+  - interval: 1m
+    input_series:
+      - {series: 'stepwise_notice{instance="bad", kind="clocks"}', values: 1x30}
+      - {series: 'stepwise_notice{instance="good", kind="clocks"}', values: 0x29 1}
+      - {series: 'stepwise_notice{instance="good", kind="serving"}', values: 1x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseWrongClocks", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseWrongClocks", alertstate="firing", instance="bad", severity="warning"}'}]

@@ -73,12 +73,13 @@ def free_ports(count):
 class Devnet:
     """A network in `folder/net`, founded on `folder/genesis`. Commands run in `folder`."""
 
-    def __init__(self, folder, accounts=2000, block_time="300ms"):
+    def __init__(self, folder, accounts=2000, block_time="300ms", validators=4):
         self.folder = folder
         self.run(
             "genesis", "generate", "--profile=standin", f"--accounts={accounts}", "--seed=7", "--out=genesis"
         )
-        manifest = self.run("devnet", "up", "--dir=net", "--genesis=genesis", f"--block-time={block_time}")
+        plan = ["--genesis=genesis", f"--block-time={block_time}", f"--validators={validators}"]
+        manifest = self.run("devnet", "up", "--dir=net", *plan)
         self.apis = [node["api"] for node in manifest["nodes"]]
         self.homes = [Path(node["home"]) for node in manifest["nodes"]]
         self.pids = [node["pid"] for node in manifest["nodes"]]
@@ -108,15 +109,25 @@ class Devnet:
 
 
 @contextmanager
-def running(command, log, **options):
+def running(command, log, ending=signal.SIGTERM, **options):
     """Runs a program, with its output in `log`, until the block ends."""
     with open(log, "w") as output:
         process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output, **options)
     try:
         yield process
     finally:
-        process.terminate()
+        process.send_signal(ending)
         process.wait()
+
+
+def follower(network, home):
+    """Writes a follower's home, and gives its API's address."""
+    api = f"127.0.0.1:{free_ports(1)[0]}"
+    chain = network.run("status")["chain_id"]
+    network.run(
+        "node", "follow", "--home", home, "--upstream", network.apis[0], "--chain-id", chain, "--api", api
+    )
+    return api
 
 
 def stop(home):

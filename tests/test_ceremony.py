@@ -123,6 +123,12 @@ def test_the_network_runs_upgrades_and_leaks_no_key(tmp_path, count):
         status = f"http://{ceremony.apis[0]}/v1/status"
         eventually("the migration", lambda: '"finished"' in (fetch(status) or ""))
         assert json.loads(fetch(status))["chain_id"] == chain
+        assert json.loads(fetch(status))["node"]["name"] == ceremony.names[0]
+        names = ceremony.operators[1] / "home/names.toml"
+        written = names.read_text()
+        names.unlink()
+        ceremony.run("node", "names", "--home", names.parent, "--charter=charter.json")
+        assert names.read_text() == written
         ceremony.run("snapshot", "save", node, "--chain-id", chain, "--out=snapshot")
         for route in ["metrics", "v1/status", "v1/genesis", "v1/upgrade"]:
             (tmp_path / route.replace("/", "-")).write_text(fetch(f"http://{ceremony.apis[0]}/{route}"))

@@ -15,21 +15,12 @@ from harness import (
     attempt,
     eventually,
     fetch,
+    follower,
     free_ports,
     plant_disagreement,
     running,
     stop,
 )
-
-
-def follower(network, home):
-    """Writes a follower's home, and gives its API's address."""
-    api = f"127.0.0.1:{free_ports(1)[0]}"
-    chain = network.run("status")["chain_id"]
-    network.run(
-        "node", "follow", "--home", home, "--upstream", network.apis[0], "--chain-id", chain, "--api", api
-    )
-    return api
 
 
 def test_the_version_is_the_release():
@@ -39,7 +30,7 @@ def test_the_version_is_the_release():
 
 def test_bash_completes_a_subcommand():
     script = f"""source <('{PROGRAM}' completions bash)
-        COMP_WORDS=(stepwise upgrade pro) COMP_CWORD=2; _stepwise stepwise pro upgrade; echo "${{COMPREPLY[*]}}" """
+        COMP_WORDS=(stepwise upgrade prop) COMP_CWORD=2; _stepwise stepwise prop upgrade; echo "${{COMPREPLY[*]}}" """
     assert subprocess.check_output(["bash", "-c", script], text=True) == "propose\n"
 
 

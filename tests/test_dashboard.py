@@ -1,42 +1,57 @@
-"""The dashboard, in Chromium. Set STEPWISE_SCREENSHOTS to a folder to keep a picture of each state."""
+"""The dashboard, in Chromium. Each state is that of a real network.
+
+Set STEPWISE_SCREENSHOTS to a folder to keep pictures of each, as on a desk and on a phone.
+"""
 
 import json
 import os
 import shutil
+import signal
+import threading
+import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from harness import HANG_SECONDS, PROGRAM, RUNTIMES, plant_disagreement, running, stop
-from playwright.sync_api import expect, sync_playwright
+from harness import HANG_SECONDS, PROGRAM, RUNTIMES, eventually, fetch, follower, plant_disagreement, running, stop
+from playwright.sync_api import Error, expect, sync_playwright
 
 MARKUP = "<img src=x onerror=alert(1)></td><script>alert(2)</script>&amp; Zoë"
 ACCOUNT = "DE50100000000000000001"
+DESK, PHONE = {"width": 1120, "height": 700}, {"width": 360, "height": 700}
+OPERATORS = "--key=net/operators"
+
+# A busy machine brings these about at any time.
+INCIDENTAL = {"over-budget", "blocks-late", "payments-slowed", "no-margin", "not-voting"}
 
 expect.set_options(timeout=HANG_SECONDS * 1000)
 
 
 @pytest.fixture
 def page(devnet):
-    """Node 0's dashboard, which may raise no error or dialog, and ask nobody but its node."""
+    """Node 0's dashboard, which may raise no error or dialog, and ask nobody but a node."""
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(
             executable_path=shutil.which("chromium"), args=["--no-proxy-server"]
         )
-        page, faults, requests = browser.new_page(viewport={"width": 1120, "height": 700}), [], []
+        page, faults, requests = browser.new_page(viewport=DESK), [], []
         page.on("pageerror", lambda error: faults.append(error))
         page.on("dialog", lambda dialog: (faults.append(dialog), dialog.dismiss()))
         page.on("request", lambda request: requests.append(request.url))
         page.goto(devnet.apis[0])
         yield page
         page.unroute_all(behavior="ignoreErrors")
-        assert not faults and all(url.startswith(devnet.apis[0]) for url in requests)
+        assert not faults and all(url.startswith("http://127.0.0.1:") for url in requests)
 
 
 def alter(page, route, change):
-    """Changes the node's real answer, for what a test cannot bring about or rule out on demand."""
+    """Changes the node's real answer."""
 
     def answer(request):
-        response = request.fetch()
+        try:
+            response = request.fetch()
+        except Error:
+            return request.abort()
         body = response.json()
         if response.ok:
             change(body)
@@ -45,71 +60,183 @@ def alter(page, route, change):
     page.route(f"**/{route}", answer)
 
 
-def set_work(page, total_ms):
-    alter(
-        page,
-        "v1/blocks",
-        lambda blocks: [it["work"].update(total_ms=total_ms) for it in blocks if it["work"]],
-    )
+def look(page, headline, saying=""):
+    """Waits for a banner, checks that the page fits a phone, and gives what a person sees from across the room."""
 
+    def overlook_incidents(status):
+        notices = status["node"]["notices"]
+        kept = [it for it in notices if it["kind"] not in INCIDENTAL or it["headline"] == headline]
+        status["node"]["notices"] = kept or notices
 
-def look(page, state):
-    """Waits for a state, and gives what a person sees of it from across the room."""
-    expect(page.locator("#state")).to_have_text(state)
-    if folder := os.environ.get("STEPWISE_SCREENSHOTS"):
-        page.screenshot(path=Path(folder) / f"{state}.png", full_page=True)
-    return page.locator("#banner").evaluate("it => getComputedStyle(it).background")
+    alter(page, "v1/status", overlook_incidents)
+    banner = page.locator("#banner", has=page.locator(f"#state:text-is('{headline}')"))
+    expect(banner).to_contain_text(saying)
+    seen = banner.evaluate("it => getComputedStyle(it).background")
+    for name, size in [("phone", PHONE), ("desk", DESK)]:
+        page.set_viewport_size(size)
+        # Nothing may be cut off, or scroll sideways. The plot is drawn again at the next refresh.
+        too_wide = "[...document.querySelectorAll('html, section, dl, ul')].filter(it => it.scrollWidth > it.clientWidth)"
+        assert page.evaluate(f"{too_wide}.map(it => it.id)") == []
+        if folder := os.environ.get("STEPWISE_SCREENSHOTS"):
+            page.wait_for_timeout(1200)
+            page.screenshot(path=Path(folder) / f"{headline}-{name}.png", full_page=True)
+    return seen
 
 
 def fact(page, section, name):
     return page.locator(f"#{section} dt:text-is('{name}') + dd")
 
 
+def notice(page, kind):
+    return page.locator(f"#notices [data-state={kind}]")
+
+
+def enact(devnet, module, *options):
+    code = RUNTIMES / module
+    devnet.run("upgrade", "propose", "--code", code, "--height=+40", *options, OPERATORS)
+    devnet.run("upgrade", "upload", "--code", code)
+
+
+def load(devnet, rate):
+    command = [PROGRAM, "load", "--dir=net", f"--rate={rate}", "--duration=10m"]
+    return running(command, devnet.folder / "load.log", cwd=devnet.folder, ending=signal.SIGKILL)
+
+
+@contextmanager
+def repeatedly(act):
+    """Repeats something until the block ends."""
+    done = threading.Event()
+
+    def repeat():
+        while not done.is_set():
+            act()
+
+    thread = threading.Thread(target=repeat)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
 def test_it_follows_an_upgrade_and_shows_each_state_in_its_own_way(devnet, page):
-    set_work(page, 1)
-    looks = [look(page, "Serving")]
+    looks = [look(page, "Serving", "Blocks hold no calls")]
     rows = page.locator("#chain dd").all_inner_texts()
     block = json.loads(page.request.get(f"{devnet.apis[0]}/v1/blocks/{rows[0].replace(',', '')}").text())
     # The page reads one status, but may be redrawn at any time, so these were read together.
     assert rows[1:4] == [block["state_root"], block["ledger_root"], block["code_hash"]]
     expect(fact(page, "node", "Blocks behind")).to_have_text("0")
+    expect(fact(page, "voters", "May still fail")).to_have_text("1")
     expect(page.locator("#plot .budget")).to_have_count(1)
     expect(page.locator("#plot rect.commit").first).to_be_attached()
 
     code = RUNTIMES / "marrow-v2.wasm"
-    devnet.run("upgrade", "propose", "--code", code, "--height=100000", "--key=net/operators")
+    devnet.run("upgrade", "propose", "--code", code, "--height=100000", OPERATORS)
+    looks.append(look(page, "Upgrade pending", "is not on chain"))
     expect(page.locator("#stages .reached")).to_have_text(["Authorized"])
     expect(fact(page, "upgrade", "Approved")).to_contain_text("by 3 operators")
     devnet.run("upgrade", "upload", "--code", code)
     expect(fact(page, "upgrade", "Ready")).to_have_text("4 of 4 validators; 3 needed")
-    expect(page.locator("#validators li").first).to_contain_text("(this node) ready")
-    devnet.run("upgrade", "cancel", "--key=net/operators")
+    expect(page.locator("#validators li").first).to_have_text("node0 (this node) ready")
+    devnet.run("upgrade", "cancel", OPERATORS)
     expect(fact(page, "upgrade", "Outcome")).to_contain_text("cancelled")
 
     devnet.run("devnet", "upgrade", "--dir=net", "--items-per-block=1")
-    looks.append(look(page, "Migrating"))
+    looks.append(look(page, "Migrating", "Blocks hold no calls; before the upgrade, no calls."))
     expect(page.locator("#left")).to_contain_text("min left")
-    set_work(page, 150)
-    looks.append(look(page, "Slow"))
-    alter(page, "v1/status", lambda status: status["migration"].update(items_per_block=0))
-    looks.append(look(page, "Stuck"))
-    devnet.run("upgrade", "pause", "--key=net/operators")
-    looks.append(look(page, "Paused"))
+    devnet.run("upgrade", "pause", "--key=net/operators/1.key")
+    expect(notice(page, "motion-open")).to_contain_text(
+        "1 of 3 approvals to pause the sweep. Not signed: operator0, operator2, operator3."
+    )
+    expect(page.locator("#motion-list")).to_contain_text("Signed: operator1")
+    devnet.run("upgrade", "pause", OPERATORS)
+    looks.append(look(page, "Paused", "The operators paused"))
     migration = devnet.await_phase("paused")["migration"]
     expect(page.locator("#done")).to_have_text(f"{migration['swept']:,} of {migration['total']:,} items")
+    devnet.run("upgrade", "hold", "--kind=transfer", OPERATORS)
+    looks.append(look(page, "Calls held", "calls of kind transfer"))
+    devnet.run("upgrade", "lift", OPERATORS)
 
-    page.unroute_all(behavior="wait")
     stop(devnet.homes[1])
+    looks.append(look(page, "No margin", "Not voting: node1."))
+    expect(fact(page, "voters", "May this one stop?")).to_contain_text("No")
     stop(devnet.homes[2])
-    looks.append(look(page, "Stale"))
+    looks.append(look(page, "No quorum", "Not voting: node1, node2."))
+    expect(notice(page, "stale")).to_be_visible()
     expect(page.locator("#chain")).to_be_hidden()
     stop(devnet.homes[0])
     looks.append(look(page, "No answer"))
+    node = [PROGRAM, "node", "--home", devnet.homes[0]]
+    with running(node, devnet.folder / "log"):
+        look(page, "Syncing", "It has block")
     plant_disagreement(devnet.homes[0], MARKUP)
-    with running([PROGRAM, "node", "--home", devnet.homes[0]], devnet.folder / "log"):
-        looks.append(look(page, "Halted"))
-        expect(page.locator("#why")).to_contain_text(MARKUP)
+    with running(node, devnet.folder / "log"):
+        looks.append(look(page, "Halted", MARKUP))
     assert len(set(looks)) == len(looks)
+
+
+def test_a_broken_conversion_shows_before_and_after_its_height(devnet, page):
+    enact(devnet, "faulty/marrow-v2-fail-all.wasm")
+    look(page, "Upgrade lapsed", "0 validators were ready")
+    code = RUNTIMES / "faulty/marrow-v2-fail-all.wasm"
+    devnet.run("upgrade", "propose", "--code", code, "--height=100000", OPERATORS)
+    devnet.run("upgrade", "upload", "--code", code)
+    look(page, "Upgrade failing", "Not ready: node0, node1, node2, node3. node0 reports: ")
+    devnet.run("upgrade", "cancel", OPERATORS)
+
+    enact(devnet, code, "--unsafe-skip-trial", "--items-per-block=1")
+    expect(notice(page, "stuck")).to_be_visible()
+    parked = look(page, "Items parked", "stepwise upgrade parked")
+    expect(page.locator("#left")).to_have_text("time left unknown")
+    expect(fact(page, "migration", "Items a block")).to_have_text("0")
+    devnet.run("upgrade", "pace", "--unlimited", OPERATORS)
+    assert look(page, "Paused itself", "enact the corrected module") != parked
+
+
+def test_it_compares_payments_with_those_before_the_upgrade(devnet, page):
+    with load(devnet, 50):
+        look(page, "Serving", "with a wait of")
+        enact(devnet, "faulty/marrow-v2-trap-transfer.wasm", "--unsafe-skip-trial", "--items-per-block=1")
+        look(page, "Calls fail", "did before the upgrade")
+        expect(page.locator("#periods")).to_contain_text("Before the upgrade")
+
+
+def test_a_full_network_shows_as_slowed_payments(devnet, page):
+    least = 4 * json.loads(fetch(f"{devnet.apis[0]}/v1/genesis"))["params"]["step_weight"]
+    devnet.run("upgrade", "block-weight", least, OPERATORS)
+    with load(devnet, 3000):
+        look(page, "Payments slowed", "This node refuses")
+
+
+def test_a_node_that_keeps_freezing_is_slow_and_a_frozen_quorum_is_seen_before_the_node_is_stale(devnet, page):
+    def freeze(pids, seconds):
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(seconds)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+    look(page, "Serving")
+    with repeatedly(lambda: (freeze(devnet.pids[:1], 0.11), time.sleep(0.002))):
+        look(page, "Slow", "longer than the budget")
+    with repeatedly(lambda: freeze(devnet.pids[2:], 8)):
+        expect(page.locator("body[data-state=blocks-late], #notices [data-state=blocks-late]")).to_be_visible()
+        look(page, "No quorum", "Not voting: node2, node3.")
+
+
+def test_a_refusal_for_too_many_requests_is_not_taken_for_syncing_and_a_follower_goes_stale(devnet, page):
+    api = f"http://{follower(devnet, devnet.folder / 'follower')}"
+    command = [PROGRAM, "node", "--home", devnet.folder / "follower", "--requests-per-second=8"]
+    with running(command, devnet.folder / "log"):
+        eventually("the follower", lambda: fetch(f"{api}/readyz"))
+        page.goto(api)
+        look(page, "Serving")
+        with repeatedly(lambda: fetch(f"{api}/v1/node")):
+            look(page, "Busy", "too many requests")
+            expect(page.locator("#chain")).to_be_visible()
+        stop(devnet.homes[0])
+        look(page, "Stale")
 
 
 def test_users_text_stays_text(devnet, page):
@@ -120,11 +247,7 @@ def test_users_text_stays_text(devnet, page):
     ]
     for call, key in zip(calls, ["genesis/keys/0.key", "genesis/keys", "genesis/keys"]):
         devnet.run("tx", "send", json.dumps(call), "--key", key)
-    code = RUNTIMES / "faulty/marrow-v2-trap-one.wasm"
-    devnet.run(
-        "upgrade", "propose", "--code", code, "--height=+60", "--unsafe-skip-trial", "--key=net/operators"
-    )
-    devnet.run("upgrade", "upload", "--code", code)
+    enact(devnet, "faulty/marrow-v2-trap-one.wasm", "--unsafe-skip-trial")
     devnet.run(
         "upgrade", "call", json.dumps({"note": MARKUP}, ensure_ascii=False), "--key=net/operators/0.key"
     )
@@ -135,8 +258,7 @@ def test_users_text_stays_text(devnet, page):
     alter(page, "v1/upgrade", obstruct)
     expect(page.locator("#validators .blocked")).to_contain_text(MARKUP)
     expect(page.locator("#parked-rows td").first).to_have_text(MARKUP)
-    expect(fact(page, "upgrade", "Open motion")).to_contain_text(MARKUP)
-    look(page, "Needs repair")
+    expect(page.locator("#motion-list")).to_contain_text(MARKUP)
+    expect(notice(page, "motion-open")).to_contain_text(MARKUP)
+    look(page, "Needs repair", "stepwise upgrade parked")
     assert page.locator("img, main script").count() == 0
-    page.set_viewport_size({"width": 380, "height": 700})
-    assert page.evaluate("document.documentElement.scrollWidth") == 380

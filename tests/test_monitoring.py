@@ -3,10 +3,11 @@
 import json
 import re
 import subprocess
+from signal import SIGKILL
 from urllib.parse import urlencode
 
 import yaml
-from harness import ROOT, RUNTIMES, eventually, fetch, free_ports, running
+from harness import PROGRAM, ROOT, RUNTIMES, eventually, fetch, free_ports, running
 
 MONITORING = ROOT / "packaging/monitoring"
 RULES = yaml.safe_load((MONITORING / "alerts.yml").read_text())["groups"][0]["rules"]
@@ -53,8 +54,9 @@ def test_prometheus_finds_data_for_every_rule_and_panel(devnet, tmp_path):
             eventually(query, lambda query=query: has_data(query))
         devnet.run("upgrade", "cancel", "--key=net/operators")
         devnet.run("devnet", "upgrade", "--dir=net", "--items-per-block=1")
-        for query in wanted - before:
-            eventually(query, lambda query=query: has_data(query))
+        with running([PROGRAM, "load", "--dir=net", "--rate=10"], tmp_path / "load.log", SIGKILL, cwd=tmp_path):
+            for query in wanted - before:
+                eventually(query, lambda query=query: has_data(query))
         assert not has_data("stepwise_misspelt")
         served = json.loads(fetch(f"http://{address}/api/v1/label/__name__/values"))["data"]
 

@@ -2,9 +2,11 @@
 
 import json
 import subprocess
+import sys
 
 import pytest
 from harness import ROOT
+from test_docs import dead_links
 
 
 @pytest.fixture(scope="module")
@@ -31,6 +33,19 @@ def test_both_hold_the_same_files_and_run_the_demo(prefixes, tmp_path):
     # A busy machine may miss the budget.
     assert [problem for problem in report["problems"] if problem["check"] != "budget"] == []
     assert report["roots_agree"] and report["offline_root_matches"]
+
+
+def test_the_manual_has_no_dead_link(prefixes):
+    pages = list((prefixes[0] / "share/doc/stepwise").rglob("*.md"))
+    assert len(pages) > 30
+    assert [(page.name, link) for page in pages for link in dead_links(page, page.read_text())] == []
+
+
+def test_the_python_client_installs_from_the_package(prefixes, tmp_path):
+    client = prefixes[0] / "share/doc/stepwise/clients/python"
+    subprocess.run([sys.executable, "-m", "pip", "install", "--no-deps", "--target", tmp_path, client], check=True)
+    script = "import stepwise_client as it; it.Client; print(it.__file__)"
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True).startswith(str(tmp_path))
 
 
 def test_systemd_accepts_the_unit(prefixes, tmp_path):

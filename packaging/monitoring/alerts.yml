@@ -43,7 +43,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Over half of the validators that the network can spare are out of reach
+          summary: Over half of the validators that the network can spare do not vote
           runbook: docs/alerts.md#stepwisefewpeers
       - alert: StepwiseOverBudget
         expr: increase(stepwise_over_budget_blocks_total[10m]) > 3
@@ -97,7 +97,7 @@ groups:
           runbook: docs/alerts.md#stepwisemigrationpaused
       - alert: StepwiseMigrationStuck
         expr: >-
-          max without (state) (changes(stepwise_migration_items{state="remaining"}[10m])) == 0
+          max without (state) (changes(stepwise_migration_items{state="swept"}[10m])) == 0
           and max without (phase) (min_over_time(stepwise_migration_phase{phase="migrating"}[10m])) == 1
         for: 1m
         labels: {severity: critical}
@@ -110,3 +110,45 @@ groups:
         annotations:
           summary: Some items did not convert, and their owners are refused
           runbook: docs/alerts.md#stepwiseitemsparked
+      - alert: StepwiseNoMargin
+        expr: max without (kind) (stepwise_notice{kind=~"no-margin|no-quorum"}) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The network has no validator to spare
+          runbook: docs/alerts.md#stepwisenomargin
+      - alert: StepwisePaymentsSlowed
+        expr: max without (kind) (stepwise_notice{kind=~"payments-slowed"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Payments wait or are refused
+          runbook: docs/alerts.md#stepwisepaymentsslowed
+      - alert: StepwiseCallsFail
+        expr: max without (kind) (stepwise_notice{kind=~"calls-fail"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Far more calls fail than before the upgrade
+          runbook: docs/alerts.md#stepwisecallsfail
+      - alert: StepwiseCallsHeld
+        expr: max without (kind) (stepwise_notice{kind=~"calls-held"}) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The operators hold calls
+          runbook: docs/alerts.md#stepwisecallsheld
+      - alert: StepwiseChangeLapsed
+        expr: max without (kind) (stepwise_notice{kind=~"upgrade-lapsed|protocol-lapsed"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: An authorized change has lapsed
+          runbook: docs/alerts.md#stepwisechangelapsed
+      - alert: StepwiseWrongClocks
+        expr: max without (kind) (stepwise_notice{kind=~"clocks"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A clock is wrong
+          runbook: docs/alerts.md#stepwisewrongclocks

@@ -9,9 +9,7 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_consensus::{Committee, Keys};
-use stepwise_types::{Genesis, Hash, Params, PublicKey, SecretKey, Signature, Validator, encode};
-
-const MAX_NAME_BYTES: usize = 100;
+use stepwise_types::{Genesis, Hash, Names, Params, PublicKey, SecretKey, Signature, Validator, encode};
 
 /// Everything that is wrong with a card or a charter, one fault a line.
 #[derive(Debug, thiserror::Error)]
@@ -71,15 +69,7 @@ impl Card {
     /// Checks that the card is well formed, and unchanged since both its keys signed it.
     pub fn check(&self) -> Result<(), CeremonyError> {
         let Self { name, address, .. } = self;
-        let is_plain = |character: char| character.is_alphanumeric() || " -.,&'()_".contains(character);
-        if name.is_empty()
-            || name.len() > MAX_NAME_BYTES
-            || name.trim() != name
-            || !name.chars().all(is_plain)
-        {
-            let rule = format!("up to {MAX_NAME_BYTES} bytes of letters, digits, inner spaces and -.,&'()_");
-            return Err(fault(format!("{name:?} is not a name: it takes {rule}")));
-        }
+        Names::check(name).map_err(fault)?;
         split_address(address).map_err(fault)?;
         let mut signers = [self.operator, self.validator.identity].into_iter().zip(&self.signatures);
         if !signers.all(|(key, signature)| key.signed(&self.signed_bytes(), signature)) {
@@ -149,6 +139,12 @@ impl Charter {
     /// Each validator's address, by its identity.
     pub fn peers(&self) -> BTreeMap<PublicKey, String> {
         self.cards.iter().map(|card| (card.validator.identity, card.address.clone())).collect()
+    }
+
+    /// The name on each card, for its operator's key and its validator.
+    pub fn names(&self) -> Names {
+        let name = |card: &Card| [card.operator, card.validator.identity].map(|key| (key, card.name.clone()));
+        Names(self.cards.iter().flat_map(name).collect())
     }
 
     fn repeats(&self) -> Vec<String> {

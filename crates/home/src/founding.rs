@@ -8,7 +8,7 @@ use std::{
     path::PathBuf,
 };
 use stepwise_consensus::Keys;
-use stepwise_types::{Genesis, Params, PublicKey};
+use stepwise_types::{Genesis, Names, Params, PublicKey};
 
 /// Where one validator will run.
 #[derive(Clone, Debug)]
@@ -60,11 +60,17 @@ pub fn found(
         .zip(sites)
         .map(|(validator, site)| (validator.identity, site.address.clone()))
         .collect();
+    let nodes =
+        genesis.validators.iter().enumerate().map(|(index, it)| (it.identity, format!("node{index}")));
+    let operators =
+        genesis.operators.iter().enumerate().map(|(index, key)| (*key, format!("operator{index}")));
+    let names = Names(nodes.chain(operators).collect());
     // The document is checked once, since that takes a signature check for each of its keys.
     let homes = sites.par_iter().zip(keys).map(|(site, keys)| {
         let config = Config { api: site.api, listen: site.listen, peers: peers.clone(), ..template.clone() };
         let home =
             Home { dir: site.home.clone(), config, genesis: genesis.clone(), keys: Some(keys) }.save()?;
+        home.add_names(&names)?;
         home.mark_original().map(|()| home)
     });
     homes.collect()

@@ -6,6 +6,7 @@ mod config;
 mod founding;
 mod keys;
 mod lock;
+mod names;
 
 pub use ceremony::{Card, CeremonyError, Charter};
 pub use config::Config;

@@ -9,7 +9,10 @@ mod extract;
 mod hosts;
 mod lanes;
 mod metrics;
+mod notices;
 mod openapi;
+mod overview;
+mod payments;
 mod rate;
 mod recent;
 mod refusal;
@@ -19,12 +22,13 @@ mod views;
 
 use hosts::Hosts;
 use metrics::Metrics;
+use payments::Payments;
 use recent::Recent;
 use refusal::Refusal;
 use std::{io, num::NonZeroU32, sync::Arc};
 use stepwise_engine::State;
 use stepwise_node::Node;
-use stepwise_types::{Height, api::MAX_BATCH};
+use stepwise_types::{Height, Names, api::MAX_BATCH};
 use tokio::{
     net::TcpListener,
     sync::Semaphore,
@@ -37,17 +41,20 @@ use turns::Turns;
 const ARRAY_ELEMENTS: usize = 10 * MAX_BATCH;
 
 /// Serves `node`'s API until the future is dropped. One address may make `requests_per_second` of each kind.
-/// `names` are the public names by which clients may address it.
+/// `hosts` are the public names by which clients may address it.
 pub async fn serve(
     node: Node,
     listener: TcpListener,
     requests_per_second: NonZeroU32,
-    names: Vec<String>,
+    hosts: Vec<String>,
+    names: Names,
 ) -> io::Result<()> {
     connections::widen_backlog(&listener)?;
     let limit = connections::limit();
     let app = Arc::new(App {
+        names,
         recent: Recent::default(),
+        payments: Payments::default(),
         metrics: Metrics::new(node.genesis().validators.len()),
         // A query may wait for the disk, so more of them run than there are cores.
         queries: Turns::new(2 * std::thread::available_parallelism()?.get()),
@@ -60,16 +67,18 @@ pub async fn serve(
         array_elements: Semaphore::new(ARRAY_ELEMENTS),
         node,
     });
-    let hosts = Hosts::new(listener.local_addr()?.ip(), names);
+    let hosts = Hosts::new(listener.local_addr()?.ip(), hosts);
     let router = routes::router(app.clone(), requests_per_second, hosts);
-    tokio::join!(recent::follow(&app), connections::accept(listener, router, limit));
+    tokio::join!(recent::follow(&app), payments::follow(&app), connections::accept(listener, router, limit));
     Ok(())
 }
 
 /// What the handlers share.
 struct App {
     node: Node,
+    names: Names,
     recent: Recent,
+    payments: Payments,
     metrics: Metrics,
     queries: Turns,
     proofs: Turns,

@@ -1,6 +1,7 @@
 //! Prometheus metrics. Gauges are read afresh at each scrape, so a node that does not serve shows none
 //! of the chain's.
 
+use crate::notices::KINDS;
 use prometheus_client::{
     encoding::{EncodeLabelSet, text},
     metrics::{
@@ -16,8 +17,8 @@ use rustix::time::{ClockId, clock_gettime};
 use std::sync::atomic::{AtomicU64, Ordering};
 use stepwise_node::{Traffic, Work};
 use stepwise_types::{
-    Phase,
-    api::{Condition, NodeStatus, Status},
+    Phase, PublicKey,
+    api::{Condition, Flow, NodeStatus, Payments, Status},
     quorum,
 };
 
@@ -71,10 +72,13 @@ impl Metrics {
         ];
         register_gauges(&mut registry, &committee);
         register_node(&mut registry, node);
+        register_voters(&mut registry, node);
         register_usage(&mut registry, traffic);
         if let Some(status) = status {
             register_chain(&mut registry, status);
             register_migration(&mut registry, status);
+            register_governance(&mut registry, status);
+            status.payments.iter().for_each(|payments| register_payments(&mut registry, payments));
         }
         let mut page = String::new();
         text::encode(&mut page, &registry).expect("writing to memory cannot fail");
@@ -97,13 +101,29 @@ fn register_node(registry: &mut Registry, node: &NodeStatus) {
         ("finalized_height", "The last block on its disk", count(node.applied_height)),
         ("lag_blocks", "Finalized blocks that it has not applied", count(node.lag_blocks)),
         ("last_block_age_seconds", "Time since it applied a block", node.since_last_block_ms.map(seconds)),
-        ("peers", "Peers that it hears from", count(node.peers as u64)),
+        ("peers", "Other validators that it sees vote", count(node.peers as u64)),
+        ("connected_peers", "Validators that it has a link to", count(node.connected_peers as u64)),
         ("pool_transactions", "Transactions waiting", count(node.pool_transactions as u64)),
         ("peak_resident_bytes", "The most memory that it has held", node.peak_rss_bytes.and_then(count)),
         ("disk_bytes", "The size of its data", count(node.disk_bytes)),
         ("disk_free_bytes", "The room left on its disk", count(node.free_bytes)),
     ];
     register_gauges(registry, &gauges);
+    let notices = KINDS.iter().map(|kind| (kind, node.notices.iter().any(|notice| notice.kind == *kind)));
+    let notices = Vec::from_iter(notices.map(|(kind, applies)| (kind.to_string(), applies.into())));
+    registry.register("notice", "1 for each notice that applies", labelled("kind", &notices));
+}
+
+fn register_voters(registry: &mut Registry, node: &NodeStatus) {
+    let Some(voters) = &node.voters else { return };
+    let gauges = [
+        ("voting_validators", "Validators that it sees vote, itself included", Some(voters.voting as f64)),
+        ("spare_validators", "How many more may fail", Some(voters.spare as f64)),
+        ("may_stop", "Whether a quorum votes without it", Some(u8::from(voters.may_stop).into())),
+    ];
+    register_gauges(registry, &gauges);
+    let absent = voters.not_voting.iter().map(|it| (it.key, &it.name, 1));
+    registry.register("validator_not_voting", "1 for each validator that does not vote", by_key(absent));
 }
 
 fn register_usage(registry: &mut Registry, traffic: Option<&Traffic>) {
@@ -158,6 +178,67 @@ fn register_migration(registry: &mut Registry, status: &Status) {
     ];
     let items = items.map(|(state, count)| (state.to_owned(), count));
     registry.register("migration_items", "What became of the old layout's items", labelled("state", &items));
+    let migration = &status.migration;
+    let limiter = migration.held_by.zip(migration.held_by_name.as_ref()).map(|(key, name)| (key, name, 1));
+    registry.register("migration_held_by", "1 for the validator that limits the pace", by_key(limiter));
+    let staged = migration.staged.iter().map(|it| (it.identity, &it.name, it.steps));
+    registry.register("migration_staged_steps", "How far each validator has staged", by_key(staged));
+}
+
+fn register_governance(registry: &mut Registry, status: &Status) {
+    let change = status.rules.protocol_change.as_ref().filter(|change| change.ending.is_none());
+    let gauges = [
+        ("protocol", "The version of the node's own rules", Some(status.rules.protocol.into())),
+        ("protocol_change_height", "The pending change's first block", change.map(|it| it.height as f64)),
+    ];
+    register_gauges(registry, &gauges);
+    let reports =
+        status.upgrade.iter().flat_map(|it| &it.validators).chain(change.iter().flat_map(|it| &it.not_ready));
+    let not_ready = reports.filter(|it| !it.ready).map(|it| (it.identity, &it.name, 1));
+    registry.register(
+        "validator_not_ready",
+        "1 for each that is not ready for a pending change",
+        by_key(not_ready),
+    );
+    let motion = status.motions.iter().take(1).flat_map(|it| &it.not_signed);
+    let not_signed = motion.map(|it| (it.key, &it.name, 1));
+    registry.register(
+        "operator_not_signed",
+        "1 for each that has not signed the most approved motion",
+        by_key(not_signed),
+    );
+}
+
+fn register_payments(registry: &mut Registry, Payments { now, before }: &Payments) {
+    let mut register = |name: &str, help: &str, figure: fn(&Flow) -> Option<f64>| {
+        let family: Family<_, Gauge<f64, AtomicU64>> = Family::default();
+        for (period, flow) in [("now", Some(now)), ("before", before.as_ref())] {
+            if let Some(value) = flow.and_then(figure) {
+                family.get_or_create(&[("period", period)]).set(value);
+            }
+        }
+        registry.register(name, help, family);
+    };
+    register("calls_per_block", "Calls that a block ran", |it| Some(it.calls_per_block));
+    register("calls_failed_per_block", "Those that failed", |it| Some(it.failed_per_block));
+    register("calls_refused_per_block", "Calls that got a retryable refusal here", |it| it.refused_per_block);
+    register("calls_held_back", "Calls that wait for more than their turn", |it| {
+        it.held_back.map(|it| it as f64)
+    });
+    register("call_wait_seconds", "The median time from acceptance to finality", |it| {
+        it.wait_ms.map(seconds)
+    });
+}
+
+/// One series for each validator or operator.
+fn by_key<'a>(
+    values: impl IntoIterator<Item = (PublicKey, &'a String, u64)>,
+) -> Family<[(&'static str, String); 2], Gauge<u64, AtomicU64>> {
+    let family: Family<_, Gauge<u64, AtomicU64>> = Family::default();
+    for (key, name, value) in values {
+        family.get_or_create(&[("key", key.to_string()), ("name", name.clone())]).set(value);
+    }
+    family
 }
 
 fn register_gauges(registry: &mut Registry, gauges: &[(&str, &str, Option<f64>)]) {

@@ -63,14 +63,16 @@ impl Recent {
         self.0.lock().iter().copied().collect()
     }
 
-    /// The pace since the sweep last started or resumed, once it has run for two blocks.
-    pub fn pace(&self, remaining: u64) -> Option<Pace> {
+    /// The pace since the sweep last started or resumed, once it has run for two blocks. Parked items are
+    /// not progress, but work that is left.
+    pub fn pace(&self) -> Option<Pace> {
         let blocks = self.0.lock();
         let mut running = blocks.iter().rev().take_while(|block| block.migration.phase == Phase::Migrating);
         let (last, first) = (running.next()?, running.take(PACE_BLOCKS).last()?);
-        let items = first.migration.remaining.saturating_sub(last.migration.remaining);
+        let items = last.migration.done().saturating_sub(first.migration.done());
         let elapsed_ms = last.time_ms.saturating_sub(first.time_ms);
-        let left_ms = (u128::from(remaining) * u128::from(elapsed_ms)).checked_div(items.into());
+        let left_ms = (u128::from(last.migration.remaining + last.migration.parked) * u128::from(elapsed_ms))
+            .checked_div(items.into());
         Some(Pace {
             items_per_block: items.div_ceil(last.height - first.height),
             seconds_left: left_ms.and_then(|left_ms| left_ms.div_ceil(1000).try_into().ok()),
@@ -86,10 +88,10 @@ mod tests {
     fn pace(blocks: &[(Phase, u64)]) -> Option<Pace> {
         let recent = Recent::default();
         for (height, &(phase, remaining)) in (1..).zip(blocks) {
-            let migration = Progress { phase, remaining, ..Progress::default() };
+            let migration = Progress { phase, remaining, swept: 1000 - remaining, ..Progress::default() };
             recent.push(RecentBlock { height, time_ms: height * 6000, migration, work: None });
         }
-        recent.pace(blocks.last()?.1)
+        recent.pace()
     }
 
     #[test]
@@ -100,5 +102,16 @@ mod tests {
         assert_eq!(pace(&resumed[..4]), None);
         assert_eq!(pace(&resumed[..3]), None);
         assert_eq!(pace(&[(Migrating, 7); 200]), Some(Pace { items_per_block: 0, seconds_left: None }));
+    }
+
+    #[test]
+    fn a_sweep_that_only_parks_has_no_time_left() {
+        let recent = Recent::default();
+        for height in 1..5 {
+            let (parked, remaining) = (10 * height, 1000 - 10 * height);
+            let migration = Progress { phase: Phase::Migrating, parked, remaining, ..Progress::default() };
+            recent.push(RecentBlock { height, time_ms: height * 6000, migration, work: None });
+        }
+        assert_eq!(recent.pace(), Some(Pace { items_per_block: 0, seconds_left: None }));
     }
 }

@@ -3,10 +3,10 @@
 use crate::App;
 use std::time::Duration;
 use stepwise_engine::{Cursor, Ended, Ending, Pause, Pending, Reports, Scheduled, State};
-use stepwise_node::{Health, TransactionStatus, Unavailable, Wait, Work};
+use stepwise_node::{TransactionStatus, Work};
 use stepwise_types::{
-    Genesis, Hash, Height, Outcome, Phase, Protocol, PublicKey, Validator,
-    api::{self, Condition, Fate, Stage},
+    Hash, Height, Outcome, Phase, Protocol, PublicKey,
+    api::{self, Fate, PausedBy, Stage},
     governance::Decision,
     limits::MAX_PARKED,
     quorum,
@@ -14,44 +14,20 @@ use stepwise_types::{
 };
 
 /// Every client polls the status, so its size must not grow with the network.
-const REPORTS_IN_STATUS: usize = 100;
+pub const LISTED_IN_STATUS: usize = 100;
 
-pub fn status(app: &App, state: &State) -> api::Status {
-    let (header, system, genesis) = (state.header(), state.system(), app.node.genesis());
-    let node = node(app.node.health());
-    let upgrade =
-        system.pending.as_ref().map(|it| abridged(pending(it, header.height, genesis), node.identity));
-    api::Status {
-        chain_id: app.node.chain_id(),
-        height: header.height,
-        time_ms: header.time_ms,
-        state_root: header.state_root(),
-        ledger_root: header.ledger_root,
-        code_hash: header.code_hash,
-        layout: system.layout,
-        block_time_ms: genesis.params.block_time_ms,
-        budget_ms: genesis.params.budget_ms,
-        work: app.node.latest_work().map(work),
-        migration: migration(app, state),
-        upgrade,
-        rules: rules(app, state),
-        held_calls: held_calls(state),
-        node,
-    }
-}
-
-fn abridged(mut upgrade: api::PendingUpgrade, own: Option<PublicKey>) -> api::PendingUpgrade {
-    if upgrade.validators.len() > REPORTS_IN_STATUS {
+pub fn abridged(mut upgrade: api::PendingUpgrade, own: Option<PublicKey>) -> api::PendingUpgrade {
+    if upgrade.validators.len() > LISTED_IN_STATUS {
         upgrade.validators.sort_by_key(|it| (Some(it.identity) != own, it.ready, it.obstacle.is_none()));
-        upgrade.unlisted = upgrade.validators.drain(REPORTS_IN_STATUS..).len();
+        upgrade.unlisted = upgrade.validators.drain(LISTED_IN_STATUS..).len();
     }
     upgrade
 }
 
-fn migration(app: &App, state: &State) -> api::Migration {
+pub fn migration(app: &App, state: &State) -> api::Migration {
     let Some(migration) = &state.system().migration else { return api::Migration::default() };
     let progress = migration.progress;
-    let pace = app.recent.pace(progress.remaining).filter(|_| progress.phase == Phase::Migrating);
+    let pace = app.recent.pace().filter(|_| progress.phase == Phase::Migrating);
     api::Migration {
         progress,
         enactment_height: Some(migration.enacted_at),
@@ -68,6 +44,13 @@ fn migration(app: &App, state: &State) -> api::Migration {
             Pause::Operators => "the operators paused it".to_owned(),
             Pause::TooManyParked => format!("more than {MAX_PARKED} items are parked"),
         }),
+        paused_by: migration.pause.map(|pause| match pause {
+            Pause::Operators => PausedBy::Operators,
+            Pause::TooManyParked => PausedBy::ParkedItems,
+        }),
+        held_by: None,
+        held_by_name: None,
+        staged: Vec::new(),
         items_per_block: pace.as_ref().map(|pace| pace.items_per_block),
         seconds_left: pace.and_then(|pace| pace.seconds_left),
     }
@@ -78,6 +61,7 @@ pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Go
     let motions = system.ballots.open.iter().map(|open| api::OpenMotion {
         hash: open.motion.hash(),
         motion: open.motion.clone(),
+        summary: open.motion.action.to_string(),
         approved_by: open.approvals.iter().map(|(operator, _)| *operator).collect(),
     });
     api::Governance {
@@ -95,30 +79,28 @@ pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Go
         rules: rules(app, state),
         held_calls: held_calls(state),
         operators: genesis.operators.clone(),
+        names: app.names.clone(),
         threshold: quorum(genesis.operators.len()),
         motions: motions.collect(),
-        pending: system.pending.as_ref().map(|it| pending(it, height, genesis)),
-        ended: system.ended.as_ref().map(|it| ended(it, genesis)),
+        pending: system.pending.as_ref().map(|it| pending(app, it, height)),
+        ended: system.ended.as_ref().map(|it| ended(app, it)),
         migration: migration(app, state),
         decisions,
     }
 }
 
-fn rules(app: &App, state: &State) -> api::ProtocolStatus {
+pub fn rules(app: &App, state: &State) -> api::ProtocolStatus {
     let (protocols, newest) = (&state.system().protocols, Protocol::newest());
-    let lacking = app.node.lacking(newest).map(|keys| keys.into_iter().take(REPORTS_IN_STATUS).collect());
+    let lacking = app.node.lacking(newest).map(|keys| keys.into_iter().take(LISTED_IN_STATUS).collect());
     api::ProtocolStatus {
         protocol: protocols.current.version,
         newest_protocol: newest.version,
         lacking_newest_protocol: lacking,
-        protocol_change: protocols
-            .change
-            .as_ref()
-            .map(|it| scheduled(it, it.to, &app.node.genesis().validators)),
+        protocol_change: protocols.change.as_ref().map(|it| scheduled(app, it, it.to)),
     }
 }
 
-fn scheduled<T, U>(change: &Scheduled<T>, to: U, validators: &[Validator]) -> api::Scheduled<U> {
+fn scheduled<T, U>(app: &App, change: &Scheduled<T>, to: U) -> api::Scheduled<U> {
     let (ending, reason) = change.ending.as_ref().map(ending).unzip();
     api::Scheduled {
         sequence: change.sequence,
@@ -126,26 +108,28 @@ fn scheduled<T, U>(change: &Scheduled<T>, to: U, validators: &[Validator]) -> ap
         height: change.height,
         lock_height: change.deadline,
         ready: change.reports.ready(),
-        needed: quorum(validators.len()),
-        not_ready: readiness(&change.reports, validators)
-            .filter(|it| !it.ready)
-            .take(REPORTS_IN_STATUS)
-            .collect(),
+        needed: quorum(app.node.genesis().validators.len()),
+        not_ready: readiness(app, &change.reports).filter(|it| !it.ready).take(LISTED_IN_STATUS).collect(),
         ending,
         reason: reason.flatten(),
     }
 }
 
-fn held_calls(state: &State) -> Option<api::HeldCalls> {
+pub fn held_calls(state: &State) -> Option<api::HeldCalls> {
     let holds = Some(state.holds()).filter(|holds| !holds.is_empty())?;
     Some(api::HeldCalls { all: holds.all, kinds: holds.kinds.iter().cloned().collect(), since: holds.since })
 }
 
-fn readiness(reports: &Reports, validators: &[Validator]) -> impl Iterator<Item = api::ValidatorReadiness> {
-    validators.iter().map(|validator| {
-        let report = reports.get(&validator.identity);
+fn readiness(app: &App, reports: &Reports) -> impl Iterator<Item = api::ValidatorReadiness> {
+    app.node.genesis().validators.iter().map(|it| it.identity).map(|identity| {
+        let report = reports.get(&identity);
         let obstacle = report.cloned().flatten();
-        api::ValidatorReadiness { identity: validator.identity, ready: report == Some(&None), obstacle }
+        api::ValidatorReadiness {
+            identity,
+            name: app.names.of(&identity),
+            ready: report == Some(&None),
+            obstacle,
+        }
     })
 }
 
@@ -157,8 +141,8 @@ fn ending(ending: &Ending) -> (api::Ending, Option<String>) {
     }
 }
 
-fn pending(pending: &Pending, height: Height, genesis: &Genesis) -> api::PendingUpgrade {
-    let (ready, needed) = (pending.reports.ready(), quorum(genesis.validators.len()));
+pub fn pending(app: &App, pending: &Pending, height: Height) -> api::PendingUpgrade {
+    let (ready, needed) = (pending.reports.ready(), quorum(app.node.genesis().validators.len()));
     api::PendingUpgrade {
         sequence: pending.sequence,
         terms: pending.upgrade,
@@ -171,47 +155,20 @@ fn pending(pending: &Pending, height: Height, genesis: &Genesis) -> api::Pending
         lock_height: pending.deadline,
         ready,
         needed,
-        validators: readiness(&pending.reports, &genesis.validators).collect(),
+        validators: readiness(app, &pending.reports).collect(),
         unlisted: 0,
     }
 }
 
-fn ended(ended: &Ended, genesis: &Genesis) -> api::EndedUpgrade {
+pub fn lapse(ended: &Ended) -> Option<api::Lapse> {
+    let (_, reason) = ending(&ended.ending);
+    Some(api::Lapse { code_hash: ended.pending.upgrade.code_hash, height: ended.height, reason: reason? })
+}
+
+fn ended(app: &App, ended: &Ended) -> api::EndedUpgrade {
     let (ending, reason) = ending(&ended.ending);
-    let upgrade = pending(&ended.pending, ended.height.saturating_sub(1), genesis);
+    let upgrade = pending(app, &ended.pending, ended.height.saturating_sub(1));
     api::EndedUpgrade { ending, height: ended.height, reason, upgrade }
-}
-
-pub fn node(health: Health) -> api::NodeStatus {
-    let applied_height = health.header.map_or(0, |header| header.height);
-    api::NodeStatus {
-        version: env!("CARGO_PKG_VERSION").to_owned(),
-        condition: match health.unavailable {
-            None => Condition::Serving,
-            Some(Unavailable::Stale | Unavailable::Waiting(Wait::LostRecords(_))) => Condition::Stale,
-            Some(Unavailable::Syncing | Unavailable::Waiting(_)) => Condition::Syncing,
-            Some(Unavailable::Halted(_)) => Condition::Halted,
-        },
-        reason: health.unavailable.map(|reason| reason.to_string()),
-        identity: health.identity,
-        voting: health.voting,
-        applied_height,
-        lag_blocks: health.network_height.saturating_sub(applied_height),
-        since_last_block_ms: health.since_last_block.map(|time| time.as_millis() as u64),
-        over_budget_blocks: health.over_budget_blocks,
-        peers: health.peers,
-        pool_transactions: health.pool_transactions,
-        peak_rss_bytes: peak_rss_bytes(),
-        disk_bytes: health.disk_bytes,
-        free_bytes: health.free_bytes,
-    }
-}
-
-/// `getrusage` would not do: its figure survives `exec`, so a node would report its parent's peak.
-fn peak_rss_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-    line.trim().strip_suffix(" kB")?.parse::<u64>().ok()?.checked_mul(1024)
 }
 
 pub fn work(work: Work) -> api::Work {
@@ -249,6 +206,7 @@ mod tests {
         let listed = |count| {
             let report = |index| api::ValidatorReadiness {
                 identity: identity(index),
+                name: String::new(),
                 ready: !(700..900).contains(&index),
                 obstacle: (index == 899).then(|| "its disk is full".to_owned()),
             };

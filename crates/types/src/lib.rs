@@ -13,6 +13,7 @@ pub mod governance;
 mod governance_words;
 mod keys;
 pub mod limits;
+mod names;
 mod progress;
 mod protocol;
 pub mod reason;
@@ -25,6 +26,7 @@ pub use block::{
 pub use bytes::{Hash, HexError, Nonce, PublicKey, Signature};
 pub use genesis::{Genesis, GenesisError, Params, Validator};
 pub use keys::SecretKey;
+pub use names::Names;
 pub use progress::{Phase, Progress};
 pub use protocol::{Protocol, Rules, Unsupported};
 pub use transaction::Transaction;

@@ -2,7 +2,7 @@
 
 use crate::{
     arguments::Connection,
-    output::{Output, text},
+    output::{Output, status, text},
 };
 use std::time::Duration;
 use stepwise_types::{Height, api::Cursor};
@@ -68,11 +68,11 @@ impl Status {
         let mut clients = nodes.clients().iter().peekable();
         while let Some(client) = clients.next() {
             match client.status().await {
-                Ok(status) => return output.print(&status, text::status(&status)),
+                Ok(status) => return output.print(&status, status::status(&status)),
                 Err(error) if clients.peek().is_some() => eprintln!("{}", text::plain(&error.to_string())),
                 Err(error) => {
                     if let Some(node) = error.problem().and_then(|problem| problem.node.as_ref()) {
-                        eprintln!("{}", text::node(node));
+                        eprintln!("{}", status::node(node));
                     }
                     return Err(error.into());
                 }

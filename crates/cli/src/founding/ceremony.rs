@@ -174,6 +174,7 @@ impl Join {
         let (_, listen) = home::split_address(&own.address).map_err(anyhow::Error::msg)?;
         let config = Config { api: self.api, listen, peers: charter.peers(), ..Config::default() };
         let home = Home::create(&self.home, &config, &genesis, Some(&keys))?;
+        home.add_names(&charter.names())?;
         if let Some(dir) = &self.check.genesis {
             seed(&[&home], &open_genesis(dir)?)?;
         }

@@ -3,6 +3,7 @@
 use super::terms::Founding;
 use crate::{
     arguments::{NodeUrls, served_genesis},
+    files::read_json,
     output::Output,
 };
 use serde_json::json;
@@ -10,7 +11,7 @@ use std::{net::SocketAddr, path::PathBuf};
 use stepwise_chain::Snapshot;
 use stepwise_client::Client;
 use stepwise_engine::Runtimes;
-use stepwise_home::{Config, Home};
+use stepwise_home::{Card, Charter, Config, Home};
 use stepwise_types::Hash;
 
 #[derive(clap::Subcommand)]
@@ -36,6 +37,15 @@ pub enum Command {
     },
     /// Write the home of a follower, which serves clients and does not vote
     Follow(Follow),
+    /// Give a home the names on a charter's cards, which it shows from its next start
+    Names {
+        /// The node's folder
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        /// The file that `ceremony assemble` wrote
+        #[arg(long, value_name = "FILE")]
+        charter: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -77,6 +87,14 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             let home = Home::open(&home)?;
             let _lock = home.lock()?;
             home.mark_original()?;
+            vec![home]
+        }
+        Command::Names { home, charter } => {
+            let (home, charter) = (Home::open(&home)?, read_json::<Charter>(&charter, "a charter")?);
+            charter.cards.iter().try_for_each(Card::check)?;
+            let is_of_this_chain = |card: &Card| home.genesis().validators.contains(&card.validator);
+            anyhow::ensure!(charter.cards.iter().all(is_of_this_chain), "the charter is another chain's");
+            home.add_names(&charter.names())?;
             vec![home]
         }
         Command::Seed { home, genesis } => {

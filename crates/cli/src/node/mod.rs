@@ -1,6 +1,7 @@
 //! `stepwise node`: the process around a validator or a follower.
 
 mod log;
+mod may_stop;
 mod process;
 mod ready;
 mod restart;
@@ -30,6 +31,8 @@ pub struct Node {
 enum Task {
     /// Say whether this machine's node is ready, for a pending upgrade too, and why not
     Ready(ready::Ready),
+    /// Say whether the chain would go on without this machine's node. Exits 0 only if so
+    MayStop(may_stop::MayStop),
     #[command(flatten)]
     Setup(homes::Command),
 }
@@ -37,6 +40,7 @@ enum Task {
 pub fn run(node: Node, output: Output) -> anyhow::Result<()> {
     match node.task {
         Some(Task::Ready(ready)) => block_on(ready.run(output)),
+        Some(Task::MayStop(question)) => block_on(question.run(output)),
         Some(Task::Setup(command)) => block_on(homes::run(command, output)),
         None => {
             let home = node.settings.open(&node.home.context("--home is required")?)?;

@@ -59,8 +59,8 @@ fn serve(home: &Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<(
         }
         tracing::info!(%api, chain = %node.chain_id(), "started");
         let rate = home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND);
-        let names = home.config().api_hosts.clone();
-        let server = api_threads.spawn(stepwise_server::serve(node.clone(), listener, rate, names));
+        let (hosts, names) = (home.config().api_hosts.clone(), home.names()?);
+        let server = api_threads.spawn(stepwise_server::serve(node.clone(), listener, rate, hosts, names));
         api_threads.spawn(tell_systemd(node.clone()));
         let runner = tokio::spawn({
             let node = node.clone();

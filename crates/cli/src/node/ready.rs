@@ -1,6 +1,6 @@
 //! `node ready`: whether the node on this machine is fit for its work and for a coming upgrade.
 
-use super::settings::Settings;
+use super::{may_stop, settings::Settings};
 use crate::output::{Exit, Output, text};
 use anyhow::{Context, bail};
 use indicatif::{HumanBytes, HumanDuration};
@@ -15,7 +15,6 @@ use stepwise_offline::CalibrateOptions;
 use stepwise_types::{
     Hash, Height,
     api::{Condition, Governance, NodeStatus, PendingUpgrade, Stage, Work},
-    quorum,
 };
 
 /// The blocks whose times are judged.
@@ -76,17 +75,14 @@ impl Ready {
     }
 
     async fn ask(&self, home: &Home, client: &Client, checks: &mut Vec<Check>) -> anyhow::Result<Condition> {
-        let node = client.node().await?;
-        if node.identity != home.identity() || client.genesis().await? != *home.genesis() {
-            bail!("{} is another node than this home's", client.url());
-        }
+        let node = may_stop::own_node(home, client).await?;
         let state = node.reason.clone().unwrap_or(format!("serves at height {}", node.applied_height));
         checks.push(check(
             "node",
             node.condition == Condition::Serving,
             format!("version {}: {state}", node.version),
         ));
-        checks.extend(node.identity.map(|_| voting(&node, home.genesis().validators.len())));
+        checks.extend(node.identity.into_iter().flat_map(|_| voting(&node)));
         checks.extend([disk(&node), memory(&node)?]);
         if node.condition == Condition::Serving {
             let chain = client.governance().await?;
@@ -125,11 +121,12 @@ impl Ready {
     }
 }
 
-fn voting(node: &NodeStatus, validators: usize) -> Check {
-    let (verb, needed) = (if node.voting { "votes" } else { "does not vote" }, quorum(validators) - 1);
-    let detail =
-        format!("it {verb}, and hears {} of {} peers; it needs {needed}", node.peers, validators - 1);
-    check("voting", node.voting && node.peers >= needed, detail)
+/// A network that needs this validator has no failure to spare, which is no state to upgrade in.
+fn voting(node: &NodeStatus) -> [Check; 2] {
+    let (may_stop, reason) = may_stop::verdict(node);
+    let verb = if node.voting { "votes" } else { "does not vote" };
+    let detail = format!("it {verb}, and sees {} others vote", node.peers);
+    [check("voting", node.voting, detail), check("margin", may_stop, reason)]
 }
 
 /// A migration stores both forms of an item for a while.
@@ -196,6 +193,7 @@ fn speed(home: &Home, block_weight: u64) -> Check {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use stepwise_types::api::Voters;
 
     fn node() -> NodeStatus {
         let text = r#"{"version": "1", "condition": "serving", "voting": true, "applied_height": 9, "lag_blocks": 0,
@@ -205,10 +203,18 @@ mod tests {
     }
 
     #[test]
-    fn a_shortage_of_peers_disk_or_memory_fails() {
-        assert!(voting(&node(), 60).holds && disk(&node()).holds && memory(&node()).unwrap().holds);
-        assert!(!voting(&NodeStatus { peers: 39, ..node() }, 60).holds);
-        assert!(!voting(&NodeStatus { voting: false, ..node() }, 60).holds);
+    fn a_shortage_of_votes_disk_or_memory_fails() {
+        let holds = |voting, may_stop| {
+            let voters =
+                Voters { validators: 60, quorum: 41, voting: 41, spare: 0, may_stop, not_voting: vec![] };
+            let identity = Some(Default::default());
+            super::voting(&NodeStatus { identity, voting, voters: Some(voters), ..node() }).map(|it| it.holds)
+        };
+        assert_eq!(
+            [holds(true, true), holds(true, false), holds(false, true)],
+            [[true, true], [true, false], [false, true]]
+        );
+        assert!(disk(&node()).holds && memory(&node()).unwrap().holds);
         assert!(!disk(&NodeStatus { free_bytes: 500_000_000, ..node() }).holds);
         assert!(!memory(&NodeStatus { peak_rss_bytes: Some(u64::MAX), ..node() }).unwrap().holds);
     }

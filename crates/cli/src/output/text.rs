@@ -1,13 +1,13 @@
 //! The API's bodies in words, for a person at a terminal.
 
-use indicatif::{HumanBytes, HumanCount, HumanDuration};
+use indicatif::{HumanCount, HumanDuration};
 use std::{fmt::Display, time::Duration};
 use stepwise_client::governance::nothing_pending;
 use stepwise_types::{
-    Phase, PublicKey,
+    Names, Phase, PublicKey,
     api::{
-        Condition, Ending, Governance, Migration, NodeStatus, ParkedItems, PendingUpgrade, ProtocolStatus,
-        Scheduled, Stage, Status, ValidatorReadiness,
+        Ending, Governance, Migration, ParkedItems, PendingUpgrade, ProtocolStatus, Scheduled, Stage,
+        ValidatorReadiness,
     },
     governance::{Action, Motion},
 };
@@ -28,24 +28,7 @@ pub fn row(name: &str, value: impl Display) -> String {
     format!("{name:<12} {}", plain(&value.to_string()))
 }
 
-pub fn status(status: &Status) -> String {
-    let mut rows = vec![
-        row("chain", status.chain_id),
-        row("height", status.height),
-        row("state root", status.state_root),
-        row("code", format!("{} (layout {})", status.code_hash, status.layout)),
-    ];
-    let work =
-        status.work.map(|work| format!("{:.0} ms of a budget of {} ms", work.total_ms, status.budget_ms));
-    rows.extend(work.map(|work| row("last block", work)));
-    rows.extend(migration(&status.migration));
-    rows.extend(status.upgrade.as_ref().map(pending));
-    rows.extend(protocol(&status.rules));
-    rows.push(node(&status.node));
-    rows.join("\n")
-}
-
-fn migration(migration: &Migration) -> Vec<String> {
+pub fn migration(migration: &Migration) -> Vec<String> {
     let progress = &migration.progress;
     if progress.phase == Phase::None {
         return vec![row("migration", "none")];
@@ -71,28 +54,12 @@ fn migration(migration: &Migration) -> Vec<String> {
     let counts = counts.map(|(count, name)| format!("{} {name}", HumanCount(count)));
     let mut rows = vec![row("migration", line), row("items", counts.join(", "))];
     rows.extend(migration.ceiling.as_ref().map(|it| row("ceiling", it)));
+    rows.extend(migration.held_by_name.as_ref().map(|name| row("pace held by", name)));
+    let staged = Vec::from_iter(migration.staged.iter().map(|it| format!("{} {}", it.name, it.steps)));
+    rows.extend((!staged.is_empty()).then(|| row("staged steps", staged.join(", "))));
     rows.extend(migration.cursor.as_ref().map(|cursor| row("cursor", cursor)));
     rows.extend(migration.converting.iter().map(|account| row("converting", format!("account {account:?}"))));
     rows
-}
-
-pub fn node(node: &NodeStatus) -> String {
-    let condition = match node.condition {
-        Condition::Serving => "serving",
-        Condition::Syncing => "syncing",
-        Condition::Stale => "stale",
-        Condition::Halted => "halted",
-    };
-    let NodeStatus { applied_height, lag_blocks, peers, pool_transactions, .. } = node;
-    let voting = if node.voting { "voting" } else { "not voting" };
-    let place = format!("{condition}, {voting}, has block {applied_height}, {lag_blocks} behind");
-    row(
-        "node",
-        format!(
-            "{place}, {peers} peers, {pool_transactions} pooled, {} on disk",
-            HumanBytes(node.disk_bytes)
-        ),
-    )
 }
 
 /// Everything that an approval signs.
@@ -156,11 +123,12 @@ fn scheduled<T>(change: &Scheduled<T>, what: &dyn std::fmt::Display) -> Vec<Stri
 }
 
 fn readiness(validator: &ValidatorReadiness) -> String {
-    match &validator.obstacle {
-        _ if validator.ready => format!("  {} ready", validator.identity),
-        Some(obstacle) => format!("  {} NOT READY: {}", validator.identity, plain(obstacle)),
-        None => format!("  {} has not reported", validator.identity),
-    }
+    let state = match &validator.obstacle {
+        _ if validator.ready => "ready".to_owned(),
+        Some(obstacle) => format!("NOT READY: {obstacle}"),
+        None => "has not reported".to_owned(),
+    };
+    plain(&format!("  {} ({}) {state}", validator.identity, validator.name))
 }
 
 pub fn validators(pending: &PendingUpgrade) -> String {
@@ -175,26 +143,27 @@ pub fn governance(chain: &Governance) -> String {
         row("operators", format!("{} of {} decide a motion", chain.threshold, chain.operators.len())),
         chain.pending.as_ref().map_or_else(|| row("upgrade", nothing_pending(chain)), pending),
     ];
+    rows.extend(chain.pending.iter().flat_map(|it| &it.validators).filter(|it| !it.ready).map(readiness));
     rows.extend(protocol(&chain.rules));
     rows.extend(migration(&chain.migration));
     for open in &chain.motions {
         let count = format!("{} of {} approvals", open.approved_by.len(), chain.threshold);
         rows.push(row("open", format!("{}: {count} (motion {})", action(&open.motion.action), open.hash)));
-        rows.push(signers(&open.approved_by));
+        rows.push(operators("  signed by", &open.approved_by, &chain.names));
+        let others = chain.operators.iter().filter(|key| !open.approved_by.contains(key));
+        rows.push(operators("  not signed", others, &chain.names));
     }
     for decision in &chain.decisions {
         let mut line = format!("at height {}: {}", decision.height, action(&decision.motion.action));
         line.extend(decision.refusal.as_ref().map(|refusal| format!("; NOT CARRIED OUT: {refusal}")));
         rows.push(row(&format!("decision {}", decision.number.max(decision.motion.sequence)), line));
-        rows.push(signers(decision.approvals.iter().map(|(operator, _)| operator)));
+        rows.push(operators("  signed by", decision.approvals.iter().map(|(key, _)| key), &chain.names));
     }
     rows.join("\n")
 }
 
-/// Names operators by the start of their keys.
-fn signers<'a>(operators: impl IntoIterator<Item = &'a PublicKey>) -> String {
-    let names: Vec<_> = operators.into_iter().map(|key| hex::encode(&key.0[..4])).collect();
-    row("  signed by", names.join(" "))
+fn operators<'a>(label: &str, keys: impl IntoIterator<Item = &'a PublicKey>, names: &Names) -> String {
+    row(label, Vec::from_iter(keys.into_iter().map(|key| names.of(key))).join(", "))
 }
 
 pub fn parked(parked: &ParkedItems) -> String {

@@ -1,10 +1,11 @@
 // Text from the chain reaches the page only as text nodes, never as markup.
 
 const REFRESH_MS = 1000;
-const PACE_BLOCKS = 10;
 const SHOWN_PARKED = 50;
 const SHOWN_VALIDATORS = 100;
 const PARTS = ["sweep", "signatures", "execution", "commit"];
+const UNREACHED = { kind: "no-answer", headline: "No answer", detail: "This page cannot reach its node." };
+const BUSY = { kind: "busy", headline: "Busy", detail: "The node has too many requests, and refuses this page's. What it shows may be old." };
 const STAGES = { authorized: "Authorized", "code-stored": "Code stored", ready: "Ready", "locked-in": "Locked in", enacted: "Enacted" };
 
 const byId = (id) => document.getElementById(id);
@@ -37,7 +38,7 @@ function fill(id, children) {
 
 function facts(id, rows) {
   const known = rows.filter(([, value]) => value !== null && value !== undefined);
-  fill(id, known.flatMap(([name, value]) => [element("dt", "", name), element("dd", "", value)]));
+  fill(id, known.map(([name, value]) => element("div", "", element("dt", "", name), element("dd", "", value))));
 }
 
 const hash = (text) => text && element("code", "", text);
@@ -53,25 +54,21 @@ function size(bytes) {
   return `${(bytes / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
 
-/** Gives the look, the headline and the reason. */
-function diagnose(node, status, blocks) {
-  if (!node) return ["away", "No answer", "This page cannot reach its node."];
-  if (node.condition === "halted") return ["halted", "Halted", node.reason];
-  if (node.condition === "stale") return ["stale", "Stale", "No recent block: the node is cut off, or the network has no quorum."];
-  if (!status) return ["away", "Syncing", `It has block ${count(node.applied_height)} and knows of ${count(node.lag_blocks)} more.`];
+/** A notice's next step names commands between backticks. */
+const advice = (text) => (text ?? "").split("`").map((part, index) => element(index % 2 ? "code" : "span", "", part));
 
-  const { phase, parked, paused_because, ceiling, items_per_block, converting } = status.migration;
-  if (phase === "paused") return ["paused", "Paused", `The sweep stands still because ${paused_because}. Payments go on.`];
-  if (phase === "needs-repair") return ["stuck", "Needs repair", `Items left in the old layout: ${count(parked)}. All others are served.`];
-  const latest = blocks.slice(-PACE_BLOCKS);
-  const isStill = latest.length === PACE_BLOCKS && latest.every((block) => block.migration.phase === "migrating");
-  if (isStill && items_per_block === 0 && !converting.length) return ["stuck", "Stuck", `No item was converted in ${PACE_BLOCKS} blocks, and nobody paused the sweep.`];
-  const late = latest.filter(({ work }) => work && !work.catching_up && work.total_ms > status.budget_ms).length;
-  if (late) return ["slow", "Slow", `${late} of the last ${latest.length} blocks took this node longer than the budget.`];
-  if (node.since_last_block_ms > 3 * status.block_time_ms + REFRESH_MS) return ["slow", "Slow", `The last block came ${duration(node.since_last_block_ms / 1000)} ago.`];
-  if (phase !== "migrating") return ["serving", "Serving", phase === "finished" ? "The last migration has finished." : "No migration is open."];
-  const isHeld = ceiling.items !== null || ceiling.steps !== null;
-  return ["migrating", "Migrating", `Payments go on${isHeld ? ", and the operators have set a ceiling on the pace" : ""}.`];
+/** The node decides what matters. Its first notice is the banner. */
+function showNotices([first, ...others]) {
+  Object.assign(document.body.dataset, { state: first.kind, level: first.level });
+  document.title = `${first.headline} · Stepwise`;
+  byId("state").textContent = first.headline;
+  byId("why").textContent = first.detail;
+  fill("next", advice(first.next_step));
+  fill("notices", others.map(({ kind, level, headline, detail, next_step }) => {
+    const item = element("li", "", element("strong", "", headline), " ", element("bdi", "", detail), " ", ...advice(next_step));
+    Object.assign(item.dataset, { state: kind, level });
+    return item;
+  }));
 }
 
 function showMigration(migration) {
@@ -96,8 +93,48 @@ function showMigration(migration) {
     ["Remaining", count(remaining)],
     ["Items a block", migration.items_per_block?.toLocaleString("en")],
     ["Ceiling", limits.map(([unit, limit]) => several(limit, unit)).join(", ") || null],
+    ["Pace limited by", migration.held_by_name],
     ["Cursor", hash(migration.cursor?.slice(0, 20))],
   ]);
+  const most = Math.max(1, ...migration.staged.map(({ steps }) => steps));
+  section("staging", migration.staged.length, () => fill("staged", migration.staged.map(({ identity, name, steps }) => {
+    const item = element("li", identity === migration.held_by ? "limits" : "", element("bdi", "", name), element("span", "", count(steps)));
+    item.style.setProperty("--share", `${(100 * steps) / most}%`);
+    return item;
+  })));
+}
+
+function showPayments({ now, before }) {
+  const mean = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
+  const rows = [
+    ["Calls a block", "calls_per_block", mean],
+    ["Of those, failed", "failed_per_block", mean],
+    ["Median wait here", "wait_ms", (ms) => `${(ms / 1000).toFixed(1)} s`],
+    ["Refused here, a block", "refused_per_block", mean],
+    ["Held back here", "held_back", count],
+  ];
+  const flows = before ? [now, before] : [now];
+  fill("periods", ["", "Last 10 blocks", "Before the upgrade"].slice(0, flows.length + 1).map((text) => element("th", "", text)));
+  fill("flows", rows.map(([name, field, words]) =>
+    element("tr", "", element("th", "", name), ...flows.map((flow) => element("td", "", flow[field] === null ? "–" : words(flow[field]))))));
+}
+
+function showVoters({ validators, quorum, voting, spare, may_stop, not_voting }) {
+  facts("voter-facts", [
+    ["Voting", `${count(voting)} of ${count(validators)}; ${count(quorum)} needed`],
+    ["May still fail", count(spare)],
+    ["May this one stop?", may_stop ? "Yes: a quorum votes without it" : "No: the chain needs it"],
+  ]);
+  fill("absent", not_voting.map(({ name }) => element("li", "blocked", element("bdi", "", name), " is not voting")));
+}
+
+function showMotions({ motions, threshold, operators, names }) {
+  const list = (keys) => keys.map((key) => names[key] ?? key.slice(0, 8)).join(", ");
+  fill("motion-list", motions.map(({ summary, motion, approved_by }) => element("li", "",
+    element("strong", "", element("bdi", "", summary)),
+    element("p", "", `${approved_by.length} of ${threshold} approvals, open until height ${count(motion.expires)}`),
+    element("p", "", `Signed: ${list(approved_by)}`),
+    element("p", "", `Not signed: ${list(operators.filter((key) => !approved_by.includes(key)))}`))));
 }
 
 function showWork(blocks, budget) {
@@ -137,16 +174,17 @@ function showChain(status) {
     ["Ledger root", hash(status.ledger_root)],
     ["Code", hash(status.code_hash)],
     ["Layout", status.layout],
+    ["Protocol", status.protocol],
     ["Block time", `${count(status.block_time_ms)} ms, with a budget of ${count(status.budget_ms)} ms`],
     ["Chain id", hash(status.chain_id)],
   ]);
 }
 
 function showNode(node) {
-  const role = node.identity ? `Validator ${node.identity.slice(0, 8)}, ${node.voting ? "voting" : "not voting"}` : "Follower";
+  const role = node.identity ? `Validator ${node.name}, ${node.voting ? "voting" : "not voting"}` : "Follower";
   const age = node.since_last_block_ms === null ? "" : `, applied ${duration(node.since_last_block_ms / 1000)} ago`;
   facts("node-facts", [
-    ["Role", `${role}, ${several(node.peers, "peers")}`],
+    ["Role", role],
     ["Blocks behind", count(node.lag_blocks)],
     ["Last block", `${count(node.applied_height)}${age}`],
     ["Blocks over budget", `${count(node.over_budget_blocks)} since it started`],
@@ -157,7 +195,7 @@ function showNode(node) {
   ]);
 }
 
-function showUpgrade({ height, pending, ended, motions, threshold, decisions }, status) {
+function showUpgrade({ height, pending, ended, threshold, decisions }, status) {
   const upgrade = pending ?? ended?.upgrade;
   const reached = Object.keys(STAGES).indexOf(!pending && ended?.ending === "enacted" ? "enacted" : upgrade?.stage);
   const stages = Object.values(STAGES).map((name, index) => element("li", index <= reached ? "reached" : "", name));
@@ -170,7 +208,6 @@ function showUpgrade({ height, pending, ended, motions, threshold, decisions }, 
     ["Approved", approvals && `by ${approvals.length} operators in motion ${upgrade.sequence}; ${threshold} needed`],
     ["Outcome", !pending && ended ? `${ended.ending} at height ${count(ended.height)}${ended.reason ? `: ${ended.reason}` : ""}` : null],
     ["Ready", upgrade && `${upgrade.ready} of ${upgrade.validators.length} validators; ${upgrade.needed} needed`],
-    ...motions.map((open) => ["Open motion", `${open.approved_by.length} of ${threshold} approvals for ${JSON.stringify(open.motion.action)}`]),
   ]);
   showValidators(upgrade?.validators ?? [], status.node.identity);
 }
@@ -179,9 +216,9 @@ function showUpgrade({ height, pending, ended, motions, threshold, decisions }, 
 function showValidators(validators, own) {
   const rank = ({ identity, ready, obstacle }) => (identity === own ? 0 : ready ? 3 : obstacle === null ? 2 : 1);
   const shown = validators.toSorted((one, other) => rank(one) - rank(other)).slice(0, SHOWN_VALIDATORS);
-  const items = shown.map(({ identity, ready, obstacle }) => {
+  const items = shown.map(({ identity, name, ready, obstacle }) => {
     const [look, words] = ready ? ["ready", "ready"] : obstacle === null ? ["", "no report"] : ["blocked", `not ready: ${obstacle}`];
-    return element("li", look, hash(identity.slice(0, 8)), identity === own ? " (this node) " : " ", element("bdi", "", words));
+    return element("li", look, element("bdi", "", name), identity === own ? " (this node) " : " ", element("bdi", "", words));
   });
   const hidden = validators.length - shown.length;
   fill("validators", hidden ? [...items, element("li", "", `and ${count(hidden)} more`)] : items);
@@ -193,13 +230,13 @@ function showParked(items, total) {
     element("tr", "", ...[account, entry === null ? "header" : `entry ${entry}`, reason].map((text) => element("td", "", text)))));
 }
 
-/** Gives null for a refusal or a failure, which hides what it would have filled. */
-async function get(path) {
+/** Gives the body of an answer or of a refusal, and which it is. */
+async function ask(path) {
   try {
     const response = await fetch(path, { signal: AbortSignal.timeout(4000) });
-    return response.ok ? await response.json() : null;
+    return response.status === 429 ? { isBusy: true } : { [response.ok ? "answer" : "problem"]: await response.json() };
   } catch {
-    return null;
+    return {};
   }
 }
 
@@ -208,20 +245,30 @@ function section(id, isShown, show) {
   if (isShown) show();
 }
 
+/** Fills sections from a route. While the node is too busy to answer, they stay as they are. */
+async function follow(path, isWanted, show) {
+  const { answer, isBusy } = isWanted ? await ask(path) : {};
+  if (!isBusy) show(answer);
+}
+
 async function refresh() {
-  const [node, status, blocks, governance] = await Promise.all(["v1/node", "v1/status", "v1/blocks", "v1/upgrade"].map(get));
-  const parked = status?.migration.parked ? await get("v1/parked") : null;
-  const [look, headline, reason] = diagnose(node, status, blocks ?? []);
-  document.body.dataset.state = look;
-  document.title = `${headline} · Stepwise`;
-  byId("state").textContent = headline;
-  byId("why").textContent = reason;
+  const { answer: status, problem, isBusy } = await ask("v1/status");
+  if (isBusy) return showNotices([BUSY]);
+  const node = status?.node ?? problem?.node;
+  showNotices(node?.notices ?? [UNREACHED]);
   section("migration", status && status.migration.phase !== "none", () => showMigration(status.migration));
-  section("work", status && blocks, () => showWork(blocks, status.budget_ms));
+  section("payments", status, () => showPayments(status.payments));
+  section("voters", node?.voters, () => showVoters(node.voters));
   section("chain", status, () => showChain(status));
   section("node", node, () => showNode(node));
-  section("upgrade", status && (governance?.pending || governance?.ended || governance?.motions.length), () => showUpgrade(governance, status));
-  section("parked", parked, () => showParked(parked.items, status.migration.parked));
+  await Promise.all([
+    follow("v1/blocks", status, (blocks) => section("work", blocks, () => showWork(blocks, status.budget_ms))),
+    follow("v1/parked", status?.migration.parked, (parked) => section("parked", parked, () => showParked(parked.items, status.migration.parked))),
+    follow("v1/upgrade", status, (chain) => {
+      section("upgrade", chain?.pending || chain?.ended, () => showUpgrade(chain, status));
+      section("motions", chain?.motions.length, () => showMotions(chain));
+    }),
+  ]);
 }
 
 const poll = () => refresh().finally(() => setTimeout(poll, REFRESH_MS));

@@ -4,8 +4,8 @@ use super::Shared;
 use crate::{
     extract::{Floor, Parameters},
     metrics::CONTENT_TYPE,
+    overview,
     refusal::Refusal,
-    views,
 };
 use axum::{
     Json,
@@ -40,17 +40,18 @@ pub async fn status(
     State(app): Shared,
     Parameters(floor): Parameters<Floor>,
 ) -> Result<Json<Status>, Refusal> {
-    let state = app.state_from(floor.min_height).map_err(|Refusal(problem)| Problem {
-        node: Some(Box::new(views::node(app.node.health()))),
-        ..problem
-    })?;
-    Ok(Json(views::status(&app, &state)))
+    let state = app
+        .state_from(floor.min_height)
+        .map_err(|Refusal(problem)| Problem { node: Some(Box::new(overview::node(&app))), ..problem })?;
+    Ok(Json(overview::status(&app, &state)))
 }
 
-/// Get this node's condition, lag, memory and disk, whether or not it serves
+/// Get this node's condition, notices, lag, memory and disk, and who votes, whether or not it serves
 #[utoipa::path(get, path = "/v1/node", responses((status = 200, description = "The node", body = NodeStatus)))]
 pub async fn node(State(app): Shared) -> Json<NodeStatus> {
-    Json(views::node(app.node.health()))
+    Json(
+        app.node.serving().map_or_else(|_| overview::node(&app), |state| overview::status(&app, &state).node),
+    )
 }
 
 /// Get the document that founded the chain
@@ -85,8 +86,9 @@ pub async fn ready(State(app): Shared) -> Result<&'static str, Refusal> {
 #[utoipa::path(get, path = "/metrics",
     responses((status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text")))]
 pub async fn metrics(State(app): Shared) -> impl IntoResponse {
-    let status = app.node.serving().ok().map(|state| views::status(&app, &state));
-    let page = app.metrics.encode(&views::node(app.node.health()), status.as_ref(), app.node.traffic());
+    let status = app.node.serving().ok().map(|state| overview::status(&app, &state));
+    let node = status.as_ref().map_or_else(|| overview::node(&app), |status| status.node.clone());
+    let page = app.metrics.encode(&node, status.as_ref(), app.node.traffic());
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
 }
 

@@ -87,7 +87,9 @@ async fn submit_all(app: &App, elements: Vec<Result<Transaction, Problem>>) -> V
     let slots: Vec<_> = elements.into_iter().map(|element| element.map(|it| transactions.push(it))).collect();
     let mut verdicts = app.node.submit(transactions).await.into_iter();
     let mut next = || verdicts.next().expect("one for each").map_err(|refused| Refusal::from(refused).0);
-    slots.into_iter().map(|slot| slot.and_then(|()| next())).collect()
+    let answers = Vec::from_iter(slots.into_iter().map(|slot| slot.and_then(|()| next())));
+    app.payments.note(&answers);
+    answers
 }
 
 /// Ask what became of a transaction

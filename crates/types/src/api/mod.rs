@@ -3,12 +3,14 @@
 //! Answers may gain fields, so readers ignore those they do not know.
 
 mod feed;
+mod health;
 mod ledger;
 mod problem;
 mod status;
 mod upgrade;
 
 pub use feed::*;
+pub use health::*;
 pub use ledger::*;
 pub use problem::*;
 pub use status::*;

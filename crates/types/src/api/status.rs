@@ -1,6 +1,8 @@
 //! Answers about the chain's head and the node itself.
 
-use super::{HeldCalls, PendingUpgrade, ProtocolStatus};
+use super::{
+    HeldCalls, Lapse, MotionSummary, Notice, Payments, PendingUpgrade, ProtocolStatus, Staged, Voters,
+};
 use crate::{Hash, Height, Layout, Progress, PublicKey, governance::Ceiling};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -28,10 +30,17 @@ pub struct Status {
     pub budget_ms: u64,
     /// What this node spent on the latest block.
     pub work: Option<Work>,
+    /// How payments fare.
+    pub payments: Option<Payments>,
     /// The latest migration.
     pub migration: Migration,
     /// The authorized upgrade that is not enacted yet.
     pub upgrade: Option<PendingUpgrade>,
+    /// The last authorized upgrade, if it lapsed.
+    pub lapsed_upgrade: Option<Lapse>,
+    /// The three open motions with the most approvals. `GET /v1/upgrade` has them all.
+    #[serde(default)]
+    pub motions: Vec<MotionSummary>,
     /// The node's own rules, and their change.
     #[serde(flatten)]
     pub rules: ProtocolStatus,
@@ -61,10 +70,29 @@ pub struct Migration {
     pub ceiling: Option<Ceiling>,
     /// Why the sweep is paused.
     pub paused_because: Option<String>,
-    /// The pace of the last few blocks, while the sweep runs.
+    /// Who paused it.
+    pub paused_by: Option<PausedBy>,
+    /// The validator that limits the pace. Null if none does.
+    pub held_by: Option<PublicKey>,
+    /// That validator's name.
+    pub held_by_name: Option<String>,
+    /// How far the validators have staged, the least first, up to 100.
+    #[serde(default)]
+    pub staged: Vec<Staged>,
+    /// The items that each of the last few blocks converted, while the sweep runs. Parked ones do not count.
     pub items_per_block: Option<u64>,
     /// A projection from that pace. Null if the sweep is not advancing.
     pub seconds_left: Option<u64>,
+}
+
+/// Who paused a sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum PausedBy {
+    /// A motion.
+    Operators,
+    /// The sweep itself, because too many items were parked.
+    ParkedItems,
 }
 
 /// Whether a node answers clients.
@@ -90,20 +118,35 @@ pub struct NodeStatus {
     pub condition: Condition,
     /// Why it does not.
     pub reason: Option<String>,
+    /// What its operator should know, the gravest first.
+    #[serde(default)]
+    pub notices: Vec<Notice>,
     /// A validator's identity. Null for a follower.
     pub identity: Option<PublicKey>,
+    /// A validator's name.
+    pub name: Option<String>,
     /// Whether it signs votes, hears a quorum and keeps up.
     pub voting: bool,
+    /// Who votes. Null on a follower, and on a validator that has halted or is still starting.
+    pub voters: Option<Voters>,
     /// The last block on its disk, which may be old.
     pub applied_height: Height,
     /// The finalized blocks that it has heard of and not applied.
     pub lag_blocks: u64,
     /// The time since it last applied a block.
     pub since_last_block_ms: Option<u64>,
+    /// Whether that is over one and a half block times, and a second.
+    #[serde(default)]
+    pub is_late: bool,
+    /// What is wrong with its clock, its peers' or the blocks' stamps.
+    pub clock_trouble: Option<String>,
     /// The blocks that took it longer than the budget since it started, apart from catching up.
     pub over_budget_blocks: u64,
-    /// The peers that it hears from.
+    /// The other validators that it sees vote.
     pub peers: usize,
+    /// Those that it has a link to, whether or not they vote.
+    #[serde(default)]
+    pub connected_peers: usize,
     /// The transactions in its pool.
     pub pool_transactions: usize,
     /// The most memory that the process has held, where the system tells.

@@ -2,7 +2,7 @@
 
 use super::Migration;
 use crate::{
-    Hash, Height, Layout, Protocol, PublicKey,
+    Hash, Height, Layout, Names, Protocol, PublicKey,
     governance::{Decision, Motion, Upgrade},
 };
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,9 @@ pub struct Governance {
     pub held_calls: Option<HeldCalls>,
     /// The keys that govern.
     pub operators: Vec<PublicKey>,
+    /// What this node calls operators and validators.
+    #[serde(default)]
+    pub names: Names,
     /// The approvals that decide a motion.
     pub threshold: usize,
     /// Motions with some approvals, but too few.
@@ -112,6 +115,9 @@ pub struct OpenMotion {
     pub hash: Hash,
     /// The motion.
     pub motion: Motion,
+    /// What it does, in words.
+    #[serde(default)]
+    pub summary: String,
     /// Who has approved it.
     pub approved_by: Vec<PublicKey>,
 }
@@ -194,6 +200,9 @@ impl fmt::Display for EndedUpgrade {
 pub struct ValidatorReadiness {
     /// The validator.
     pub identity: PublicKey,
+    /// Its name.
+    #[serde(default)]
+    pub name: String,
     /// Whether it has reported ready.
     pub ready: bool,
     /// Why it is not ready. Null if it is, or if it has not reported.

@@ -1,0 +1,49 @@
+//! `node may-stop`: whether the chain would go on without the node on this machine.
+
+use super::settings::Settings;
+use crate::output::{Exit, Output, status};
+use anyhow::ensure;
+use serde_json::json;
+use std::path::PathBuf;
+use stepwise_client::Client;
+use stepwise_devnet::network::local_url;
+use stepwise_home::Home;
+use stepwise_types::api::{Condition, NodeStatus};
+
+#[derive(clap::Args)]
+pub struct MayStop {
+    /// The node's folder
+    #[arg(long, env = "STEPWISE_HOME", value_name = "DIR")]
+    home: PathBuf,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+impl MayStop {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let home = self.settings.open(&self.home)?;
+        let (may_stop, reason) = verdict(&own_node(&home, &Client::new(&local_url(&home))?).await?);
+        output.print(&json!({ "may_stop": may_stop, "reason": reason }), &reason)?;
+        ensure!(may_stop, Exit::CheckFailed("the node may not stop now".to_owned()));
+        Ok(())
+    }
+}
+
+/// Asks the node at the home's address about itself, and checks that it is the home's.
+pub async fn own_node(home: &Home, client: &Client) -> anyhow::Result<NodeStatus> {
+    let node = client.node().await?;
+    let is_own = node.identity == home.identity() && client.genesis().await? == *home.genesis();
+    ensure!(is_own, "{} is another node than this home's", client.url());
+    Ok(node)
+}
+
+/// Whether the node may stop, and why.
+pub fn verdict(node: &NodeStatus) -> (bool, String) {
+    let (may_stop, reason) = match &node.voters {
+        _ if node.identity.is_none() => (true, "a follower does not vote".to_owned()),
+        _ if node.condition == Condition::Halted => (true, "it has halted, and does not vote".to_owned()),
+        Some(voters) => (voters.may_stop, status::voters(voters)),
+        None => (false, "it cannot tell yet who votes".to_owned()),
+    };
+    (may_stop, format!("it {} stop now: {reason}", if may_stop { "may" } else { "may NOT" }))
+}

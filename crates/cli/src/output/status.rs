@@ -1,0 +1,76 @@
+//! What `stepwise status` prints.
+
+use super::text::{migration, pending, protocol, row};
+use indicatif::HumanBytes;
+use stepwise_types::api::{Condition, Flow, Level, NodeStatus, Notice, Status, Voters};
+
+pub fn status(status: &Status) -> String {
+    let mut rows = vec![
+        row("chain", status.chain_id),
+        row("height", status.height),
+        row("state root", status.state_root),
+        row("code", format!("{} (layout {})", status.code_hash, status.layout)),
+    ];
+    let work =
+        status.work.map(|work| format!("{:.0} ms of a budget of {} ms", work.total_ms, status.budget_ms));
+    rows.extend(work.map(|work| row("last block", work)));
+    if let Some(payments) = &status.payments {
+        rows.push(row("payments", flow(&payments.now)));
+        rows.extend(payments.before.as_ref().map(|before| row("  before", flow(before))));
+    }
+    rows.extend(migration(&status.migration));
+    rows.extend(status.upgrade.as_ref().map(pending));
+    rows.extend(protocol(&status.rules));
+    rows.push(node(&status.node));
+    rows.join("\n")
+}
+
+fn flow(flow: &Flow) -> String {
+    let mut parts =
+        vec![format!("{:.1} calls a block, {:.1} failed", flow.calls_per_block, flow.failed_per_block)];
+    parts.extend(flow.wait_ms.map(|wait| format!("a wait of {:.1} s", wait as f64 / 1000.0)));
+    parts.extend(flow.refused_per_block.map(|refused| format!("{refused:.1} refused a block")));
+    parts.extend(flow.held_back.map(|held_back| format!("{held_back} held back")));
+    parts.join(", ")
+}
+
+/// The node's own rows, and then its notices.
+pub fn node(node: &NodeStatus) -> String {
+    let condition = match node.condition {
+        Condition::Serving => "serving",
+        Condition::Syncing => "syncing",
+        Condition::Stale => "stale",
+        Condition::Halted => "halted",
+    };
+    let NodeStatus { applied_height, lag_blocks, peers, pool_transactions, .. } = node;
+    let voting = if node.voting { "voting" } else { "not voting" };
+    let place = format!("{condition}, {voting}, has block {applied_height}, {lag_blocks} behind");
+    let load = format!("{peers} peers, {pool_transactions} pooled, {} on disk", HumanBytes(node.disk_bytes));
+    let mut rows = vec![row("node", format!("{place}, {load}"))];
+    if let Some(seen) = &node.voters {
+        rows.extend([
+            row("validators", voters(seen)),
+            row("may stop", if seen.may_stop { "yes" } else { "NO" }),
+        ]);
+    }
+    for Notice { level, headline, detail, next_step, .. } in &node.notices {
+        let level = match level {
+            Level::Critical => "CRITICAL",
+            Level::Warning => "WARNING",
+            Level::Info => "note",
+        };
+        rows.push(row(level, format!("{headline}. {detail}")));
+        rows.extend(next_step.as_ref().map(|next_step| row("  next", next_step)));
+    }
+    rows.join("\n")
+}
+
+pub fn voters(Voters { validators, quorum, voting, spare, not_voting, .. }: &Voters) -> String {
+    let mut line =
+        format!("{voting} of {validators} validators vote and {quorum} must, so {spare} more may fail");
+    if !not_voting.is_empty() {
+        line +=
+            &format!("; not voting: {}", Vec::from_iter(not_voting.iter().map(|it| &*it.name)).join(", "));
+    }
+    line
+}

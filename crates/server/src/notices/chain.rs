@@ -1,0 +1,151 @@
+//! Notices about blocks, payments, and the migration.
+
+use super::{Finding, Kind, words};
+use stepwise_types::{
+    Phase, Progress,
+    api::{Flow, HeldCalls, PausedBy, Payments, RecentBlock, Status},
+};
+
+/// The blocks that show whether the sweep advances and the budget is kept.
+const JUDGED_BLOCKS: usize = 10;
+
+const REPAIR: &str = "Give the output of `stepwise upgrade parked` to the module's author, \
+    and enact the corrected module as a repair (docs/runbook.md).";
+
+/// What a node that serves knows of its chain.
+pub struct Chain<'a> {
+    pub status: &'a Status,
+    /// The latest blocks, oldest first.
+    pub blocks: &'a [RecentBlock],
+}
+
+impl Chain<'_> {
+    pub fn findings(&self) -> impl Iterator<Item = Finding> + use<> {
+        let payments = [self.held(), self.failing(), self.slowed()];
+        payments
+            .into_iter()
+            .chain([self.migration(), self.parked(), self.late(), self.over_budget()])
+            .flatten()
+    }
+
+    fn judged(&self) -> &[RecentBlock] {
+        &self.blocks[self.blocks.len().saturating_sub(JUDGED_BLOCKS)..]
+    }
+
+    fn late(&self) -> Option<Finding> {
+        let age = self.status.node.since_last_block_ms.filter(|_| self.status.node.is_late)?;
+        let (age, usual) = (words::time(age), words::time(self.status.block_time_ms));
+        Some(
+            Kind::BlocksLate.because(format!("The last block came {age} ago, and one is due every {usual}.")),
+        )
+    }
+
+    fn over_budget(&self) -> Option<Finding> {
+        let works = self.judged().iter().filter_map(|block| block.work);
+        let over =
+            works.filter(|work| !work.catching_up && work.total_ms > self.status.budget_ms as f64).count();
+        let detail = format!(
+            "{over} of the last {} blocks took this node longer than the budget.",
+            self.judged().len()
+        );
+        (over > 0).then(|| Kind::OverBudget.because(detail))
+    }
+
+    fn held(&self) -> Option<Finding> {
+        let HeldCalls { all, kinds, since } = self.status.held_calls.as_ref()?;
+        let which = if *all {
+            "all calls".to_owned()
+        } else {
+            format!("calls of kind {}", words::names(kinds, kinds.len()))
+        };
+        let detail =
+            format!("Since height {since}, the operators hold {which}. {}", words::payments(self.status));
+        Some(
+            Kind::CallsHeld
+                .because(detail)
+                .then("Once the cause is repaired, `stepwise upgrade lift` lets them run."),
+        )
+    }
+
+    /// Some calls always fail, so only a rise across an upgrade counts.
+    fn failing(&self) -> Option<Finding> {
+        let percent = |flow: &Flow| 100.0 * flow.failed_per_block / flow.calls_per_block.max(1.0);
+        let Payments { now, before } = self.status.payments?;
+        let (now, before) = (percent(&now), percent(&before?));
+        (now > 2.0 * before + 25.0).then(|| {
+            Kind::CallsFail
+                .because(format!("{now:.0}% of calls fail, and {before:.0}% did before the upgrade."))
+                .then("Read their errors with `stepwise feed`. If the new code is at fault, hold them and repair it (docs/runbook.md).")
+        })
+    }
+
+    fn slowed(&self) -> Option<Finding> {
+        let Payments { now, before } = self.status.payments?;
+        let usual_wait = before.and_then(|before| before.wait_ms).unwrap_or(0);
+        let waits = now.wait_ms > Some((3 * self.status.block_time_ms + 1000).max(2 * usual_wait));
+        let refused = now.refused_per_block.unwrap_or(0.0);
+        let refused_percent = 100.0 * refused / (refused + now.accepted_per_block.unwrap_or(0.0)).max(1.0);
+        let held_back = now.held_back.unwrap_or(0);
+        (waits || refused_percent > 5.0).then(|| {
+            let own =
+                format!("This node refuses {refused_percent:.0}% of calls, and holds back {held_back}.");
+            Kind::PaymentsSlowed.because(format!("{} {own}", words::payments(self.status)))
+        })
+    }
+
+    fn migration(&self) -> Option<Finding> {
+        let (migration, payments) = (&self.status.migration, words::payments(self.status));
+        let parked = words::several(migration.progress.parked, "item");
+        Some(match migration.progress.phase {
+            Phase::None | Phase::Finished => return None,
+            Phase::Paused if migration.paused_by == Some(PausedBy::ParkedItems) => Kind::PausedItself
+                .because(format!(
+                    "The conversion failed on {parked}, so the sweep stopped. A resume would only park more."
+                ))
+                .then(REPAIR),
+            Phase::Paused => Kind::Paused
+                .because(format!("The operators paused the sweep. {payments}"))
+                .then("`stepwise upgrade resume` lets it go on."),
+            Phase::NeedsRepair => Kind::NeedsRepair
+                .because(format!(
+                    "The sweep has ended with {parked} parked. Requests that need one are refused."
+                ))
+                .then(REPAIR),
+            Phase::Migrating if self.is_still() => Kind::Stuck
+                .because(format!(
+                    "The sweep converted no item in {JUDGED_BLOCKS} blocks, and nobody paused it."
+                ))
+                .then("Keep the logs and a snapshot, and see StepwiseMigrationStuck in docs/alerts.md."),
+            Phase::Migrating => {
+                let has_ceiling =
+                    migration.ceiling.is_some_and(|it| it.items.is_some() || it.steps.is_some());
+                let pace = if has_ceiling { " The operators have set a ceiling on the pace." } else { "" };
+                let limiter = migration.held_by_name.as_ref().map(|name| format!(" {name} limits the pace."));
+                Kind::Migrating.because(format!("{payments}{pace}{}", limiter.unwrap_or_default()))
+            }
+        })
+    }
+
+    /// Parked items are no progress. A large account's items count only once its job ends.
+    fn is_still(&self) -> bool {
+        let (blocks, migration) = (self.judged(), &self.status.migration);
+        let is_as_now = |it: Progress| it.phase == Phase::Migrating && it.swept == migration.progress.swept;
+        blocks.len() == JUDGED_BLOCKS
+            && blocks.iter().all(|block| is_as_now(block.migration))
+            && migration.converting.is_empty()
+    }
+
+    /// The other phases with parked items say so themselves.
+    fn parked(&self) -> Option<Finding> {
+        let migration = &self.status.migration;
+        let Progress { phase, parked, .. } = migration.progress;
+        let is_news = phase == Phase::Migrating || migration.paused_by == Some(PausedBy::Operators);
+        (parked > 0 && is_news).then(|| {
+            let parked = words::several(parked, "item");
+            let detail = format!(
+                "The conversion failed on {parked}. Requests that need one are refused until a repair."
+            );
+            Kind::Parked.because(detail).then(REPAIR)
+        })
+    }
+}

@@ -1,0 +1,116 @@
+//! Notices about changes that are pending or have lapsed, and about open motions.
+
+use super::{Finding, Kind, words};
+use stepwise_types::{
+    Hash, Height, Protocol,
+    api::{Ending, MotionSummary, PendingUpgrade, Scheduled, Stage, Status, ValidatorReadiness},
+};
+
+/// A lapse stays in view for a day, or until the next change of its kind is authorized.
+const LAPSE_SHOWN_MS: u64 = 24 * 3600 * 1000;
+
+pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
+    let pending = status.upgrade.as_ref().map(|it| upgrade(status, it));
+    let lapsed = status
+        .lapsed_upgrade
+        .as_ref()
+        .and_then(|it| lapse(status, Kind::UpgradeLapsed, &code(&it.code_hash), it.height, &it.reason));
+    let protocol = status.rules.protocol_change.as_ref().and_then(|it| protocol(status, it));
+    [pending, lapsed, protocol].into_iter().flatten().chain(status.motions.iter().map(motion))
+}
+
+fn code(hash: &Hash) -> String {
+    format!("Code {}", hex::encode(&hash.0[..4]))
+}
+
+fn upgrade(status: &Status, pending: &PendingUpgrade) -> Finding {
+    let PendingUpgrade { terms, lock_height, ready, needed, validators, unlisted, .. } = pending;
+    let (what, validators) = (code(&terms.code_hash), (&validators[..], validators.len() + unlisted));
+    let change = Change {
+        what,
+        height: terms.height,
+        lock_height: *lock_height,
+        ready: *ready,
+        needed: *needed,
+        validators,
+    };
+    if pending.stage == Stage::Authorized {
+        let detail = format!(
+            "{}, but is not on chain. Without it the upgrade lapses at height {lock_height}.",
+            change.due(status)
+        );
+        return Kind::UpgradePending.because(detail).then("Send it with `stepwise upgrade upload`.");
+    }
+    change.judge(status, Kind::UpgradePending, Kind::UpgradeFailing)
+}
+
+fn protocol(status: &Status, change: &Scheduled<Protocol>) -> Option<Finding> {
+    let Scheduled { height, lock_height, ready, needed, .. } = *change;
+    let (what, validators) =
+        (format!("Protocol {}", change.to.version), (&change.not_ready[..], ready + change.not_ready.len()));
+    match change.ending {
+        None => Some(Change { what, height, lock_height, ready, needed, validators }.judge(
+            status,
+            Kind::ProtocolPending,
+            Kind::ProtocolFailing,
+        )),
+        Some(Ending::Lapsed) => {
+            lapse(status, Kind::ProtocolLapsed, &what, lock_height, change.reason.as_ref()?)
+        }
+        Some(Ending::Enacted | Ending::Cancelled) => None,
+    }
+}
+
+/// Anything that starts at a height if enough validators are ready.
+struct Change<'a> {
+    what: String,
+    height: Height,
+    lock_height: Height,
+    ready: usize,
+    needed: usize,
+    /// Reports that include those who are not ready, and the count of all validators.
+    validators: (&'a [ValidatorReadiness], usize),
+}
+
+impl Change<'_> {
+    fn due(&self, status: &Status) -> String {
+        let wait =
+            words::time(self.height.saturating_sub(status.height).saturating_mul(status.block_time_ms));
+        format!("{} is due at height {}, in about {wait}", self.what, self.height)
+    }
+
+    /// It fails while too few are ready and one of the others has said why.
+    fn judge(&self, status: &Status, pending: Kind, failing: Kind) -> Finding {
+        let (Self { lock_height, ready, needed, validators: (reports, all), .. }, due) =
+            (self, self.due(status));
+        let mut count = format!("{ready} of {all} validators are ready, and {needed} must be.");
+        if ready < all {
+            let absent = reports.iter().filter(|it| !it.ready).map(|it| &it.name);
+            count += &format!(" Not ready: {}.", words::names(absent, all - ready));
+        }
+        match reports.iter().find_map(|it| Some((&it.name, it.obstacle.as_ref()?))) {
+            Some((name, obstacle)) if ready < needed => failing
+                .because(format!(
+                    "{due}, but lapses at {lock_height} as things stand. {count} {name} reports: {obstacle}"
+                ))
+                .then("`stepwise upgrade status` gives each reason. Cure them, or cancel it."),
+            _ if status.height >= *lock_height => {
+                pending.because(format!("{due}, and is locked in. {count}"))
+            }
+            _ => pending.because(format!("{due}. {count} It can be cancelled until height {lock_height}.")),
+        }
+    }
+}
+
+fn lapse(status: &Status, kind: Kind, what: &str, height: Height, reason: &str) -> Option<Finding> {
+    let age_ms = status.height.saturating_sub(height).saturating_mul(status.block_time_ms);
+    let detail = format!("{what} lapsed at height {height}: {reason}. Nothing has changed.");
+    (age_ms < LAPSE_SHOWN_MS).then(|| kind.because(detail).then("Cure the cause, and propose it again."))
+}
+
+fn motion(
+    MotionSummary { summary, approvals, needed, operators, not_signed, .. }: &MotionSummary,
+) -> Finding {
+    let absent = words::names(not_signed.iter().map(|it| &it.name), operators.saturating_sub(*approvals));
+    Kind::MotionOpen.because(format!("{approvals} of {needed} approvals to {summary}. Not signed: {absent}."))
+}

@@ -1,0 +1,125 @@
+//! What a node tells its operator: who votes, how payments fare, and what needs attention.
+
+use crate::{Hash, Height, PublicKey};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// How much attention a notice needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Level {
+    /// Payments are stopped or at risk.
+    Critical,
+    /// Somebody should look.
+    Warning,
+    /// All goes as the operators decided.
+    Info,
+}
+
+/// One thing that an operator should know. The dashboard's banner is the first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Notice {
+    /// Names it, such as `no-quorum`. Programs branch on this, never on the text.
+    pub kind: String,
+    /// How much attention it needs.
+    pub level: Level,
+    /// Its title.
+    pub headline: String,
+    /// The figures and names behind it.
+    pub detail: String,
+    /// What to do, if anything.
+    pub next_step: Option<String>,
+}
+
+/// Who votes, as one validator sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Voters {
+    /// All the validators.
+    pub validators: usize,
+    /// Those that finalize a block.
+    pub quorum: usize,
+    /// Those that vote, this one included.
+    pub voting: usize,
+    /// How many more may fail before the chain stops.
+    pub spare: usize,
+    /// Whether a quorum votes without this validator.
+    pub may_stop: bool,
+    /// The validators that do not vote, up to 100.
+    pub not_voting: Vec<Named>,
+}
+
+/// A validator or an operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Named {
+    /// The validator's identity, or the operator's key.
+    pub key: PublicKey,
+    /// Its name in this node's `names.toml`, or else the start of the key.
+    pub name: String,
+}
+
+/// How far a validator has converted ahead of the cursor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Staged {
+    /// The validator.
+    pub identity: PublicKey,
+    /// Its name.
+    pub name: String,
+    /// The sweep steps that it last reported as done.
+    pub steps: u64,
+}
+
+/// A motion that waits for more approvals, in brief.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MotionSummary {
+    /// What its approvals sign.
+    pub hash: Hash,
+    /// What it does, in words. A long text is cut.
+    pub summary: String,
+    /// The approvals that it has.
+    pub approvals: usize,
+    /// Those that decide it.
+    pub needed: usize,
+    /// All the operators.
+    pub operators: usize,
+    /// The operators that have not signed, up to 100.
+    pub not_signed: Vec<Named>,
+}
+
+/// An upgrade whose deadline passed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Lapse {
+    /// The code that did not start.
+    pub code_hash: Hash,
+    /// The block in which it lapsed.
+    pub height: Height,
+    /// Why.
+    pub reason: String,
+}
+
+/// How payments fare.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Payments {
+    /// In the last 10 blocks.
+    pub now: Flow,
+    /// In the 10 blocks before the upgrade, from its enactment until 120 blocks after its migration.
+    pub before: Option<Flow>,
+}
+
+/// Payments over a few blocks. The calls are the whole chain's, and the rest is about this node's clients.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Flow {
+    /// The calls that a block ran.
+    pub calls_per_block: f64,
+    /// Those of them that failed.
+    pub failed_per_block: f64,
+    /// The median time from acceptance to finality, of a sample. One that still waits counts with its
+    /// age once that is over a block time. Null if no client sent a call.
+    pub wait_ms: Option<u64>,
+    /// The calls that were accepted. Null, like the rest, for blocks from before the node started.
+    pub accepted_per_block: Option<f64>,
+    /// The calls that got a retryable refusal.
+    pub refused_per_block: Option<f64>,
+    /// The accepted calls that waited for more than their turn after the last of these blocks, such as
+    /// for a parked item or a large account.
+    pub held_back: Option<usize>,
+}
