@@ -4,7 +4,6 @@ docs/performance.md explains the figures.
 """
 
 import shutil
-import signal
 import sys
 import time
 from pathlib import Path
@@ -39,7 +38,7 @@ class Marrow(Network):
         self.found()
         evict(self.folder)
         self.spawn_validators()
-        report, samples = self.migrate(rate)
+        report, samples = self.migrate(CODE, rate)
         written = max(written_bytes(process.pid) for process in self.validators)
 
         start, finish = report["enactment_height"], report["finish_height"]
@@ -71,16 +70,6 @@ class Marrow(Network):
             sys.exit(f"{command} ended with {process.returncode}: {output.decode()}")
         shutil.rmtree(self.folder / "copy")
         return round(seconds, 1)
-
-    def migrate(self, rate: int) -> tuple[Any, list[dict[str, int]]]:
-        load, samples = self.load(rate, 1, "--duration", "24h"), []
-        upgrade = self.authorize(CODE)
-        for block in self.blocks():
-            samples.append(self.sample(block))
-            if block["height"] >= upgrade and block["migration"]["phase"] != "migrating":
-                break
-        load.send_signal(signal.SIGINT)
-        return self.finish(load), samples
 
 
 def written_bytes(pid: int) -> int:

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -107,6 +108,17 @@ class Network:
     def authorize(self, code: Path) -> int:
         """Schedules an upgrade, and gives its height."""
         return int(self.finish(self.start("devnet upgrade --dir net --code", code))["height"])
+
+    def migrate(self, code: Path, rate: int) -> tuple[Any, list[dict[str, int]]]:
+        """Upgrades under load until the sweep ends. Gives the load's report, and a sample for each block."""
+        load, samples = self.load(rate, 1, "--duration", "24h"), []
+        upgrade = self.authorize(code)
+        for block in self.blocks():
+            samples.append(self.sample(block))
+            if block["height"] >= upgrade and block["migration"]["phase"] != "migrating":
+                break
+        load.send_signal(signal.SIGINT)
+        return self.finish(load), samples
 
     def blocks(self) -> Iterator[Any]:
         """Each block from now on, as it becomes final."""

@@ -21,6 +21,7 @@ import heavy
 import plot
 import waits
 from network import VALIDATORS
+from uneven import PERIOD_MS, Uneven
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "release"
@@ -105,9 +106,26 @@ def marrow(options: argparse.Namespace, scratch: Path) -> bool:
         if options.cgroup:
             network.limit_memory(options.cgroup, heavy.MEMORY_LIMIT)
         report, figures = network.measure(options.accounts, options.rate)
-    (options.out / "marrow.json").write_text(json.dumps(report))
-    show(options.out / "marrow.json", options.out)
-    show_parts(scratch)
+    return show_run(options.out / "marrow.json", report, figures, scratch)
+
+
+def uneven(options: argparse.Namespace, scratch: Path) -> bool:
+    """the same on two cores each, with one validator stopped for 10 ms in every 20"""
+    with contextlib.ExitStack() as cleanup:
+        network = Uneven(Path(program(options)), options.cores or 2, scratch, cleanup)
+        if options.genesis:
+            (scratch / "genesis").symlink_to(options.genesis.resolve())
+        else:
+            network.call(f"genesis generate --profile standin --accounts {options.accounts} --out genesis")
+        report, figures = network.measure(options.code.resolve(), options.rate, options.stopped_ms)
+    shutil.copytree(scratch / "logs", options.out / "uneven-logs", dirs_exist_ok=True)
+    return show_run(options.out / "uneven.json", report, figures, scratch / "logs")
+
+
+def show_run(path: Path, report: object, figures: dict[str, object], logs: Path) -> bool:
+    path.write_text(json.dumps(report))
+    show(path, path.parent)
+    show_parts(logs)
     show_figures(figures)
     return not figures["failed_checks"]
 
@@ -182,7 +200,7 @@ def show_figures(figures: dict[str, object]) -> None:
         print(f"{name:20}{json.dumps(value)}")
 
 
-PARTS = {part.__name__: part for part in (calls, store, tools, nodes, upgrade, marrow)}
+PARTS = {part.__name__: part for part in (calls, store, tools, nodes, upgrade, marrow, uneven)}
 
 
 def main() -> int:
@@ -192,11 +210,21 @@ def main() -> int:
         epilog="parts:\n" + "\n".join(f"  {name:9}{part.__doc__}" for name, part in PARTS.items()),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
-    parser.add_argument("parts", nargs="*", metavar="PART", help="what to run (default: all but marrow)")
+    parser.add_argument("parts", nargs="*", metavar="PART", help="what to run (default: the first five)")
     parser.add_argument("--accounts", type=int, default=2_000_000, help="accounts (%(default)s)")
     parser.add_argument("--profile", default="standin", help="of tools and nodes (%(default)s)")
     parser.add_argument("--rate", type=int, default=3000, help="transfers a second (%(default)s)")
     parser.add_argument("--cores", type=int, help="give each validator this many cores of its own")
+    parser.add_argument("--genesis", type=Path, help="a genesis folder for uneven, in place of a new one")
+    parser.add_argument("--code", type=Path, default=CODE, help="the module that uneven upgrades to")
+    parser.add_argument(
+        "--stopped-ms",
+        type=int,
+        default=10,
+        choices=range(PERIOD_MS),
+        metavar="MS",
+        help=f"of every {PERIOD_MS}, in uneven; 0 gives four even validators (%(default)s)",
+    )
     parser.add_argument("--cgroup", type=Path, help="a memory cgroup, under which marrow limits each node")
     parser.add_argument("--binary", type=Path, help="another `stepwise` to run, for comparison")
     parser.add_argument("--scratch", type=Path, help="a folder on the disk to measure (the temporary one)")
@@ -223,7 +251,7 @@ def main() -> int:
         show(options.plot, options.out)
         return 0
     held = True
-    for name in options.parts or [name for name in PARTS if name != "marrow"]:
+    for name in options.parts or [name for name in PARTS if name not in ("marrow", "uneven")]:
         print(f"== {name}: {PARTS[name].__doc__}", flush=True)
         with tempfile.TemporaryDirectory(prefix="stepwise-bench-", dir=options.scratch) as scratch:
             held &= PARTS[name](options, Path(scratch).resolve())
