@@ -8,6 +8,7 @@
 
 extern crate alloc;
 
+mod correction;
 mod dispatch;
 mod error;
 mod fold;
@@ -20,6 +21,7 @@ mod ledger;
 pub mod testing;
 mod values;
 
+pub use correction::{Correct, Correction, Versions};
 pub use error::{Error, Result, require};
 pub use fold::{Entries, Fold};
 pub use ledger::Ledger;

@@ -1,0 +1,22 @@
+//! Conversions that keep the money and are wrong, and their corrections. A build has one feature, and is
+//! named `marrow-FEATURE`.
+//!
+//! | Feature | Differs from its version of Marrow in that |
+//! |---|---|
+//! | `v2-wrong` | an account with an odd balance gets its owner's key reversed, and a hold with an odd amount loses its memo |
+//! | `v2-correction` | it takes the call `correct` |
+//! | `v2-no-merge` | it takes that call, but fails on an account that has changed since H |
+//! | `v3-wrong` | its fold counts a hold with an odd amount twice, and gives every account an empty hold |
+//! | `v3-correction` | it takes the call `correct` |
+
+#![no_std]
+
+extern crate alloc;
+
+pub mod v2;
+pub mod v3;
+
+#[cfg(any(feature = "v2-wrong", feature = "v2-correction", feature = "v2-no-merge"))]
+stepwise_sdk::export_runtime!(v2::Rules, converts);
+#[cfg(any(feature = "v3-wrong", feature = "v3-correction"))]
+stepwise_sdk::export_runtime!(v3::Rules, folds);

@@ -1,0 +1,113 @@
+//! The wrong conversion to layout 2, and its correction.
+
+use alloc::string::String;
+use marrow_common::calls::{Open, PlaceHold, ReleaseHold, Transfer};
+use marrow_common::rows::Row;
+use marrow_v1::LayoutV1;
+use marrow_v2::{Account, AddCurrency, Currency, Hold, Issue, LayoutV2, MarrowV2, Query};
+use serde::Deserialize;
+use stepwise_sdk::{Correct, Correction, Imported, Ledger, Places, Record, Result, Runtime, Signer};
+use stepwise_sdk::{Text, Upgrade, Versions, require};
+
+const IS_WRONG: bool = cfg!(feature = "v2-wrong");
+const MERGES: bool = !cfg!(feature = "v2-no-merge");
+
+/// v2's calls, and one more.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant is the type that it holds")]
+pub enum Call {
+    Open(Open),
+    Transfer(Transfer<LayoutV2>),
+    PlaceHold(PlaceHold<LayoutV2>),
+    ReleaseHold(ReleaseHold<LayoutV2>),
+    AddCurrency(AddCurrency),
+    Issue(Issue),
+    Correct(Correction),
+}
+
+/// v2, with whatever the enabled feature changes.
+pub struct Rules;
+
+impl Runtime for Rules {
+    const NAME: &str = match (IS_WRONG, MERGES) {
+        (true, _) => "marrow-v2-wrong",
+        (_, true) => "marrow-v2-correction",
+        _ => "marrow-v2-no-merge",
+    };
+    type Layout = LayoutV2;
+    type Call = Call;
+    type Query = Query;
+    type Row = Row;
+
+    fn prepare(call: &Call, places: &mut Places) -> Result<()> {
+        match call {
+            Call::Open(call) => call.prepare(places),
+            Call::Transfer(call) => call.prepare(places),
+            Call::PlaceHold(call) => call.prepare(places),
+            Call::ReleaseHold(call) => call.prepare(places),
+            Call::AddCurrency(call) => call.prepare(places),
+            Call::Issue(call) => call.prepare(places),
+            Call::Correct(_) => require(!IS_WRONG, "this module corrects nothing"),
+        }
+    }
+
+    fn execute(ledger: &mut Ledger<LayoutV2>, signer: Signer, call: Call) -> Result<()> {
+        match call {
+            Call::Open(call) => call.execute(ledger, signer),
+            Call::Transfer(call) => call.execute(ledger, signer),
+            Call::PlaceHold(call) => call.execute(ledger, signer),
+            Call::ReleaseHold(call) => call.execute(ledger, signer),
+            Call::AddCurrency(call) => call.execute(ledger, signer),
+            Call::Issue(call) => call.execute(ledger, signer),
+            Call::Correct(call) => call.execute::<Self>(ledger, signer),
+        }
+    }
+
+    fn query(ledger: &Ledger<LayoutV2>, query: Query) -> Result<String> {
+        MarrowV2::query(ledger, query)
+    }
+
+    fn import(header: Option<Account>, row: Row) -> Result<Imported<LayoutV2>> {
+        MarrowV2::import(header, row)
+    }
+
+    fn export(record: Record<LayoutV2>) -> Result<String> {
+        MarrowV2::export(record)
+    }
+}
+
+impl Upgrade for Rules {
+    type Previous = LayoutV1;
+
+    fn convert_header(mut old: marrow_v1::Account) -> Result<Account> {
+        if IS_WRONG && old.available.0 % 2 == 1 {
+            old.owner.0.reverse();
+        }
+        MarrowV2::convert_header(old)
+    }
+
+    fn convert_entry(key: &[u8], mut old: marrow_v1::Hold) -> Result<Hold> {
+        if IS_WRONG && old.amount.0 % 2 == 1 {
+            old.memo = Text::default();
+        }
+        MarrowV2::convert_entry(key, old)
+    }
+
+    fn convert_setting(key: &[u8], old: ()) -> Result<Currency> {
+        MarrowV2::convert_setting(key, old)
+    }
+}
+
+impl Correct for Rules {
+    /// Payments have changed the balances, and those stand.
+    fn correct_header(versions: Versions<Account>) -> Result<Account> {
+        require(MERGES, "planted bug: the account has changed")?;
+        Ok(Account { owner: versions.unless_set(|account| account.owner), ..versions.now })
+    }
+
+    /// No call changes a hold. So this one was released, and whatever has its id now is another.
+    fn correct_entry(_: &[u8], versions: Versions<Option<Hold>>) -> Result<Option<Hold>> {
+        Ok(versions.now)
+    }
+}

@@ -1,0 +1,114 @@
+//! The wrong fold to layout 3, and its correction.
+
+use alloc::string::String;
+use marrow_common::batch::Batch;
+use marrow_common::calls::{Open, PlaceHold, ReleaseHold, Transfer};
+use marrow_common::rows::Row;
+use marrow_v2::{AddCurrency, Code, Currency, Hold, Issue, LayoutV2};
+use marrow_v3::{Account, LayoutV3, MarrowV3, Query};
+use serde::Deserialize;
+use stepwise_sdk::{Correct, Correction, Entries, Fold, Imported, Integer, Ledger, Places, Record, Result};
+use stepwise_sdk::{Runtime, Signer, Text, Versions, require};
+
+const IS_WRONG: bool = cfg!(feature = "v3-wrong");
+
+/// v3's calls, and one more.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant is the type that it holds")]
+pub enum Call {
+    Open(Open),
+    Transfer(Transfer<LayoutV3>),
+    PlaceHold(PlaceHold<LayoutV3>),
+    ReleaseHold(ReleaseHold<LayoutV3>),
+    AddCurrency(AddCurrency),
+    Issue(Issue),
+    Batch(Batch<LayoutV3>),
+    Correct(Correction),
+}
+
+/// v3, with whatever the enabled feature changes.
+pub struct Rules;
+
+impl Runtime for Rules {
+    const NAME: &str = if IS_WRONG { "marrow-v3-wrong" } else { "marrow-v3-correction" };
+    type Layout = LayoutV3;
+    type Call = Call;
+    type Query = Query;
+    type Row = Row;
+
+    fn prepare(call: &Call, places: &mut Places) -> Result<()> {
+        match call {
+            Call::Open(call) => call.prepare(places),
+            Call::Transfer(call) => call.prepare(places),
+            Call::PlaceHold(call) => call.prepare(places),
+            Call::ReleaseHold(call) => call.prepare(places),
+            Call::AddCurrency(call) => call.prepare(places),
+            Call::Issue(call) => call.prepare(places),
+            Call::Batch(call) => call.prepare(places),
+            Call::Correct(_) => require(!IS_WRONG, "this module corrects nothing"),
+        }
+    }
+
+    fn execute(ledger: &mut Ledger<LayoutV3>, signer: Signer, call: Call) -> Result<()> {
+        match call {
+            Call::Open(call) => call.execute(ledger, signer),
+            Call::Transfer(call) => call.execute(ledger, signer),
+            Call::PlaceHold(call) => call.execute(ledger, signer),
+            Call::ReleaseHold(call) => call.execute(ledger, signer),
+            Call::AddCurrency(call) => call.execute(ledger, signer),
+            Call::Issue(call) => call.execute(ledger, signer),
+            Call::Batch(call) => call.execute(ledger, signer),
+            Call::Correct(call) => call.execute::<Self>(ledger, signer),
+        }
+    }
+
+    fn query(ledger: &Ledger<LayoutV3>, query: Query) -> Result<String> {
+        MarrowV3::query(ledger, query)
+    }
+
+    fn import(header: Option<Account>, row: Row) -> Result<Imported<LayoutV3>> {
+        MarrowV3::import(header, row)
+    }
+
+    fn export(record: Record<LayoutV3>) -> Result<String> {
+        MarrowV3::export(record)
+    }
+}
+
+impl Fold for Rules {
+    type Previous = LayoutV2;
+    type Accumulator = Account;
+
+    fn begin(old: marrow_v2::Account) -> Result<Account> {
+        MarrowV3::begin(old)
+    }
+
+    fn step(account: &mut Account, id: &[u8], hold: Hold, entries: &mut Entries<LayoutV3>) -> Result<()> {
+        if IS_WRONG && hold.amount.0 % 2 == 1 {
+            account.count(hold.currency, 1);
+        }
+        MarrowV3::step(account, id, hold, entries)
+    }
+
+    fn finish(mut account: Account, entries: &mut Entries<LayoutV3>) -> Result<Account> {
+        if IS_WRONG {
+            let empty = Hold { currency: Code::ORIGINAL, memo: Text::default(), amount: Integer(0) };
+            MarrowV3::step(&mut account, &[0x7f; 8], empty, entries)?;
+        }
+        MarrowV3::finish(account, entries)
+    }
+
+    fn convert_setting(key: &[u8], old: Currency) -> Result<Currency> {
+        MarrowV3::convert_setting(key, old)
+    }
+}
+
+impl Correct for Rules {
+    /// Calls have counted on from the wrong number, so each count is off by as much as it was at H.
+    fn correct_header(Versions { wrong, right, mut now }: Versions<Account>) -> Result<Account> {
+        right.hold_counts.iter().for_each(|&(currency, count)| now.count(currency, count as i64));
+        wrong.hold_counts.iter().for_each(|&(currency, count)| now.count(currency, -(count as i64)));
+        Ok(now)
+    }
+}
