@@ -1,6 +1,6 @@
 //! Times this machine on each kind of work that the weight table prices.
 
-use super::{calls::Calls, leader::Leader};
+use super::{calls::Calls, validator::Validator};
 use crate::{Error, MARROW_V1, MARROW_V2, Profile, Recipe, folder::Folder, generate, migrate::reference};
 use indicatif::HumanCount;
 use serde::Serialize;
@@ -98,16 +98,16 @@ fn measure(workload: &Workload, options: &CalibrateOptions) -> Result<Speed, Err
     let state = old.rehearsal(workload.code, Ceiling::default(), params)?.map_err(Error::Refused)?;
     let mut calls = Calls::new(&old, None, workload.rate * scale, 1, params.block_time_ms)?;
     let history = History::open(scratch.disk("history")?, Retention::default())?;
-    let mut leader = Leader::new(state, store, history);
+    let mut validator = Validator::new(state, store, history)?;
     crate::compile(workload.code)?;
 
     let pool = super::thread_pool(options.threads)?;
     let (mut weight, mut wall_ms) = (0, 0.0);
     for _ in 0..BLOCKS {
-        let arriving = calls.arriving(leader.state.height() + 1)?;
-        wall_ms += pool.install(|| leader.block(arriving, false))?.total_ms;
-        weight += leader.state.header().weight;
-        if leader.state.header().migration.phase == Phase::Finished {
+        let arriving = calls.arriving(validator.state.height() + 1)?;
+        wall_ms += pool.install(|| validator.block(arriving, false))?.total_ms;
+        weight += validator.state.header().weight;
+        if validator.state.header().migration.phase == Phase::Finished {
             break;
         }
     }

@@ -1,13 +1,15 @@
-//! The live migration on a copy: the node's engine, store and pace, without the waits between blocks.
+//! The live migration on a copy: the node's own block production and store, without the waits between blocks.
 
 mod calibrate;
 mod calls;
 mod compare;
-mod leader;
+mod machine;
 mod outlook;
+mod pool;
 mod report;
 #[cfg(test)]
 mod tests;
+mod validator;
 mod waits;
 
 pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
@@ -29,8 +31,8 @@ use crate::{
 };
 use calls::Calls;
 use compare::Comparison;
-use leader::{Leader, Tally};
-use outlook::{Outlook, Trace};
+use outlook::{Outlook, Slot};
+use pool::Pool;
 use std::{
     num::NonZeroUsize,
     path::{Path, PathBuf},
@@ -41,6 +43,7 @@ use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
 use stepwise_state::{Store, TOLERATED_PERCENT};
 use stepwise_types::{Genesis, Header, Params, Phase, Transaction, governance::Ceiling};
+use validator::{Peaks, Validator};
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
 const MAX_RATE: u64 = 100_000;
@@ -107,7 +110,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let history = History::open(scratch.disk("history")?, Retention::default())?;
 
     // The blocks run first, so that the checks' memory does not count as theirs.
-    let Live { last, supplies, costs, first_calls, tally, trace } =
+    let Live { last, supplies, costs, first_calls, pool, peaks, slots } =
         run_live(&snapshot, enacting, options, threads, &scratch, &history)?;
     scratch.remove("live")?;
     let mut comparison = Comparison::of(old, &enacting(old)?, first_calls, &options.accepted)?;
@@ -126,11 +129,12 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         Vec::from_iter(kinds.filter_map(|(kind, it)| (!comparison.count(kind, 1)).then_some(it)));
 
     let (is_finished, budget_ms) = (!last.migration.phase.is_open(), params.budget_ms as f64);
-    let peak_disk_bytes = tally.peak_disk_bytes + running_bytes(&snapshot, &tally);
-    let slots = costs.iter().map(|cost| cost.total_ms.max(params.block_time_ms as f64));
-    let migration_seconds = slots.sum::<f64>() / 1000.0;
-    let Outlook { headroom, planning_seconds, planning_traffic_percent, warnings } = trace.outlook();
-    let untried = (tally.writes.submitted == 0)
+    let peak_disk_bytes = peaks.disk_bytes + running_bytes(&snapshot, &peaks);
+    let lengths = costs.iter().map(|cost| cost.total_ms.max(params.block_time_ms as f64));
+    let migration_seconds = lengths.sum::<f64>() / 1000.0;
+    let Outlook { headroom, planning_seconds, planning_traffic_percent, warnings } =
+        Outlook::of(&slots, &params);
+    let untried = (pool.writes.submitted == 0)
         .then(|| "there was no traffic, so no call was tried on the new code".to_owned());
     let worst = costs.iter().max_by(|a, b| a.total_ms.total_cmp(&b.total_ms));
     let report = Rehearsal {
@@ -156,8 +160,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         over_budget_blocks: costs.iter().filter(|cost| cost.total_ms > budget_ms).count() as u64,
         worst_block: worst.cloned().unwrap_or_default(),
         ceiling_to_propose: ceiling(&costs, budget_ms),
-        longest_wait: tally.waits.longest,
-        writes: tally.writes,
+        longest_wait: pool.waits.longest,
+        writes: pool.writes,
         reads: Reads {
             checked: comparison.checked,
             wrong: comparison.answers.count,
@@ -170,11 +174,11 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         added_fields: comparison.added_fields,
         money,
         overruled,
-        traps: tally.traps,
+        traps: pool.traps,
         conversion,
         offline_root_matches: is_finished && disagreement.is_none(),
         ledger_root: is_finished.then_some(last.ledger_root),
-        peak_rss_bytes: tally.peak_rss_bytes,
+        peak_rss_bytes: peaks.rss_bytes,
         disk_bytes_before: snapshot.store().disk_bytes(),
         peak_disk_bytes,
         costs,
@@ -185,8 +189,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
 
 /// What a running validator holds beyond a fresh copy: the dead pages that its store tolerates, and
 /// consensus's recent blocks.
-fn running_bytes(snapshot: &Snapshot, tally: &Tally) -> u64 {
-    snapshot.store().live_bytes() * TOLERATED_PERCENT / 100 + tally.largest_block_bytes * CONSENSUS_BLOCKS
+fn running_bytes(snapshot: &Snapshot, peaks: &Peaks) -> u64 {
+    snapshot.store().live_bytes() * TOLERATED_PERCENT / 100 + peaks.block_bytes * CONSENSUS_BLOCKS
 }
 
 /// A block's first weight limit is the budget of each core of the smallest validator. A genesis folder has none.
@@ -218,8 +222,9 @@ struct Live {
     supplies: Supplies,
     costs: Vec<BlockCost>,
     first_calls: Vec<Transaction>,
-    tally: Tally,
-    trace: Trace,
+    pool: Pool,
+    peaks: Peaks,
+    slots: Vec<Slot>,
 }
 
 /// Runs blocks on a copy until the sweep has nothing more to do.
@@ -234,31 +239,32 @@ fn run_live(
     let store = reference::copy(snapshot, scratch, "live")?;
     let old = snapshot.state_in(&store, snapshot.genesis())?;
     let recorded = options.recorded.clone().map(|node| recorded(node, snapshot, &store)).transpose()?;
-    let mut leader = Leader::new(enacting(&old)?, store, history.clone());
+    let mut validator = Validator::new(enacting(&old)?, store, history.clone())?;
     let mut calls = Calls::new(
         snapshot.state(),
         recorded,
         options.rate,
         options.seed,
-        leader.state.params().block_time_ms,
+        validator.state.params().block_time_ms,
     )?;
     let first_calls = calls.arriving(old.height() + 1)?;
 
-    let pool = thread_pool(threads)?;
-    pool.install(|| leader.warm_up(&old, first_calls.clone()))?;
+    let cores = thread_pool(threads)?;
+    cores.install(|| validator.warm_up(&old, first_calls.clone()))?;
     let meter = Meter::new("migrating", ledger_items(old.tree()), "items");
     let earlier = old.system().progress();
     // A held state would keep the old layout's pages on disk.
     drop(old);
     let (mut costs, mut arriving) = (Vec::new(), first_calls.clone());
     loop {
-        costs.push(pool.install(|| leader.block(arriving, options.real_time))?);
-        let last = leader.state.header().clone();
+        costs.push(cores.install(|| validator.block(arriving, options.real_time))?);
+        let last = validator.state.header().clone();
         meter.set(last.migration.done() + last.migration.parked);
         let is_over = last.migration != earlier || costs.len() >= LOGIC_ONLY_BLOCKS;
         if last.migration.phase != Phase::Migrating && is_over {
-            let supplies = Supplies::of(&leader.state)?;
-            return Ok(Live { last, supplies, costs, first_calls, tally: leader.tally, trace: leader.trace });
+            let supplies = Supplies::of(&validator.state)?;
+            let Validator { pool, peaks, slots, .. } = validator;
+            return Ok(Live { last, supplies, costs, first_calls, pool, peaks, slots });
         }
         arriving = calls.arriving(last.height + 1)?;
     }

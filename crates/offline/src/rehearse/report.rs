@@ -114,7 +114,7 @@ pub struct BlockCost {
     pub total_ms: f64,
     /// The sweep steps that it ran.
     pub sweep_ms: f64,
-    /// Checking as many signatures and calls as it has, as its leader would.
+    /// Checking as many signatures as it has, as a voter does.
     pub signatures_ms: f64,
     /// Its calls and its roots.
     pub execution_ms: f64,
@@ -126,8 +126,6 @@ pub struct BlockCost {
     pub items: u64,
     /// Its transactions.
     pub transactions: u64,
-    /// Its slowest step.
-    pub slowest_step_ms: f64,
     /// The account at which its sweep began.
     pub first_account: Option<String>,
     /// The account at which its sweep stopped.

@@ -1,0 +1,74 @@
+//! The calls that wait for a rehearsal's blocks, and what became of them.
+
+use super::{Writes, compare::shortened, waits::Waits};
+use crate::{Error, Finding, Findings};
+use std::collections::{BTreeSet, VecDeque};
+use stepwise_engine::{Applied, State};
+use stepwise_types::{Block, Hash, Outcome, Transaction, limits::MAX_TRANSACTIONS_BYTES, reason::in_words};
+use stepwise_vm::Failure;
+
+/// Calls that have waited this many blocks are turned away, as a full pool would.
+const PATIENCE_BLOCKS: usize = 8;
+
+#[derive(Default)]
+pub struct Pool {
+    /// By the block for which they arrived.
+    waiting: VecDeque<Vec<Transaction>>,
+    pub writes: Writes,
+    pub traps: Findings,
+    pub waits: Waits,
+}
+
+impl Pool {
+    /// Takes in the calls for the block after `state`.
+    pub fn admit(&mut self, state: &State, arriving: Vec<Transaction>) -> Result<(), Error> {
+        self.writes.submitted += arriving.len() as u64;
+        self.waiting.push_back(self.waits.runnable(state, arriving)?);
+        if self.waiting.len() > PATIENCE_BLOCKS {
+            self.writes.refused += self.waiting.pop_front().map_or(0, |calls| calls.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// The oldest calls, as many as a block has bytes for.
+    pub fn offer(&self) -> Vec<Transaction> {
+        let mut bytes = 0;
+        let fits = |call: &&Transaction| {
+            bytes += call.encoded_size();
+            bytes <= MAX_TRANSACTIONS_BYTES
+        };
+        self.waiting.iter().flatten().take_while(fits).cloned().collect()
+    }
+
+    /// Counts a committed block's calls, and takes them out.
+    pub fn settle(&mut self, block: &Block, applied: &Applied, set_aside: Vec<Hash>) -> Result<(), Error> {
+        let Applied { state, receipts, .. } = applied;
+        let trapped = [Failure::Trapped(String::new()), Failure::OutOfGas].map(|failure| failure.to_string());
+        let mut instance = state.runtime()?.instance()?;
+        for (transaction, receipt) in block.body.transactions.iter().zip(receipts) {
+            let Outcome::Failed(reason) = &receipt.outcome else { continue };
+            let reason = in_words(reason.clone());
+            self.writes.failed += 1;
+            if trapped.iter().any(|start| reason.starts_with(start)) {
+                let places = instance.prepare(&transaction.call)?.result.unwrap_or_default();
+                let account =
+                    places.into_iter().map(|place| place.account).find(|account| !account.is_empty());
+                let item = shortened(&transaction.call);
+                self.traps.push(Finding { account: account.unwrap_or_default(), item, reason });
+            }
+        }
+        self.writes.finalized += receipts.len() as u64;
+        let ran = BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.id));
+        let (set_aside, chain_id) = (BTreeSet::from_iter(set_aside), state.chain_id());
+        for calls in &mut self.waiting {
+            calls.retain(|call| !ran.contains(&call.id(chain_id)));
+            self.waits.hold_back(state, calls)?;
+            self.writes.refused +=
+                calls.extract_if(.., |call| set_aside.contains(&call.id(chain_id))).count() as u64;
+        }
+        self.waits.follow(state);
+        let pending = self.waiting.iter().chain([&self.waits.held_back]);
+        self.writes.pending = pending.map(|calls| calls.len() as u64).sum();
+        Ok(())
+    }
+}

@@ -1,0 +1,178 @@
+//! Drives the node's own block production, with every job in line and no peers. It decides nothing about a block.
+
+use super::{BlockCost, machine::Bench, outlook::Slot, pool::Pool, waits::demands};
+use crate::{Error, ledger::reader::Names};
+use std::{sync::Arc, time::Duration};
+use stepwise_chain::History;
+use stepwise_engine::{Applied, State, item::Item};
+use stepwise_producer::{Answer, Built, Event, Offer, Output, Producer, Request, Work, pace::Capacity};
+use stepwise_state::Store;
+use stepwise_types::{Block, Genesis, Hash, Transaction};
+
+/// One validator that leads every block.
+pub struct Validator {
+    pub state: State,
+    producer: Producer,
+    bench: Bench,
+    pub pool: Pool,
+    pub peaks: Peaks,
+    pub slots: Vec<Slot>,
+}
+
+/// The most that the blocks so far have needed.
+#[derive(Default)]
+pub struct Peaks {
+    pub disk_bytes: u64,
+    pub block_bytes: u64,
+    pub rss_bytes: Option<u64>,
+}
+
+/// A committed block.
+struct Made {
+    block: Arc<Block>,
+    applied: Applied,
+    set_aside: Vec<Hash>,
+    capacity: Capacity,
+    work: Work,
+}
+
+impl Validator {
+    /// Starts after `state`, which is stored in `store`.
+    pub fn new(state: State, store: Store, history: History) -> Result<Self, Error> {
+        let alone =
+            Genesis { validators: Vec::new(), members: Vec::new(), ..state.genesis_document().clone() };
+        let mut validator = Self {
+            producer: Producer::new(&alone, None),
+            bench: Bench::new(store, history, *state.chain_id()),
+            state,
+            pool: Pool::default(),
+            peaks: Peaks::default(),
+            slots: Vec::new(),
+        };
+        validator.tell(Event::Start(validator.state.clone()))?;
+        Ok(validator)
+    }
+
+    /// Lets the pace learn from a block on `old` that is thrown away, as a node's has from the blocks before H.
+    pub fn warm_up(&mut self, old: &State, calls: Vec<Transaction>) -> Result<(), Error> {
+        self.bench.keeps_blocks = false;
+        self.tell(Event::Start(old.clone()))?;
+        self.make(old, calls, false)?;
+        self.bench.keeps_blocks = true;
+        self.tell(Event::Start(self.state.clone())).map(drop)
+    }
+
+    /// Makes and commits the next block.
+    pub fn block(&mut self, arriving: Vec<Transaction>, is_real_time: bool) -> Result<BlockCost, Error> {
+        let (parent, arrived) = (self.state.clone(), arriving.len() as u32);
+        self.pool.admit(&parent, arriving)?;
+        let Made { block, applied, set_aside, capacity, work } =
+            self.make(&parent, self.pool.offer(), is_real_time)?;
+        let header = &block.header;
+        self.slots.push(Slot { capacity, steps: header.sweep_steps, arriving: arrived });
+        self.pool.settle(&block, &applied, set_aside)?;
+
+        let bytes = block.body.transactions.iter().map(|it| it.encoded_size() as u64).sum();
+        self.peaks.block_bytes = self.peaks.block_bytes.max(bytes);
+        let disk_bytes = self.bench.store.disk_bytes() + self.bench.history.disk_bytes();
+        self.peaks.disk_bytes = self.peaks.disk_bytes.max(disk_bytes);
+        self.state = applied.state;
+        let before = parent.system().open_migration().map_or(0, |migration| migration.progress.done());
+        Ok(BlockCost {
+            height: header.height,
+            total_ms: milliseconds(work.total()),
+            sweep_ms: milliseconds(work.sweep),
+            signatures_ms: milliseconds(work.signatures),
+            execution_ms: milliseconds(work.execution),
+            commit_ms: milliseconds(work.commit),
+            steps: header.sweep_steps,
+            items: if header.sweep_steps == 0 { 0 } else { header.migration.done() - before },
+            transactions: applied.receipts.len() as u64,
+            first_account: account_at_cursor(&parent)?,
+            last_account: account_at_cursor(&self.state)?,
+        })
+    }
+
+    /// Takes one slot.
+    fn make(
+        &mut self,
+        parent: &State,
+        transactions: Vec<Transaction>,
+        is_real_time: bool,
+    ) -> Result<Made, Error> {
+        let (hash, block_time) = (parent.header().hash(), self.state.params().block_time());
+        let slot_end = self.bench.reading() + block_time;
+        self.bench.sign_twins(&transactions);
+        let Answer::Prepared(report) = self.ask(Request::Prepare { parent: hash })?.0 else {
+            return Err(unserved());
+        };
+
+        let time_ms = parent.header().time_ms + self.state.params().block_time_ms;
+        let offer = Offer { parent: hash, time_ms, governance: demands(parent), transactions };
+        let Answer::Built(built) = self.ask(Request::Build(offer))?.0 else { return Err(unserved()) };
+        let Built { block, set_aside, .. } = *built;
+        self.sample_memory();
+        if is_real_time {
+            wait_for_slot(block_time);
+        }
+
+        let block = Arc::new(block);
+        let committed = self.ask(Request::Commit { block: block.clone(), seal: None, catching_up: false });
+        let noted = self.bench.take_noted();
+        noted.error.map_or(Ok(()), Err)?;
+        let (work, applied) = committed?.1.zip(noted.applied).ok_or_else(unserved)?;
+        self.sample_memory();
+        self.bench.skip_to(slot_end);
+        let work = Work {
+            signatures: noted.signatures,
+            execution: work.execution.saturating_sub(noted.signatures),
+            ..work
+        };
+        Ok(Made { block, applied, set_aside, capacity: report.capacity, work })
+    }
+
+    /// Gives the answer, and the cost of the block that it committed.
+    fn ask(&mut self, request: Request) -> Result<(Answer, Option<Work>), Error> {
+        self.tell(Event::Asked(0, request))
+    }
+
+    fn tell(&mut self, event: Event) -> Result<(Answer, Option<Work>), Error> {
+        let (mut answer, mut cost) = (Answer::Unknown, None);
+        for output in self.bench.running(|| self.producer.settle(&self.bench, event)) {
+            match output {
+                Output::Answer(_, given) => answer = given,
+                Output::Committed { work, .. } => cost = Some(work),
+                Output::Fault(fault) => return Err(fault.into()),
+                Output::Disagrees(_, disagreement) => return Err(Error::Fault(disagreement.reason)),
+                Output::Job(_) => unreachable!("settling runs every job"),
+            }
+        }
+        Ok((answer, cost))
+    }
+
+    fn sample_memory(&mut self) {
+        let now = memory_stats::memory_stats().map(|memory| memory.physical_mem as u64);
+        self.peaks.rss_bytes = self.peaks.rss_bytes.max(now);
+    }
+}
+
+fn unserved() -> Error {
+    Error::Fault("block production has stopped".to_owned())
+}
+
+/// Slots are multiples of the block time, so rehearsals that share a disk commit at once, as validators do.
+fn wait_for_slot(block_time: Duration) {
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+    std::thread::sleep(block_time - Duration::from_nanos((now.as_nanos() % block_time.as_nanos()) as u64));
+}
+
+fn account_at_cursor(state: &State) -> Result<Option<String>, Error> {
+    let position = state.system().open_migration().and_then(|migration| migration.cursor.position());
+    let Some((range, from)) = position else { return Ok(None) };
+    let Some((key, value)) = state.tree().items(range, from).next().transpose()? else { return Ok(None) };
+    Ok(Some(Names::new(state.tree()).of(&Item::parse(range, &key, &value)?)?.to_owned()))
+}
+
+fn milliseconds(time: Duration) -> f64 {
+    time.as_micros() as f64 / 1000.0
+}
