@@ -1,8 +1,8 @@
-//! The validators of a chain, and the seals that they make.
+//! The validators of one term, and the seals that they make.
 
 use super::{
-    Certificate, Finalization, Gate, Keys, Peer, Scheme, Vote, envelope, keys::possession_namespace,
-    scheme::Multisig,
+    Certificate, Finalization, Gate, Keys, Peer, Recovery, Scheme, Vote, envelope,
+    keys::possession_namespace, scheme::Multisig,
 };
 use crate::Error;
 use bytes::Bytes;
@@ -26,7 +26,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 use std::sync::Arc;
-use stepwise_types::{Genesis, Hash, Header, Params, PublicKey, Seal, Validator, faults, quorum};
+use stepwise_types::{Genesis, Hash, Header, Height, Params, PublicKey, Seal, Validator, faults, quorum};
 
 /// The first byte of a seal. The library's finalization certificate follows.
 const SEAL_VERSION: u8 = 1;
@@ -34,13 +34,36 @@ const SEAL_VERSION: u8 = 1;
 /// The erasure code needs 4 shards, and makes at most about 49,000.
 const SIZES: std::ops::RangeInclusive<usize> = 4..=32_768;
 
-/// The validators of a chain. Cloning is cheap.
+/// A view's number within its term takes the low bits of [`Committee::chain_view`].
+const VIEW_BITS: u32 = 36;
+
+/// A stretch of the chain that one run of consensus decides. Each epoch begins one, and so does each recovery.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Term {
+    /// The number of the set of validators.
+    pub epoch: u64,
+    /// How often the chain has been recovered in that epoch.
+    pub recoveries: u8,
+}
+
+impl Term {
+    /// Rises from term to term, and is zero for a chain's first.
+    pub fn number(self) -> u64 {
+        self.epoch << u8::BITS | u64::from(self.recoveries)
+    }
+}
+
+/// The validators of one term. Nothing that they sign in it counts in another. Cloning is cheap.
 #[derive(Clone)]
 pub struct Committee(Arc<Members>);
 
 struct Members {
     chain_id: Hash,
     params: Params,
+    term: Term,
+    first_height: Height,
+    /// What every vote's signature covers first.
+    namespace: Vec<u8>,
     /// Sorted, which is the order in which they lead.
     identities: Vec<PublicKey>,
     keys: BiMap<Peer, G2>,
@@ -51,7 +74,7 @@ pub(crate) fn to_public(peer: &Peer) -> PublicKey {
     PublicKey(<[u8; 32]>::try_from(&peer[..]).expect("an Ed25519 key has 32 bytes"))
 }
 
-fn namespace(chain_id: &Hash) -> Vec<u8> {
+pub(crate) fn chain_namespace(chain_id: &Hash) -> Vec<u8> {
     [b"stepwise-consensus-v1".as_slice(), &chain_id.0].concat()
 }
 
@@ -74,9 +97,21 @@ fn admit(validator: &Validator) -> Result<(Peer, G2), Error> {
 }
 
 impl Committee {
-    /// Checks the validators' keys and proofs of possession, which takes about 2 ms of a core each.
+    /// The validators that found a chain.
     pub fn new(genesis: &Genesis) -> Result<Self, Error> {
-        let count = genesis.validators.len();
+        Self::of_epoch(genesis.chain_id(), genesis.params, 0, 0, &genesis.validators)
+    }
+
+    /// The validators of an epoch that begins at `first_height`. Checking their keys and proofs of possession
+    /// takes about 2 ms of a core each.
+    pub fn of_epoch(
+        chain_id: Hash,
+        params: Params,
+        epoch: u64,
+        first_height: Height,
+        validators: &[Validator],
+    ) -> Result<Self, Error> {
+        let count = validators.len();
         if !SIZES.contains(&count) {
             return Err(Error(format!(
                 "a network needs {} to {} validators, not {count}",
@@ -84,17 +119,63 @@ impl Committee {
                 SIZES.end()
             )));
         }
-        let pairs: Vec<_> = genesis.validators.par_iter().map(admit).collect();
+        let pairs: Vec<_> = validators.par_iter().map(admit).collect();
         let pairs = pairs.into_iter().collect::<Result<Vec<_>, _>>()?;
         let keys = BiMap::try_from(pairs).map_err(|_| Error("two validators share a key".to_owned()))?;
-        let chain_id = genesis.chain_id();
-        Ok(Self(Arc::new(Members {
+        let mut namespace = chain_namespace(&chain_id);
+        namespace.extend((epoch > 0).then_some(epoch.to_be_bytes()).into_iter().flatten());
+        Ok(Self::assemble(chain_id, params, Term { epoch, recoveries: 0 }, first_height, namespace, keys))
+    }
+
+    /// The same validators in the term that `recovery` begins, if it is this term's successor.
+    /// Its approvals are for the caller to check.
+    pub fn recovered(&self, recovery: &Recovery) -> Result<Self, Error> {
+        let Members { chain_id, params, term, first_height, keys, .. } = &*self.0;
+        let next = term.recoveries.checked_add(1).map(|recoveries| Term { recoveries, ..*term });
+        let named = Term { epoch: recovery.epoch, recoveries: recovery.number };
+        let first = recovery.last.height.saturating_add(1);
+        if recovery.chain_id != *chain_id || next != Some(named) || first < *first_height {
+            return Err(Error("the recovery does not follow this chain's present term".to_owned()));
+        }
+        let namespace = [chain_namespace(chain_id).as_slice(), &recovery.hash().0].concat();
+        Ok(Self::assemble(*chain_id, *params, named, first, namespace, keys.clone()))
+    }
+
+    fn assemble(
+        chain_id: Hash,
+        params: Params,
+        term: Term,
+        first_height: Height,
+        namespace: Vec<u8>,
+        keys: BiMap<Peer, G2>,
+    ) -> Self {
+        let identities = keys.keys().iter().map(to_public).collect();
+        let verifier = Scheme::new(Multisig::verifier(&namespace, keys.clone()), None);
+        Self(Arc::new(Members {
             chain_id,
-            params: genesis.params,
-            identities: keys.keys().iter().map(to_public).collect(),
-            verifier: Scheme::new(Multisig::verifier(&namespace(&chain_id), keys.clone()), None),
+            params,
+            term,
+            first_height,
+            namespace,
+            identities,
             keys,
-        })))
+            verifier,
+        }))
+    }
+
+    /// The term in which they vote.
+    pub fn term(&self) -> Term {
+        self.0.term
+    }
+
+    /// The first height that they may seal.
+    pub fn first_height(&self) -> Height {
+        self.0.first_height
+    }
+
+    /// Views restart in each term. Outside this crate they carry their term too, and so only rise.
+    pub fn chain_view(&self, view: u64) -> u64 {
+        self.term().number() << VIEW_BITS | view
     }
 
     /// The validators' identity keys, in the order in which they lead.
@@ -108,7 +189,7 @@ impl Committee {
     }
 
     pub(crate) fn leader_index(&self, view: u64) -> usize {
-        (view % self.members().len() as u64) as usize
+        (view % (1 << VIEW_BITS) % self.members().len() as u64) as usize
     }
 
     /// How many validators may fail or lie.
@@ -121,7 +202,7 @@ impl Committee {
         quorum(self.members().len())
     }
 
-    /// Whether a quorum of this chain finalized `header`.
+    /// Whether a quorum finalized `header` in this term. The caller knows where the term ended.
     pub fn verify(&self, header: &Header, seal: &Seal) -> bool {
         self.open(header, seal).is_some()
     }
@@ -148,7 +229,10 @@ impl Committee {
             Finalization::decode_cfg(bytes, &self.0.verifier.certificate_codec_config()).ok()?;
         let commitment = finalization.proposal.payload;
         let named = commitment.block() == envelope::digest(&commitment.context(), header);
-        (named && self.certifies(&Certificate::Finalization(finalization.clone()))).then_some(finalization)
+        (named
+            && header.height >= self.first_height()
+            && self.certifies(&Certificate::Finalization(finalization.clone())))
+        .then_some(finalization)
     }
 
     pub(crate) fn read_certificate(&self, bytes: Vec<u8>) -> Option<Certificate> {
@@ -190,7 +274,7 @@ impl Committee {
     }
 
     pub(crate) fn namespace(&self) -> Vec<u8> {
-        namespace(&self.0.chain_id)
+        self.0.namespace.clone()
     }
 
     pub(crate) fn params(&self) -> &Params {

@@ -4,16 +4,18 @@ mod committee;
 mod envelope;
 mod gate;
 mod keys;
+mod recovery;
 mod scheme;
 mod timeouts;
 
-pub use committee::Committee;
+pub use committee::{Committee, Term};
 pub(crate) use committee::{to_public, to_seal};
 pub use envelope::{
     Certificate, Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Origin, Variant, Vote, kind,
 };
 pub use gate::{Gate, Permit};
 pub use keys::Keys;
+pub use recovery::{Recovery, SignedRecovery};
 pub use scheme::{Peer, Scheme};
 pub use timeouts::Timeouts;
 

@@ -5,7 +5,7 @@ use crate::{
     toy,
 };
 use std::time::Duration;
-use stepwise_consensus::{Committee, Keys};
+use stepwise_consensus::{Committee, Keys, Recovery};
 use stepwise_host::sim::DiskImage;
 use stepwise_types::{Genesis, Hash, Header, Seal, encode};
 
@@ -68,6 +68,26 @@ fn a_seal_holds_for_one_header_on_one_chain() {
         assert!(!committee.verify(&header, &Seal(seal.0[..index].to_vec())));
     }
     assert!(!committee.verify(&header, &Seal([&seal.0[..], &[0]].concat())));
+}
+
+#[test]
+fn a_seal_holds_in_one_term_and_only_from_its_first_height() {
+    let (keys, genesis) = chain();
+    let header = |height| Header { height, ..toy::first_header(&genesis) };
+    let chain_id = genesis.chain_id();
+    let first = Committee::new(&genesis).unwrap();
+    let second = Committee::of_epoch(chain_id, genesis.params, 1, 9, &genesis.validators).unwrap();
+    let recovery =
+        Recovery { chain_id, epoch: 1, number: 1, last: header(8), kept: vec![], may_lose_payments: false };
+    assert!(first.recovered(&recovery).is_err());
+    let rival = second.recovered(&Recovery { may_lose_payments: true, ..recovery.clone() }).unwrap();
+    let terms = [first, second.recovered(&recovery).unwrap(), rival, second];
+    for (index, term) in terms.iter().enumerate() {
+        let seal = |height| term.seal(&keys, &header(height)).unwrap();
+        let accepting = terms.iter().enumerate().filter(|(_, other)| other.verify(&header(9), &seal(9)));
+        assert_eq!(Vec::from_iter(accepting.map(|(other, _)| other)), [index]);
+        assert_eq!(term.verify(&header(8), &seal(8)), index == 0);
+    }
 }
 
 #[test]
