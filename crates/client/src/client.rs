@@ -4,7 +4,7 @@ use crate::{Error, Verifier};
 use bytes::Bytes;
 use reqwest::{RequestBuilder, Response, Url, header, redirect};
 use serde::{Serialize, de::DeserializeOwned};
-use std::{net::IpAddr, str::FromStr, sync::Arc, time::Duration};
+use std::{borrow::Borrow, net::IpAddr, str::FromStr, sync::Arc, time::Duration};
 use stepwise_types::{
     Genesis, Hash, Height, Transaction,
     api::{
@@ -108,8 +108,9 @@ impl Client {
     /// Hands over up to `api::MAX_BATCH` transactions, and gives an id or a problem for each.
     pub async fn submit_all(
         &self,
-        transactions: &[Transaction],
+        transactions: &[impl Borrow<Transaction>],
     ) -> Result<Vec<Result<Hash, Problem>>, Error> {
+        let transactions: Vec<&Transaction> = transactions.iter().map(Borrow::borrow).collect();
         let answers: Vec<Submitted> = self.json(self.post("/v1/transactions", &transactions)).await?;
         if answers.len() != transactions.len() {
             return Err(self.unexpected(format!("{} answers for {}", answers.len(), transactions.len())));

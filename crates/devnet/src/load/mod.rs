@@ -1,5 +1,7 @@
 //! Signed traffic against running nodes, with every request and answer recorded for the judge.
 
+mod ask;
+mod deliver;
 mod job;
 mod progress;
 mod script;
@@ -139,6 +141,7 @@ impl Load {
             follower: JoinSet::from_iter([watch::follow_order(session.clone())]),
             session,
         };
+        load.watchers.spawn(deliver::rescue(load.session.clone()));
         load.reach(first_height).await?;
         Ok(load)
     }

@@ -3,7 +3,7 @@
 use crate::record::{Answer, Micros, Recorder};
 use parking_lot::Mutex;
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -12,10 +12,10 @@ use std::{
 };
 use stepwise_client::{Client, Error};
 use stepwise_types::{Hash, Header, Height, Params, Transaction, api::Cause};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::task::TaskTracker;
 
-/// Requests in flight to one node, which bounds the sockets that a paused node can hold.
+/// Requests of one kind in flight to one node, which bounds the sockets that a paused node can hold.
 const REQUESTS_PER_NODE: usize = 64;
 
 pub struct Session {
@@ -25,6 +25,10 @@ pub struct Session {
     pub recorder: Recorder,
     /// Transactions that are neither final nor expired.
     pub open: Mutex<HashMap<Hash, Open>>,
+    /// Those that wait for any node to serve, oldest first.
+    pub stranded: Mutex<BTreeMap<(Micros, Hash), Arc<Signed>>>,
+    /// Told when there are more of them.
+    pub stranding: Notify,
     /// The threads that follow a schedule.
     pub players: TaskTracker,
     /// Submissions and reads that are under way.
@@ -64,18 +68,28 @@ pub struct Target {
     pub serving: AtomicBool,
     /// How often it has failed to. Each time, it may have lost its pool.
     pub outages: AtomicU64,
+    /// For submissions, and for reads, so that neither waits for the other.
     pub slots: Semaphore,
+    pub read_slots: Semaphore,
 }
 
 impl Target {
     /// Whether it serves, and a request would not queue behind others that it has left unanswered.
     fn is_free(&self) -> bool {
-        self.serving.load(Relaxed) && self.slots.available_permits() > 0
+        self.serving.load(Relaxed)
+            && [&self.slots, &self.read_slots].iter().all(|it| it.available_permits() > 0)
     }
 }
 
-pub struct Open {
+pub struct Signed {
+    pub id: Hash,
+    /// When the schedule wanted it sent.
+    pub due: Micros,
     pub transaction: Transaction,
+}
+
+pub struct Open {
+    pub signed: Arc<Signed>,
     /// The node that took it, and that node's outages at the time.
     pub holder: Option<(usize, u64)>,
 }
@@ -95,6 +109,7 @@ impl Session {
             serving: AtomicBool::new(true),
             outages: AtomicU64::new(0),
             slots: Semaphore::new(REQUESTS_PER_NODE),
+            read_slots: Semaphore::new(REQUESTS_PER_NODE),
         };
         Arc::new(Self {
             chain_id,
@@ -102,6 +117,8 @@ impl Session {
             nodes: clients.iter().map(target).collect(),
             recorder,
             open: Mutex::default(),
+            stranded: Mutex::default(),
+            stranding: Notify::new(),
             players: TaskTracker::new(),
             requests: TaskTracker::new(),
             named: AtomicU64::new(tip.height),
@@ -131,16 +148,26 @@ impl Session {
         free.unwrap_or_else(turn)
     }
 
-    /// The node to try after `node` has failed for the `attempt`th time. Once each has had a try, it
-    /// rests: a second at first, and then longer, so that retries do not add to an overload.
-    pub async fn fail_over(&self, node: usize, attempt: usize) -> usize {
+    /// The node to try after `node` has failed.
+    pub fn after(&self, node: usize) -> usize {
         let count = self.nodes.len();
-        if attempt.is_multiple_of(count) {
-            let doubled = Duration::from_secs(1 << (attempt / count - 1).min(16));
-            tokio::time::sleep(doubled.min(self.params.block_time() * 2).max(Duration::from_secs(1))).await;
-        }
         let mut others = (1..=count).map(|step| (node + step) % count);
         others.find(|&next| self.nodes[next].is_free()).unwrap_or((node + 1) % count)
+    }
+
+    /// Rests once each node has had a try: a second after the first `round`, and then longer, so that retries do
+    /// not add to an overload.
+    pub async fn rest(&self, round: usize) {
+        let doubled = Duration::from_secs(1 << round.min(16));
+        tokio::time::sleep(doubled.min(self.params.block_time() * 2).max(Duration::from_secs(1))).await;
+    }
+
+    /// The node to try after `node` has failed for the `attempt`th time, after a rest if each has had a try.
+    pub async fn fail_over(&self, node: usize, attempt: usize) -> usize {
+        if attempt.is_multiple_of(self.nodes.len()) {
+            self.rest(attempt / self.nodes.len() - 1).await;
+        }
+        self.after(node)
     }
 
     /// How long the run waits for the next block before it gives up.

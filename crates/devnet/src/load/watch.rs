@@ -1,8 +1,8 @@
 //! Follows the chain: every node's headers, and each block's order from one of them.
 
 use super::{
-    send,
-    session::{Open, Session, Tip, failure},
+    ask, deliver,
+    session::{Open, Session, Signed, Tip, failure},
 };
 use crate::record::{Answer, Event, Shown};
 use anyhow::{Context, Result, ensure};
@@ -18,7 +18,7 @@ use std::{
 use stepwise_client::{Client, Error};
 use stepwise_offline::traffic::account_query;
 use stepwise_types::{
-    Hash, Header, Height, Phase, Transaction,
+    Hash, Header, Height, Phase,
     api::{Cause, Stage},
 };
 use tokio::time::sleep;
@@ -48,13 +48,13 @@ pub async fn watch_node(session: Arc<Session>, node: usize, mut height: Height) 
     loop {
         let Some(shown) = ask_block(&session, node, height, POLL).await else {
             target.outages.fetch_add(u64::from(target.serving.swap(false, Relaxed)), Relaxed);
-            send::resend_orphans(&session);
+            deliver::resend_orphans(&session);
             sleep(REST).await;
             continue;
         };
         if !target.serving.swap(true, Relaxed) {
             target.outages.fetch_add(1, Relaxed);
-            send::resend_orphans(&session);
+            deliver::resend_orphans(&session);
             recheck(&session, node, first.max(height.saturating_sub(RECHECKED_BLOCKS))..=height - 1).await;
         }
         if shown != Shown::NotYet {
@@ -173,9 +173,9 @@ async fn record_block(
     // The run may end as soon as nothing is open, and must then wait for this block.
     session.named.fetch_max(height, Relaxed);
     let mut open = session.open.lock();
-    let ours: Vec<Transaction> =
-        results.iter().filter_map(|result| Some(open.remove(&result.id)?.transaction)).collect();
-    open.retain(|_, open| open.transaction.expires > height);
+    let ours: Vec<Arc<Signed>> =
+        results.iter().filter_map(|result| Some(open.remove(&result.id)?.signed)).collect();
+    open.retain(|_, open| open.signed.transaction.expires > height);
     drop(open);
     let results = results.into_iter().map(|result| (result.id, result.error)).collect();
     session.recorder.add(Event::Order { node, header: Box::new(header), results, foreign });
@@ -223,12 +223,12 @@ async fn record_governance(
 /// transactions that are about to expire, and gives those that are refused as parked.
 async fn unlisted_parked(session: &Session, client: &Client, height: Height) -> Vec<String> {
     let named = |open: &Open| {
-        let call: Value = serde_json::from_str(&open.transaction.call).ok()?;
+        let call: Value = serde_json::from_str(&open.signed.transaction.call).ok()?;
         let fields = call.as_object()?.values().next()?;
         let name = |field| Some(fields.get(field)?.as_str()?.to_owned());
         Some(["from", "to", "account"].map(name))
     };
-    let is_late = |open: &&Open| open.transaction.expires < height + LATE_BLOCKS;
+    let is_late = |open: &&Open| open.signed.transaction.expires < height + LATE_BLOCKS;
     let mut suspects: BTreeSet<String> =
         session.open.lock().values().filter(is_late).filter_map(named).flatten().flatten().collect();
     suspects.retain(|account| !session.parked.lock().contains(account));
@@ -240,10 +240,10 @@ async fn unlisted_parked(session: &Session, client: &Client, height: Height) -> 
 }
 
 /// Sends a final transaction again, which must not run it again, and asks every node for its status.
-async fn probe(session: Arc<Session>, transaction: Transaction) {
-    let id = transaction.id(&session.chain_id);
-    send::submit(&session, session.pick(), vec![transaction]).await;
+async fn probe(session: Arc<Session>, signed: Arc<Signed>) {
+    let id = signed.id;
+    deliver::submit(&session, session.pick(), vec![signed]).await;
     for node in (0..session.nodes.len()).filter(|&node| session.nodes[node].serving.load(Relaxed)) {
-        send::ask_status(&session, node, id).await;
+        ask::status(&session, node, id).await;
     }
 }

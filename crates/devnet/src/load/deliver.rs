@@ -1,0 +1,162 @@
+//! Offers the same bytes to one node after another. What no node can answer for waits, and goes oldest first.
+
+use super::session::{Open, Session, Signed, failure};
+use crate::record::{Answer, Event};
+use futures::future::join_all;
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+use stepwise_client::Error;
+use stepwise_types::{
+    Hash,
+    api::{Cause, MAX_BODY_BYTES},
+};
+
+/// The calls in one request, in bytes. Escaping can at most double them.
+pub const BATCH_BYTES: usize = MAX_BODY_BYTES / 64;
+
+/// With fewer blocks left, a refused transaction is given up. The next blocks may be made already, so
+/// no node could answer for it.
+const LAST_OFFER_BLOCKS: u64 = 10;
+
+/// How often the oldest transactions are offered while no node serves.
+const PROBE_PAUSE: Duration = Duration::from_millis(200);
+
+/// Transactions that travel together.
+pub type Batch = Vec<Arc<Signed>>;
+
+/// Offers transactions until each is taken, final, about to expire, or stranded.
+pub async fn deliver(session: Arc<Session>, batch: Batch) {
+    let refused = offer_to_each(&session, batch).await;
+    insist(session, refused).await;
+}
+
+/// Goes on offering what serving nodes have refused, with longer and longer rests.
+async fn insist(session: Arc<Session>, mut batch: Batch) {
+    for round in 0.. {
+        if batch.is_empty() {
+            return;
+        }
+        session.rest(round).await;
+        batch = offer_to_each(&session, still_wanted(&session, batch)).await;
+    }
+}
+
+/// Gives every node a try, and gives back what is left. If none of them serves, it strands that instead.
+async fn offer_to_each(session: &Session, mut batch: Batch) -> Batch {
+    let (mut node, mut is_any_serving) = (session.pick(), false);
+    for _ in &session.nodes {
+        if batch.is_empty() {
+            break;
+        }
+        let (again, is_serving) = submit(session, node, batch).await;
+        is_any_serving |= is_serving;
+        (node, batch) = (session.after(node), still_wanted(session, again));
+    }
+    if !is_any_serving {
+        strand(session, mem::take(&mut batch));
+    }
+    batch
+}
+
+fn still_wanted(session: &Session, mut batch: Batch) -> Batch {
+    let (least_expiry, open) = (session.height() + LAST_OFFER_BLOCKS, session.open.lock());
+    batch.retain(|signed| signed.transaction.expires >= least_expiry && open.contains_key(&signed.id));
+    batch
+}
+
+fn strand(session: &Session, batch: Batch) {
+    if !batch.is_empty() {
+        session.stranded.lock().extend(batch.into_iter().map(|signed| ((signed.due, signed.id), signed)));
+        session.stranding.notify_one();
+    }
+}
+
+/// Sends again whatever a node took before it went away.
+pub fn resend_orphans(session: &Session) {
+    let is_lost = |(node, outages): &mut (usize, u64)| session.nodes[*node].outages.load(Relaxed) != *outages;
+    let orphan = |open: &mut Open| open.holder.take_if(is_lost).map(|_| open.signed.clone());
+    let orphans = session.open.lock().values_mut().filter_map(orphan).collect();
+    strand(session, orphans);
+}
+
+/// Offers the oldest stranded transactions until a node answers for them, and then the rest in order. It never ends.
+pub async fn rescue(session: Arc<Session>) {
+    let oldest = || {
+        let (mut stranded, mut batch, mut bytes) = (session.stranded.lock(), Vec::new(), 0);
+        while bytes < BATCH_BYTES
+            && let Some((_, signed)) = stranded.pop_first()
+        {
+            bytes += signed.transaction.call.len();
+            batch.push(signed);
+        }
+        Some(batch).filter(|batch| !batch.is_empty())
+    };
+    // It says whether the batch has left the stranded ones.
+    let offer = |batch: Batch| {
+        let session = session.clone();
+        async move {
+            let first = (batch[0].due, batch[0].id);
+            let refused = offer_to_each(&session, batch).await;
+            session.requests.spawn(insist(session.clone(), refused));
+            !session.stranded.lock().contains_key(&first)
+        }
+    };
+    loop {
+        let Some(probe) = oldest() else {
+            session.stranding.notified().await;
+            continue;
+        };
+        let mut is_moving = offer(probe).await;
+        while is_moving
+            && let wave = Vec::from_iter(std::iter::from_fn(oldest).take(2 * session.nodes.len()))
+            && !wave.is_empty()
+        {
+            is_moving = join_all(wave.into_iter().map(offer)).await.contains(&true);
+        }
+        if !is_moving {
+            tokio::time::sleep(PROBE_PAUSE).await;
+        }
+    }
+}
+
+/// One attempt. It gives back the transactions that are worth another, and says whether the node serves.
+pub async fn submit(session: &Session, node: usize, batch: Batch) -> (Batch, bool) {
+    let target = &session.nodes[node];
+    let _slot = target.slots.acquire().await;
+    let outages = target.outages.load(Relaxed);
+    let transactions = Vec::from_iter(batch.iter().map(|signed| &signed.transaction));
+    let answers = target.client.submit_all(&transactions).await;
+    let is_serving =
+        answers.as_ref().err().is_none_or(|error| error.is(Cause::Busy) || !error.is_retryable());
+    let answers: Vec<Result<Hash, Error>> = match answers {
+        Ok(answers) => answers.into_iter().map(|answer| Ok(answer?)).collect(),
+        Err(error) => vec![Err(error); batch.len()],
+    };
+    let mut by_answer: BTreeMap<Answer<()>, Vec<Hash>> = BTreeMap::new();
+    let mut again = Vec::new();
+    let mut open = session.open.lock();
+    for (signed, answer) in batch.into_iter().zip(answers) {
+        let id = signed.id;
+        let answer = match answer {
+            Ok(given) if given == id => Answer::Given(()),
+            Ok(given) => Answer::Rejected(format!("the node gave it the id {given}")),
+            Err(error) => failure(&error),
+        };
+        match (&answer, open.get_mut(&id)) {
+            (Answer::Given(()), Some(entry)) => entry.holder = Some((node, outages)),
+            (Answer::Rejected(_), Some(Open { holder: None, .. })) => drop(open.remove(&id)),
+            (Answer::Refused(_) | Answer::Silent(_), Some(_)) => again.push(signed),
+            _ => {}
+        }
+        by_answer.entry(answer).or_default().push(id);
+    }
+    drop(open);
+    for (answer, ids) in by_answer {
+        session.recorder.add(Event::Submitted { at: session.now(), node, ids, answer });
+    }
+    (again, is_serving)
+}
