@@ -13,6 +13,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
+mod admission;
 mod ballots;
 mod calls;
 mod conversion;
@@ -38,6 +39,7 @@ mod system;
 mod trial;
 pub mod weight;
 
+pub use admission::{Checked, Rejected};
 pub use ballots::{Ballots, OpenMotion};
 pub use calls::CALLS_PER_THREAD;
 pub use conversion::{Conversion, Converted, Converter};

@@ -2,18 +2,16 @@
 
 use crate::{
     Ballots, Conversion, Draft, Fault, Holds, MessageError, Migration, Parked, QueryError, Rejection,
-    Runtimes, System, all_signed,
-    calls::{CALLS_PER_THREAD, for_each_call, halted},
+    Runtimes, System,
+    calls::halted,
     error::clipped,
     fold::Obstacle,
     governance::Governance,
     ledger::{Halted, Ledger, Stored},
     recent::Recent,
     records::{self, Changes},
-    signatures::all_submitted_signed,
 };
 use bytes::Bytes;
-use rayon::prelude::*;
 use std::sync::Arc;
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
@@ -277,38 +275,6 @@ impl State {
     /// Whether this transaction has run. Only reliable until it expires.
     pub fn has_run(&self, id: &Hash, expires: Height) -> bool {
         self.recent.contains(id, expires)
-    }
-
-    /// Checks what a pool must: size, expiry, membership, signature and the call's form. Gives each
-    /// transaction's id. Whatever depends on the accounts is decided in a block.
-    pub fn admit(&self, transactions: &[Transaction]) -> Result<Vec<Result<Hash, Rejection>>, Fault> {
-        let mut verdicts = self.identify(transactions, all_submitted_signed(&self.chain_id, transactions));
-        let signed = transactions.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
-        let calls: Vec<_> = signed.map(|(transaction, _)| transaction.call.as_str()).collect();
-        let flaws = for_each_call(&self.runtime()?, &calls, |instance, call| {
-            Ok(instance.prepare(call)?.result.err())
-        })?;
-        for (verdict, flaw) in verdicts.iter_mut().filter(|verdict| verdict.is_ok()).zip(flaws) {
-            if let Some(failure) = flaw {
-                *verdict = Err(Rejection::Malformed(clipped(failure)));
-            }
-        }
-        Ok(verdicts)
-    }
-
-    /// The same, faster, for transactions that another validator has admitted. It leaves out the call's form:
-    /// the code may have changed since, and then a block fails the call.
-    pub fn admit_forwarded(&self, transactions: &[Transaction]) -> Vec<Result<Hash, Rejection>> {
-        self.identify(transactions, all_signed(&self.chain_id, transactions))
-    }
-
-    fn identify(&self, transactions: &[Transaction], is_batch_signed: bool) -> Vec<Result<Hash, Rejection>> {
-        let check = |transaction: &Transaction| {
-            self.check_envelope(transaction)?;
-            let is_signed = is_batch_signed || transaction.is_signed(&self.chain_id);
-            is_signed.then(|| transaction.id(&self.chain_id)).ok_or(Rejection::BadSignature)
-        };
-        transactions.par_iter().with_min_len(CALLS_PER_THREAD).map(check).collect()
     }
 
     /// Whether the next block can hold this message.

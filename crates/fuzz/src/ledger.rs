@@ -62,7 +62,7 @@ pub fn call(input: &[u8]) {
             Err(error) => panic!("{error}"),
         }
         let transaction = signed(state, text);
-        if state.admit(std::slice::from_ref(&transaction)).unwrap()[0].is_ok() {
+        if state.admit(vec![transaction.clone()]).unwrap()[0].is_ok() {
             serde_json::from_str::<serde_json::Value>(text).expect("only JSON is admitted");
             assert_eq!(next(state, 0, Vec::new(), vec![transaction]).0.body.transactions.len(), 1);
         }
@@ -90,7 +90,7 @@ pub fn transaction(input: &[u8]) {
     let state = &CHAINS[0].state;
     if let Ok(transaction) = serde_json::from_slice::<Transaction>(input) {
         assert_eq!(transaction.encoded_size(), encode(&transaction).len());
-        if state.admit(std::slice::from_ref(&transaction)).unwrap()[0].is_ok() {
+        if state.admit(vec![transaction.clone()]).unwrap()[0].is_ok() {
             assert_eq!(transaction, signed(state, &transfer("a1", "a2", 5).to_string()), "a forgery");
         }
     }

@@ -7,14 +7,11 @@ use std::{
 };
 use stepwise_consensus::Wait;
 use stepwise_engine::State;
-use stepwise_types::{Height, PublicKey};
+use stepwise_types::{Height, PublicKey, limits::PROMISED_EXPIRY};
 
 /// A node refuses clients when it is behind by this many blocks, and by this long.
 const STALE_BLOCKS: u32 = 5;
 const STALE_AFTER: Duration = Duration::from_secs(15);
-
-/// An expiry this far ahead of any node's height is never refused for good.
-const PROMISED_EXPIRY: Height = 50;
 
 /// The blocks whose [`Work`] is remembered.
 const WORK_BLOCKS: usize = 10_000;

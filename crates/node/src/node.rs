@@ -5,7 +5,7 @@ use crate::{
     clock::Clock,
     condition::Condition,
     driver::{Driver, Head},
-    pool::{Door, Forwarded, Messages, Pool},
+    pool::{Messages, Pool},
 };
 use parking_lot::Mutex;
 use std::{
@@ -16,13 +16,13 @@ use stepwise_chain::{Data, History, Request, Response, Server, Storage};
 use stepwise_engine::{QueryError, State};
 use stepwise_host::Host;
 use stepwise_types::{Genesis, Hash, Height, PublicKey, Transaction, governance::Message, quorum};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
 /// A validator or follower. Clones are handles to the same node, which [`Node::run`] drives.
 #[derive(Clone)]
 pub struct Node(Arc<Shared>);
 
-/// Locks are taken in the order of these fields. Only blocking work takes `forwarded`.
+/// Locks are taken in the order of these fields. Only blocking work waits for `messages`.
 pub struct Shared {
     pub(crate) host: Host,
     pub(crate) genesis: Genesis,
@@ -32,15 +32,11 @@ pub struct Shared {
     pub(crate) opened: OnceLock<(Data, Server)>,
     pub(crate) clock: Clock,
     pub(crate) driver: Driver,
-    pub(crate) door: Door,
+    pub(crate) pool: Pool,
     /// The latest durable height. It is also sent again when the node becomes available or halts.
     pub(crate) heights: watch::Sender<Height>,
     /// The block that the next one will probably extend.
     pub(crate) head: watch::Sender<Option<Head>>,
-    /// Told when `forwarded` may hold a whole batch.
-    pub(crate) forwarded_due: Notify,
-    pub(crate) forwarded: Mutex<Forwarded>,
-    pub(crate) pool: Mutex<Pool>,
     pub(crate) messages: Mutex<Messages>,
     pub(crate) condition: Mutex<Condition>,
 }
@@ -63,12 +59,9 @@ impl Node {
             opened: OnceLock::new(),
             clock: Clock::new(&genesis),
             driver: Driver::new(&genesis, identity),
-            door: Door::default(),
+            pool: Pool::new(host.random()),
             heights: watch::Sender::new(0),
             head: watch::Sender::new(None),
-            forwarded_due: Notify::new(),
-            forwarded: Mutex::default(),
-            pool: Mutex::new(Pool::new(host.random(), genesis.validators.len())),
             messages: Mutex::default(),
             condition: Mutex::default(),
             host,
@@ -98,10 +91,7 @@ impl Node {
 
     /// The node's condition.
     pub fn health(&self) -> Health {
-        let (pool_transactions, pool_bytes) = {
-            let pool = self.pool.lock();
-            (pool.queue.count(), pool.queue.bytes())
-        };
+        let pool = self.pool.gauges();
         let disk_bytes = self.opened.get().map_or(0, |(data, _)| data.disk_bytes());
         let (free_bytes, now) = (self.free_bytes(), self.host.elapsed());
         let condition = self.condition.lock();
@@ -114,8 +104,8 @@ impl Node {
             voting: condition.is_voting(now, self.block_time(), quorum(self.genesis.validators.len())),
             view: condition.view,
             peers: condition.peers,
-            pool_transactions,
-            pool_bytes,
+            pool_transactions: pool.transactions,
+            pool_bytes: pool.bytes,
             disk_bytes,
             free_bytes,
             over_budget_blocks: condition.over_budget_blocks,
@@ -134,7 +124,7 @@ impl Node {
 
     /// Takes transactions from a client. The node forwards each until it is final or expired.
     pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<Result<Hash, Refused>> {
-        self.door.submit(self, transactions).await
+        self.pool.door.submit(self, transactions).await
     }
 
     /// Takes a governance message from a client.
@@ -145,8 +135,12 @@ impl Node {
 
     /// What has become of a transaction.
     pub fn transaction(&self, id: &Hash) -> Result<TransactionStatus, Unavailable> {
-        self.serving()?;
-        Ok(self.pool.lock().status(id))
+        Ok(self.pool.status(id, self.serving()?.height()))
+    }
+
+    /// How many of its clients' calls wait for something other than their turn.
+    pub fn calls_held_back(&self) -> usize {
+        self.pool.gauges().held_back
     }
 
     /// Has the runtime answer a request from the latest finalized state, and names its height.

@@ -33,5 +33,8 @@ pub const MAX_OPEN_APPROVALS: usize = 8;
 /// A transaction may run at heights `expires - EXPIRY_WINDOW` to `expires`.
 pub const EXPIRY_WINDOW: u64 = 100;
 
+/// An expiry this far ahead of any node's height is never refused for good.
+pub const PROMISED_EXPIRY: u64 = 50;
+
 /// The sweep pauses itself once more items than this are parked.
 pub const MAX_PARKED: u64 = 1000;

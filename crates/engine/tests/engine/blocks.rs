@@ -100,12 +100,16 @@ fn admission_and_blocks_refuse_the_same_envelopes() {
         (sign(&member(), u64::MAX, &good.call), Rejection::TooEarly { latest: 1 + EXPIRY_WINDOW }),
         (sign(&member(), 9, &" ".repeat(MAX_CALL_BYTES + 1)), Rejection::TooLarge),
     ];
+    let admit = |transactions| {
+        let verdicts = chain.state.admit(transactions).unwrap().into_iter();
+        Vec::from_iter(verdicts.map(|it| it.map(|checked| checked.id()).map_err(|it| it.rejection)))
+    };
     for (bad, rejection) in cases {
         let pair = vec![bad, good.clone()];
-        assert_eq!(chain.state.admit(&pair).unwrap(), [Err(rejection), Ok(good.id(&id))]);
+        assert_eq!(admit(pair.clone()), [Err(rejection), Ok(good.id(&id))]);
         refusal(&chain, &holding(&chain, pair));
     }
-    let unknown = chain.state.admit(&[sign(&member(), 9, r#"{"mint":{}}"#)]).unwrap();
+    let unknown = admit(vec![sign(&member(), 9, r#"{"mint":{}}"#)]);
     assert!(matches!(unknown[..], [Err(Rejection::Malformed(_))]));
 }
 

@@ -151,9 +151,9 @@ fn members_come_and_go_by_motion() {
     let mut chain = Chain::new(&accounts(2, 0));
     let transaction = [chain.sign(&transfer("a0", "a1", 1))];
     chain.decide(Action::RemoveMembers(vec![member().public()]));
-    assert!(chain.state.admit(&transaction).unwrap()[0].is_err());
+    assert!(chain.state.admit(transaction.to_vec()).unwrap()[0].is_err());
     chain.decide(Action::AddMembers(vec![member().public(), SecretKey::from_seed([2; 32]).public()]));
-    assert!(chain.state.admit(&transaction).unwrap()[0].is_ok());
+    assert!(chain.state.admit(transaction.to_vec()).unwrap()[0].is_ok());
     assert!(chain.decide(Action::AddMembers(vec![Default::default()])).is_some());
 }
 

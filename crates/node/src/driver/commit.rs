@@ -55,12 +55,9 @@ impl Node {
     }
 
     fn publish(&self, commit: &Commit<'_>) {
-        let Applied { state, receipts, .. } = commit.applied;
+        let Applied { state, .. } = commit.applied;
         self.messages.lock().finalized(state);
-
-        // Under the pool's lock, so that no client sees an outcome without its state, or the reverse.
-        let mut pool = self.pool.lock();
-        pool.finalized(state, receipts, commit.calls_per_block, commit.is_enactment);
+        self.pool.finalized(commit.applied, commit.calls_per_block);
         let mut condition = self.condition.lock();
         // After a long silence this block may be one of many, so the peers must be asked again.
         if condition.is_stale(self.host.elapsed(), self.block_time()) {
@@ -69,7 +66,7 @@ impl Node {
         condition.anchor = Some(Anchor { time_ms: state.header().time_ms, seen: self.host.elapsed() });
         condition.is_storing = true;
         let previous = condition.state.replace(state.clone());
-        drop((condition, pool));
+        drop(condition);
         self.heights.send_replace(state.height());
         drop(previous);
     }

@@ -84,10 +84,3 @@ impl Machine for Node {
         self.store(commit)
     }
 }
-
-/// Runs `work`, and gives its wall time too.
-pub fn timed<T>(host: &stepwise_host::Host, work: impl FnOnce() -> T) -> (T, Duration) {
-    let start = host.elapsed();
-    let result = work();
-    (result, host.elapsed().saturating_sub(start))
-}

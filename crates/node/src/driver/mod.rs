@@ -6,7 +6,7 @@ mod propose;
 mod reports;
 mod sweep;
 
-pub use jobs::{Driver, timed};
+pub use jobs::Driver;
 
 use crate::Node;
 use futures::{FutureExt, future::BoxFuture};

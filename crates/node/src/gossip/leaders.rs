@@ -1,7 +1,11 @@
 //! Sends transactions and governance messages to the coming leaders, and receives them.
 
-use super::{BATCH_COUNT, Sent};
-use crate::{Node, driver::Head, pool::MESSAGE_BATCH};
+use super::{BATCHES_PER_TICK, outgoing};
+use crate::{
+    Node,
+    driver::Head,
+    pool::{BATCH_COUNT, MESSAGE_BATCH, Owner, Queue},
+};
 use borsh::BorshDeserialize;
 use std::{collections::BTreeMap, convert::Infallible, io, iter};
 use stepwise_consensus::{Committee, Link};
@@ -21,62 +25,75 @@ impl Node {
         transactions: &Link,
         governance: &Link,
     ) -> Infallible {
-        let mut sent: BTreeMap<u64, Sent> = BTreeMap::new();
+        // For each view, the arrival number of the first governance message that its leader lacks.
+        let mut sent_messages: BTreeMap<u64, u64> = BTreeMap::new();
         loop {
             self.host.sleep(self.tick()).await;
-            let view = self.condition.lock().view;
+            let current = self.condition.lock().view;
             let Some(head) = self.head.borrow().clone() else { continue };
             let late_at = self.slot(&head).saturating_add(self.genesis.params.block_time_ms / LATE_DIVISOR);
-            sent = sent.split_off(&view);
-            for view in view..=view + u64::from(self.until(late_at).is_zero()) {
-                let leader = committee.leader(view);
-                if Some(leader) != self.identity {
-                    self.send(leader, &head, sent.entry(view).or_default(), transactions, governance);
+            sent_messages = sent_messages.split_off(&current);
+            for view in current..=current + u64::from(self.until(late_at).is_zero()) {
+                let leader = Some(committee.leader(view)).filter(|leader| Some(*leader) != self.identity);
+                if let Some(leader) = leader {
+                    let sent = sent_messages.entry(view).or_default();
+                    let (batch, next) = self.unsent_messages(*sent);
+                    if batch.is_empty() || governance.send(leader, encode(&batch).into()) {
+                        *sent = next;
+                    }
+                }
+                if self.pool.waiting() > 0 {
+                    let (head, link) = (head.clone(), transactions.clone());
+                    let forward = move |owner: &mut Owner, _: &Node| {
+                        owner.queue.turn_to(current);
+                        leader.inspect(|leader| send(&mut owner.queue, &head, view, *leader, &link));
+                    };
+                    self.pool.ask(forward).await;
                 }
             }
         }
     }
 
-    fn send(&self, leader: PublicKey, head: &Head, sent: &mut Sent, transactions: &Link, governance: &Link) {
-        let window = self.pool.lock().queue.window();
-        let (batch, next) = self.outgoing(head, *sent, window);
-        if batch.is_empty() || transactions.send(leader, encode(&batch).into()) {
-            *sent = next;
-        }
-        let (batch, next) = self.messages.lock().outgoing(sent.messages);
-        if batch.is_empty() || governance.send(leader, encode(&batch).into()) {
-            sent.messages = next;
-        }
-    }
-
     pub(crate) async fn receive_transactions(&self, link: &Link) -> Infallible {
         loop {
-            self.take_waiting(link, |node, peer, Batch(batch): Transactions| {
-                node.hold_forwarded(peer, batch);
-            })
-            .await;
+            let waiting = waiting(link).await;
+            let receive = |owner: &mut Owner, node: &Node| {
+                waiting.for_each(|(peer, Batch(batch)): (_, Transactions)| owner.receive(node, peer, batch));
+            };
+            self.pool.ask(receive).await;
         }
     }
 
     pub(crate) async fn receive_messages(&self, link: &Link) -> Infallible {
         loop {
-            self.take_waiting(link, |node, _, Batch(batch): Messages| {
-                node.admit_forwarded_messages(batch);
-            })
-            .await;
+            let waiting = waiting(link).await;
+            let receive = |node: &Node| {
+                waiting.for_each(|(_, Batch(batch)): (_, Messages)| node.admit_forwarded_messages(batch));
+            };
+            self.blocking(receive).await;
         }
     }
+}
 
-    /// Waits for a message, and takes those behind it too. A leader of many gets thousands a second,
-    /// and on a busy machine each change of thread takes milliseconds.
-    async fn take_waiting<T: BorshDeserialize + 'static>(&self, link: &Link, take: fn(&Node, PublicKey, T)) {
-        let (first, link) = (link.recv().await, link.clone());
-        self.blocking(move |node| {
-            let waiting = iter::once(first).chain(iter::from_fn(|| link.try_recv())).take(TAKEN_AT_ONCE);
-            waiting.filter_map(decode).for_each(|(peer, message)| take(node, peer, message));
-        })
-        .await
+/// Sends the leader of `view` what it lacks, until the link takes no more.
+fn send(queue: &mut Queue, head: &Head, view: u64, leader: PublicKey, link: &Link) {
+    for _ in 0..BATCHES_PER_TICK {
+        let batch = outgoing(queue, head, view, true);
+        let transactions = Vec::from_iter(batch.transactions().map(|(since, checked)| (since, &**checked)));
+        if !batch.is_empty() && !link.send(leader, encode(&transactions).into()) {
+            return queue.take_back(view, batch);
+        }
+        if !batch.has_more {
+            return;
+        }
     }
+}
+
+/// Waits for a message. The iterator decodes it, and takes those behind it too: a leader of many gets thousands
+/// a second, and on a busy machine each change of thread takes milliseconds.
+async fn waiting<T: BorshDeserialize>(link: &Link) -> impl Iterator<Item = (PublicKey, T)> + use<T> {
+    let (first, link) = (link.recv().await, link.clone());
+    iter::once(first).chain(iter::from_fn(move || link.try_recv())).take(TAKEN_AT_ONCE).filter_map(decode)
 }
 
 type Transactions = Batch<(Height, Transaction), BATCH_COUNT>;

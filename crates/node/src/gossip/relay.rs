@@ -1,6 +1,6 @@
 //! A follower's upstream nodes, to which it passes its clients' submissions.
 
-use super::Sent;
+use super::{BATCHES_PER_TICK, outgoing};
 use crate::{Node, driver::Head};
 use futures::{FutureExt, future::BoxFuture};
 use std::{convert::Infallible, sync::Arc};
@@ -43,39 +43,52 @@ impl Source for Vouching {
 }
 
 impl Node {
-    /// Relays everything until it is final or expired.
+    /// Relays everything until it is final or expired. Each round starts over, with the next upstream node.
     pub(crate) async fn relay(&self, upstream: &[Arc<dyn Upstream>]) -> Infallible {
-        let (mut sent, mut round, mut turn) = (Sent::default(), 0, 0);
+        let (mut round, mut period, mut sent_messages) = (0, 0, 0);
         loop {
             self.host.sleep(self.tick()).await;
             let Some(head) = self.head.borrow().clone() else { continue };
-            if head.state.height() / RESEND_BLOCKS != round {
-                (sent, round, turn) = (Sent::default(), head.state.height() / RESEND_BLOCKS, turn + 1);
+            if head.state.height() / RESEND_BLOCKS != period {
+                (round, period, sent_messages) = (round + 1, head.state.height() / RESEND_BLOCKS, 0);
             }
-            let Some(target) = upstream.get(turn % upstream.len().max(1)) else { continue };
-            if let Err(SourceError(error)) = self.relay_batch(&**target, head, &mut sent).await {
+            let Some(target) = upstream.get(round % upstream.len().max(1)) else { continue };
+            if let Err(SourceError(error)) =
+                self.relay_unsent(&**target, head, round, &mut sent_messages).await
+            {
                 tracing::debug!(upstream = target.name(), error, "could not relay");
-                turn += 1;
+                (round, sent_messages) = (round + 1, 0);
             }
         }
     }
 
-    async fn relay_batch(
+    async fn relay_unsent(
         &self,
         upstream: &dyn Upstream,
         head: Head,
-        sent: &mut Sent,
+        round: usize,
+        sent_messages: &mut u64,
     ) -> Result<(), SourceError> {
-        let (messages, next) = self.messages.lock().outgoing(sent.messages);
+        let (messages, next) = self.unsent_messages(*sent_messages);
         for message in messages {
             upstream.govern(message).await?;
         }
-        sent.messages = next;
-        let (transactions, next) = self.outgoing(&head, *sent, usize::MAX);
-        if !transactions.is_empty() {
-            upstream.submit(transactions.into_iter().map(|(_, transaction)| transaction).collect()).await?;
+        *sent_messages = next;
+        for _ in 0..BATCHES_PER_TICK {
+            let head = head.clone();
+            let (transactions, has_more) = (self.pool.ask(move |owner, _| {
+                owner.queue.turn_to(round as u64);
+                let batch = outgoing(&mut owner.queue, &head, round as u64, false);
+                (Vec::from_iter(batch.transactions().map(|(_, it)| Transaction::clone(it))), batch.has_more)
+            }))
+            .await;
+            if !transactions.is_empty() {
+                upstream.submit(transactions).await?;
+            }
+            if !has_more {
+                break;
+            }
         }
-        *sent = next;
         Ok(())
     }
 }

@@ -65,7 +65,7 @@ impl Node {
                     )
                 };
                 let peers = Peers::new(self.host.clone(), &self.genesis, sources);
-                together!(self.live(peers, work, || ()), self.keep_door())
+                together!(self.live(peers, work, || ()), self.keep_pool())
             }
             Role::Validator(validator) => {
                 let exchange = Exchange::new(validator.links.sync.clone(), self.host.random());
@@ -77,7 +77,7 @@ impl Node {
                 let voter = OnceLock::new();
                 let work = |data, peers| self.validate(*validator, data, peers, &voter);
                 let stop = || voter.get().into_iter().for_each(Voter::stop);
-                together!(self.live(Ok(peers), work, stop), self.keep_door(), exchange.serve(self))
+                together!(self.live(Ok(peers), work, stop), self.keep_pool(), exchange.serve(self))
             }
         }
     }

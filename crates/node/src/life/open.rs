@@ -67,13 +67,12 @@ impl Node {
         let outcomes = self.read_outcomes(data, state.height())?;
         self.messages.lock().finalized(&state);
         self.head.send_replace(Some(Head::new(state.clone())));
-        let mut pool = self.pool.lock();
-        pool.jump(&state, outcomes);
+        self.pool.jump(state.clone(), outcomes);
         let mut condition = self.condition.lock();
         // Without this, a cluster that starts with its clocks behind would wait for them to catch up.
         condition.anchor = Some(Anchor { time_ms: state.header().time_ms, seen: self.host.elapsed() });
         condition.state = Some(state.clone());
-        drop((condition, pool));
+        drop(condition);
         // Only now can a commit follow.
         self.tell(Event::Start(state.clone()));
         self.heights.send_replace(state.height());

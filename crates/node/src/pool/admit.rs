@@ -1,80 +1,104 @@
-//! Checks transactions from clients or peers, away from the threads that run blocks, and pools them.
+//! Checks clients' transactions, away from the threads that run blocks, and pools them.
 
-use super::Admitted;
-use crate::{Node, Refused, Unavailable, condition::may_be_in_reach, driver::timed};
-use std::sync::LazyLock;
-use stepwise_engine::{CALLS_PER_THREAD, Rejection, State};
-use stepwise_types::{Hash, Height, PublicKey, Transaction};
+use super::{Owner, queue::Admitted};
+use crate::{Node, Refused, Unavailable, condition::may_be_in_reach, give_way_to_blocks};
+use std::sync::{Arc, LazyLock};
+use stepwise_engine::{CALLS_PER_THREAD, Checked, Fault, Rejected, Rejection, State};
+use stepwise_types::{Hash, Height, Transaction};
 
 pub type Verdicts = Vec<Result<Hash, Refused>>;
 
-impl Node {
-    /// Checks and pools transactions, all from clients or all from peers. `origins` gives each one's `peer` and `since`.
+impl Owner {
+    /// Refuses what has no room or no time left before paying for its signature, unless it is a repeat.
     pub(super) fn admit(
-        &self,
-        state: &State,
+        &mut self,
+        node: &Node,
         transactions: Vec<Transaction>,
-        origins: impl Iterator<Item = (Option<PublicKey>, Height)>,
     ) -> Result<Verdicts, Unavailable> {
-        let mut origins = origins.peekable();
-        let is_forwarded = origins.peek().is_some_and(|(peer, _)| peer.is_some());
-        let check = || match is_forwarded {
-            true => Ok(state.admit_forwarded(&transactions)),
-            false => state.admit(&transactions),
+        node.serving()?;
+        let state = self.state.clone().ok_or(Unavailable::Syncing)?;
+        // From the middle of its time on, the next block's leader may have chosen what goes in.
+        let middle = state.header().time_ms.saturating_add(node.genesis.params.block_time_ms / 2);
+        let closed = state.height() + Height::from(node.until(middle).is_zero());
+        let is_repeat = |transaction: &Transaction| {
+            let id = transaction.id(&node.chain_id);
+            self.queue.contains(&id) || state.has_run(&id, transaction.expires)
         };
-        let (verdicts, time) = aside(transactions.len(), || timed(&self.host, check));
-        let verdicts = verdicts.map_err(|fault| self.fault(fault))?;
-        let checking = time / transactions.len().max(1) as u32;
-        let admitted = verdicts.iter().zip(&transactions);
-        let (ids, calls): (Vec<Hash>, Vec<&str>) =
-            admitted.filter_map(|(id, it)| Some((*id.as_ref().ok()?, &*it.call))).unzip();
-        let awaited = aside(calls.len(), || state.awaited_by(&calls)).map_err(|fault| self.fault(fault))?;
-        // A repeat of what has run is accepted even after its expiry, or its signer's removal.
-        let verdicts: Vec<_> = (transactions.iter().zip(verdicts))
-            .map(|(transaction, verdict)| {
-                verdict.map_err(|rejection| (rejection, self.repeated(transaction)))
-            })
-            .collect();
-
-        let mut pool = self.pool.lock();
-        // A block may have been committed during the checks.
-        let latest = self.condition.lock().state.clone().ok_or(Unavailable::Syncing)?;
-        let place = |((transaction, verdict), (peer, since)): ((Transaction, _), _)| match verdict {
-            Ok(id) => {
-                let admitted = Admitted { id, transaction, checking, peer, since };
-                if admitted.can_follow(&latest) {
-                    pool.queue.insert(admitted).then_some(id).ok_or(Refused::Full)
-                } else if pool.has_run(&id) {
-                    Ok(id)
-                } else {
-                    Err(Refused::Invalid(Rejection::Expired { next: latest.height() + 1 }))
-                }
-            }
-            Err((rejection @ Rejection::TooEarly { .. }, _))
-                if may_be_in_reach(transaction.expires, state.height(), self.block_time()) =>
-            {
-                Err(Refused::Early(rejection.to_string()))
-            }
-            Err((rejection, repeat)) => Option::ok_or(repeat, Refused::Invalid(rejection)),
+        let is_wanted = |transaction: &Transaction| {
+            transaction.expires > closed && self.queue.has_room(transaction, None)
+                || transaction.expires <= state.height()
+                || is_repeat(transaction)
         };
-        let verdicts: Verdicts = transactions.into_iter().zip(verdicts).zip(origins).map(place).collect();
-        pool.queue.hold_back(ids.into_iter().zip(awaited));
-        Ok(verdicts)
+        let wanted = Vec::from_iter(transactions.iter().map(is_wanted));
+        let transactions = transactions.into_iter().zip(&wanted).filter(|(_, is_wanted)| **is_wanted);
+        let transactions = Vec::from_iter(transactions.map(|(transaction, _)| transaction));
+        let checked = aside(transactions.len(), || state.admit(transactions));
+        let placed = checked.and_then(|checked| self.place(node, &state, checked));
+        let mut placed = placed.map_err(|fault| node.fault(fault))?.into_iter();
+        let verdict =
+            |is_wanted: bool| is_wanted.then(|| placed.next()).flatten().unwrap_or(Err(Refused::Full));
+        Ok(wanted.into_iter().map(verdict).collect())
     }
 
-    fn repeated(&self, transaction: &Transaction) -> Option<Hash> {
-        let id = transaction.id(&self.chain_id);
-        let has_run = self.pool.lock().has_run(&id);
-        (has_run && transaction.is_signed(&self.chain_id)).then_some(id)
+    fn place(
+        &mut self,
+        node: &Node,
+        state: &State,
+        checked: Vec<Result<Checked, Rejected>>,
+    ) -> Result<Verdicts, Fault> {
+        let (awaited, mut accepted) = (awaited(state, &checked)?, Vec::new());
+        let mut place = |checked: Checked| {
+            let (id, expires) = (checked.id(), checked.expires);
+            if state.has_run(&id, expires) {
+                return Ok(id);
+            }
+            let is_held = self.queue.insert(Admitted { checked: Arc::new(checked), forwarded: None });
+            accepted.extend(is_held.then_some((id, expires)));
+            is_held.then_some(id).ok_or(Refused::Full)
+        };
+        let verdicts = checked.into_iter().map(|it| it.map_or_else(|it| refuse(node, state, it), &mut place));
+        let verdicts = verdicts.collect();
+        self.queue.hold_back(awaited);
+        node.pool.statuses.lock().accepted(accepted);
+        Ok(verdicts)
     }
 }
 
-/// Runs parallel work on a second set of threads. On the first it would queue behind a sweep step, or
-/// be run from inside one. Work on few `transactions` is never parallel, and wakes no thread.
-fn aside<T: Send>(transactions: usize, work: impl FnOnce() -> T + Send) -> T {
+/// A repeat of what has run is accepted even after its expiry, or its signer's removal.
+fn refuse(
+    node: &Node,
+    state: &State,
+    Rejected { rejection, transaction }: Rejected,
+) -> Result<Hash, Refused> {
+    if matches!(rejection, Rejection::TooEarly { .. })
+        && may_be_in_reach(transaction.expires, state.height(), node.block_time())
+    {
+        return Err(Refused::Early(rejection.to_string()));
+    }
+    let id = transaction.id(&node.chain_id);
+    let has_run = node.pool.statuses.lock().has_run(&id);
+    (has_run && transaction.is_signed(&node.chain_id)).then_some(id).ok_or(Refused::Invalid(rejection))
+}
+
+/// The large account, if any, for whose conversion each checked transaction must wait.
+pub(super) fn awaited(
+    state: &State,
+    checked: &[Result<Checked, Rejected>],
+) -> Result<Vec<(Hash, Option<String>)>, Fault> {
+    let (ids, calls): (Vec<Hash>, Vec<&str>) =
+        checked.iter().flatten().map(|it| (it.id(), &*it.call)).unzip();
+    let is_folding = state.system().open_migration().is_some_and(|it| !it.jobs.demanded().is_empty());
+    let accounts = if is_folding { aside(calls.len(), || state.awaited_by(&calls))? } else { Vec::new() };
+    Ok(ids.into_iter().zip(accounts).collect())
+}
+
+/// Runs parallel work on a second set of threads, which give way to blocks. On the first it would queue behind a
+/// sweep step, or be run from inside one. Work on few `transactions` is never parallel, and wakes no thread.
+pub(super) fn aside<T: Send>(transactions: usize, work: impl FnOnce() -> T + Send) -> T {
     static THREADS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
         let builder = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
-        builder.thread_name(|index| format!("aside-{index}")).build().expect("threads can be started")
+        let builder = builder.thread_name(|index| format!("aside-{index}"));
+        builder.start_handler(|_| give_way_to_blocks()).build().expect("threads can be started")
     });
     if transactions <= CALLS_PER_THREAD { work() } else { THREADS.install(work) }
 }

@@ -2,12 +2,19 @@
 //! less for each signature and spread over the cores. They are checked between blocks: peers turn to a leader just
 //! as it starts to run the block before its own.
 
-use crate::{Node, Refused};
-use std::{
-    collections::{BTreeMap, VecDeque},
-    convert::Infallible,
+use super::{
+    Owner,
+    admit::{aside, awaited},
+    can_follow,
+    queue::{Admitted, FRONT, is_large},
 };
-use stepwise_engine::Rejection;
+use crate::Node;
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    convert::Infallible,
+    sync::Arc,
+};
+use stepwise_engine::{Rejected, Rejection};
 use stepwise_types::{Height, PublicKey, Transaction};
 
 /// A batch is checked at this count or size, and before a proposal.
@@ -17,116 +24,131 @@ const BATCH_BYTES: usize = 4 << 20;
 /// Past this size, batches are checked even while the node works on a block.
 const PATIENT_BYTES: usize = 32 << 20;
 
-/// A peer with more invalid transactions than this in a batch is ignored for the view. They take no room,
+/// A peer with more invalid transactions than this in a view is ignored for the rest of it. They take no room,
 /// so nothing else bounds their checks. An honest peer has some only if it is a block ahead or behind.
 const MAX_INVALID: usize = 64;
 
-/// Transactions that are not checked yet.
+/// The peer that sent a transaction, and the height since which it waits.
+type Origin = (PublicKey, Height);
+
+/// Transactions that are not checked yet, and whose are not taken.
 #[derive(Default)]
 pub struct Forwarded {
-    /// Each with the peer that sent it, and the height since which it waits.
-    unchecked: VecDeque<((PublicKey, Height), Transaction)>,
+    unchecked: VecDeque<(Origin, Transaction)>,
     bytes: usize,
-    /// The last view in which each peer is ignored.
-    ignored: BTreeMap<PublicKey, u64>,
+    /// Peers that forwarded a bad signature. It spoils a batch, and an honest peer checks first.
+    forgers: BTreeSet<PublicKey>,
+    /// The view for which the fields below count.
+    view: u64,
+    invalid: BTreeMap<PublicKey, usize>,
+    /// Once a peer's transaction finds no room, its later ones for the same room are dropped. A gap would tell it
+    /// that the earlier one was set aside, and it would let that one rest.
+    full: BTreeSet<(PublicKey, [bool; 2])>,
+}
+
+/// Which room a copy needs.
+fn room((peer, since): Origin, transaction: &Transaction) -> (PublicKey, [bool; 2]) {
+    (peer, [is_large(transaction), since == FRONT])
 }
 
 impl Forwarded {
+    pub fn count(&self) -> usize {
+        self.unchecked.len()
+    }
+
     fn is_due(&self) -> bool {
         self.unchecked.len() >= BATCH_COUNT || self.bytes >= BATCH_BYTES
     }
 
-    fn ignores(&self, peer: &PublicKey, view: u64) -> bool {
-        self.ignored.get(peer) >= Some(&view)
+    fn next_batch(&mut self, view: u64) -> Vec<(Origin, Transaction)> {
+        if self.view != view {
+            (self.view, self.invalid, self.full) = (view, BTreeMap::new(), BTreeSet::new());
+        }
+        let batch = Vec::from_iter(self.unchecked.drain(..self.unchecked.len().min(BATCH_COUNT)));
+        self.bytes -= batch.iter().map(|(_, transaction)| transaction.encoded_size()).sum::<usize>();
+        batch
     }
 
-    fn ignore(&mut self, peer: PublicKey, through: u64) {
-        let last = self.ignored.entry(peer).or_default();
-        *last = through.max(*last);
+    fn wants(&self, origin: Origin, transaction: &Transaction) -> bool {
+        !self.forgers.contains(&origin.0)
+            && self.invalid.get(&origin.0) <= Some(&MAX_INVALID)
+            && !self.full.contains(&room(origin, transaction))
+    }
+
+    fn blame(&mut self, peer: PublicKey, rejection: &Rejection) {
+        match rejection {
+            Rejection::BadSignature if self.forgers.insert(peer) => {
+                tracing::warn!(%peer, "ignoring a validator that forwarded a bad signature");
+            }
+            _ => *self.invalid.entry(peer).or_default() += 1,
+        }
     }
 }
 
 impl Node {
-    /// Takes a peer's batch. The peer sends again whatever is dropped here.
-    pub(crate) fn hold_forwarded(&self, peer: PublicKey, batch: Vec<(Height, Transaction)>) {
-        let mut forwarded = self.forwarded.lock();
-        for (since, transaction) in batch {
-            forwarded.bytes += transaction.encoded_size();
-            forwarded.unchecked.push_back(((peer, since), transaction));
-        }
-        while forwarded.bytes >= PATIENT_BYTES {
-            self.admit_batch(&mut forwarded);
-        }
-        if forwarded.is_due() {
-            self.forwarded_due.notify_one();
-        }
-    }
-
     /// Checks each batch that is due, in a gap between blocks.
     pub(crate) async fn admit_due(&self) -> Infallible {
         loop {
-            self.forwarded_due.notified().await;
+            self.pool.batch_due.notified().await;
             self.between_blocks(self.genesis.params.budget()).await;
-            self.blocking(|node| {
-                let mut forwarded = node.forwarded.lock();
-                if forwarded.is_due() {
-                    node.admit_batch(&mut forwarded);
-                    node.forwarded_due.notify_one();
+            let check = |owner: &mut Owner, node: &Node| {
+                if owner.forwarded.is_due() {
+                    owner.check_forwarded(node);
                 }
-            })
-            .await;
+                if owner.forwarded.is_due() {
+                    node.pool.batch_due.notify_one();
+                }
+            };
+            self.pool.ask(check).await;
+        }
+    }
+}
+
+impl Owner {
+    /// Takes a peer's batch. The peer sends again whatever is dropped here.
+    pub fn receive(&mut self, node: &Node, peer: PublicKey, batch: Vec<(Height, Transaction)>) {
+        for (since, transaction) in batch {
+            self.forwarded.bytes += transaction.encoded_size();
+            self.forwarded.unchecked.push_back(((peer, since), transaction));
+        }
+        while self.forwarded.bytes >= PATIENT_BYTES {
+            self.check_forwarded(node);
+        }
+        if self.forwarded.is_due() {
+            node.pool.batch_due.notify_one();
         }
     }
 
-    /// Checks and pools everything that peers have sent. It waits for a check that is under way.
-    pub(crate) fn admit_forwarded(&self) {
-        let mut forwarded = self.forwarded.lock();
-        while !forwarded.unchecked.is_empty() {
-            self.admit_batch(&mut forwarded);
-        }
-    }
-
-    /// Once a peer's transaction finds no room, its later ones are dropped for the rest of the view. A
-    /// gap would tell it that the earlier one was set aside, and it would let that one rest.
-    fn admit_batch(&self, forwarded: &mut Forwarded) {
-        let count = forwarded.unchecked.len().min(BATCH_COUNT);
-        let mut batch: Vec<_> = forwarded.unchecked.drain(..count).collect();
-        forwarded.bytes -= batch.iter().map(|(_, transaction)| transaction.encoded_size()).sum::<usize>();
-        let Some(head) = self.head.borrow().clone() else { return };
-        let view = self.condition.lock().view;
-        batch.retain(|((peer, _), transaction)| {
-            let id = transaction.id(&self.chain_id);
-            let pool = self.pool.lock();
-            let is_new = transaction.expires > head.state.height()
-                && !head.state.has_run(&id, transaction.expires)
-                && !pool.queue.contains(&id);
-            if is_new && !pool.queue.has_room(transaction, Some(peer)) {
-                forwarded.ignore(*peer, view);
+    /// Checks and pools the next batch. It pays for no signature that it has no use or no room for.
+    pub(super) fn check_forwarded(&mut self, node: &Node) {
+        let Self { queue, forwarded, state, .. } = self;
+        let mut batch = forwarded.next_batch(node.condition.lock().view);
+        let (Some(head), Some(finalized)) = (node.head.borrow().clone(), state) else { return };
+        batch.retain(|(origin, transaction)| {
+            if transaction.expires <= head.state.height() || !forwarded.wants(*origin, transaction) {
+                return false;
             }
-            is_new && !forwarded.ignores(peer, view)
+            let id = transaction.id(&node.chain_id);
+            let is_new = !head.state.has_run(&id, transaction.expires) && !queue.contains(&id);
+            let is_full = is_new && !queue.has_room(transaction, Some(*origin));
+            forwarded.full.extend(is_full.then(|| room(*origin, transaction)));
+            is_new && !is_full
         });
-        let (origins, transactions): (Vec<_>, _) = batch.into_iter().unzip();
-        let verdicts =
-            self.admit(&head.state, transactions, origins.iter().map(|&(peer, since)| (Some(peer), since)));
-        let mut invalid = BTreeMap::<PublicKey, usize>::new();
-        // An error has halted the node.
-        for ((peer, _), verdict) in origins.into_iter().zip(verdicts.unwrap_or_default()) {
-            match verdict {
-                Err(Refused::Full) => forwarded.ignore(peer, view),
-                // It spoils a whole batch, and an honest peer checks first.
-                Err(Refused::Invalid(Rejection::BadSignature)) if !forwarded.ignores(&peer, u64::MAX) => {
-                    tracing::warn!(%peer, "ignoring a validator that forwarded a bad signature");
-                    forwarded.ignore(peer, u64::MAX);
-                }
-                Err(Refused::Invalid(Rejection::Expired { .. })) | Ok(_) => {}
-                Err(_) => {
-                    let count = invalid.entry(peer).or_default();
-                    *count += 1;
-                    if *count > MAX_INVALID {
-                        forwarded.ignore(peer, view);
+        let (origins, transactions): (Vec<Origin>, Vec<Transaction>) = batch.into_iter().unzip();
+        let checked = aside(transactions.len(), || head.state.admit_forwarded(transactions));
+        let Ok(awaited) = awaited(&head.state, &checked).map_err(|fault| node.fault(fault)) else { return };
+        for (origin, checked) in origins.into_iter().zip(checked) {
+            match checked {
+                Ok(checked) if can_follow(&checked, finalized) => {
+                    let room = room(origin, &checked);
+                    if !queue.insert(Admitted { checked: Arc::new(checked), forwarded: Some(origin) }) {
+                        forwarded.full.insert(room);
                     }
                 }
+                Ok(_) => {}
+                Err(Rejected { rejection, .. }) => forwarded.blame(origin.0, &rejection),
             }
         }
+        queue.hold_back(awaited);
     }
 }

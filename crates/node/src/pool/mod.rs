@@ -1,97 +1,129 @@
-//! What waits for a block, and what became of it.
+//! What waits for a block, and what became of it. `docs/pool.md` explains the design.
+//!
+//! One task, the `owner`, holds the `queue`. It takes clients' transactions from the `door` and peers' from
+//! `forwarded`, and is told of each finalized block. Clients read `statuses`. Governance `messages` have a pool of their own.
 
 mod admit;
 mod door;
 mod forwarded;
 mod messages;
 mod outcomes;
+mod owner;
 mod queue;
 mod shares;
+mod statuses;
 
-pub use door::Door;
-pub use forwarded::Forwarded;
 pub use messages::{MESSAGE_BATCH, Messages};
 pub use outcomes::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes};
-pub use queue::Admitted;
+pub use owner::{Owner, can_follow};
+pub use queue::{BATCH_COUNT, Batch, Queue, Recipient};
 
-use crate::TransactionStatus;
-use queue::Queue;
-use stepwise_engine::{State, weight::TYPICAL_TRANSACTION};
-use stepwise_types::{Hash, PublicKey, Receipt};
+use crate::{Node, TransactionStatus};
+use door::Door;
+use owner::{Gauges, Job};
+use statuses::{Progress, Statuses};
+use std::{convert::Infallible, future::pending, sync::Arc};
+use stepwise_engine::{Applied, Checked, State};
+use stepwise_types::{Hash, Height, Receipt};
+use tokio::sync::{Mutex, Notify, mpsc, oneshot, watch};
 
-/// Waiting transactions and recent outcomes, both as of the same finalized block.
+/// The way to the pool's owner. Only [`Self::status`] can block its thread.
 pub struct Pool {
-    pub queue: Queue,
-    outcomes: Outcomes,
+    pub door: Door,
+    /// It stays short: a loop waits for its job's answer, and a block sends two.
+    jobs: mpsc::UnboundedSender<Job>,
+    mailbox: Mutex<mpsc::UnboundedReceiver<Job>>,
+    gauges: watch::Sender<Gauges>,
+    statuses: Statuses,
+    /// Told when peers have sent a whole batch.
+    batch_due: Notify,
 }
 
 impl Pool {
-    pub fn new(salt: [u8; 16], validators: usize) -> Self {
-        Self { queue: Queue::new(validators), outcomes: Outcomes::new(salt, OUTCOME_BYTES) }
-    }
-
-    pub fn status(&self, id: &Hash) -> TransactionStatus {
-        if self.queue.contains(id) {
-            return TransactionStatus::Pending;
-        }
-        self.outcomes.get(id).unwrap_or(TransactionStatus::Unknown)
-    }
-
-    /// Whether a transaction is known to have run.
-    pub fn has_run(&self, id: &Hash) -> bool {
-        self.outcomes.get(id).is_some_and(|status| status != TransactionStatus::Expired)
-    }
-
-    /// Takes in the next finalized block. The queue holds only transactions that have not run, and it
-    /// sees every block, so what expires in it has never run.
-    pub fn finalized(
-        &mut self,
-        state: &State,
-        receipts: &[Receipt],
-        block_capacity: u32,
-        is_enactment: bool,
-    ) {
-        self.queue.has_parked_items = state.header().migration.parked > 0;
-        let by_weight = state.system().block_weight / TYPICAL_TRANSACTION;
-        let expired =
-            self.queue.finalized(state.height(), receipts, by_weight.min(block_capacity.into()) as usize);
-        if is_enactment {
-            self.queue.wake();
-        }
-        self.follow_jobs(state);
-        self.outcomes.add(state.height(), self.outcomes.digest(receipts, &expired));
-        // What a removed member has sent would stay at the front, and keep all behind it out of blocks.
-        let is_removed = |signer: &PublicKey| state.members().binary_search(signer).is_err();
-        if self.queue.signers().any(is_removed) {
-            self.queue.advance(state.height(), |admitted| is_removed(&admitted.transaction.signer));
+    pub fn new(salt: [u8; 16]) -> Self {
+        let (jobs, mailbox) = mpsc::unbounded_channel();
+        Self {
+            door: Door::default(),
+            jobs,
+            mailbox: Mutex::new(mailbox),
+            gauges: watch::Sender::default(),
+            statuses: Statuses::new(Outcomes::new(salt, OUTCOME_BYTES)),
+            batch_due: Notify::new(),
         }
     }
 
-    /// Holds back what waits for a large account, and lets go what no longer does.
-    fn follow_jobs(&mut self, state: &State) {
-        let jobs = state.system().open_migration().map(|migration| &migration.jobs);
-        self.queue.release(|account| jobs.is_some_and(|jobs| jobs.is_demanded(account)));
-        if jobs.is_none_or(|jobs| jobs.demanded().is_empty()) {
-            return;
-        }
-        let (ids, calls): (Vec<_>, Vec<_>) =
-            self.queue.free().map(|it| (it.id, &*it.transaction.call)).unzip();
-        // It only saves work. A block would leave these out anyway, and meet any fault itself.
-        let awaited = state.awaited_by(&calls).unwrap_or_default();
-        self.queue.hold_back(ids.into_iter().zip(awaited));
+    pub fn gauges(&self) -> Gauges {
+        *self.gauges.borrow()
     }
 
-    /// Moves to a state whose blocks were not seen one by one. What is past its expiry may have run in
-    /// a block that this node never held, so it is forgotten and not called expired.
-    pub fn jump(&mut self, state: &State, outcomes: Outcomes) {
-        self.queue.advance(state.height(), |admitted| !admitted.can_follow(state));
-        self.outcomes = outcomes;
+    /// The transactions that a block might take now.
+    pub fn waiting(&self) -> usize {
+        let gauges = self.gauges();
+        gauges.transactions + gauges.unchecked
+    }
+
+    /// What had become of a transaction by the block at `served`.
+    pub fn status(&self, id: &Hash, served: Height) -> TransactionStatus {
+        self.statuses.lock().status(id, served)
+    }
+
+    /// Takes in the next finalized block, before its state is served. The network's coming blocks may each hold
+    /// `calls_per_block` common calls.
+    pub fn finalized(&self, applied: &Applied, calls_per_block: u32) {
+        let (state, receipts) = (applied.state.clone(), Arc::<[Receipt]>::from(&*applied.receipts));
+        self.statuses.note(state.height(), Progress::Block(receipts.clone()));
+        let calls = calls_per_block as usize;
+        self.tell(move |owner, node| owner.finalized(&node.pool.statuses, state, &receipts, calls));
+    }
+
+    /// Moves to a state whose blocks were not seen one by one, before it is served.
+    pub fn jump(&self, state: State, outcomes: Outcomes) {
+        self.statuses.note(state.height(), Progress::Jump(outcomes));
+        self.tell(move |owner, node| owner.jump(&node.pool.statuses, state));
+    }
+
+    /// Up to `most` transactions for the block after `parent`, in order, with all that peers have sent so far.
+    pub async fn offer(&self, parent: State, most: usize) -> Vec<Arc<Checked>> {
+        self.ask(move |owner, node| owner.offer(node, &parent, most)).await
+    }
+
+    /// Rests transactions that this node's own proposal could not run.
+    pub fn set_aside(&self, ids: Vec<Hash>) {
+        self.tell(move |owner, _| owner.queue.set_aside(&ids));
+    }
+
+    /// Has the owner do `work`, after all that it was told before. It is done even if the future is dropped.
+    pub fn ask<T: Send + 'static, F: FnOnce(&mut Owner, &Node) -> T + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        let (answer, answered) = oneshot::channel();
+        let job = move |owner: &mut Owner, node: &Node| {
+            let output = work(owner, node);
+            node.pool.gauges.send_replace(owner.gauges());
+            // Nobody may be waiting.
+            let _ = answer.send(output);
+        };
+        self.jobs.send(Box::new(job)).expect("the pool holds the mailbox");
+        async {
+            // Only the end of the run drops a job, and that drops the caller too.
+            let Ok(output) = answered.await else { return pending().await };
+            output
+        }
+    }
+
+    fn tell(&self, work: impl FnOnce(&mut Owner, &Node) + Send + 'static) {
+        drop(self.ask(work));
     }
 }
 
-impl Admitted {
-    /// Whether it has neither run nor expired by this state.
-    pub fn can_follow(&self, state: &State) -> bool {
-        self.transaction.expires > state.height() && !state.has_run(&self.id, self.transaction.expires)
+impl Node {
+    /// Runs the pool for as long as the node runs.
+    pub(crate) async fn keep_pool(&self) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.own_pool() => never,
+            never = self.answer_clients() => never,
+        }
     }
 }

@@ -3,44 +3,31 @@
 use std::collections::BTreeMap;
 use stepwise_types::PublicKey;
 
-/// The room that members, or peers, hold in the pool.
+/// The bytes that members, or peers, hold in the pool.
 #[derive(Default)]
 pub struct Shares {
     held: BTreeMap<PublicKey, usize>,
-    count: usize,
     bytes: usize,
 }
 
-/// The bounds on a [`Shares`].
-#[derive(Clone, Copy)]
-pub struct Room {
-    pub count: usize,
-    pub bytes: usize,
-}
-
 impl Shares {
-    /// Anyone may fill three quarters of the room. The rest is for keys that hold under a quarter of the average.
-    pub fn has_room(&self, key: &PublicKey, bytes: usize, room: Room) -> bool {
-        let fits = |quarters: usize| {
-            self.count < room.count * quarters / 4 && self.bytes + bytes <= room.bytes * quarters / 4
-        };
-        let is_modest = || self.held.get(key).is_none_or(|held| 4 * held * self.held.len() < self.bytes);
-        fits(3) || (fits(4) && is_modest())
+    /// Whether a key holds under a quarter of the average.
+    pub fn is_modest(&self, key: &PublicKey) -> bool {
+        self.held.get(key).is_none_or(|held| 4 * held * self.held.len() < self.bytes)
+    }
+
+    /// Whether `used` leaves a key some of `room`. Anyone may fill three quarters, and modest keys the rest.
+    pub fn leaves(&self, key: &PublicKey, used: usize, room: usize) -> bool {
+        4 * used < 3 * room || used < room && self.is_modest(key)
     }
 
     pub fn take(&mut self, key: PublicKey, bytes: usize) {
         *self.held.entry(key).or_default() += bytes;
-        self.count += 1;
         self.bytes += bytes;
     }
 
-    pub fn release(&mut self, key: &PublicKey, bytes: usize) {
-        let held = self.held.get_mut(key).expect("only taken room is released");
-        *held -= bytes;
-        if *held == 0 {
-            self.held.remove(key);
-        }
-        self.count -= 1;
+    pub fn release(&mut self, key: PublicKey, bytes: usize) {
+        subtract(&mut self.held, key, bytes);
         self.bytes -= bytes;
     }
 
@@ -48,11 +35,18 @@ impl Shares {
         self.held.keys()
     }
 
-    pub fn count(&self) -> usize {
-        self.count
-    }
-
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+}
+
+/// Takes back what was added to a sum, and forgets a sum that comes to zero.
+pub fn subtract<K: Ord>(sums: &mut BTreeMap<K, usize>, key: K, amount: usize) {
+    let std::collections::btree_map::Entry::Occupied(mut sum) = sums.entry(key) else {
+        panic!("only what was added is taken back")
+    };
+    *sum.get_mut() -= amount;
+    if *sum.get() == 0 {
+        sum.remove();
     }
 }

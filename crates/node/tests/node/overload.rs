@@ -4,7 +4,7 @@ use crate::cluster::{BLOCK_TIME, Cluster, simulate, simulate_with, transfer};
 use std::{mem, time::Duration};
 use stepwise_consensus::Committee;
 use stepwise_node::{Refused, TransactionStatus};
-use stepwise_types::{Hash, Height, Transaction, encode};
+use stepwise_types::{Hash, Height, Nonce, SecretKey, Transaction, encode, governance::Action};
 
 const VALIDATORS: usize = 16;
 
@@ -100,6 +100,42 @@ fn bursts_beside_busy_traffic_are_not_refused() {
         assert_eq!(clients.refusals, 0);
         clients.longest_wait(cluster).await;
     });
+}
+
+/// The flooders send a block and a half to every node in each block, for good.
+#[test]
+fn a_quiet_member_pays_in_two_blocks_through_any_flood() {
+    for (seed, flooders, padding, each) in [(7, 40, 16 << 10, 24), (8, 2, 0, 360)] {
+        simulate(seed, async |cluster| {
+            let keys = Vec::from_iter((0..flooders).map(|index| SecretKey::from_seed([100 + index; 32])));
+            cluster.decide(Action::AddMembers(keys.iter().map(SecretKey::public).collect())).await;
+            cluster.pass(BLOCK_TIME).await;
+            let (chain_id, call) = (cluster.genesis.chain_id(), transfer("a2", "a3", 1).to_string());
+            let (mut senders, mut refused) = (keys.iter().cycle().zip(0u128..), 0);
+            let mut paid = Vec::new();
+            for round in 0..14 {
+                let height = cluster.height(0).unwrap();
+                for node in 0..4 {
+                    let sign = |(key, nonce): (_, u128)| {
+                        let call = call.clone() + &" ".repeat(padding);
+                        Transaction::sign(&chain_id, key, height + 50, Nonce(nonce.to_be_bytes()), call)
+                    };
+                    let flood = senders.by_ref().take(each).map(sign).collect();
+                    refused += cluster.node(node).submit(flood).await.iter().filter(|it| it.is_err()).count();
+                }
+                for _ in 0..5 {
+                    paid.push((cluster.pay(round % 4).await, height));
+                }
+                cluster.reach(height + 1, &[0, 1, 2, 3]).await;
+            }
+            assert!(refused > 0, "the flood never filled the pools");
+            cluster.pass(2 * BLOCK_TIME).await;
+            for (id, sent) in paid {
+                let status = cluster.node(0).transaction(&id);
+                assert!(matches!(status, Ok(TransactionStatus::Succeeded { height }) if height <= sent + 2));
+            }
+        });
+    }
 }
 
 /// Across a wide area, a node turns to the next leader before it has committed the block that ends a rest.

@@ -1,146 +1,248 @@
-use super::*;
-use stepwise_types::Outcome;
+use super::{
+    lane::{COPY_BLOCKS, Shelf},
+    *,
+};
+use std::{collections::BTreeSet, iter};
+use stepwise_types::{Nonce, Outcome};
 
 const CAPACITY: usize = 100;
 const VALIDATORS: usize = 20;
+const MEMO: usize = 16 << 10;
+const MAX_BYTES: usize = 28 << 20;
 
-fn id(number: u64) -> Hash {
-    Hash::of(&number.to_le_bytes())
+/// Tests know a transaction by its number, which is its nonce.
+fn number(checked: &Checked) -> u64 {
+    u128::from_be_bytes(checked.nonce.0) as u64
 }
 
-fn admitted(member: u8, number: u64, expires: Height) -> Admitted {
+fn sized(member: u8, number: u64, expires: Height, bytes: usize) -> Admitted {
     let transaction = Transaction {
         signer: PublicKey([member; 32]),
         expires,
-        nonce: Default::default(),
-        call: "{}".to_owned(),
+        nonce: Nonce(u128::from(number).to_be_bytes()),
+        call: " ".repeat(bytes),
         signature: Default::default(),
     };
-    Admitted { id: id(number), transaction, checking: Duration::ZERO, peer: None, since: 0 }
+    Admitted { checked: Checked::vouched(&Hash::default(), transaction).into(), forwarded: None }
 }
 
-fn finalize(queue: &mut Queue, ids: impl IntoIterator<Item = Hash>) -> Vec<Hash> {
-    let receipts: Vec<Receipt> =
-        ids.into_iter().map(|id| Receipt { id, expires: 0, outcome: Outcome::Succeeded }).collect();
-    queue.finalized(queue.height + 1, &receipts, CAPACITY)
+fn admitted(member: u8, number: u64, expires: Height) -> Admitted {
+    sized(member, number, expires, 2)
+}
+
+fn copy(peer: u8, since: Height, number: u64) -> Admitted {
+    Admitted { forwarded: Some((PublicKey([peer; 32]), since)), ..admitted(0, number, 50) }
 }
 
 fn queue() -> Queue {
     let mut queue = Queue::new(VALIDATORS);
-    finalize(&mut queue, []);
+    queue.hold(CAPACITY);
+    queue.run([]);
     queue
 }
 
-fn offered(queue: &Queue) -> Vec<Hash> {
-    queue.in_block_order(|_| true).iter().map(|admitted| admitted.id).collect()
+impl Queue {
+    fn height(&self) -> Height {
+        self.lanes[0].height
+    }
+
+    /// Expects blocks of so many calls.
+    fn hold(&mut self, calls: usize) {
+        self.expect(BlockSize { calls, max_bytes: MAX_BYTES });
+    }
+
+    /// A member's payment, signed now with the usual expiry.
+    fn pay(&mut self, member: u8, number: u64) -> bool {
+        self.insert(admitted(member, number, self.height() + 50))
+    }
+
+    fn id(&self, wanted: u64) -> Hash {
+        self.transactions().find(|it| number(it) == wanted).unwrap().id()
+    }
+
+    fn offered(&self) -> Vec<u64> {
+        self.in_block_order(|_| true).into_iter().map(|checked| number(checked)).collect()
+    }
+
+    /// Finalizes a block that runs these transactions, and gives those that it left expired.
+    fn run(&mut self, numbers: impl IntoIterator<Item = u64>) -> Vec<u64> {
+        self.run_beside(numbers, CAPACITY, false)
+    }
+
+    /// The same in a block of so many `calls`, the rest of which are other nodes'.
+    fn run_beside(
+        &mut self,
+        numbers: impl IntoIterator<Item = u64>,
+        calls: usize,
+        has_parked_items: bool,
+    ) -> Vec<u64> {
+        let numbers = BTreeSet::from_iter(numbers);
+        let ran = self.transactions().filter(|it| numbers.contains(&number(it)));
+        let ids = ran.map(Checked::id).chain(iter::repeat(Hash::default())).take(calls.max(numbers.len()));
+        let receipts = Vec::from_iter(ids.map(|id| Receipt { id, expires: 0, outcome: Outcome::Succeeded }));
+        let gone = self.finalized(self.height() + 1, &receipts, has_parked_items);
+        gone.iter().map(|checked| number(checked)).filter(|number| !numbers.contains(number)).collect()
+    }
+
+    /// Finalizes a block that takes so many in order. None may expire.
+    fn take(&mut self, count: usize) -> Vec<u64> {
+        let calls = self.lanes[0].room.block() / COMMON_BYTES;
+        let block = Vec::from_iter(self.offered().into_iter().take(count));
+        assert_eq!(self.run_beside(block.clone(), calls, false), [0; 0]);
+        block
+    }
+
+    fn batch(&mut self, view: u64) -> Batch {
+        self.outgoing(Recipient { number: view, is_leader: true, head: Hash::default(), can_run: &|_| true })
+    }
+
+    /// All that the leader of a view is sent now.
+    fn sent(&mut self, view: u64) -> Vec<u64> {
+        let batches = iter::repeat_with(|| self.batch(view)).take_while(|batch| !batch.is_empty());
+        batches.flat_map(|batch| Vec::from_iter(batch.transactions().map(|(_, it)| number(it)))).collect()
+    }
 }
 
 #[test]
 fn keeps_arrival_order_and_one_copy() {
     let mut queue = queue();
-    for number in [5, 1, 5, 3, 1] {
-        assert!(queue.insert(admitted(0, number, 50)));
+    for (number, bytes) in [(5, 2), (1, 2000), (5, 2), (3, 2), (1, 2000)] {
+        assert!(queue.insert(sized(0, number, 50, bytes)));
     }
-    assert_eq!(offered(&queue), [id(5), id(1), id(3)]);
-    finalize(&mut queue, [id(5), id(1), id(3)]);
+    assert_eq!((queue.offered(), queue.sent(1)), (vec![5, 1, 3], vec![5, 1, 3]));
+    queue.take(3);
     assert_eq!((queue.count(), queue.bytes()), (0, 0));
 }
 
 #[test]
 fn what_has_waited_longer_elsewhere_goes_first() {
     let mut queue = queue();
-    queue.insert(Admitted { since: 7, ..admitted(0, 1, 50) });
-    queue.insert(Admitted { since: 8, peer: Some(PublicKey([9; 32])), ..admitted(0, 2, 50) });
-    queue.insert(Admitted { since: 5, peer: Some(PublicKey([8; 32])), ..admitted(0, 3, 50) });
-    assert_eq!(offered(&queue), [id(3), id(1), id(2)]);
+    (1..7).for_each(|_| drop(queue.run([])));
+    queue.pay(0, 1);
+    queue.insert(copy(9, 8, 2));
+    queue.insert(copy(8, 5, 3));
+    assert_eq!(queue.offered(), [3, 1, 2]);
 }
 
 #[test]
 fn a_flooding_member_leaves_room_for_others() {
     let mut queue = queue();
-    let taken = (0..10_000).filter(|&number| queue.insert(admitted(0, number, 50))).count();
-    assert_eq!(taken, CAPACITY * BLOCKS_HELD * 3 / 4);
-    let others = (1..=255).filter(|&member| queue.insert(admitted(member, 10_000 + u64::from(member), 50)));
-    assert_eq!(others.count(), CAPACITY * BLOCKS_HELD / 4);
+    let taken = (0..10_000).filter(|&number| queue.pay(0, number)).count();
+    assert!((3 * CAPACITY..4 * CAPACITY).contains(&taken), "{taken}");
+    let others = (1..=255).filter(|&member| queue.pay(member, 10_000 + u64::from(member)));
+    assert_eq!(others.count(), taken / 3);
+}
+
+/// The flood is six times what blocks take of it, and its members hold equal shares.
+#[test]
+fn a_quiet_members_payment_makes_the_next_block_in_any_flood() {
+    for (flooders, bytes, taken) in [(1, MEMO, 4), (200, MEMO, 4), (1, 2, 20), (5, 2, 20), (5, 900, 8)] {
+        let (mut queue, mut numbers, mut refused) = (queue(), 0.., 0);
+        for view in 0..100 {
+            for number in numbers.by_ref().take(6 * taken) {
+                let flood = sized(1 + (number % flooders) as u8, number, queue.height() + 50, bytes);
+                refused += usize::from(!queue.insert(flood));
+            }
+            queue.turn_to(view);
+            queue.sent(view);
+            let payment = numbers.next().unwrap();
+            assert!(queue.pay(0, payment));
+            assert_eq!(queue.sent(view), [payment]);
+            assert!(queue.take(taken).contains(&payment), "{flooders} of {bytes} bytes, view {view}");
+        }
+        assert!(refused > 0);
+    }
+}
+
+#[test]
+fn a_flood_of_either_size_leaves_half_of_a_block_to_the_other() {
+    let mut queue = queue();
+    (0..300).for_each(|number| assert!(queue.pay(0, number)));
+    (1000..1040).for_each(|number| assert!(queue.insert(sized(0, number, 50, MEMO))));
+    let memos = queue.offered().into_iter().enumerate().filter(|(_, number)| *number >= 1000);
+    assert_eq!(Vec::from_iter(memos.map(|(place, _)| place).take(3)), [64, 129, 195]);
+}
+
+#[test]
+fn modest_members_cannot_starve_what_was_accepted_before() {
+    let (mut queue, mut numbers) = (queue(), 1000..);
+    (0..100).for_each(|number| assert!(queue.pay(0, number)));
+    for _ in 0..10 {
+        numbers.by_ref().take(60).for_each(|number| _ = queue.pay(1 + (number % 250) as u8, number));
+        queue.take(20);
+    }
+    assert!(queue.offered().iter().all(|number| *number >= 1000));
+}
+
+#[test]
+fn behind_a_backlog_what_was_signed_earlier_goes_first() {
+    let mut queue = queue();
+    (0..20).for_each(|_| drop(queue.run([])));
+    (0..CAPACITY as u64).for_each(|number| assert!(queue.pay(0, number)));
+    queue.insert(admitted(0, 1000, queue.height() + 48));
+    queue.insert(admitted(0, 1001, queue.height() + 45));
+    assert_eq!(queue.offered()[..3], [1001, 1000, 0]);
 }
 
 #[test]
 fn bytes_are_bounded() {
-    let mut queue = Queue::new(VALIDATORS);
+    let mut queue = queue();
+    queue.hold(1_000_000);
     for number in 0..2000 {
-        let mut large = admitted(number as u8, number, 50);
-        large.transaction.call = "x".repeat(100_000);
-        queue.insert(large);
+        queue.insert(sized(number as u8, number, 50, 100_000));
     }
-    assert!((MAX_BYTES / 2..=MAX_BYTES).contains(&queue.bytes()));
+    assert!((2 * MAX_BYTES..=4 * MAX_BYTES + 100_124).contains(&queue.bytes()));
 }
 
-#[test]
-fn nothing_accepted_expires_when_this_node_gets_a_twentieth_of_each_full_block() {
-    let (mut queue, mut number, mut refused) = (queue(), 0, 0);
-    for _ in 0..300 {
-        for _ in 0..CAPACITY / 2 {
-            number += 1;
-            refused += usize::from(!queue.insert(admitted(0, number, queue.height + 50)));
-        }
-        let mut block = offered(&queue);
-        block.truncate(CAPACITY / 20);
-        block.resize(CAPACITY, Hash::default());
-        assert_eq!(finalize(&mut queue, block), []);
-    }
-    assert!(refused > 0);
-}
-
-/// The refusals and the longest wait, while each block takes so many of this node's transactions. None may expire.
-fn refusals(offered_each: usize, taken: impl Iterator<Item = usize>) -> (usize, Height) {
-    let (mut queue, mut number, mut refused, mut longest) = (queue(), 0, 0, 0);
-    for taken in taken {
-        for _ in 0..offered_each {
-            number += 1;
-            refused += usize::from(!queue.insert(admitted(0, number, queue.height + 50)));
-        }
-        let mut block = offered(&queue);
-        block.truncate(taken);
-        block.resize(taken * VALIDATORS, Hash::default());
-        assert_eq!(finalize(&mut queue, block), []);
-        longest =
-            queue.entries.values().map(|entry| queue.height + 1 - entry.arrived).fold(longest, Height::max);
+/// The refusals and the longest wait, while each block takes so many of this node's transactions, of so many
+/// that it was expected to hold in all. None may expire.
+fn refusals(offered_each: usize, blocks: impl IntoIterator<Item = (usize, usize)>) -> (usize, Height) {
+    let (mut queue, mut numbers, mut refused, mut longest) = (queue(), 0.., 0, 0);
+    for (taken, expected) in blocks {
+        queue.hold(expected);
+        refused += numbers.by_ref().take(offered_each).filter(|&number| !queue.pay(0, number)).count();
+        queue.take(taken);
+        let waits = queue.lanes[0].shelf(Shelf::Own).values().map(|entry| queue.height() + 1 - entry.arrived);
+        longest = waits.fold(longest, Height::max);
     }
     (refused, longest)
 }
 
 #[test]
+fn nothing_accepted_expires_when_this_node_gets_a_twentieth_of_each_full_block() {
+    assert!(refusals(CAPACITY / 2, [(CAPACITY / 20, CAPACITY); 300]).0 > 0);
+}
+
+#[test]
 fn the_door_stays_open_while_blocks_grow_after_a_start() {
-    assert_eq!(refusals(10, [2, 4, 4, 6, 8, 10, 12, 15, 15, 15].into_iter()).0, 0);
+    let blocks = [2, 4, 4, 6, 8, 10, 12, 15, 15, 15].map(|taken| (taken, taken * VALIDATORS));
+    assert_eq!(refusals(10, blocks).0, 0);
 }
 
 #[test]
 fn the_door_closes_two_blocks_into_an_overload_and_bounds_every_wait() {
-    assert_eq!(refusals(10, [2; 2].into_iter()).0, 0);
-    assert_eq!(refusals(10, [2; 3].into_iter()).0, 10);
-    let (_, longest) = refusals(10, [2; 100].into_iter());
+    assert_eq!(refusals(10, [(2, CAPACITY); 2]).0, 0);
+    assert_eq!(refusals(10, [(2, CAPACITY); 3]).0, 10);
+    let (_, longest) = refusals(10, [(2, CAPACITY); 100]);
     assert!(longest <= 10, "one waited {longest} blocks");
 }
 
 #[test]
 fn nothing_accepted_expires_when_full_blocks_shrink_fourfold() {
-    assert!(refusals(30, [8; 30].into_iter().chain([2; 70])).0 > 0);
+    for expected in [CAPACITY / 4, CAPACITY] {
+        assert!(refusals(30, [(8, CAPACITY); 30].into_iter().chain([(2, expected); 70])).0 > 0);
+    }
 }
 
 #[test]
 fn what_has_rested_is_not_passed_over_by_the_backlog_in_front_of_it() {
-    let mut queue = queue();
-    queue.insert(admitted(0, 0, 50));
-    (0..2).for_each(|_| queue.set_aside(&[id(0)]));
-    let mut numbers = 1..;
-    while queue.contains(&id(0)) {
-        for number in numbers.by_ref().take(20) {
-            queue.insert(Admitted { since: queue.height, ..admitted(0, number, queue.height + 50) });
-        }
-        let mut block = offered(&queue);
-        block.truncate(5);
-        block.resize(CAPACITY, Hash::default());
-        assert_eq!(finalize(&mut queue, block), []);
+    let (mut queue, mut numbers) = (queue(), 1..);
+    queue.pay(0, 0);
+    let id = queue.id(0);
+    (0..2).for_each(|_| queue.set_aside(&[id]));
+    while queue.contains(&id) {
+        numbers.by_ref().take(20).for_each(|number| _ = queue.pay(0, number));
+        queue.take(5);
     }
 }
 
@@ -148,10 +250,8 @@ fn what_has_rested_is_not_passed_over_by_the_backlog_in_front_of_it() {
 fn transactions_that_cannot_run_do_not_close_the_door() {
     let mut queue = queue();
     (0..CAPACITY as u64).for_each(|number| assert!(queue.insert(admitted(0, number, 90))));
-    for _ in 0..20 {
-        finalize(&mut queue, vec![Hash::default(); CAPACITY]);
-    }
-    assert!(queue.insert(admitted(0, 1000, queue.height + 50)));
+    (0..20).for_each(|_| drop(queue.run([])));
+    assert!(queue.pay(0, 1000));
 }
 
 #[test]
@@ -159,49 +259,56 @@ fn half_of_a_block_goes_to_the_oldest_and_half_to_the_nodes_in_turn() {
     let mut queue = queue();
     for number in 0..250 {
         let (peer, since) = if number < 50 { (0, 1) } else { (1 + number as u8 % 20, 2) };
-        assert!(queue.insert(Admitted {
-            peer: Some(PublicKey([peer; 32])),
-            since,
-            ..admitted(0, number, 50)
-        }));
+        assert!(queue.insert(copy(peer, since, number)));
     }
-    let block = &offered(&queue)[..42];
-    assert!((0..21).chain(50..70).all(|number| block.contains(&id(number))));
+    let block = &queue.offered()[..42];
+    assert!((0..21).chain(50..70).all(|number| block.contains(&number)));
+}
+
+#[test]
+fn a_leader_that_is_full_still_takes_what_goes_to_the_front() {
+    let mut queue = queue();
+    assert!((0..1000).any(|number| !queue.insert(copy(1, 1, number))));
+    assert!(queue.insert(copy(1, FRONT, 1000)));
+    assert_eq!(queue.offered()[0], 1000);
 }
 
 #[test]
 fn a_leader_is_sent_twice_what_blocks_take_of_a_backlog() {
     let mut queue = queue();
-    (0..200).for_each(|number| assert!(queue.insert(admitted(0, number, 50))));
-    assert_eq!(queue.window(), usize::MAX);
-    finalize(&mut queue, (0..30).map(id));
-    finalize(&mut queue, (30..50).map(id));
-    assert_eq!(queue.window(), 60);
+    (0..200).for_each(|number| assert!(queue.pay(0, number)));
+    assert_eq!(queue.sent(1).len(), 200);
+    queue.take(30);
+    queue.take(20);
+    assert_eq!(queue.sent(2), Vec::from_iter(50..110));
+}
+
+#[test]
+fn a_batch_that_the_link_refused_is_sent_again() {
+    let mut queue = queue();
+    (0..300).for_each(|number| assert!(queue.pay(0, number)));
+    let batch = queue.batch(1);
+    queue.take_back(1, batch);
+    assert_eq!(queue.sent(1), Vec::from_iter(0..200));
 }
 
 #[test]
 fn refuses_what_would_expire_in_the_queue() {
     let mut queue = queue();
-    for number in 0..2 * CAPACITY as u64 {
-        queue.insert(admitted(0, number, 50));
-    }
-    assert!(!queue.insert(admitted(1, 1000, queue.height + 2)));
-    assert!(queue.insert(admitted(1, 1000, queue.height + 3)));
+    (0..2 * CAPACITY as u64).for_each(|number| assert!(queue.pay(0, number)));
+    assert!(!queue.insert(admitted(1, 1000, queue.height() + 2)));
+    assert!(queue.insert(admitted(1, 1000, queue.height() + 3)));
 }
 
 #[test]
 fn a_retry_near_its_expiry_is_refused_when_other_nodes_fill_the_blocks() {
-    let (mut queue, mut number, mut accepted) = (queue(), 0, 0);
+    let (mut queue, mut numbers, mut accepted) = (queue(), 1.., 0);
     for round in 0..200 {
-        for _ in 0..CAPACITY / 2 {
-            number += 1;
+        for number in numbers.by_ref().take(CAPACITY / 2) {
             let blocks_left = if round < 20 { 50 } else { 1 + number % 50 };
-            accepted += usize::from(queue.insert(admitted(0, number, queue.height + blocks_left)));
+            accepted += usize::from(queue.insert(admitted(0, number, queue.height() + blocks_left)));
         }
-        let mut block = offered(&queue);
-        block.truncate(CAPACITY / 4);
-        block.resize(CAPACITY, Hash::default());
-        assert_eq!(finalize(&mut queue, block), []);
+        queue.take(CAPACITY / 4);
     }
     assert!(accepted > 150 * CAPACITY / 4, "only {accepted} were accepted");
 }
@@ -212,78 +319,70 @@ fn a_transaction_that_cannot_run_is_retried_less_and_less_until_it_expires() {
     queue.insert(admitted(0, 0, 50));
     let (mut tries, mut expired) = (Vec::new(), Vec::new());
     for number in 1..50 {
-        assert!(queue.insert(Admitted { since: queue.height, ..admitted(1, number, 100) }));
-        if offered(&queue).contains(&id(0)) {
+        assert!(queue.pay(1, number));
+        if queue.offered().contains(&0) {
             tries.push(number);
         }
-        expired = finalize(&mut queue, [id(number)]);
+        expired = queue.run([number]);
     }
     assert_eq!(tries, [1, 2, 4, 8, 16, 25, 34, 43]);
-    assert_eq!(expired, [id(0)]);
+    assert_eq!(expired, [0]);
 }
 
 #[test]
 fn a_peers_copy_lapses_unless_a_client_sends_it_too() {
     let mut queue = queue();
-    for number in [1, 2] {
-        queue.insert(Admitted { peer: Some(PublicKey([9; 32])), ..admitted(0, number, 50) });
-    }
-    assert_eq!(queue.outgoing(0).count(), 0);
+    [1, 2].into_iter().for_each(|number| assert!(queue.insert(copy(9, 1, number))));
+    assert_eq!(queue.sent(1), [0; 0]);
     queue.insert(admitted(0, 2, 50));
-    for _ in 0..COPY_BLOCKS {
-        assert_eq!(finalize(&mut queue, []), []);
-    }
-    assert_eq!(queue.outgoing(0).map(|(_, admitted, _)| admitted.id).collect::<Vec<_>>(), [id(2)]);
-    assert_eq!(queue.count(), 1);
+    (0..COPY_BLOCKS).for_each(|_| drop(queue.take(0)));
+    assert_eq!((queue.sent(2), queue.count()), (vec![2], 1));
 }
 
 #[test]
 fn a_resend_that_runs_through_another_node_does_not_put_the_backlog_to_rest() {
-    let (mut queue, mut number) = (queue(), 0);
+    let (mut queue, mut numbers) = (queue(), 0..);
     for _ in 0..200 {
-        for _ in 0..CAPACITY / 2 {
-            number += 1;
-            queue.insert(admitted(0, number, queue.height + 50));
-        }
-        let waiting: Vec<Hash> = queue.outgoing(0).map(|(_, admitted, _)| admitted.id).collect();
-        assert_eq!(waiting.len(), queue.count());
+        numbers.by_ref().take(CAPACITY / 2).for_each(|number| _ = queue.pay(0, number));
+        let waiting = queue.offered();
+        assert_eq!((waiting.len(), queue.held_back()), (queue.count(), 0));
         // The newest has waited longer on another node, so it runs with the oldest.
-        let mut block: Vec<Hash> =
-            waiting.iter().take(CAPACITY / 10).chain(waiting.last()).copied().collect();
-        block.resize(CAPACITY, Hash::default());
-        assert_eq!(finalize(&mut queue, block), []);
+        assert_eq!(queue.run(waiting.iter().take(CAPACITY / 10).chain(waiting.last()).copied()), [0; 0]);
     }
+}
+
+fn resting() -> Queue {
+    let mut queue = queue();
+    queue.pay(0, 1);
+    (0..4).for_each(|_| queue.set_aside(&[queue.id(1)]));
+    queue
 }
 
 #[test]
 fn new_code_ends_a_rest() {
-    let mut queue = queue();
-    queue.insert(admitted(0, 1, 50));
-    (0..4).for_each(|_| queue.set_aside(&[id(1)]));
-    finalize(&mut queue, []);
-    assert_eq!(offered(&queue), []);
+    let mut queue = resting();
+    queue.run([]);
+    assert_eq!(queue.offered(), [0; 0]);
     queue.wake();
-    assert_eq!(offered(&queue), [id(1)]);
+    assert_eq!(queue.offered(), [1]);
 }
 
 #[test]
 fn missing_the_first_block_after_new_code_starts_no_long_rest() {
-    let mut queue = queue();
-    queue.insert(admitted(0, 1, 50));
-    (0..4).for_each(|_| queue.set_aside(&[id(1)]));
+    let mut queue = resting();
     queue.wake();
-    queue.insert(admitted(0, 2, 50));
-    finalize(&mut queue, [id(2)]);
-    assert_eq!(offered(&queue), [id(1)]);
+    queue.pay(0, 2);
+    queue.run([2]);
+    assert_eq!(queue.offered(), [1]);
 }
 
 #[test]
 fn any_number_may_be_passed_over_while_items_are_parked() {
     for (has_parked_items, passed_over) in [(false, 0), (true, 20)] {
-        let mut queue = Queue { has_parked_items, ..queue() };
-        (0..=20).for_each(|number| assert!(queue.insert(admitted(0, number, 50))));
-        finalize(&mut queue, [id(20)]);
-        assert_eq!(queue.local_passed_over, passed_over);
+        let mut queue = queue();
+        (0..=20).for_each(|number| assert!(queue.pay(0, number)));
+        queue.run_beside([20], 1, has_parked_items);
+        assert_eq!(queue.held_back(), passed_over);
     }
 }
 
@@ -292,31 +391,20 @@ fn what_is_held_back_takes_no_room_and_then_goes_first_in_its_order() {
     let mut queue = queue();
     let held = 0..10 * CAPACITY as u64;
     for number in held.clone() {
-        assert!(queue.insert(admitted(number as u8, number, 50)));
-        queue.hold_back([(id(number), Some("giant".to_owned()))]);
+        assert!(queue.pay(number as u8, number));
+        queue.hold_back([(queue.id(number), Some("giant".to_owned()))]);
     }
     for number in 5000..5009 {
-        assert!(queue.insert(admitted(0, number, 50)));
-        assert_eq!((offered(&queue), queue.outgoing(0).count()), (vec![id(number)], 1));
-        finalize(&mut queue, [id(number)]);
+        assert!(queue.pay(0, number));
+        assert_eq!((queue.offered(), queue.sent(1)), (vec![number], vec![number]));
+        queue.run([number]);
         queue.release(|account| account == "giant");
     }
-    queue.insert(Admitted { since: queue.height, ..admitted(0, 6000, 50) });
-    assert_eq!(queue.first_resumed(queue.height - 1), None);
+    queue.pay(0, 6000);
     queue.release(|_| false);
-    assert_eq!(offered(&queue), held.clone().chain([6000]).map(id).collect::<Vec<_>>());
-    let resent = queue.outgoing(queue.first_resumed(queue.height - 1).unwrap());
-    assert_eq!((resent.count(), queue.first_resumed(queue.height)), (held.count() + 1, None));
-}
-
-#[test]
-fn what_was_held_back_is_forwarded_before_the_backlog_that_came_later() {
-    let mut queue = queue();
-    queue.insert(admitted(0, 0, 50));
-    queue.hold_back([(id(0), Some("giant".to_owned()))]);
-    (1..100).for_each(|number| assert!(queue.insert(admitted(0, number, 50))));
-    queue.release(|_| false);
-    assert_eq!(queue.outgoing(0).next().unwrap().1.id, id(0));
+    assert_eq!(queue.offered(), Vec::from_iter(held.chain([6000])));
+    // The leader was being served already, and has no use for more than two blocks.
+    assert_eq!(queue.sent(1), Vec::from_iter(0..2 * CAPACITY as u64 - 9));
 }
 
 /// Six blocks' worth of quick clients wait at the door, and each that gets in is replaced. The slow ones
@@ -324,22 +412,19 @@ fn what_was_held_back_is_forwarded_before_the_backlog_that_came_later() {
 #[test]
 fn a_client_that_retries_slowly_gets_in_before_it_is_too_late() {
     const TAKEN: usize = 20;
-    let (mut queue, mut numbers) = (queue(), 0..);
+    let (mut queue, mut numbers) = (queue(), 0u64..);
     let (mut quick, mut slow) = (Vec::new(), Vec::new());
     for round in 0..200 {
-        let expires = queue.height + 50;
+        let expires = queue.height() + 50;
         let mut sign = || (numbers.next().unwrap(), expires);
         quick.resize_with(6 * TAKEN, &mut sign);
-        quick.sort_by_key(|&(number, _)| id(number * 1000 + round));
+        quick.sort_by_key(|&(number, _)| Hash::of(&(number * 1000 + round).to_le_bytes()));
         slow.push(sign());
         for waiting in [&mut quick, &mut slow] {
             waiting.retain(|&(number, expires)| !queue.insert(admitted(0, number, expires)));
-            assert!(waiting.iter().all(|&(_, expires)| expires > queue.height), "one never got in");
+            assert!(waiting.iter().all(|&(_, expires)| expires > queue.height()), "one never got in");
         }
-        let mut block = offered(&queue);
-        block.truncate(TAKEN);
-        block.resize(CAPACITY, Hash::default());
-        assert_eq!(finalize(&mut queue, block), []);
+        queue.take(TAKEN);
     }
     assert!(!slow.is_empty(), "the door never closed");
 }

@@ -1,0 +1,130 @@
+//! What a pool checks before it holds a transaction. Whatever depends on the accounts is decided in a block.
+
+use crate::{
+    Fault, Rejection, State,
+    calls::{CALLS_PER_THREAD, for_each_call},
+    error::clipped,
+    signatures::{all_signed, all_submitted_signed},
+};
+use rayon::prelude::*;
+use std::ops::Deref;
+use stepwise_types::{Hash, Transaction};
+
+/// The most single checks that one bad signature can cause.
+const GROUP: usize = 32;
+
+/// Says whether every signature in a batch holds.
+type Verifier = fn(&Hash, &[Transaction]) -> bool;
+
+/// A transaction whose signature holds, with its id.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checked {
+    id: Hash,
+    transaction: Transaction,
+}
+
+/// A transaction that failed admission, and why.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rejected {
+    /// The first check that it failed.
+    pub rejection: Rejection,
+    /// The transaction.
+    pub transaction: Box<Transaction>,
+}
+
+impl Checked {
+    /// Takes the caller's word for the signature, as a rehearsal without members' keys must.
+    pub fn vouched(chain_id: &Hash, transaction: Transaction) -> Self {
+        Self { id: transaction.id(chain_id), transaction }
+    }
+
+    /// The transaction's id.
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+}
+
+impl Deref for Checked {
+    type Target = Transaction;
+
+    fn deref(&self) -> &Transaction {
+        &self.transaction
+    }
+}
+
+impl State {
+    /// Checks clients' transactions: size, expiry, membership, signature and the call's form.
+    pub fn admit(&self, transactions: Vec<Transaction>) -> Result<Vec<Result<Checked, Rejected>>, Fault> {
+        let verdicts = self.check_signed(transactions, all_submitted_signed);
+        let calls = Vec::from_iter(verdicts.iter().flatten().map(|checked| checked.call.as_str()));
+        let flaws = for_each_call(&self.runtime()?, &calls, |instance, call| {
+            Ok(instance.prepare(call)?.result.err().map(|failure| Rejection::Malformed(clipped(failure))))
+        })?;
+        let mut flaws = flaws.into_iter();
+        let mut check_form = |checked: Checked| match flaws.next().expect("one for each signed call") {
+            None => Ok(checked),
+            Some(rejection) => Err(Rejected { rejection, transaction: checked.transaction.into() }),
+        };
+        Ok(verdicts.into_iter().map(|verdict| verdict.and_then(&mut check_form)).collect())
+    }
+
+    /// The same, faster, for transactions that another validator has admitted. It leaves out the call's form:
+    /// the code may have changed since, and then a block fails the call.
+    pub fn admit_forwarded(&self, transactions: Vec<Transaction>) -> Vec<Result<Checked, Rejected>> {
+        self.check_signed(transactions, all_signed)
+    }
+
+    /// Envelopes come first, so that a stranger's transaction costs no signature check.
+    fn check_signed(
+        &self,
+        transactions: Vec<Transaction>,
+        holds: Verifier,
+    ) -> Vec<Result<Checked, Rejected>> {
+        let mut members = Vec::with_capacity(transactions.len());
+        let envelopes = Vec::from_iter(transactions.into_iter().map(|transaction| {
+            match self.check_envelope(&transaction) {
+                Ok(()) => members.push(transaction),
+                Err(rejection) => return Err(Rejected { rejection, transaction: transaction.into() }),
+            }
+            Ok(())
+        }));
+        let mut signed = each_signed(self.chain_id(), &members, holds).into_iter().zip(members);
+        let mut next = |()| match signed.next().expect("one for each sound envelope") {
+            (true, transaction) => Ok(Checked::vouched(self.chain_id(), transaction)),
+            (false, transaction) => {
+                Err(Rejected { rejection: Rejection::BadSignature, transaction: transaction.into() })
+            }
+        };
+        envelopes.into_iter().map(|envelope| envelope.and_then(&mut next)).collect()
+    }
+}
+
+/// Whether each signature holds. A batch that fails is checked again in groups, and only a group that fails one by
+/// one. Halving instead would cost a batch of nothing but forgeries a pass for each level.
+fn each_signed(chain_id: &Hash, transactions: &[Transaction], holds: Verifier) -> Vec<bool> {
+    if holds(chain_id, transactions) {
+        return vec![true; transactions.len()];
+    }
+    if transactions.len() <= GROUP {
+        return transactions.iter().map(|transaction| transaction.is_signed(chain_id)).collect();
+    }
+    let groups = transactions.par_chunks(GROUP).with_min_len(CALLS_PER_THREAD / GROUP);
+    groups.flat_map_iter(|group| each_signed(chain_id, group, holds)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_types::{Nonce, SecretKey};
+
+    #[test]
+    fn forgeries_are_found_wherever_they_are() {
+        let (chain_id, key) = (Hash([1; 32]), SecretKey::from_seed([2; 32]));
+        let sign = |expires| Transaction::sign(&chain_id, &key, expires, Nonce::default(), String::new());
+        let mut transactions = Vec::from_iter((0..100).map(sign));
+        let forged = [0, 31, 32, 99];
+        forged.into_iter().for_each(|index| transactions[index].expires += 1);
+        let signed = each_signed(&chain_id, &transactions, all_submitted_signed);
+        assert_eq!(signed, Vec::from_iter((0..100).map(|index| !forged.contains(&index))));
+    }
+}

@@ -1,0 +1,143 @@
+//! The one task that changes the pool. Others send it jobs, which it runs in order on a thread that may block.
+
+use super::{
+    Statuses,
+    forwarded::Forwarded,
+    queue::{BlockSize, Queue},
+};
+use crate::Node;
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
+use stepwise_engine::{Checked, State, weight::TYPICAL_TRANSACTION};
+use stepwise_types::{Hash, PublicKey, Receipt, limits::MAX_TRANSACTIONS_BYTES};
+
+/// Work for the owner.
+pub type Job = Box<dyn FnOnce(&mut Owner, &Node) + Send>;
+
+pub struct Owner {
+    pub queue: Queue,
+    pub(super) forwarded: Forwarded,
+    /// The finalized state that the queue is level with. The queue holds nothing that has run by it.
+    pub(super) state: Option<State>,
+    /// The large accounts for which that state holds calls back.
+    demanded: BTreeSet<String>,
+}
+
+/// What the pool holds.
+#[derive(Clone, Copy, Default)]
+pub struct Gauges {
+    /// Checked transactions, from clients and peers.
+    pub transactions: usize,
+    pub bytes: usize,
+    /// Clients' transactions that wait for something other than their turn.
+    pub held_back: usize,
+    /// Peers' transactions that are not checked yet.
+    pub unchecked: usize,
+    /// Whether blocks are full, and leave this node's transactions waiting.
+    pub is_backlogged: bool,
+}
+
+impl Node {
+    /// Runs the pool's jobs.
+    pub(super) async fn own_pool(&self) -> Infallible {
+        let mut mailbox = self.pool.mailbox.lock().await;
+        let queue = Queue::new(self.genesis.validators.len());
+        let mut owner =
+            Owner { queue, forwarded: Forwarded::default(), state: None, demanded: BTreeSet::new() };
+        loop {
+            let mut jobs = Vec::new();
+            mailbox.recv_many(&mut jobs, usize::MAX).await;
+            let run = move |node: &Node| {
+                jobs.into_iter().for_each(|job| job(&mut owner, node));
+                owner
+            };
+            owner = self.blocking(run).await;
+        }
+    }
+}
+
+impl Owner {
+    pub(super) fn gauges(&self) -> Gauges {
+        Gauges {
+            transactions: self.queue.count(),
+            bytes: self.queue.bytes(),
+            held_back: self.queue.held_back(),
+            unchecked: self.forwarded.count(),
+            is_backlogged: self.queue.is_backlogged(),
+        }
+    }
+
+    /// Takes in the next finalized block. The queue sees every block, so what expires in it has never run.
+    pub(super) fn finalized(
+        &mut self,
+        statuses: &Statuses,
+        state: State,
+        receipts: &[Receipt],
+        calls: usize,
+    ) {
+        let mut gone = self.queue.finalized(state.height(), receipts, state.header().migration.parked > 0);
+        // The state has forgotten what ran in its last possible block.
+        let last_chance = receipts.iter().filter(|receipt| receipt.expires == state.height());
+        let just_ran = BTreeSet::from_iter(last_chance.map(|receipt| receipt.id));
+        let expired = gone.iter().filter(|it| it.expires <= state.height() && !just_ran.contains(&it.id()));
+        let expired = Vec::from_iter(expired.map(|checked| checked.id()));
+
+        // What a removed member has sent would stay at the front, and keep all behind it out of blocks.
+        let is_removed = |signer: &PublicKey| state.members().binary_search(signer).is_err();
+        if self.queue.signers().any(is_removed) {
+            gone.extend(self.queue.remove(state.height(), |checked| is_removed(&checked.signer)));
+        }
+        statuses.lock().settled(&gone, &expired);
+        if self.state.as_ref().is_some_and(|last| last.header().code_hash != state.header().code_hash) {
+            self.queue.wake();
+        }
+        self.follow(state, calls);
+    }
+
+    /// Moves to a state whose blocks were not seen one by one. What is past its expiry may have run in
+    /// a block that this node never held, so it is forgotten and not called expired.
+    pub(super) fn jump(&mut self, statuses: &Statuses, state: State) {
+        let gone = self.queue.remove(state.height(), |checked| !can_follow(checked, &state));
+        statuses.lock().settled(&gone, &[]);
+        self.follow(state, usize::MAX);
+    }
+
+    /// Sizes the room for blocks of so many `calls`, holds back what waits for a large account, and lets go what
+    /// no longer does.
+    fn follow(&mut self, state: State, calls: usize) {
+        let calls = calls.min((state.system().block_weight / TYPICAL_TRANSACTION) as usize);
+        self.queue.expect(BlockSize { calls, max_bytes: MAX_TRANSACTIONS_BYTES });
+
+        let jobs = state.system().open_migration().map(|migration| &migration.jobs);
+        let demanded = jobs.into_iter().flat_map(|jobs| jobs.demanded());
+        let demanded = BTreeSet::from_iter(demanded.map(|job| job.account.clone()));
+        self.queue.release(|account| demanded.contains(account));
+        // Calls on the accounts that were in demand before were held back as they came.
+        if demanded != self.demanded {
+            let (ids, calls): (Vec<Hash>, Vec<&str>) =
+                self.queue.transactions().map(|checked| (checked.id(), &*checked.call)).unzip();
+            // It only saves work. A block would leave these out anyway, and meet any fault itself.
+            let awaited = state.awaited_by(&calls).unwrap_or_default();
+            self.queue.hold_back(ids.into_iter().zip(awaited));
+        }
+        (self.state, self.demanded) = (Some(state), demanded);
+    }
+
+    /// Up to `most` transactions for the block after `parent`, in order.
+    pub(super) fn offer(&mut self, node: &Node, parent: &State, most: usize) -> Vec<Arc<Checked>> {
+        while self.forwarded.count() > 0 {
+            self.check_forwarded(node);
+        }
+        let mut bytes = 0;
+        let fits = |checked: &&Arc<Checked>| {
+            bytes += checked.encoded_size();
+            bytes <= MAX_TRANSACTIONS_BYTES
+        };
+        let order = self.queue.in_block_order(|checked| can_follow(checked, parent));
+        order.into_iter().take(most).take_while(fits).cloned().collect()
+    }
+}
+
+/// Whether a transaction has neither run nor expired by this state.
+pub fn can_follow(checked: &Checked, state: &State) -> bool {
+    checked.expires > state.height() && !state.has_run(&checked.id(), checked.expires)
+}

@@ -1,0 +1,286 @@
+//! The waiting transactions of one size: what is accepted, and in which turn.
+
+use super::{
+    Admitted,
+    outbox::Outbox,
+    rest::Wait,
+    room::{Drained, LATE_BLOCKS, Room},
+    size,
+};
+use crate::pool::shares::{Shares, subtract};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+use stepwise_engine::Checked;
+use stepwise_types::{Hash, Height, PublicKey, Receipt, Transaction, limits::PROMISED_EXPIRY};
+
+/// The `since` of a modest member's transaction that goes before a backlog. Any other's is higher.
+pub const FRONT: Height = 0;
+
+/// The most blocks by which a near expiry moves a transaction forward. Clients choose their expiry.
+const MAX_HEAD_START: Height = 8;
+
+/// The blocks for which a peer's copy is kept.
+pub const COPY_BLOCKS: Height = 3;
+
+/// Memory is bounded by this many of the largest blocks for clients, and as many of the expected ones for peers.
+pub const BLOCKS_IN_MEMORY: usize = 4;
+
+/// The height since which a transaction has waited, and its arrival number. Leaders keep each node's in this order.
+pub type Turn = (Height, u64);
+
+pub struct Entry {
+    pub checked: Arc<Checked>,
+    pub turn: Turn,
+    /// The peer that forwarded it, unless a client sent it here.
+    pub peer: Option<PublicKey>,
+    /// The finalized height at which it came here.
+    pub arrived: Height,
+    /// How often a block left it out while taking later ones.
+    pub passed_over: u32,
+    /// Why it is not on offer.
+    pub wait: Option<Wait>,
+}
+
+/// Where an entry is kept.
+#[derive(Clone, Copy)]
+pub enum Shelf {
+    /// Clients' transactions that are on offer.
+    Own,
+    /// Peers' copies that are on offer.
+    Copies,
+    Resting,
+}
+
+/// Every entry comes in through [`Self::put`] and leaves through [`Self::take`], which keep the sums true.
+pub struct Lane {
+    /// The finalized height.
+    pub height: Height,
+    pub room: Room,
+    /// The bound on clients' transactions in memory.
+    pub max_bytes: usize,
+    /// By recipient.
+    pub outboxes: BTreeMap<u64, Outbox>,
+    pub shelves: [BTreeMap<Turn, Entry>; 3],
+    /// Never iterated.
+    places: HashMap<Hash, (Shelf, Turn)>,
+    /// How many entries are dropped at each height, unless they have run.
+    lapses: BTreeMap<Height, usize>,
+    /// The bytes of fresh entries, by the height at which they arrived.
+    fresh: BTreeMap<Height, usize>,
+    /// Clients' transactions that are not fresh. They take memory, but delay nobody.
+    pub held_back: usize,
+    pub members: Shares,
+    /// Peers' copies: ordinary ones, and those at the front.
+    peers: [Shares; 2],
+    /// The bytes that went to the front since the last block.
+    moved_forward: usize,
+}
+
+impl Lane {
+    pub fn new(validators: usize) -> Self {
+        Self {
+            height: 0,
+            room: Room::new(validators),
+            max_bytes: 0,
+            outboxes: BTreeMap::new(),
+            shelves: Default::default(),
+            places: HashMap::new(),
+            lapses: BTreeMap::new(),
+            fresh: BTreeMap::new(),
+            held_back: 0,
+            members: Shares::default(),
+            peers: Default::default(),
+            moved_forward: 0,
+        }
+    }
+
+    pub fn shelf(&self, shelf: Shelf) -> &BTreeMap<Turn, Entry> {
+        &self.shelves[shelf as usize]
+    }
+
+    pub fn get(&self, id: &Hash) -> Option<&Entry> {
+        self.places.get(id).map(|(shelf, turn)| &self.shelf(*shelf)[turn])
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.shelves.iter().flat_map(BTreeMap::values)
+    }
+
+    pub fn count(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.members.bytes() + self.peers.iter().map(Shares::bytes).sum::<usize>()
+    }
+
+    fn backlog(&self) -> usize {
+        self.fresh.values().sum()
+    }
+
+    /// The blocks for which a client has had the transaction, if it signed the furthest expiry that is always taken.
+    fn age(&self, transaction: &Transaction) -> Height {
+        (self.height + PROMISED_EXPIRY).saturating_sub(transaction.expires)
+    }
+
+    /// Whether a client's transaction would be taken now.
+    pub fn has_room(&self, transaction: &Transaction) -> bool {
+        let (backlog, signer) = (self.backlog(), &transaction.signer);
+        let fits_behind = || {
+            transaction.expires >= self.height + self.room.blocks_needed(backlog)
+                && self.members.leaves(signer, backlog, self.room.size(self.age(transaction)))
+        };
+        self.members.leaves(signer, self.members.bytes(), self.max_bytes)
+            && (fits_behind() || self.goes_to_front(transaction))
+    }
+
+    /// A modest member passes a backlog, however long, unless too many have done so already.
+    fn goes_to_front(&self, transaction: &Transaction) -> bool {
+        self.backlog() > self.room.rate()
+            && self.moved_forward < self.room.front_allowance()
+            && self.members.is_modest(&transaction.signer)
+            && transaction.expires > self.height + LATE_BLOCKS
+    }
+
+    /// Whether a peer's copy would be taken now. Those at the front have a block of room to themselves.
+    pub fn has_room_for_copy(&self, peer: &PublicKey, since: Height) -> bool {
+        let peers = &self.peers[usize::from(since == FRONT)];
+        let blocks = if since == FRONT { 1 } else { BLOCKS_IN_MEMORY };
+        peers.leaves(peer, peers.bytes(), blocks * self.room.block())
+    }
+
+    /// Adds a transaction under an arrival number, and says whether it is now held.
+    pub fn insert(&mut self, Admitted { checked, forwarded }: Admitted, number: u64) -> bool {
+        // A peer's copy may be dropped, so a client's replaces it.
+        if self.get(&checked.id()).is_some_and(|held| held.peer.is_none() || forwarded.is_some()) {
+            return true;
+        }
+        let since = match forwarded {
+            Some((peer, since)) if self.has_room_for_copy(&peer, since) => since,
+            None if self.has_room(&checked) => self.since(&checked),
+            _ => return false,
+        };
+        self.take(&checked.id());
+        let peer = forwarded.map(|(peer, _)| peer);
+        self.put(Entry {
+            checked,
+            turn: (since, number),
+            peer,
+            arrived: self.height,
+            passed_over: 0,
+            wait: None,
+        });
+        true
+    }
+
+    /// Without a backlog, transactions go in the order of their arrival. With one, modest members go first, and
+    /// what was signed earlier goes before what only got in earlier.
+    fn since(&mut self, transaction: &Transaction) -> Height {
+        if self.backlog() <= self.room.rate() {
+            return self.now();
+        }
+        if self.goes_to_front(transaction) {
+            self.moved_forward += size(transaction);
+            return FRONT;
+        }
+        self.height.saturating_sub(self.age(transaction).min(MAX_HEAD_START)).max(FRONT + 1)
+    }
+
+    /// The `since` of what starts to wait now.
+    pub fn now(&self) -> Height {
+        self.height.max(FRONT + 1)
+    }
+
+    /// Takes in the block at `height`. It gives clients' transactions that are no longer held.
+    pub fn finalized(
+        &mut self,
+        height: Height,
+        receipts: &[Receipt],
+        has_parked_items: bool,
+    ) -> Vec<Arc<Checked>> {
+        let ran = Vec::from_iter(
+            receipts.iter().filter_map(|receipt| self.take(&receipt.id)).filter(|entry| entry.peer.is_none()),
+        );
+        let (turns, bytes) = (ran.iter().map(|it| it.turn), ran.iter().map(|it| size(&it.checked)).sum());
+        self.notice_left_out(height, turns.collect(), has_parked_items);
+        let mut gone = self.advance(height);
+        let waited = self.fresh.keys().next().map_or(0, |arrived| height.saturating_sub(*arrived));
+        self.room.observe(Drained { own: bytes, calls: receipts.len(), waited });
+        gone.extend(ran.into_iter().map(|entry| entry.checked));
+        gone
+    }
+
+    /// Moves to a height, and gives clients' transactions that expire by it. It looks only if something lapses.
+    pub fn advance(&mut self, height: Height) -> Vec<Arc<Checked>> {
+        (self.height, self.moved_forward) = (height, 0);
+        self.end_rests();
+        match self.lapses.range(..=height).next() {
+            Some(_) => self.remove(|entry| entry.lapses() <= height),
+            None => Vec::new(),
+        }
+    }
+
+    /// Drops what `is_done`, and gives clients' transactions among that.
+    pub fn remove(&mut self, is_done: impl Fn(&Entry) -> bool) -> Vec<Arc<Checked>> {
+        let ids = Vec::from_iter(self.entries().filter(|it| is_done(it)).map(|it| it.checked.id()));
+        let gone = ids.iter().filter_map(|id| self.take(id));
+        gone.filter(|entry| entry.peer.is_none()).map(|entry| entry.checked).collect()
+    }
+
+    pub fn put(&mut self, entry: Entry) {
+        let bytes = size(&entry.checked);
+        *self.lapses.entry(entry.lapses()).or_default() += 1;
+        let (shares, key) = self.shares(&entry);
+        shares.take(key, bytes);
+        match entry.is_fresh() {
+            true => *self.fresh.entry(entry.arrived).or_default() += bytes,
+            false => self.held_back += usize::from(entry.peer.is_none()),
+        }
+        let shelf = match (&entry.wait, entry.peer) {
+            (Some(_), _) => Shelf::Resting,
+            (None, Some(_)) => Shelf::Copies,
+            (None, None) => {
+                self.outboxes.values_mut().for_each(|outbox| outbox.add(entry.turn));
+                Shelf::Own
+            }
+        };
+        self.places.insert(entry.checked.id(), (shelf, entry.turn));
+        self.shelves[shelf as usize].insert(entry.turn, entry);
+    }
+
+    pub fn take(&mut self, id: &Hash) -> Option<Entry> {
+        let (shelf, turn) = self.places.remove(id)?;
+        let entry = self.shelves[shelf as usize].remove(&turn).expect("each place has its entry");
+        let bytes = size(&entry.checked);
+        subtract(&mut self.lapses, entry.lapses(), 1);
+        let (shares, key) = self.shares(&entry);
+        shares.release(key, bytes);
+        match entry.is_fresh() {
+            true => subtract(&mut self.fresh, entry.arrived, bytes),
+            false => self.held_back -= usize::from(entry.peer.is_none()),
+        }
+        Some(entry)
+    }
+
+    /// Whose room an entry takes.
+    fn shares(&mut self, entry: &Entry) -> (&mut Shares, PublicKey) {
+        match entry.peer {
+            Some(peer) => (&mut self.peers[usize::from(entry.turn.0 == FRONT)], peer),
+            None => (&mut self.members, entry.checked.signer),
+        }
+    }
+}
+
+impl Entry {
+    /// Whether a client sent it here, and it waits for nothing but its turn.
+    pub fn is_fresh(&self) -> bool {
+        self.peer.is_none() && self.passed_over == 0 && self.wait.is_none()
+    }
+
+    fn lapses(&self) -> Height {
+        let kept = if self.peer.is_some() { self.arrived + COPY_BLOCKS } else { Height::MAX };
+        kept.min(self.checked.expires)
+    }
+}

@@ -1,0 +1,99 @@
+//! Transactions that cannot run yet. They are neither forwarded nor offered, so they take no time from a block.
+
+use super::lane::{Entry, Lane, Shelf, Turn};
+use stepwise_types::{Hash, Height};
+
+/// The longest wait before a transaction that blocks left out is offered again.
+const MAX_REST: Height = 8;
+
+/// What a transaction waits for, besides its turn.
+pub enum Wait {
+    /// This finalized height. Blocks left it out, as they do if it needs a parked item.
+    Until(Height),
+    /// The conversion of a large account. It then goes on in its old turn, and so before whatever came later.
+    Account(String),
+}
+
+impl Lane {
+    /// Rests what the block at `height` left out, given the turns of this node's transactions that it `ran`.
+    ///
+    /// Leaders keep each node's order, so they set aside or never received whatever is before one that ran. But
+    /// a resend that another node also holds may run long before its turn here. So one counts only if no more were
+    /// left out before it than ran, unless parked items can explain any number.
+    pub fn notice_left_out(&mut self, height: Height, mut ran: Vec<Turn>, has_parked_items: bool) {
+        ran.sort_unstable();
+        let own = self.shelf(Shelf::Own);
+        let mut left = own.values().filter(|entry| entry.is_fresh()).skip(1);
+        let is_in_turn = |turn: &Turn| has_parked_items || left.next().is_none_or(|left| left.turn > *turn);
+        let Some(last) = ran.into_iter().filter(is_in_turn).max() else { return };
+        // One that arrived later may have come too late for the block.
+        let earlier = own.range(..last).filter(|((_, number), _)| *number < last.1);
+        for id in Vec::from_iter(earlier.map(|(_, entry)| entry.checked.id())) {
+            self.pass_over(&id, height);
+        }
+    }
+
+    /// Notes that the block at `height` left a transaction out. The first time costs no wait, since a lost message
+    /// looks the same.
+    pub fn pass_over(&mut self, id: &Hash, height: Height) {
+        self.change(id, |entry| {
+            let rest = MAX_REST.min((1 << entry.passed_over.min(8)) - 1);
+            entry.passed_over += 1;
+            if matches!(entry.wait, None | Some(Wait::Until(_))) {
+                entry.wait = Some(Wait::Until(height + rest));
+            }
+            if rest > 0 {
+                entry.turn.0 = height + rest;
+            }
+        });
+    }
+
+    /// Offers again what has rested long enough.
+    pub fn end_rests(&mut self) {
+        let is_over = |entry: &Entry| matches!(entry.wait, Some(Wait::Until(end)) if end <= self.height);
+        for id in ids(self.shelf(Shelf::Resting).values(), is_over) {
+            self.change(&id, |entry| entry.wait = None);
+        }
+    }
+
+    /// Forgets that blocks left anything out, since new code may have repaired what it was waiting for.
+    pub fn wake(&mut self) {
+        let is_left_out = |it: &Entry| it.passed_over > 0 && !matches!(it.wait, Some(Wait::Account(_)));
+        for id in ids(self.entries(), is_left_out) {
+            self.renew(&id);
+        }
+    }
+
+    /// Holds a transaction back, until [`Self::release`] lets it go.
+    pub fn hold_back(&mut self, id: &Hash, account: String) {
+        self.change(id, |entry| entry.wait = Some(Wait::Account(account)));
+    }
+
+    /// Lets go what waits for any other account than those that are `still_awaited`.
+    pub fn release(&mut self, still_awaited: impl Fn(&str) -> bool) {
+        let is_free =
+            |it: &Entry| matches!(&it.wait, Some(Wait::Account(account)) if !still_awaited(account));
+        for id in ids(self.shelf(Shelf::Resting).values(), is_free) {
+            self.renew(&id);
+        }
+    }
+
+    fn renew(&mut self, id: &Hash) {
+        let (height, now) = (self.height, self.now());
+        self.change(id, |entry| {
+            (entry.arrived, entry.passed_over, entry.wait) = (height, 0, None);
+            entry.turn.0 = entry.turn.0.min(now);
+        });
+    }
+
+    fn change(&mut self, id: &Hash, change: impl FnOnce(&mut Entry)) {
+        if let Some(mut entry) = self.take(id) {
+            change(&mut entry);
+            self.put(entry);
+        }
+    }
+}
+
+fn ids<'a>(entries: impl Iterator<Item = &'a Entry>, is_wanted: impl Fn(&Entry) -> bool) -> Vec<Hash> {
+    entries.filter(|entry| is_wanted(entry)).map(|entry| entry.checked.id()).collect()
+}

@@ -1,0 +1,109 @@
+//! How much of a lane's traffic a node accepts: a few blocks of what blocks take from it.
+//!
+//! A node sees only its own backlog. But the shares of all nodes add up to one block, so together they hold
+//! a few whole blocks, however many they are. Sizes are in bytes.
+
+use std::collections::VecDeque;
+use stepwise_types::Height;
+
+/// The room, in blocks of this node's rate. Most members can use three quarters of it.
+const BLOCKS_HELD: usize = 10;
+
+/// The blocks over which the share is averaged, and for which an overload is remembered. Old transactions run
+/// in lumps, and after a shorter average each lump would make room for a larger one.
+const MEMORY_BLOCKS: usize = 8;
+
+/// A transaction normally makes one of the next two blocks.
+pub const LATE_BLOCKS: Height = 2;
+
+/// In an overload, a transaction must outlive its expected wait this many times, since blocks may shrink.
+const MARGIN: usize = 3;
+
+/// What a finalized block did for this node's clients.
+pub struct Drained {
+    /// The size of their transactions in it.
+    pub own: usize,
+    /// The count of all transactions in it.
+    pub calls: usize,
+    /// The blocks for which the oldest that it left has waited.
+    pub waited: Height,
+}
+
+pub struct Room {
+    validators: usize,
+    /// What the network's next block may hold.
+    block: usize,
+    /// The last blocks that ran any of this node's transactions, newest first.
+    recent: VecDeque<Drained>,
+    /// For how many more blocks the chain counts as overloaded.
+    overloaded: usize,
+}
+
+impl Room {
+    pub fn new(validators: usize) -> Self {
+        Self { validators, block: 1, recent: VecDeque::new(), overloaded: 0 }
+    }
+
+    /// Takes the size of the coming blocks.
+    pub fn expect(&mut self, block: usize) {
+        self.block = block.max(1);
+    }
+
+    pub fn observe(&mut self, block: Drained) {
+        self.overloaded = self.overloaded.saturating_sub(1);
+        // Every node has turns in a full block. If none of ours ran, they cannot run, or were lost.
+        if block.own > 0 {
+            if block.waited >= LATE_BLOCKS {
+                self.overloaded = MEMORY_BLOCKS;
+            }
+            self.recent.push_front(block);
+            self.recent.truncate(MEMORY_BLOCKS);
+        }
+    }
+
+    pub fn block(&self) -> usize {
+        self.block
+    }
+
+    /// Whether the last block left some of this node's transactions late.
+    pub fn is_backlogged(&self) -> bool {
+        self.overloaded == MEMORY_BLOCKS
+    }
+
+    /// What this node can count on in each block. Until blocks are full, it may have half of one.
+    pub fn rate(&self) -> usize {
+        if self.overloaded == 0 {
+            return self.block.div_ceil(2);
+        }
+        let sum = |part: fn(&Drained) -> usize| self.recent.iter().map(part).sum::<usize>();
+        let latest = self.recent.iter().take(2).map(|block| block.calls).max().unwrap_or(0);
+        // Waits that pass the memory show that the share is too high, and all nodes see the same waits.
+        let longest = self.recent.iter().map(|it| it.waited as usize).fold(MEMORY_BLOCKS, usize::max);
+        (sum(|block| block.own) * latest * MEMORY_BLOCKS).div_ceil(sum(|block| block.calls) * longest)
+    }
+
+    /// The most that may wait before a transaction that its client has tried to send for `age` blocks. Each block
+    /// adds a hundredth, so room that comes free goes to the oldest, and not to whoever retries fastest.
+    pub fn size(&self, age: Height) -> usize {
+        BLOCKS_HELD * self.rate() * (100 + age as usize) / 100
+    }
+
+    /// The blocks that a transaction must have left, to be accepted behind a backlog.
+    pub fn blocks_needed(&self, backlog: usize) -> Height {
+        match self.overloaded {
+            0 => (backlog / self.block) as Height + 1,
+            _ => (MARGIN * backlog / self.rate()) as Height + LATE_BLOCKS + 1,
+        }
+    }
+
+    /// What may go to the front between two blocks: half of this node's share, so that the rest still moves.
+    pub fn front_allowance(&self) -> usize {
+        if self.overloaded > 0 { self.rate() / 2 } else { self.rate() / self.validators }
+    }
+
+    /// The most that is worth sending to a leader, who checks the signature of each.
+    pub fn window(&self) -> usize {
+        let most = self.recent.iter().map(|block| block.own).max().filter(|_| self.is_backlogged());
+        2 * most.map_or(self.block, |most| most.max(self.rate()).max(self.block / self.validators))
+    }
+}
