@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::error::Error;
 use std::time::Instant;
 use stepwise_types::PublicKey;
-use stepwise_vm::{Abort, Instance, Ledger, NewEntries, Place, Runtime, Signer};
+use stepwise_vm::{Abort, Instance, Ledger, NewEntries, Place, Record, Runtime, Signer, same_holdings};
 
 const V1: &[u8] = include_bytes!("../../../runtimes/dist/marrow-v1.wasm");
 const V2: &[u8] = include_bytes!("../../../runtimes/dist/marrow-v2.wasm");
@@ -69,6 +69,19 @@ fn measure(old: &mut Instance, new: &mut Instance) -> Result<(), Box<dyn Error>>
     let account = format!(r#"{{"account":"{FROM}","owner":"{owner}","balance":1234567}}"#);
     let header = old.import(None, &account)?.result?.header;
     time("convert and audit an account", migration(old, new, None, &header));
+    let records = [Record { entry: None, settings: false, body: &header }; 100];
+    let (mut made, mut scratch) = (Vec::new(), Vec::new());
+    time("the same for 100 accounts in runs", || {
+        made.clear();
+        let gas: u64 =
+            new.convert_run(records.into_iter()).map(|(gas, body)| (made.extend(body), gas).1).sum();
+        let made = made.chunks(made.len() / records.len()).map(|body| Record { body, ..records[0] });
+        let audits = old.holdings_run(records.into_iter()).zip(new.holdings_run(made));
+        audits.fold(gas, |gas, (before, after)| {
+            assert!(same_holdings(before.1, after.1, &mut scratch));
+            gas + before.0 + after.0
+        })
+    });
     for memo_bytes in [32, 16 << 10] {
         let row =
             format!(r#"{{"account":"{FROM}","hold":7,"amount":4999,"memo":"{}"}}"#, "m".repeat(memo_bytes));

@@ -172,6 +172,11 @@ impl Instance {
     }
 
     #[inline]
+    pub(crate) fn machine(&mut self) -> &mut Machine {
+        self.machine.as_mut().expect("the instance has not been dropped")
+    }
+
+    #[inline]
     pub(crate) fn call_pure<T>(
         &mut self,
         entry: EntryPoint,

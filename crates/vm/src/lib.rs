@@ -22,6 +22,7 @@ mod lent;
 pub mod limits;
 mod machine;
 mod outcome;
+mod run;
 mod runtime;
 mod totals;
 
@@ -31,5 +32,6 @@ pub use holdings::{Holding, decode_holdings};
 pub use instance::{Imported, Instance, Signer};
 pub use ledger::{Abort, Ledger, Place, Writes};
 pub use outcome::{Failure, Fault, Metered, Stop};
+pub use run::{Record, same_holdings};
 pub use runtime::{CompileError, Runtime};
 pub use stepwise_abi::{Block, Bucket};

@@ -87,6 +87,7 @@ pub(crate) fn link(module: &[u8]) -> wasmtime::Result<InstancePre<Host>> {
     config
         .wasm_features(WasmFeatures::all(), false)
         .wasm_features(check::FEATURES | WasmFeatures::MULTI_MEMORY | WasmFeatures::MULTI_VALUE, true)
+        .wasm_features(WasmFeatures::SIMD, true)
         .max_wasm_stack(NATIVE_STACK_BYTES)
         // No call is asynchronous, but wasmtime insists that such a stack would be large enough.
         .async_stack_size(NATIVE_STACK_BYTES)

@@ -1,7 +1,8 @@
 //! Rewrites one function.
 //!
-//! Gas is paid in advance for each run of instructions that no branch enters or leaves. So a call
-//! never works unpaid, and the gas left at a trap depends only on which run trapped.
+//! Gas is paid in advance for each run of instructions that no branch enters or leaves. So the gas left at a
+//! trap depends only on which run trapped. Whether any is left is checked only where unpaid work could repeat or
+//! be seen: in loops, before calls and copies, and when the entry point returns or traps.
 
 use super::cards::{Marker, Scratch};
 use super::{Counters, integer};
@@ -49,11 +50,16 @@ pub(super) fn rewrite(
     // The body's last `end` closes this block, so a branch out of the function releases the frame too.
     let result: Option<ValType> = signature.results().first().map(integer);
     function.instructions().block(result.map_or(BlockType::Empty, BlockType::Result));
+    let mut starts_loop = false;
     for run in instructions.split_inclusive(|instruction| ends_a_run(&instruction.operator)) {
         let cost: u64 = run.iter().map(|instruction| gas::instruction(&instruction.operator)).sum();
         if cost > 0 {
-            spend(&mut function.instructions(), counters.gas, |code| code.i64_const(cost as i64));
+            subtract(&mut function.instructions(), counters.gas, |code| code.i64_const(cost as i64));
         }
+        if starts_loop || run.iter().any(|instruction| calls(&instruction.operator)) {
+            trap_below_zero(&mut function.instructions(), counters.gas);
+        }
+        starts_loop = run.last().is_some_and(|last| matches!(last.operator, Operator::Loop { .. }));
         for Instruction { operator, bytes, height } in run {
             match operator {
                 Operator::Return => release_frame(&mut function),
@@ -100,6 +106,10 @@ fn ends_a_run(operator: &Operator) -> bool {
     )
 }
 
+fn calls(operator: &Operator) -> bool {
+    matches!(operator, Operator::Call { .. } | Operator::CallIndirect { .. })
+}
+
 fn names_a_local(operator: &Operator) -> bool {
     matches!(operator, Operator::LocalGet { .. } | Operator::LocalSet { .. } | Operator::LocalTee { .. })
 }
@@ -117,6 +127,18 @@ fn spend<'a>(
     counter: u32,
     amount: impl for<'b> FnOnce(&'b mut InstructionSink<'a>) -> &'b mut InstructionSink<'a>,
 ) {
+    subtract(code, counter, amount);
+    trap_below_zero(code, counter);
+}
+
+fn subtract<'a>(
+    code: &mut InstructionSink<'a>,
+    counter: u32,
+    amount: impl for<'b> FnOnce(&'b mut InstructionSink<'a>) -> &'b mut InstructionSink<'a>,
+) {
     amount(code.global_get(counter)).i64_sub().global_set(counter);
+}
+
+pub(super) fn trap_below_zero(code: &mut InstructionSink, counter: u32) {
     code.global_get(counter).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
 }

@@ -47,6 +47,26 @@ pub(crate) fn drain(cards: &mut [u8], memory_bytes: usize, mut written: impl FnM
     }
 }
 
+/// Adds code that restores the listed cards from the memory `image`, with two locals to work in. They stay
+/// listed, since the next call of a run nearly always writes the same ones, and then need not list them.
+pub(super) fn restore_listed(
+    code: &mut InstructionSink,
+    memory_bytes: usize,
+    image: u32,
+    [left, start]: [u32; 2],
+) {
+    let last = (memory_bytes - RESTORED_BYTES) as i32;
+    code.i32_const(0).i32_load(in_cards(0)).local_tee(left).if_(BlockType::Empty).loop_(BlockType::Empty);
+    code.local_get(left).i32_const(2).i32_sub().local_tee(left).i32_load16_u(in_cards(LIST_START));
+    code.i32_const(CARD_SHIFT).i32_shl().local_tee(start).i32_const(last);
+    code.local_get(start).i32_const(last).i32_lt_u().select().local_set(start);
+    for offset in (0..RESTORED_BYTES).step_by(16).map(|offset| offset.min(RESTORED_BYTES - 16) as u64) {
+        code.local_get(start).local_get(start).v128_load(MemArg { offset, align: 0, memory_index: image });
+        code.v128_store(MemArg { offset, align: 0, memory_index: 0 });
+    }
+    code.local_get(left).br_if(0).end().end();
+}
+
 /// The locals that added code uses.
 #[derive(Clone, Copy)]
 pub(super) struct Scratch {

@@ -1,11 +1,12 @@
 //! Rewrites an accepted module so that it counts gas and stack, and lists the memory that it writes.
 //!
-//! The additions are two globals, a second memory and a wrapper for each entry point. They come
+//! The additions are two globals, two memories, a wrapper for each entry point and a loop for some. They come
 //! after the module's own, so no index changes, and the module cannot name them, because it was
 //! validated without them. Added code costs no gas.
 
 mod body;
 pub(crate) mod cards;
+pub(crate) mod run;
 
 use crate::check::{Constant, Outline};
 use crate::entry_point::EntryPoint;
@@ -19,6 +20,11 @@ use wasm_encoder::{
 pub(crate) const MEMORY: &str = "memory";
 /// The export of the memory that lists written cards.
 pub(crate) const CARDS: &str = "cards";
+/// The export of the memory from which a run of calls works.
+pub(crate) const TRAY: &str = "tray";
+/// The entry points that can be called in runs, with the exports that do so.
+pub(crate) const RUNS: [(EntryPoint, &str); 2] =
+    [(EntryPoint::Convert, "convert-run"), (EntryPoint::Holdings, "holdings-run")];
 /// The export of the gas that is left. It is negative after running out.
 pub(crate) const GAS: &str = "gas";
 /// The export of the stack that is left. It is negative after an overflow.
@@ -44,12 +50,19 @@ pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<Vec<u8>> {
 
     let mut exports = ExportSection::new();
     exports.export(MEMORY, ExportKind::Memory, 0).export(CARDS, ExportKind::Memory, cards::MEMORY_INDEX);
+    exports.export(TRAY, ExportKind::Memory, run::MEMORY_INDEX);
     exports.export(GAS, ExportKind::Global, counters.gas).export(STACK, ExportKind::Global, counters.stack);
     for entry in EntryPoint::ALL {
         let Some(target) = outline.entry_points[entry as usize] else { continue };
-        exports.export(entry.name(), ExportKind::Func, outline.imports + functions.len());
+        let index = outline.imports + functions.len();
+        exports.export(entry.name(), ExportKind::Func, index);
         functions.function(outline.types.len() as u32);
         code.function(&wrapper(outline, target, counters));
+        if let Some((_, name)) = RUNS.into_iter().find(|(runs, _)| *runs == entry) {
+            exports.export(name, ExportKind::Func, index + 1);
+            functions.function(outline.types.len() as u32 + 1);
+            code.function(&run::function(index, outline.memory_pages));
+        }
     }
 
     let mut module = Module::new();
@@ -80,7 +93,9 @@ fn wrapper(outline: &Outline, target: u32, counters: Counters) -> Function {
         };
     }
     code.local_get(2).global_set(counters.gas).i64_const(STACK_BYTES as i64).global_set(counters.stack);
-    code.local_get(0).local_get(1).call(target).global_get(counters.gas).end();
+    code.local_get(0).local_get(1).call(target);
+    body::trap_below_zero(&mut code, counters.gas);
+    code.global_get(counters.gas).end();
     function
 }
 
@@ -90,12 +105,14 @@ fn types(outline: &Outline) -> TypeSection {
         types.ty().function(signature.params().iter().map(integer), signature.results().iter().map(integer));
     }
     types.ty().function([ValType::I32, ValType::I32, ValType::I64], [ValType::I64, ValType::I64]);
+    types.ty().function([ValType::I32, ValType::I64], []);
     types
 }
 
 fn memories(outline: &Outline) -> MemorySection {
     let mut memories = MemorySection::new();
-    for pages in [outline.memory_pages as u64, 1] {
+    for pages in [outline.memory_pages, 1, outline.memory_pages + run::EXTRA_PAGES].map(|pages| pages as u64)
+    {
         let (minimum, maximum) = (pages, Some(pages));
         memories.memory(MemoryType {
             minimum,

@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod impure;
+mod run;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +22,7 @@ use wasmtime::{Global, InstancePre, Store, Trap, TypedFunc};
 /// Takes the input's address and length and the gas. Gives the reply and the gas left.
 type Wrapper = TypedFunc<(u32, u32, i64), (u64, i64)>;
 
-struct Memories([NonNull<[u8]>; 2]);
+struct Memories([NonNull<[u8]>; 3]);
 
 // SAFETY: they belong to the store beside them, which is `Send`, and move with it.
 #[allow(unsafe_code)]
@@ -29,11 +30,15 @@ unsafe impl Send for Memories {}
 
 pub(crate) struct Machine {
     store: Store<Host>,
-    /// The module's memory and the card memory. Asking wasmtime for them was a twentieth of a sweep.
+    /// The module's memory, the card memory and the tray. Asking wasmtime for them was a twentieth of a sweep.
     memories: Memories,
     gas: Global,
     stack: Global,
     entry_points: [Option<Wrapper>; EntryPoint::ALL.len()],
+    /// Each takes the end of the tray's inputs, and the gas for each call.
+    runs: [Option<TypedFunc<(u32, i64), ()>>; instrument::RUNS.len()],
+    /// Whether the tray has its copy of the image.
+    has_tray: bool,
     /// The memory of a fresh instance.
     image: Arc<[u8]>,
 }
@@ -42,6 +47,7 @@ pub(crate) struct Machine {
 struct Parts<'a> {
     memory: &'a mut [u8],
     cards: &'a mut [u8],
+    tray: &'a mut [u8],
     host: &'a mut Host,
     image: &'a [u8],
 }
@@ -51,16 +57,17 @@ impl Machine {
     pub fn new(module: &InstancePre<Host>, image: Option<Arc<[u8]>>) -> Result<Self, Fault> {
         let mut store = Store::new(module.module().engine(), Host::default());
         let instance = module.instantiate(&mut store).map_err(Fault::of)?;
-        let [memory, cards] = [instrument::MEMORY, instrument::CARDS]
-            .map(|name| instance.get_memory(&mut store, name).expect("the rewriter exports both memories"));
+        let [memory, cards, tray] = [instrument::MEMORY, instrument::CARDS, instrument::TRAY]
+            .map(|name| instance.get_memory(&mut store, name).expect("the rewriter exports all three"));
         let [gas, stack] = [instrument::GAS, instrument::STACK]
             .map(|name| instance.get_global(&mut store, name).expect("the rewriter exports both counters"));
         let entry_points =
             EntryPoint::ALL.map(|entry| instance.get_typed_func(&mut store, entry.name()).ok());
+        let runs = instrument::RUNS.map(|(_, name)| instance.get_typed_func(&mut store, name).ok());
         let image = image.unwrap_or_else(|| memory.data(&store).into());
         store.data_mut().exports = Some((memory, gas));
-        let memories = Memories([memory, cards].map(|memory| memory.data_mut(&mut store).into()));
-        Ok(Self { store, memories, gas, stack, entry_points, image })
+        let memories = Memories([memory, cards, tray].map(|memory| memory.data_mut(&mut store).into()));
+        Ok(Self { store, memories, gas, stack, entry_points, runs, has_tray: false, image })
     }
 
     pub fn image(&self) -> Arc<[u8]> {
@@ -98,16 +105,16 @@ impl Machine {
     #[inline]
     #[allow(unsafe_code)]
     fn parts(&mut self) -> Parts<'_> {
-        // SAFETY: the two memories are separate and live as long as the store. Their maximum is their
+        // SAFETY: the memories are separate and live as long as the store. Their maximum is their
         // size, so they never move. Nothing else can use them while the store is borrowed with `self`.
-        let [memory, cards] = self.memories.0.map(|mut memory| unsafe { memory.as_mut() });
-        Parts { memory, cards, host: self.store.data_mut(), image: &self.image }
+        let [memory, cards, tray] = self.memories.0.map(|mut memory| unsafe { memory.as_mut() });
+        Parts { memory, cards, tray, host: self.store.data_mut(), image: &self.image }
     }
 
     /// Undoes what the last call wrote, and puts the next input at the top of memory.
     #[inline]
     fn reset_and_load(&mut self, head: &[u8], tail: &[u8]) -> usize {
-        let Parts { memory, cards, host, image } = self.parts();
+        let Parts { memory, cards, host, image, .. } = self.parts();
         let mut restore = |range: Range<usize>| memory[range.clone()].copy_from_slice(&image[range]);
         cards::drain(cards, image.len(), &mut restore);
         host.written.drain(..).for_each(restore);
@@ -132,7 +139,7 @@ impl Machine {
         let failure = match (error.downcast_ref::<Interrupt>(), error.downcast_ref::<Trap>()) {
             (Some(Interrupt::Aborted), _) => return Err(Stop::Aborted),
             (Some(Interrupt::Failed(failure)), _) => failure.clone(),
-            (_, Some(Trap::UnreachableCodeReached)) if gas_left < 0 => Failure::OutOfGas,
+            (_, Some(_)) if gas_left < 0 => Failure::OutOfGas,
             (_, Some(Trap::UnreachableCodeReached)) if stack_left < 0 => Failure::trapped(Reason::DeepStack),
             (_, Some(Trap::UnreachableCodeReached)) => Failure::trapped(Reason::Unreachable),
             (_, Some(Trap::MemoryOutOfBounds)) => host::outside_memory(),

@@ -46,6 +46,11 @@ fn trace(machine: &mut Machine, input: &[u8]) -> Trace {
 fn random_module(seed: u64) -> (Vec<u8>, impl Iterator<Item = Vec<u8>>) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut code = wat::parse_str(impure::module(&mut random)).unwrap();
+    add_manifest(&mut code);
+    (code, (0..40).map(move |_| (0..random.random_range(8..90)).map(|_| random.random()).collect()))
+}
+
+fn add_manifest(code: &mut Vec<u8>) {
     let manifest = stepwise_abi::Manifest {
         name: "impure",
         layout: 1,
@@ -54,8 +59,7 @@ fn random_module(seed: u64) -> (Vec<u8>, impl Iterator<Item = Vec<u8>>) {
         folds: false,
     };
     CustomSection { name: stepwise_abi::MANIFEST_SECTION.into(), data: manifest.encode()[..].into() }
-        .append_to(&mut code);
-    (code, (0..40).map(move |_| (0..random.random_range(8..90)).map(|_| random.random()).collect()))
+        .append_to(code);
 }
 
 /// The results of fresh instances, or `None` as soon as a reused one differs. `sabotage` runs before each reset.
@@ -80,6 +84,55 @@ fn a_reused_instance_behaves_as_a_fresh_one() {
     }
     // Success, gas, stack, division, bounds and `unreachable`.
     assert!(endings.len() >= 6, "{endings:?}");
+}
+
+#[test]
+fn a_run_gives_what_fresh_instances_do_and_leaves_nothing_behind() {
+    let mut in_runs = 0;
+    for seed in 0..150 {
+        let (code, inputs) = random_module(seed);
+        let (runtime, inputs) = (Runtime::compile(&code).unwrap(), Vec::from_iter(inputs));
+        let (mut reused, mut rest) = (runtime.fresh_machine().unwrap(), &inputs[..]);
+        while let Some(first) = rest.first() {
+            let run = reused.run(EntryPoint::Holdings, rest.iter().map(|input| ([], [&[][..], input])));
+            let run = Vec::from_iter(run.map(|(gas, output)| (gas, output.to_vec())));
+            for ((gas, output), input) in run.iter().zip(rest) {
+                let mut fresh = runtime.fresh_machine().unwrap();
+                let alone = fresh.call(EntryPoint::Holdings, [&[], input], None).unwrap();
+                assert_eq!(alone, Metered { gas: *gas, result: Ok(&output[..]) }, "seed {seed}");
+            }
+            assert!(trace(&mut reused, first) == trace(&mut runtime.fresh_machine().unwrap(), first));
+            in_runs += run.len().saturating_sub(1);
+            rest = rest.get(run.len() + 1..).unwrap_or_default();
+        }
+    }
+    assert!(in_runs > 500, "{in_runs}");
+}
+
+#[test]
+fn each_call_of_a_run_finds_all_of_memory_as_it_was() {
+    // Gives a hash of the memory's first and last kilobyte, and then writes where its input says.
+    let mut code = wat::parse_str(
+        r#"(module (memory (export "memory") 4 4) (data (i32.const 262000) "top") (data (i32.const 300) "low")
+        (func $main (param $at i32) (param $length i32) (result i64) (local $next i32) (local $sum i64)
+          (loop (local.set $sum (i64.add (i64.mul (local.get $sum) (i64.const 1000003))
+              (i64.load (i32.and (i32.sub (local.get $next) (i32.const 1024)) (i32.const 262143)))))
+            (br_if 0 (i32.lt_u (local.tee $next (i32.add (local.get $next) (i32.const 8))) (i32.const 2048))))
+          (i64.store offset=61 (i32.mul (i32.load8_u (local.get $at)) (i32.const 3)) (i64.const -1))
+          (i64.store (i32.sub (i32.const 262136) (i32.load8_u offset=1 (local.get $at))) (i64.const -1))
+          (i64.store (i32.const 8) (local.get $sum))
+          (i64.const 0x800000008))
+        (export "prepare" (func $main)) (export "execute" (func $main)) (export "query" (func $main))
+        (export "holdings" (func $main)) (export "import" (func $main)) (export "export" (func $main)))"#,
+    )
+    .unwrap();
+    add_manifest(&mut code);
+    let (runtime, mut random) = (Runtime::compile(&code).unwrap(), ChaCha8Rng::seed_from_u64(1));
+    let mut input = || Vec::from_iter((0..random.random_range(2..600)).map(|_| random.random::<u8>()));
+    let (inputs, mut machine) = (Vec::from_iter((0..100).map(|_| input())), runtime.fresh_machine().unwrap());
+    let alone = inputs.iter().map(|input| trace(&mut runtime.fresh_machine().unwrap(), input).outcome);
+    let run = machine.run(EntryPoint::Holdings, inputs.iter().map(|input| ([], [&[][..], input])));
+    assert!(run.map(|(gas, output)| Metered { gas, result: Ok(output.to_vec()) }).eq(alone));
 }
 
 /// Lets a test edit the cards that the next reset will restore.
