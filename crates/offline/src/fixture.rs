@@ -18,8 +18,8 @@ use stepwise_consensus::{Committee, Keys};
 use stepwise_engine::{Applied, Proposal, State, item::account_key};
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
-    Genesis, Hash, Height, Nonce, Params, Phase, SecretKey, Transaction,
-    governance::{Action, Ceiling, Message, Motion, Readiness, Upgrade},
+    Genesis, Hash, Height, Nonce, Params, Phase, Protocol, SecretKey, Transaction,
+    governance::{Action, Ceiling, Message, Motion, ProtocolChange, Readiness, Upgrade},
 };
 use tempfile::TempDir;
 
@@ -30,6 +30,10 @@ pub const MARKED: &str = "marked";
 pub const ITEMS: u64 = 202 + 300;
 
 const BLOCK_TIME: Duration = Duration::from_secs(60);
+
+fn params(block_time: Duration) -> Params {
+    Params::for_devnet(block_time, 2)
+}
 
 pub fn key(number: u8) -> SecretKey {
     SecretKey::from_seed([number; 32])
@@ -139,7 +143,12 @@ pub struct Chain {
 
 impl Chain {
     pub fn new() -> Self {
-        Self::on(ledger(), Options::default(), BLOCK_TIME)
+        Self::on(ledger(), Options::default(), params(BLOCK_TIME))
+    }
+
+    /// As 0.4.0 founds one.
+    pub fn on_first_protocol() -> Self {
+        Self::on(ledger(), Options::default(), Params { protocol: Protocol::FIRST, ..params(BLOCK_TIME) })
     }
 
     /// Served by an archive follower that keeps as little other history as it can.
@@ -149,7 +158,7 @@ impl Chain {
         Self::on(
             ledger,
             Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive },
-            BLOCK_TIME,
+            params(BLOCK_TIME),
         )
     }
 
@@ -160,20 +169,20 @@ impl Chain {
 
     /// The same. Shorter blocks have smaller steps.
     pub fn on_v2_at(block_time: Duration) -> Self {
-        let mut chain = Self::on(ledger_with_a_large_account(), Options::default(), block_time);
+        let mut chain = Self::on(ledger_with_a_large_account(), Options::default(), params(block_time));
         chain.authorize(crate::MARROW_V2);
         chain.decide(Action::Pace(Ceiling::default()));
         chain.sweep();
         chain
     }
 
-    fn on(ledger: Ledger, options: Options, block_time: Duration) -> Self {
+    fn on(ledger: Ledger, options: Options, params: Params) -> Self {
         let snapshot = Snapshot::open(&ledger.path, crate::runtimes()).unwrap();
         let validators: Vec<_> = (20..24).map(|number| Keys::from_seed([number; 32])).collect();
         let genesis = Genesis {
             operators: (10..13).map(|number| key(number).public()).collect(),
             validators: validators.iter().map(Keys::validator).collect(),
-            params: Params::for_devnet(block_time, 2),
+            params,
             ..snapshot.genesis().clone()
         };
         let disks = Disks::at(&ledger.root.path().join("node")).unwrap();
@@ -264,6 +273,21 @@ impl Chain {
             skip_trial: true,
         }));
         self.block(vec![Message::Upload(code.to_vec())]);
+        self.get_ready(sequence, height)
+    }
+
+    /// The same for the newest protocol.
+    pub fn change_protocol(&mut self) -> Height {
+        let (height, sequence) = (self.state.height() + 6, self.state.system().ballots.sequence);
+        self.decide(Action::Protocol(ProtocolChange {
+            protocol: Protocol::newest(),
+            height,
+            leave_behind: false,
+        }));
+        self.get_ready(sequence, height)
+    }
+
+    fn get_ready(&mut self, sequence: u64, height: Height) -> Height {
         let ready = |keys: &Keys| {
             Message::Readiness(Readiness::sign(self.state.chain_id(), &keys.identity, sequence, None))
         };

@@ -75,10 +75,14 @@ impl Unit {
     pub fn part(&self) -> String {
         match &self.entries {
             Some(entries) => format!("header and {} entries", entries.len()),
-            None if self.has_header() => "header".to_owned(),
-            None => format!("entry {}", hex::encode(&self.first.0[ENTRY_PREFIX_BYTES..])),
+            None => part((!self.has_header()).then(|| &self.first.0[ENTRY_PREFIX_BYTES..])),
         }
     }
+}
+
+/// Names an item within its account, by its sub-key if it has one.
+pub fn part(entry: Option<&[u8]>) -> String {
+    entry.map_or("header".to_owned(), |key| format!("entry {}", hex::encode(key)))
 }
 
 /// An item's sub-key, if it is an entry, and what the runtime stores.
@@ -124,6 +128,35 @@ pub fn scan<T: Send>(
         |start, end| work(between(tree, range, start, end).collect::<Result<_, _>>()?),
         collect,
     )
+}
+
+/// A run of one range's items, which are read only when they are visited.
+pub struct Stretch<'a> {
+    tree: &'a Tree,
+    pub range: Range,
+    start: &'a [u8],
+    end: Option<&'a [u8]>,
+}
+
+impl Stretch<'_> {
+    /// Shows `visit` each key and value. It allocates nothing for an item.
+    pub fn visit(&self, mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), Error>) -> Result<(), Error> {
+        self.tree.scan(self.range, self.start, |key, value| match self.end.is_none_or(|end| key < end) {
+            true => visit(key, value).map(|()| true),
+            false => Ok(false),
+        })
+    }
+}
+
+/// The same for all headers and then all entries, for work that keeps no item.
+pub fn scan_stretches<T: Send>(
+    tree: &Tree,
+    work: impl Fn(Stretch) -> Result<T, Error> + Sync,
+    mut collect: impl FnMut(T) -> Result<(), Error>,
+) -> Result<(), Error> {
+    LEDGER.into_iter().try_for_each(|range| {
+        in_parts(&cuts(tree, range)?, |start, end| work(Stretch { tree, range, start, end }), &mut collect)
+    })
 }
 
 /// The same for the whole ledger: all headers and then all entries, or else account by account. A batch

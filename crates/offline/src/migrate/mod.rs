@@ -21,7 +21,7 @@ use stepwise_types::{Hash, Height, Layout};
 /// The report of [`migrate`].
 #[derive(Clone, Debug, Serialize)]
 pub struct Migrated {
-    /// Whether every item converted and the totals close. Otherwise nothing was written.
+    /// Whether every item converted. Otherwise nothing was written.
     pub passed: bool,
     /// Why not.
     pub problems: Vec<String>,

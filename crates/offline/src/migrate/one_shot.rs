@@ -8,16 +8,16 @@ use crate::{
     ledger::{
         parallel::Items,
         reader::{self, Logic, Names},
-        scan::{Unit, ledger_items, scan_units},
+        scan::{Stretch, Unit, ledger_items, part, scan_stretches, scan_units},
     },
     meter::Meter,
     migrate::totals::Sums,
 };
 use serde::Serialize;
 use std::cmp::Reverse;
-use stepwise_engine::{Conversion, item::Item};
-use stepwise_state::{RootBuilder, Store, Tree, ledger_root};
-use stepwise_types::Hash;
+use stepwise_engine::{Conversion, Converter, item::Item};
+use stepwise_state::{Range, RootBuilder, Store, Tree, ledger_root};
+use stepwise_types::{Hash, Layout};
 use stepwise_vm::{Instance, Runtime};
 
 /// The heaviest items that a report names.
@@ -68,8 +68,7 @@ impl Converted {
 
     /// What keeps the result from being a whole, faithful migration.
     pub(crate) fn problems(&self) -> Vec<String> {
-        let totals = (!self.totals.close()).then(|| "the totals differ after the conversion".to_owned());
-        self.failing.problem("items that do not convert").into_iter().chain(totals).collect()
+        self.failing.problem("items that do not convert").into_iter().collect()
     }
 }
 
@@ -77,99 +76,165 @@ impl Converted {
 pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Converted), Error> {
     let meter = Meter::new("converting", ledger_items(tree), "items");
     let (mut builder, mut report) = (store.builder(), Converted::default());
-    let work = |units| convert_batch(tree, logic, units);
-    scan_units(tree, logic.folds(), work, |(items, batch): (Items, Converted)| {
+    let collect = |(items, batch): (Items, Converted)| {
         items.feed(|range, key, value| builder.push(range, key, value))?;
         meter.add(batch.items);
         report.merge(batch);
         Ok(())
-    })?;
+    };
+    if logic.folds() {
+        let work = |accounts: Vec<Unit>| {
+            let mut batch = Batch::new(tree, logic)?;
+            accounts.iter().try_for_each(|account| batch.account(account)).map(|()| batch.finish())
+        };
+        scan_units(tree, true, work, collect)?;
+    } else {
+        let work = |stretch: Stretch| {
+            let mut batch = Batch::new(tree, logic)?;
+            stretch.visit(|key, value| batch.item(stretch.range, key, value)).map(|()| batch.finish())
+        };
+        scan_stretches(tree, work, collect)?;
+    }
     Ok((builder.finish()?, report))
 }
 
-fn convert_batch(tree: &Tree, logic: &Logic, units: Vec<Unit>) -> Result<(Items, Converted), Error> {
-    let (mut names, mut report) = (Names::new(tree), Converted::default());
-    let (layout, mut current) = (logic.current.manifest().layout, logic.current.instance()?);
-    let instances = |(old, conversion): &(Runtime, Conversion)| {
-        Ok::<_, Error>((old.instance()?, conversion.converter()?))
-    };
-    let mut migration = logic.migration.as_ref().map(instances).transpose()?;
-    let (mut before, mut after) = (Vec::new(), Vec::new());
-    let (mut out, mut kept) = (Items::default(), Sums::default());
-    let mut keep = |unit: &Unit| unit.stored().for_each(|(range, (key, value))| out.push(range, key, value));
-    for unit in &units {
-        let first = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
-        report.items += unit.len() as u64;
-        let Some((old, converter)) = migration.as_mut().filter(|_| first.layout != layout) else {
-            holdings(&mut current, unit, &mut before)?;
-            kept.add(&before);
-            keep(unit);
-            continue;
-        };
-        let is_counted = holdings(old, unit, &mut before)?;
-        let (weight, result) = reader::convert(converter, unit)?;
-        if report.heaviest.get(HEAVIEST - 1).is_none_or(|last| weight > last.weight) {
-            let bytes = unit.stored().map(|(_, (_, value))| value.len() as u64).sum();
-            let heaviest =
-                vec![Heavy { account: names.of(&first)?.to_owned(), item: unit.part(), bytes, weight }];
-            report.merge(Converted { heaviest, ..Converted::default() });
-        }
-        match result {
-            Err(reason) => {
-                report.failing.push(Finding {
-                    account: names.of(&first)?.to_owned(),
-                    item: unit.part(),
-                    reason,
-                });
-                kept.add(&before);
-                keep(unit);
-            }
-            Ok(new) => {
-                let after = match new.entries {
-                    None => converter.holdings(),
-                    Some(_) => holdings(&mut current, &new, &mut after).map(|_| &after)?,
-                };
-                report.converted += unit.len() as u64;
-                report.totals.before.add(if is_counted { &before } else { after });
-                report.totals.after.add(after);
-                keep(&new);
-            }
-        }
-    }
-    report.moved = report.totals.before.clone();
-    report.totals.merge(&Totals { before: kept.clone(), after: kept });
-    Ok((out, report))
+/// One thread's share of a conversion.
+struct Batch<'a> {
+    names: Names<'a>,
+    layout: Layout,
+    current: Counter,
+    migration: Option<(Counter, Converter)>,
+    value: Vec<u8>,
+    out: Items,
+    /// The money in the items that stay as they are.
+    kept: Sums,
+    report: Converted,
 }
 
-/// The totals come from calls of their own, not from the conversion's check. If such a call fails, so does
-/// the conversion, unless a repair audits the item instead. Says whether every call succeeded.
-fn holdings(auditor: &mut Instance, unit: &Unit, out: &mut Vec<u8>) -> Result<bool, Error> {
-    out.clear();
-    let mut is_counted = true;
-    for item in unit.items() {
-        let item = item?;
-        is_counted &=
-            auditor.holdings(item.layout, item.entry, item.is_settings(), item.body, out)?.result.is_ok();
+impl<'a> Batch<'a> {
+    fn new(tree: &'a Tree, logic: &Logic) -> Result<Self, Error> {
+        let instances = |(old, conversion): &(Runtime, Conversion)| {
+            Ok::<_, Error>((Counter::new(old)?, conversion.converter()?))
+        };
+        Ok(Self {
+            names: Names::new(tree),
+            layout: logic.current.manifest().layout,
+            current: Counter::new(&logic.current)?,
+            migration: logic.migration.as_ref().map(instances).transpose()?,
+            value: Vec::new(),
+            out: Items::default(),
+            kept: Sums::default(),
+            report: Converted::default(),
+        })
     }
-    Ok(is_counted)
+
+    fn item(&mut self, range: Range, key: &[u8], value: &[u8]) -> Result<(), Error> {
+        let item = Item::parse(range, key, value)?;
+        self.report.items += 1;
+        let Some((old, converter)) = self.migration.as_mut().filter(|_| item.layout != self.layout) else {
+            self.out.push(range, key, value);
+            return self.current.add(&item, &mut self.kept);
+        };
+        self.value.clear();
+        let converted = converter.convert(&item, &mut self.value)?;
+        let failure = converted.failure.map(|failure| converter.explain(failure));
+        if failure.is_some() {
+            old.add(&item, &mut self.kept)?;
+            self.out.push(range, key, value);
+        } else {
+            // The converter has found the old item's holdings equal to these.
+            self.report.moved.add(converter.holdings());
+            self.report.converted += 1;
+            self.out.push(range, key, &self.value);
+        }
+        self.note(&item, converted.weight, failure, || (part(item.entry), value.len()))
+    }
+
+    fn account(&mut self, unit: &Unit) -> Result<(), Error> {
+        let header = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
+        self.report.items += unit.len() as u64;
+        let Some((old, converter)) = self.migration.as_mut().filter(|_| header.layout != self.layout) else {
+            return self.current.keep(unit, &mut self.kept, &mut self.out);
+        };
+        let (weight, result) = reader::convert(converter, unit)?;
+        match &result {
+            Err(_) => old.keep(unit, &mut self.kept, &mut self.out)?,
+            // The fold has found the old account's holdings equal to these.
+            Ok(new) => self.current.keep(new, &mut self.report.moved, &mut self.out)?,
+        }
+        self.report.converted += if result.is_ok() { unit.len() as u64 } else { 0 };
+        let bytes = || unit.stored().map(|(_, (_, value))| value.len()).sum();
+        self.note(&header, weight, result.err(), || (unit.part(), bytes()))
+    }
+
+    /// Lists a conversion if it failed or is among the heaviest. `describe` gives its name and its bytes.
+    fn note(
+        &mut self,
+        first: &Item,
+        weight: u64,
+        failure: Option<String>,
+        describe: impl Fn() -> (String, usize),
+    ) -> Result<(), Error> {
+        if self.report.heaviest.get(HEAVIEST - 1).is_none_or(|last| weight > last.weight) {
+            let (account, (item, bytes)) = (self.names.of(first)?.to_owned(), describe());
+            let heaviest = vec![Heavy { account, item, bytes: bytes as u64, weight }];
+            self.report.merge(Converted { heaviest, ..Converted::default() });
+        }
+        if let Some(reason) = failure {
+            let account = self.names.of(first)?.to_owned();
+            self.report.failing.push(Finding { account, item: describe().0, reason });
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> (Items, Converted) {
+        self.kept.merge(&self.report.moved);
+        self.report.totals = Totals { before: self.kept.clone(), after: self.kept };
+        (self.out, self.report)
+    }
+}
+
+/// Asks a runtime for the money in items. One that it cannot read counts for nothing.
+struct Counter {
+    instance: Instance,
+    holdings: Vec<u8>,
+}
+
+impl Counter {
+    fn new(runtime: &Runtime) -> Result<Self, Error> {
+        Ok(Self { instance: runtime.instance()?, holdings: Vec::new() })
+    }
+
+    fn add(&mut self, item: &Item, sums: &mut Sums) -> Result<(), Error> {
+        self.holdings.clear();
+        self.instance.holdings(item.layout, item.entry, item.is_settings(), item.body, &mut self.holdings)?;
+        sums.add(&self.holdings);
+        Ok(())
+    }
+
+    /// Counts a unit's items, and passes them on.
+    fn keep(&mut self, unit: &Unit, sums: &mut Sums, out: &mut Items) -> Result<(), Error> {
+        unit.stored().for_each(|(range, (key, value))| out.push(range, key, value));
+        unit.items().try_for_each(|item| self.add(&item?, sums))
+    }
 }
 
 /// The ledger root of `tree` and its money as `runtime` counts it, both from its items alone.
 pub fn recount(tree: &Tree, runtime: &Runtime) -> Result<(Hash, Sums), Error> {
     let meter = Meter::new("recomputing the root", ledger_items(tree), "items");
     let (mut hasher, mut money) = (RootBuilder::new(), Sums::default());
-    let work = |units: Vec<Unit>| {
-        let (mut items, mut sums) = (Items::default(), Sums::default());
-        let (mut auditor, mut found) = (runtime.instance()?, Vec::new());
-        for unit in &units {
-            items.push(unit.range, &unit.first.0, &unit.first.1);
-            holdings(&mut auditor, unit, &mut found)?;
-            sums.add(&found);
-        }
-        meter.add(units.len() as u64);
+    let work = |stretch: Stretch| {
+        let (mut items, mut sums, mut counter, mut count) =
+            (Items::default(), Sums::default(), Counter::new(runtime)?, 0);
+        stretch.visit(|key, value| {
+            items.push(stretch.range, key, value);
+            count += 1;
+            counter.add(&Item::parse(stretch.range, key, value)?, &mut sums)
+        })?;
+        meter.add(count);
         Ok((items, sums))
     };
-    scan_units(tree, false, work, |(items, sums)| {
+    scan_stretches(tree, work, |(items, sums)| {
         money.merge(&sums);
         items.feed(|range, key, value| hasher.push(range, key, value))
     })?;

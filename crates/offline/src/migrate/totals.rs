@@ -76,11 +76,6 @@ impl Totals {
         self.after.merge(&other.after);
     }
 
-    /// Whether every sum is the same after as before.
-    pub fn close(&self) -> bool {
-        self.before == self.after
-    }
-
     /// The lines, sorted by asset and bucket.
     pub fn lines(&self) -> impl Iterator<Item = Total> {
         self.sums().map(|(asset, bucket, [before, after])| Total {

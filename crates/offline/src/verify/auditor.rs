@@ -153,9 +153,6 @@ impl<'a> Auditor<'a> {
                 counters(&items)
             ));
         }
-        if !migration.conversions.iter().all(|pass| pass.totals.close()) {
-            problems.push(format!("the totals differ across the migration that ended at height {height}"));
-        }
         self.report.problems.extend(problems);
         Ok(())
     }

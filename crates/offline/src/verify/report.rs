@@ -131,15 +131,14 @@ impl fmt::Display for Audit {
             authorization.approvals.iter().try_for_each(|(operator, _)| writeln!(f, "    {operator}"))?;
         }
         for Decision { motion, height, approvals, refusal, .. } in &self.decisions {
-            let what = match motion.action {
-                Action::Cancel => "cancel",
-                Action::Pause => "pause",
-                Action::Resume => "resume",
-                Action::Pace(_) => "new ceiling",
-                _ => continue,
+            let what = match &motion.action {
+                Action::Upgrade(_) | Action::AddMembers(_) | Action::RemoveMembers(_) | Action::Call(_) => {
+                    continue;
+                }
+                other => other.to_string().escape_debug().to_string(),
             };
             let effect = if refusal.is_some() { ", without effect" } else { "" };
-            writeln!(f, "{what} at height {height}, approved by {} operators{effect}", approvals.len())?;
+            writeln!(f, "at height {height}, by {} operators{effect}: {what}", approvals.len())?;
         }
         self.migrations.iter().try_for_each(|migration| write!(f, "{migration}"))?;
         self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;

@@ -331,3 +331,17 @@ async fn one_good_node_in_a_list_is_enough() {
     let audit = verify(&chain.ledger.path, nodes, &pinned(&chain)).await.unwrap();
     assert!(audit.passed, "{audit}");
 }
+
+/// The two protocols store a trap in other words, so the reference has to change its rules at the right block.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migration_passes_across_a_change_of_protocol() {
+    let mut chain = Chain::on_first_protocol();
+    let enactment = chain.authorize(&faulty("trap-transfer"));
+    chain.decide(Action::Pause);
+    let change = chain.change_protocol();
+    chain.decide(Action::Resume);
+    let finish = chain.sweep();
+    assert!(enactment < change && change < finish && chain.state.rules().coded_reasons);
+    let audit = audit_from_genesis(&chain).await;
+    assert!(audit.passed && audit.to_string().contains("protocol 2"), "{audit}");
+}
