@@ -255,7 +255,7 @@ impl<'a> Execution<'a> {
             migration.settle(height);
         }
         system.ballots.expire(height);
-        system.pass_deadline(height, governance.genesis);
+        system.pass_deadline(height);
         changes.system(&system);
         let tree = changes.apply(&written.tree)?;
 

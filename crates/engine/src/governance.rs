@@ -8,7 +8,7 @@ use crate::{
     records::Changes,
 };
 use stepwise_types::{
-    Genesis, Hash, Height, Protocol, PublicKey,
+    Genesis, Hash, Height, PublicKey,
     governance::{Action, Approval, Ceiling, Decision, Message, Motion, ProtocolChange, Readiness, Upgrade},
     limits::{MAX_CODE_BYTES, MAX_ERROR_BYTES},
     reason::Reason,
@@ -42,7 +42,7 @@ impl Governance<'_> {
         Ok(match message {
             Message::Approval(approval) => check_action(system, &approval.motion.action)
                 .and_then(|()| {
-                    system.ballots.check(approval, self.chain_id, &self.genesis.operators, self.height)
+                    system.ballots.check(approval, self.chain_id, &system.epoch.operators, self.height)
                 })
                 .map(|()| Checked::Approval(approval)),
             Message::Upload(code) => check_upload(system, stored, code).map(|it| Checked::Upload(code, it)),
@@ -59,7 +59,7 @@ impl Governance<'_> {
     pub fn call<'m>(&self, system: &System, message: &'m Message) -> Option<&'m str> {
         let Message::Approval(approval) = message else { return None };
         let Action::Call(call) = &approval.motion.action else { return None };
-        system.ballots.would_decide(approval, self.genesis.operators.len()).then_some(call)
+        system.ballots.would_decide(approval, system.epoch.operators.len()).then_some(call)
     }
 
     /// Applies a message. `call_failure` says why its call failed, if it had one that did.
@@ -74,7 +74,7 @@ impl Governance<'_> {
         match message {
             Checked::Approval(approval) => {
                 let number = system.ballots.sequence;
-                let passed = system.ballots.count(approval, self.genesis.operators.len());
+                let passed = system.ballots.count(approval, system.epoch.operators.len());
                 if let Some(OpenMotion { motion, approvals }) = passed {
                     let refusal = self.carry_out(system, changes, &motion, number).err();
                     let refusal = refusal.map(|reason| system.rules().stored(reason));
@@ -87,12 +87,10 @@ impl Governance<'_> {
                 (pending.code_stored, pending.converts_from) = (true, manifest.converts_from);
                 changes.code(code);
             }
-            Checked::Readiness(report) => {
-                match system.protocols.pending_mut().filter(|change| change.sequence == report.sequence) {
-                    Some(change) => change.reports.add(report),
-                    None => system.pending.as_mut().expect(PENDING).reports.add(report),
-                }
-            }
+            Checked::Readiness(report) => match system.scheduled_mut(report.sequence) {
+                Some((reports, _)) => reports.add(report),
+                None => system.pending.as_mut().expect(PENDING).reports.add(report),
+            },
             Checked::Demand(account) => {
                 let migration = system.open_migration_mut().expect("it was checked against the migration");
                 migration.jobs.add(Job { account: account.to_owned(), is_demanded: true });
@@ -101,7 +99,11 @@ impl Governance<'_> {
     }
 
     fn check_readiness(&self, system: &System, report: &Readiness) -> Result<(), MessageError> {
-        if !self.genesis.validators.iter().any(|validator| validator.identity == report.validator) {
+        let roster = system.pending_roster().filter(|change| change.sequence == report.sequence);
+        let mut newcomers = roster.iter().flat_map(|change| &change.to.add_validators);
+        if !system.epoch.has_validator(&report.validator)
+            && !newcomers.any(|it| it.validator.identity == report.validator)
+        {
             return Err(Invalid(format!("{} is not a validator", report.validator)));
         }
         if report.obstacle.as_ref().is_some_and(|obstacle| obstacle.len() > MAX_ERROR_BYTES) {
@@ -110,8 +112,9 @@ impl Governance<'_> {
         if !report.is_signed(self.chain_id) {
             return Err(Invalid("the signature does not match the validator and the report".into()));
         }
-        if let Some(change) = system.protocols.pending().filter(|change| change.sequence == report.sequence) {
-            return change.reports.check(report);
+        let protocol = system.protocols.pending().filter(|change| change.sequence == report.sequence);
+        if let Some(reports) = protocol.map(|it| &it.reports).or(roster.map(|it| &it.reports)) {
+            return reports.check(report);
         }
         let pending = match &system.pending {
             Some(pending) if pending.sequence == report.sequence => pending,
@@ -135,7 +138,20 @@ impl Governance<'_> {
     ) -> Result<(), String> {
         match &motion.action {
             Action::Upgrade(upgrade) => system.pending = Some(self.authorize(system, upgrade, number)?),
-            Action::Protocol(terms) => system.protocols.change = Some(self.schedule(system, terms, number)?),
+            Action::Protocol(ProtocolChange { protocol, height, .. }) => {
+                let current = system.protocols.current;
+                if protocol.version <= current.version {
+                    return Err(Reason::OlderProtocol.with(&[&protocol.version, &current.version]));
+                }
+                system.protocols.change =
+                    Some(self.schedule(system, system.protocols.pending(), *protocol, *height, number)?);
+            }
+            Action::Roster(terms) => {
+                system.epoch.changed(terms)?;
+                let pending = system.pending_roster();
+                system.v2.roster_change =
+                    Some(self.schedule(system, pending, terms.clone(), terms.height, number)?);
+            }
             Action::Cancel => self.cancel(system, motion.sequence)?,
             Action::Hold(kind) => system.v2.holds.hold(kind.as_ref(), self.height + 1)?,
             Action::Lift(kind) => system.v2.holds.lift(kind.as_ref())?,
@@ -154,7 +170,7 @@ impl Governance<'_> {
                 system.block_weight = *weight;
             }
             Action::AddMembers(keys) => {
-                if let Some(key) = keys.iter().find(|key| !self.can_be_member(key)) {
+                if let Some(key) = keys.iter().find(|key| !can_be_member(system, key)) {
                     return Err(Reason::UnusableMember.with(&[key]));
                 }
                 keys.iter().for_each(|key| changes.member(key, true));
@@ -182,18 +198,17 @@ impl Governance<'_> {
         })
     }
 
-    fn schedule(
+    /// Authorizes a change, unless one of its kind is `pending`.
+    fn schedule<T>(
         &self,
         system: &System,
-        terms: &ProtocolChange,
+        pending: Option<&Scheduled<T>>,
+        to: T,
+        height: Height,
         sequence: u64,
-    ) -> Result<Scheduled<Protocol>, String> {
-        let ProtocolChange { protocol: to, height, .. } = *terms;
-        if let Some(pending) = system.protocols.pending() {
+    ) -> Result<Scheduled<T>, String> {
+        if let Some(pending) = pending {
             return Err(Reason::ChangePending.with(&[&pending.height]));
-        }
-        if to.version <= system.protocols.current.version {
-            return Err(Reason::OlderProtocol.with(&[&to.version, &system.protocols.current.version]));
         }
         let deadline = self.deadline(system, height)?;
         Ok(Scheduled { to, height, sequence, deadline, reports: Reports::default(), ending: None })
@@ -215,29 +230,30 @@ impl Governance<'_> {
     fn cancel(&self, system: &mut System, drafted: u64) -> Result<(), String> {
         let code = system.pending.as_ref().map(|pending| (pending.sequence, pending.deadline));
         let protocol = system.protocols.pending().map(|change| (change.sequence, change.deadline));
-        let known = [code, protocol].into_iter().flatten().filter(|(sequence, _)| *sequence < drafted);
+        let roster = system.pending_roster().map(|change| (change.sequence, change.deadline));
+        let known =
+            [code, protocol, roster].into_iter().flatten().filter(|(sequence, _)| *sequence < drafted);
         let (sequence, deadline) = known.max().ok_or(Reason::NothingPending)?;
         if self.height > deadline {
             return Err(Reason::LockedIn.with(&[&deadline]));
         }
-        match system.protocols.pending_mut().filter(|change| change.sequence == sequence) {
-            Some(change) => change.ending = Some(Ending::Cancelled),
+        match system.scheduled_mut(sequence) {
+            Some((_, ending)) => *ending = Some(Ending::Cancelled),
             None => system.end(self.height, Ending::Cancelled),
         }
         Ok(())
     }
+}
 
-    fn can_be_member(&self, key: &PublicKey) -> bool {
-        key.is_sound()
-            && !self.genesis.operators.contains(key)
-            && !self.genesis.validators.iter().any(|validator| validator.identity == *key)
-    }
+fn can_be_member(system: &System, key: &PublicKey) -> bool {
+    key.is_sound() && !system.epoch.operators.contains(key) && !system.epoch.has_validator(key)
 }
 
 /// An action that the protocol lacks stays out of blocks, since older binaries cannot read it.
 fn check_action(system: &System, action: &Action) -> Result<(), MessageError> {
     let is_known = match action {
         Action::Hold(_) | Action::Lift(_) => system.rules().holds_calls,
+        Action::Roster(_) => system.rules().changes_roster,
         _ => true,
     };
     let lack =

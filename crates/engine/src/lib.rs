@@ -49,6 +49,7 @@ pub use fold::{Folded, Job, Jobs, MAX_DEMANDED, Unfolded};
 pub use holds::Holds;
 pub use migration::{Cursor, Migration, Parked, Pause};
 pub use proof::check_query;
+pub use records::epoch_key;
 pub use replay::Replay;
 pub use runtimes::Runtimes;
 pub use schedule::{Reports, Scheduled};

@@ -5,11 +5,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Range, Tree};
-use stepwise_types::{Genesis, Hash, PublicKey, encode, governance::Decision, reason::in_words};
+use stepwise_types::{Epoch, Genesis, Hash, PublicKey, encode, governance::Decision, reason::in_words};
 
 /// The key of the [`System`] record. Its name carries the version of all records here.
 const SYSTEM: &[u8] = b"system-v1";
 const SINCE_V2: &[u8] = b"system-v2";
+const EPOCH: &[u8] = b"epoch/";
 const SUBJECTS: &[u8] = b"subjects";
 const PROTOCOL: &[u8] = b"protocol";
 const GENESIS: &[u8] = b"genesis/";
@@ -39,6 +40,9 @@ impl Changes {
         self.unless_default(PROTOCOL, &system.protocols);
         self.unless_default(SUBJECTS, &system.ballots.subjects);
         self.unless_default(SINCE_V2, &system.v2);
+        if let Some(epoch) = &system.next_epoch {
+            self.0.insert(epoch_key(epoch.number), Some(encode(&**epoch)));
+        }
         let jobs = system.open_migration().map(|migration| &migration.jobs);
         self.0.insert(JOBS.to_vec(), jobs.filter(|jobs| !jobs.all().is_empty()).map(encode));
     }
@@ -81,13 +85,36 @@ impl Changes {
     }
 }
 
-pub(crate) fn system(tree: &Tree) -> Result<System, Fault> {
+/// The key of an epoch's record in the system range. The first epoch has none.
+pub fn epoch_key(number: u64) -> Vec<u8> {
+    [EPOCH, &number.to_be_bytes()].concat()
+}
+
+pub(crate) fn epoch(tree: &Tree, genesis: &Genesis, number: u64) -> Result<Option<Epoch>, Fault> {
+    if number == 0 { Ok(Some(Epoch::first(genesis))) } else { record(tree, &epoch_key(number)) }
+}
+
+/// The protocols, if this binary has the one in force. No other record is sure to be readable until then.
+fn protocols(tree: &Tree) -> Result<Protocols, Fault> {
     let protocols: Protocols = record(tree, PROTOCOL)?.unwrap_or_default();
     protocols.current.rules()?;
-    let system = record(tree, SYSTEM)?;
-    let mut system: System = system.ok_or_else(|| Fault::Inconsistent("no system record".into()))?;
+    Ok(protocols)
+}
+
+pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
+    let (protocols, mut system) = (protocols(tree)?, system_for_queries(tree)?);
     (system.protocols, system.v2) = (protocols, record(tree, SINCE_V2)?.unwrap_or_default());
     system.ballots.subjects = record(tree, SUBJECTS)?.flatten();
+    let current = epoch(tree, genesis, system.v2.epoch)?;
+    system.epoch = Arc::new(current.ok_or_else(|| Fault::Inconsistent("the epoch has no record".into()))?);
+    system.next_epoch = epoch(tree, genesis, system.v2.epoch + 1)?.map(Arc::new);
+    Ok(system)
+}
+
+/// Only the code, the layout and the migration. A proof holds these records and no others.
+pub(crate) fn system_for_queries(tree: &Tree) -> Result<System, Fault> {
+    let system = record(tree, SYSTEM)?;
+    let mut system: System = system.ok_or_else(|| Fault::Inconsistent("no system record".into()))?;
     if let Some(migration) = system.open_migration_mut() {
         migration.jobs = record(tree, JOBS)?.unwrap_or_default();
     }

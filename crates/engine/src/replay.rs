@@ -70,7 +70,7 @@ impl Replay {
             governance.apply(&mut self.system, &mut Changes::default(), checked, None);
         }
         self.system.ballots.expire(height);
-        self.system.pass_deadline(height, &self.genesis);
+        self.system.pass_deadline(height);
         if block.header.migration.phase == Phase::Finished {
             self.system.migration = None;
         }

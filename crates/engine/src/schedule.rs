@@ -3,7 +3,7 @@
 use crate::{Ending, MessageError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
-use stepwise_types::{Height, PublicKey, governance::Readiness, quorum, reason::Reason};
+use stepwise_types::{Epoch, Height, PublicKey, governance::Readiness, quorum, reason::Reason};
 
 /// Each validator that has reported, with its obstacle if it is not ready.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -38,9 +38,20 @@ impl Reports {
         self.0.insert(report.validator, report.obstacle.clone());
     }
 
-    /// Why a change lapses, unless a quorum of that many validators is ready.
-    pub(crate) fn shortfall(&self, validators: usize) -> Option<String> {
-        let (ready, needed) = (self.ready(), quorum(validators));
+    /// Whether this validator has reported ready.
+    pub fn is_ready(&self, validator: &PublicKey) -> bool {
+        self.get(validator) == Some(&None)
+    }
+
+    /// Forgets the reports of those who are not validators of `epoch`.
+    pub(crate) fn keep(&mut self, epoch: &Epoch) {
+        self.0.retain(|validator, _| epoch.has_validator(validator));
+    }
+
+    /// Why a change lapses, unless a quorum of the epoch's validators is ready.
+    pub(crate) fn shortfall(&self, epoch: &Epoch) -> Option<String> {
+        let ready = epoch.validators.iter().filter(|validator| self.is_ready(&validator.identity)).count();
+        let needed = quorum(epoch.validators.len());
         (ready < needed).then(|| Reason::NotReady.with(&[&ready, &needed]))
     }
 }
@@ -66,6 +77,10 @@ impl<T> Scheduled<T> {
     /// Whether it has not ended.
     pub fn is_pending(&self) -> bool {
         self.ending.is_none()
+    }
+
+    pub(crate) fn pending_as(&mut self, sequence: u64) -> Option<(&mut Reports, &mut Option<Ending>)> {
+        (self.is_pending() && self.sequence == sequence).then_some((&mut self.reports, &mut self.ending))
     }
 
     /// Whether it takes effect with block `height`.

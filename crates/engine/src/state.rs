@@ -15,7 +15,8 @@ use bytes::Bytes;
 use std::sync::Arc;
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
-    Block, Body, Genesis, Hash, Header, Height, Params, Progress, PublicKey, Receipt, Rules, Transaction,
+    Block, Body, Epoch, Genesis, Hash, Header, Height, Params, Progress, PublicKey, Receipt, Rules,
+    Transaction,
     governance::{Decision, Message},
     limits::{EXPIRY_WINDOW, MAX_CALL_BYTES},
     receipts_hash,
@@ -54,6 +55,8 @@ impl State {
             migration: None,
             protocols: Default::default(),
             v2: Default::default(),
+            epoch: Arc::new(Epoch::first(genesis)),
+            next_epoch: None,
         };
         system.adopt(genesis.params.protocol)?;
         let mut changes = Changes::clearing(&tree)?;
@@ -105,8 +108,8 @@ impl State {
         Ok(Self {
             runtimes,
             chain_id: genesis.chain_id(),
+            system: Arc::new(records::system(&tree, &genesis)?),
             genesis: Arc::new(genesis),
-            system: Arc::new(records::system(&tree)?),
             members: records::members(&tree)?,
             tree,
             header: Arc::new(header),
@@ -122,7 +125,7 @@ impl State {
         genesis: Arc<Genesis>,
         chain_id: Hash,
     ) -> Result<Self, Fault> {
-        let (system, header) = (Arc::new(records::system(&tree)?), Arc::new(header));
+        let (system, header) = (Arc::new(records::system_for_queries(&tree)?), Arc::new(header));
         let (members, recent) = Default::default();
         Ok(Self { runtimes, chain_id, genesis, tree, header, system, members, recent })
     }
@@ -180,6 +183,17 @@ impl State {
     /// The rules of the next block. If this binary lacks them, those in force: that block will not start.
     pub fn rules(&self) -> &'static Rules {
         self.system.protocols.at(self.height() + 1).rules().unwrap_or(self.system.rules())
+    }
+
+    /// The epoch of the next block.
+    pub fn epoch(&self) -> &Arc<Epoch> {
+        let next = self.system.next_epoch.as_ref().filter(|epoch| epoch.first_height == self.height() + 1);
+        next.unwrap_or(&self.system.epoch)
+    }
+
+    /// An epoch that has begun, or is locked in.
+    pub fn epoch_numbered(&self, number: u64) -> Result<Option<Epoch>, Fault> {
+        records::epoch(&self.tree, &self.genesis, number)
     }
 
     /// The calls that the next block must leave out.

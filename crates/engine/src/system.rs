@@ -2,8 +2,9 @@
 
 use crate::{Ballots, Cursor, Holds, Jobs, Migration, Reports, Scheduled};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::Arc;
 use stepwise_types::{
-    Genesis, Hash, Height, Layout, Progress, Protocol, Rules, Unsupported, governance::Upgrade,
+    Epoch, Hash, Height, Layout, Progress, Protocol, RosterChange, Rules, Unsupported, governance::Upgrade,
     reason::Reason,
 };
 
@@ -30,6 +31,12 @@ pub struct System {
     /// What only protocol 2 has. Its record is absent while every field has its default.
     #[borsh(skip)]
     pub v2: SinceV2,
+    /// The validators and operators. Each epoch after the first has a record of its own, for good.
+    #[borsh(skip)]
+    pub epoch: Arc<Epoch>,
+    /// The next epoch, once it is locked in. Its record is there from then on.
+    #[borsh(skip)]
+    pub next_epoch: Option<Arc<Epoch>>,
 }
 
 /// The part of [`System`] that protocol 2 added.
@@ -37,6 +44,10 @@ pub struct System {
 pub struct SinceV2 {
     /// The calls that later blocks must leave out.
     pub holds: Holds,
+    /// The number of the epoch.
+    pub epoch: u64,
+    /// The latest authorized change of validators or operators.
+    pub roster_change: Option<Scheduled<RosterChange>>,
 }
 
 /// The protocol in force, those before it, and its latest change. Every version encodes this alike.
@@ -138,6 +149,45 @@ impl System {
         Ok(())
     }
 
+    /// The change of validators or operators that has not ended.
+    pub fn pending_roster(&self) -> Option<&Scheduled<RosterChange>> {
+        self.v2.roster_change.as_ref().filter(|change| change.is_pending())
+    }
+
+    /// The epoch that the pending change would start, whether or not it is locked in.
+    pub fn proposed_epoch(&self) -> Option<Epoch> {
+        self.epoch.changed(&self.pending_roster()?.to).ok()
+    }
+
+    /// The reports on, and the ending of, the pending change of protocol or roster that this decision authorized.
+    pub(crate) fn scheduled_mut(&mut self, sequence: u64) -> Option<(&mut Reports, &mut Option<Ending>)> {
+        let protocol = self.protocols.change.as_mut().and_then(|change| change.pending_as(sequence));
+        protocol.or(self.v2.roster_change.as_mut().and_then(|change| change.pending_as(sequence)))
+    }
+
+    fn start_epoch(&mut self, epoch: Arc<Epoch>) {
+        if epoch.operators != self.epoch.operators {
+            // Those who still govern can send their approvals again.
+            self.ballots.open.clear();
+        }
+        self.pending.iter_mut().for_each(|pending| pending.reports.keep(&epoch));
+        self.protocols.pending_mut().into_iter().for_each(|change| change.reports.keep(&epoch));
+        self.v2.roster_change.iter_mut().for_each(|change| change.ending = Some(Ending::Enacted));
+        (self.v2.epoch, self.epoch) = (epoch.number, epoch);
+    }
+
+    /// Locks the pending change of roster in, if the old validators can end their epoch and the new ones can start theirs.
+    fn lock_roster(&mut self) -> Result<(), String> {
+        let Some(Scheduled { to, reports, .. }) = self.pending_roster() else { return Ok(()) };
+        let next = self.epoch.changed(to)?;
+        let absent =
+            to.add_validators.iter().map(|it| it.validator.identity).find(|key| !reports.is_ready(key));
+        let lack = reports.shortfall(&self.epoch).or(reports.shortfall(&next));
+        lack.or(absent.map(|key| Reason::NewcomerNotReady.with(&[&key]))).map_or(Ok(()), Err)?;
+        self.next_epoch = Some(Arc::new(next));
+        Ok(())
+    }
+
     /// Puts a protocol in force.
     pub(crate) fn adopt(&mut self, protocol: Protocol) -> Result<(), Unsupported> {
         if protocol.rules()?.concurrent_motions {
@@ -147,9 +197,12 @@ impl System {
         Ok(())
     }
 
-    /// Starts block `height`: a pending protocol and pending code take over if this is their height. The
+    /// Starts block `height`: a pending epoch, protocol and code take over if this is their height. The
     /// ledger has `items` items, and the caller has checked that this binary has the block's protocol.
     pub(crate) fn enact(&mut self, height: Height, items: u64) {
+        if let Some(epoch) = self.next_epoch.take_if(|epoch| epoch.first_height == height) {
+            self.start_epoch(epoch);
+        }
         if let Some(change) = self.protocols.change.as_mut().filter(|change| change.starts_at(height)) {
             change.ending = Some(Ending::Enacted);
             let protocol = change.to;
@@ -189,9 +242,13 @@ impl System {
     }
 
     /// Ends block `height`: a change whose deadline it is lapses unless the network is ready.
-    pub(crate) fn pass_deadline(&mut self, height: Height, genesis: &Genesis) {
-        let (rules, validators) = (self.rules(), genesis.validators.len());
+    pub(crate) fn pass_deadline(&mut self, height: Height) {
+        let (rules, validators) = (self.rules(), &self.epoch.clone());
         let lapse = |reason| Ending::Lapsed(rules.stored(reason));
+        if self.pending_roster().is_some_and(|change| change.deadline == height) {
+            let ending = self.lock_roster().err().map(lapse);
+            self.v2.roster_change.iter_mut().for_each(|change| change.ending = ending.clone());
+        }
         if let Some(change) = self.protocols.pending_mut().filter(|change| change.deadline == height) {
             change.ending = change.reports.shortfall(validators).map(lapse);
         }

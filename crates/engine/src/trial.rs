@@ -112,7 +112,7 @@ impl State {
         };
         let (height, layout) = (self.height() + 1, manifest.layout);
         let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: false };
-        let mut system = records::system(&self.tree)?;
+        let mut system = records::system(&self.tree, &self.genesis)?;
         let fits = fits(&system, self.conversion()?.as_ref(), &manifest, &upgrade);
         if let Err(reason) = system.allows_layout(layout).map_err(stepwise_types::reason::in_words).and(fits)
         {

@@ -21,7 +21,7 @@ const SUMMARY_BYTES: usize = 300;
 pub fn status(app: &App, state: &State) -> api::Status {
     let (header, system, genesis) = (state.header(), state.system(), app.node.genesis());
     let node = without_notices(app);
-    let upgrade = system.pending.as_ref().map(|it| views::pending(app, it, header.height));
+    let upgrade = system.pending.as_ref().map(|it| views::pending(app, state, it, header.height));
     let mut status = api::Status {
         chain_id: app.node.chain_id(),
         height: header.height,

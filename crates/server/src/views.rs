@@ -5,7 +5,7 @@ use std::time::Duration;
 use stepwise_engine::{Cursor, Ended, Ending, Pause, Pending, Reports, Scheduled, State};
 use stepwise_node::{TransactionStatus, Work};
 use stepwise_types::{
-    Hash, Height, Outcome, Phase, Protocol, PublicKey,
+    Hash, Height, Outcome, Phase, Protocol, PublicKey, RosterChange, Validator,
     api::{self, Fate, PausedBy, Stage},
     governance::Decision,
     limits::MAX_PARKED,
@@ -58,6 +58,7 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
 
 pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Governance {
     let (height, system, genesis) = (state.height(), state.system(), app.node.genesis());
+    let epoch = state.epoch();
     let motions = system.ballots.open.iter().map(|open| api::OpenMotion {
         hash: open.motion.hash(),
         motion: open.motion.clone(),
@@ -78,12 +79,15 @@ pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Go
         concurrent_from: system.ballots.subjects.as_ref().map(|subjects| subjects.from),
         rules: rules(app, state),
         held_calls: held_calls(state),
-        operators: genesis.operators.clone(),
+        epoch: epoch.number,
+        validators: epoch.validators.iter().map(|it| it.identity).collect(),
+        roster_change: roster_change(app, state),
+        operators: epoch.operators.clone(),
         names: app.names.clone(),
-        threshold: quorum(genesis.operators.len()),
+        threshold: quorum(epoch.operators.len()),
         motions: motions.collect(),
-        pending: system.pending.as_ref().map(|it| pending(app, it, height)),
-        ended: system.ended.as_ref().map(|it| ended(app, it)),
+        pending: system.pending.as_ref().map(|it| pending(app, state, it, height)),
+        ended: system.ended.as_ref().map(|it| ended(app, state, it)),
         migration: migration(app, state),
         decisions,
     }
@@ -96,20 +100,35 @@ pub fn rules(app: &App, state: &State) -> api::ProtocolStatus {
         protocol: protocols.current.version,
         newest_protocol: newest.version,
         lacking_newest_protocol: lacking,
-        protocol_change: protocols.change.as_ref().map(|it| scheduled(app, it, it.to)),
+        protocol_change: protocols.change.as_ref().map(|it| scheduled(app, it, &state.epoch().validators)),
     }
 }
 
-fn scheduled<T, U>(app: &App, change: &Scheduled<T>, to: U) -> api::Scheduled<U> {
+/// Newcomers report on a pending change too.
+pub fn roster_change(app: &App, state: &State) -> Option<api::Scheduled<RosterChange>> {
+    let (change, epoch) = (state.system().v2.roster_change.as_ref()?, state.epoch());
+    let newcomers = change
+        .to
+        .add_validators
+        .iter()
+        .map(|it| &it.validator)
+        .filter(|it| !epoch.has_validator(&it.identity));
+    Some(scheduled(app, change, &Vec::from_iter(epoch.validators.iter().chain(newcomers).cloned())))
+}
+
+fn scheduled<T: Clone>(app: &App, change: &Scheduled<T>, validators: &[Validator]) -> api::Scheduled<T> {
     let (ending, reason) = change.ending.as_ref().map(ending).unzip();
     api::Scheduled {
         sequence: change.sequence,
-        to,
+        to: change.to.clone(),
         height: change.height,
         lock_height: change.deadline,
         ready: change.reports.ready(),
-        needed: quorum(app.node.genesis().validators.len()),
-        not_ready: readiness(app, &change.reports).filter(|it| !it.ready).take(LISTED_IN_STATUS).collect(),
+        needed: quorum(validators.len()),
+        not_ready: readiness(app, &change.reports, validators)
+            .filter(|it| !it.ready)
+            .take(LISTED_IN_STATUS)
+            .collect(),
         ending,
         reason: reason.flatten(),
     }
@@ -120,8 +139,12 @@ pub fn held_calls(state: &State) -> Option<api::HeldCalls> {
     Some(api::HeldCalls { all: holds.all, kinds: holds.kinds.iter().cloned().collect(), since: holds.since })
 }
 
-fn readiness(app: &App, reports: &Reports) -> impl Iterator<Item = api::ValidatorReadiness> {
-    app.node.genesis().validators.iter().map(|it| it.identity).map(|identity| {
+fn readiness(
+    app: &App,
+    reports: &Reports,
+    validators: &[Validator],
+) -> impl Iterator<Item = api::ValidatorReadiness> {
+    validators.iter().map(|it| it.identity).map(|identity| {
         let report = reports.get(&identity);
         let obstacle = report.cloned().flatten();
         api::ValidatorReadiness {
@@ -141,8 +164,9 @@ fn ending(ending: &Ending) -> (api::Ending, Option<String>) {
     }
 }
 
-pub fn pending(app: &App, pending: &Pending, height: Height) -> api::PendingUpgrade {
-    let (ready, needed) = (pending.reports.ready(), quorum(app.node.genesis().validators.len()));
+pub fn pending(app: &App, state: &State, pending: &Pending, height: Height) -> api::PendingUpgrade {
+    let validators = &state.epoch().validators;
+    let (ready, needed) = (pending.reports.ready(), quorum(validators.len()));
     api::PendingUpgrade {
         sequence: pending.sequence,
         terms: pending.upgrade,
@@ -155,7 +179,7 @@ pub fn pending(app: &App, pending: &Pending, height: Height) -> api::PendingUpgr
         lock_height: pending.deadline,
         ready,
         needed,
-        validators: readiness(app, &pending.reports).collect(),
+        validators: readiness(app, &pending.reports, validators).collect(),
         unlisted: 0,
     }
 }
@@ -165,9 +189,9 @@ pub fn lapse(ended: &Ended) -> Option<api::Lapse> {
     Some(api::Lapse { code_hash: ended.pending.upgrade.code_hash, height: ended.height, reason: reason? })
 }
 
-fn ended(app: &App, ended: &Ended) -> api::EndedUpgrade {
+fn ended(app: &App, state: &State, ended: &Ended) -> api::EndedUpgrade {
     let (ending, reason) = ending(&ended.ending);
-    let upgrade = pending(app, &ended.pending, ended.height.saturating_sub(1));
+    let upgrade = pending(app, state, &ended.pending, ended.height.saturating_sub(1));
     api::EndedUpgrade { ending, height: ended.height, reason, upgrade }
 }
 

@@ -1,6 +1,6 @@
 //! What operators and validators send to change the rules.
 
-use crate::{Hash, Height, Layout, Protocol, PublicKey, SecretKey, Signature, encode};
+use crate::{Hash, Height, Layout, Protocol, PublicKey, RosterChange, SecretKey, Signature, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -70,6 +70,8 @@ pub enum Action {
     Hold(Option<String>),
     /// Ends the hold on one kind of call, or every hold if it names none.
     Lift(Option<String>),
+    /// Changes the validators or the operators.
+    Roster(RosterChange),
 }
 
 /// What a motion is about. Of the motions on one subject that are open together, only one is decided.
@@ -89,6 +91,8 @@ pub enum Subject {
     BlockWeight,
     /// The calls that are held.
     Holds,
+    /// The validators and the operators.
+    Roster,
     /// The one action with this hash.
     Only(Hash),
 }
@@ -99,6 +103,7 @@ impl Action {
         match self {
             Self::Upgrade(_) => Subject::Code,
             Self::Protocol(_) => Subject::Protocol,
+            Self::Roster(_) => Subject::Roster,
             Self::Cancel => Subject::Cancel,
             Self::Pause | Self::Resume => Subject::Sweep,
             Self::Pace(_) => Subject::Ceiling,
@@ -113,9 +118,9 @@ impl Action {
     /// The height at which it takes effect, if it names one.
     pub fn height(&self) -> Option<Height> {
         match self {
-            Self::Upgrade(Upgrade { height, .. }) | Self::Protocol(ProtocolChange { height, .. }) => {
-                Some(*height)
-            }
+            Self::Upgrade(Upgrade { height, .. })
+            | Self::Roster(RosterChange { height, .. })
+            | Self::Protocol(ProtocolChange { height, .. }) => Some(*height),
             _ => None,
         }
     }

@@ -25,6 +25,23 @@ impl fmt::Display for Action {
                 terms.height,
                 if terms.leave_behind { ", EVEN IF THAT STOPS VALIDATORS ON OLDER RELEASES" } else { "" }
             ),
+            Self::Roster(change) => {
+                let joining = change
+                    .add_validators
+                    .iter()
+                    .map(|it| format!("{} at {}", it.validator.identity, it.address));
+                let parts = [
+                    ("remove the validators", list(&change.remove_validators)),
+                    ("add the validators", Vec::from_iter(joining).join(", ")),
+                    ("remove the operators", list(&change.remove_operators)),
+                    ("add the operators", list(&change.add_operators)),
+                ];
+                let parts = parts
+                    .iter()
+                    .filter(|(_, keys)| !keys.is_empty())
+                    .map(|(verb, keys)| format!("{verb} {keys}"));
+                format!("from height {}, {}", change.height, Vec::from_iter(parts).join("; "))
+            }
             Self::Hold(None) => "hold all calls".to_owned(),
             Self::Hold(Some(kind)) => format!("hold the calls of kind {kind}"),
             Self::Lift(None) => "lift every hold on calls".to_owned(),

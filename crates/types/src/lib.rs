@@ -8,6 +8,7 @@
 pub mod api;
 mod block;
 mod bytes;
+mod epoch;
 mod genesis;
 pub mod governance;
 mod governance_words;
@@ -24,6 +25,7 @@ pub use block::{
     state_root,
 };
 pub use bytes::{Hash, HexError, Nonce, PublicKey, Signature};
+pub use epoch::{Epoch, Newcomer, RosterChange};
 pub use genesis::{Genesis, GenesisError, Params, Validator};
 pub use keys::SecretKey;
 pub use names::Names;

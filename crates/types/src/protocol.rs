@@ -13,6 +13,8 @@ pub struct Rules {
     pub version: u32,
     /// Rises with each change to an unreleased version that no other field shows.
     pub revision: u32,
+    /// A motion can change the validators and the operators.
+    pub changes_roster: bool,
     /// The node's own reasons are stored and hashed as codes, and not in words.
     pub coded_reasons: bool,
     /// A decision voids only the open motions on its own subject, and not all of them.
@@ -40,6 +42,7 @@ static TABLE: [Rules; 2] = [
         // Released with 0.4.0.
         version: 1,
         revision: 0,
+        changes_roster: false,
         coded_reasons: false,
         concurrent_motions: false,
         holds_calls: false,
@@ -51,6 +54,7 @@ static TABLE: [Rules; 2] = [
         // A draft.
         version: 2,
         revision: 1,
+        changes_roster: true,
         coded_reasons: true,
         concurrent_motions: true,
         holds_calls: true,
@@ -76,7 +80,7 @@ pub struct Protocol {
 /// This binary cannot run the blocks of a protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "stepwise {} lacks {}: install a release that names it in `stepwise --version`",
+    "stepwise {} lacks {}: install a release that has it; `stepwise upgrade protocol --help` lists them",
     env!("CARGO_PKG_VERSION"),
     .0
 )]

@@ -4,6 +4,7 @@ mod keys;
 mod motion;
 mod proof;
 mod read;
+mod roster;
 mod transaction;
 mod upgrade;
 

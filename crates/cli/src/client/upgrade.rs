@@ -1,6 +1,9 @@
 //! `upgrade`: governance from the command line.
 
-use super::motion::{self, Approve, Draft};
+use super::{
+    motion::{self, Approve, Draft},
+    roster::Roster,
+};
 use crate::{
     arguments::{Connection, Pace},
     files::{read_code, read_json},
@@ -23,6 +26,8 @@ pub enum Command {
     /// Draft a motion to change the node's own rules from a height
     #[command(after_help = known_protocols())]
     Protocol(ChangeProtocol),
+    /// Draft a motion to add or remove validators and operators from a height
+    Roster(Roster),
     /// Say what a proposal file would do. No node is contacted
     Show {
         /// The proposal file
@@ -101,6 +106,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Hold(Kind { kind, draft }) => (draft, Action::Hold(kind)),
         Command::Lift(Kind { kind, draft }) => (draft, Action::Lift(kind)),
         Command::Protocol(change) => return change.run(output).await,
+        Command::Roster(roster) => return roster.run(output).await,
         Command::Pace { pace, draft, .. } => (draft, Action::Pace(pace.ceiling())),
         Command::BlockWeight { weight, draft } => (draft, Action::BlockWeight(weight)),
         Command::AddMembers(Members { members, draft }) => (draft, Action::AddMembers(members)),
@@ -218,14 +224,14 @@ pub struct Propose {
 }
 
 #[derive(Clone, Copy)]
-enum Target {
+pub enum Target {
     At(Height),
     Ahead(u64),
 }
 
 impl Target {
     /// The height, if it leaves enough notice.
-    fn on(self, chain: &Governance) -> anyhow::Result<Height> {
+    pub fn on(self, chain: &Governance) -> anyhow::Result<Height> {
         let height = match self {
             Self::At(height) => height,
             Self::Ahead(blocks) => chain.height.saturating_add(blocks),
@@ -236,7 +242,7 @@ impl Target {
     }
 }
 
-fn parse_height(text: &str) -> Result<Target, std::num::ParseIntError> {
+pub fn parse_height(text: &str) -> Result<Target, std::num::ParseIntError> {
     text.parse().map(if text.starts_with('+') { Target::Ahead } else { Target::At })
 }
 

@@ -145,6 +145,7 @@ pub fn governance(chain: &Governance) -> String {
     ];
     rows.extend(chain.pending.iter().flat_map(|it| &it.validators).filter(|it| !it.ready).map(readiness));
     rows.extend(protocol(&chain.rules));
+    rows.extend(chain.roster_change.iter().flat_map(|change| scheduled(change, &"a new roster")));
     rows.extend(migration(&chain.migration));
     for open in &chain.motions {
         let count = format!("{} of {} approvals", open.approved_by.len(), chain.threshold);

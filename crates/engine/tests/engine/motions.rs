@@ -1,9 +1,9 @@
 //! Changes of protocol, and several motions at once.
 
-use crate::chain::{Chain, accounts, approvals, transfer};
+use crate::chain::{Chain, accounts, approvals, operator, transfer, validator};
 use stepwise_engine::{Ending, Fault, MessageError};
 use stepwise_types::{
-    Hash, Phase, Protocol,
+    Hash, Newcomer, Phase, Protocol, RosterChange, Validator,
     governance::{Action, ProtocolChange},
     reason::in_words,
 };
@@ -110,4 +110,67 @@ fn the_newest_protocol_stores_a_lapse_as_a_code() {
     let Ending::Lapsed(reason) = chain.state.system().ended.clone().unwrap().ending else { panic!() };
     assert!(!reason.contains(' '));
     assert_eq!(in_words(reason), "the code was not uploaded in time");
+}
+
+/// Authorizes replacing validator 0 and operator 0 by number 4, has some report ready, and runs to its height.
+fn replace_the_first(chain: &mut Chain, ready: &[u8]) {
+    let (height, sequence) = (chain.state.height() + 6, chain.state.system().ballots.sequence);
+    let keys = Validator { identity: validator(4).public(), vote_key: vec![4], possession: vec![] };
+    let change = RosterChange {
+        height,
+        remove_validators: vec![validator(0).public()],
+        add_validators: vec![Newcomer { validator: keys, address: "bank.example:7701".into() }],
+        remove_operators: vec![operator(0).public()],
+        add_operators: vec![operator(4).public()],
+    };
+    assert_eq!(chain.decide(Action::Roster(change)), None);
+    let reports = ready.iter().flat_map(|index| chain.ready_for(sequence, *index..index + 1)).collect();
+    assert_eq!(chain.govern(reports), ready.len());
+    while chain.state.height() < height {
+        assert_eq!(chain.state.system().epoch.number, 0);
+        chain.block(0, &[]);
+        chain.restart();
+    }
+}
+
+#[test]
+fn a_roster_changes_at_its_height_and_a_removed_operator_no_longer_counts() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    replace_the_first(&mut chain, &[1, 2, 3, 4]);
+    let epoch = chain.state.system().epoch.clone();
+    assert_eq!((epoch.number, epoch.first_height), (1, chain.state.height()));
+    assert_eq!([0, 4].map(|index| epoch.has_validator(&validator(index).public())), [false, true]);
+    assert_eq!(chain.state.epoch_numbered(1).unwrap().as_ref(), Some(&*epoch));
+
+    let motion = chain.motion(Action::BlockWeight(9_000_000));
+    assert_eq!(chain.govern(approvals(&motion, 0..3)), 2);
+    assert_eq!(chain.govern(approvals(&motion, 4..5)), 1);
+    assert_eq!(chain.state.system().block_weight, 9_000_000);
+}
+
+#[test]
+fn a_roster_lapses_without_both_quorums_and_every_newcomer() {
+    for ready in [&[0, 1, 2, 3][..], &[1, 2, 4], &[0, 1, 4]] {
+        let mut chain = Chain::new(&accounts(2, 0));
+        replace_the_first(&mut chain, ready);
+        let system = chain.state.system();
+        assert!(
+            matches!(system.v2.roster_change.as_ref().unwrap().ending, Some(Ending::Lapsed(_))),
+            "{ready:?}"
+        );
+        assert_eq!((system.epoch.number, chain.state.epoch_numbered(1).unwrap()), (0, None));
+    }
+}
+
+#[test]
+fn a_roster_that_no_network_could_run_on_is_refused() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let none = RosterChange { height: 100, ..RosterChange::default() };
+    for (change, reason) in [
+        (RosterChange { remove_validators: vec![validator(0).public()], ..none.clone() }, "at least 4"),
+        (RosterChange { remove_operators: vec![operator(9).public()], ..none.clone() }, "not on the roster"),
+        (RosterChange { add_operators: vec![validator(0).public()], ..none.clone() }, "a validator's"),
+    ] {
+        assert!(chain.decide(Action::Roster(change)).unwrap().contains(reason));
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::Migration;
 use crate::{
-    Hash, Height, Layout, Names, Protocol, PublicKey,
+    Hash, Height, Layout, Names, Protocol, PublicKey, RosterChange,
     governance::{Decision, Motion, Upgrade},
 };
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,15 @@ pub struct Governance {
     /// The calls that the operators keep out of blocks.
     #[serde(default)]
     pub held_calls: Option<HeldCalls>,
+    /// The number of the epoch, which rises with each change of validators or operators.
+    #[serde(default)]
+    pub epoch: u64,
+    /// The validators' identities.
+    #[serde(default)]
+    pub validators: Vec<PublicKey>,
+    /// The latest authorized change of validators or operators, pending or ended.
+    #[serde(default)]
+    pub roster_change: Option<Scheduled<RosterChange>>,
     /// The keys that govern.
     pub operators: Vec<PublicKey>,
     /// What this node calls operators and validators.
