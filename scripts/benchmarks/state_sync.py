@@ -53,12 +53,15 @@ def proxy(target: str, options: argparse.Namespace) -> str:
     def accept() -> None:
         while True:
             near, _ = listener.accept()
-            with contextlib.suppress(OSError):
+            try:
                 far = socket.create_connection((host, int(port)))
-                for ends in ((near, far), (far, near)):
-                    ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                    link = (options.round_trip_ms / 1000, options.window_mib << 20)
-                    threading.Thread(target=carry, args=(*ends, *link), daemon=True).start()
+            except OSError:
+                near.close()
+                continue
+            for ends in ((near, far), (far, near)):
+                ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                link = (options.round_trip_ms / 1000, options.window_mib << 20)
+                threading.Thread(target=carry, args=(*ends, *link), daemon=True).start()
 
     threading.Thread(target=accept, daemon=True).start()
     return f"127.0.0.1:{listener.getsockname()[1]}"
@@ -118,7 +121,7 @@ def measure(options: argparse.Namespace, cleanup: contextlib.ExitStack) -> dict[
     state_mib = folder_bytes(home / "state") / 2**20
     status = wait(f"{last}/v1/status")
     level = time.monotonic() - started
-    text = (home / "node.log").read_text()
+    text = Path(shutil.copy(home / "node.log", options.work / "synced.log")).read_text()
     seconds = logged_at(text, "fetched the state") - logged_at(text, "fetching the state")
     return {
         "state_mib": round(state_mib),

@@ -40,7 +40,7 @@ pub use fault::{Fault, Result};
 pub use format::{Change, MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root};
 pub use proof::Proof;
 pub use store::{Store, space::TOLERATED_PERCENT};
-pub use sync::{Chunk, ChunkId, ImportError, Importer, MAX_CHUNK_BYTES, Unpacked};
+pub use sync::{Chunk, ChunkId, Held, ImportError, Importer, MAX_CHUNK_BYTES, Marks, Unpacked};
 pub use tree::Tree;
 pub use trie::{
     difference::Difference,

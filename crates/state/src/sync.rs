@@ -4,9 +4,10 @@
 //! knows, and gets either the items or an outline of smaller subtrees, so each answer is checked on
 //! its own. What it has so far is an ordinary tree, and a subtree that already matches is never
 //! asked for. That one rule gives resuming after a crash, moving to a newer root, and catching up
-//! from an old disk.
+//! from an old disk. Where a chunk differs, the importer can name the pages that it holds there, and
+//! gets only the others: a block's payments touch a few pages in almost every chunk of headers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_types::Hash;
@@ -26,6 +27,9 @@ const ITEMS_BYTES: u64 = 1 << 20;
 /// No encoded [`Chunk`] of an honest peer is longer.
 pub const MAX_CHUNK_BYTES: usize = MAX_VALUE_BYTES + (4 << 10);
 
+/// The most pages that [`Marks`] names. A chunk of headers has about 1,500.
+const MAX_MARKS: usize = 2048;
+
 /// Names one chunk: the items of a range under a key prefix.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct ChunkId {
@@ -43,21 +47,57 @@ enum Content {
     Items(Vec<u8>),
     /// The subtrees that it is made of, in key order.
     Outline(Vec<Summary>),
+    /// Its pages, in key order.
+    Changes(Vec<Page>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Page {
+    /// The one at this position in the importer's [`Marks`].
+    Held(u16),
+    Sent(Vec<u8>),
+}
+
+/// The start of the hash of each page that an importer holds under a chunk's prefix. A false match makes
+/// an answer fail its check, and the chunk is then asked for whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Marks(Vec<[u8; 4]>);
+
+fn mark(page: &Link) -> [u8; 4] {
+    let [a, b, c, d, ..] = page.summary.hash.0;
+    [a, b, c, d]
+}
+
+/// The pages that a tree has under a chunk's prefix.
+#[derive(Default)]
+pub struct Held(Vec<Link>);
+
+impl Held {
+    /// What to tell a peer, unless there are no pages.
+    pub fn marks(&self) -> Option<Marks> {
+        (!self.0.is_empty()).then(|| Marks(self.0.iter().map(mark).collect()))
+    }
 }
 
 /// A chunk whose pages have been made and hashed. That is most of an import's work, and needs no importer.
 pub struct Unpacked(Hashed);
 
 enum Hashed {
-    Subtree(Result<Link, ImportError>),
+    /// With the bytes of keys and values that were sent for it.
+    Subtree(Result<(Link, u64), ImportError>),
     Outline(Vec<Summary>),
 }
 
 impl Chunk {
     /// Prepares the answer to `id` for [`Importer::take`].
-    pub fn unpack(&self, id: &ChunkId) -> Unpacked {
+    pub fn unpack(&self, id: &ChunkId, held: &Held) -> Unpacked {
+        let whole = |subtree: Link| {
+            let bytes = subtree.summary.totals.bytes;
+            (subtree, bytes)
+        };
         Unpacked(match &self.0 {
-            Content::Items(items) => Hashed::Subtree(subtree(id.range, items)),
+            Content::Items(items) => Hashed::Subtree(subtree(id.range, items).map(whole)),
+            Content::Changes(pages) => Hashed::Subtree(changed_subtree(id.range, pages, held)),
             Content::Outline(parts) => Hashed::Outline(parts.clone()),
         })
     }
@@ -76,6 +116,23 @@ fn subtree(range: Range, items: &[u8]) -> Result<Link, ImportError> {
     Trie::cold(range).build(&batch)?.ok_or(ImportError::False)
 }
 
+fn changed_subtree(range: Range, pages: &[Page], held: &Held) -> Result<(Link, u64), ImportError> {
+    let (mut pieces, mut bytes, mut sent_bytes) = (Vec::<Link>::new(), 0, 0);
+    for page in pages {
+        let piece = match page {
+            Page::Held(index) => held.0.get(usize::from(*index)).cloned().ok_or(ImportError::False)?,
+            Page::Sent(items) => subtree(range, items).inspect(|it| sent_bytes += it.summary.totals.bytes)?,
+        };
+        bytes += piece.summary.totals.bytes;
+        let follows = |last: &Link| last.summary.prefix.precedes(&piece.summary.prefix);
+        if !pieces.last().is_none_or(|last| follows(last) && bytes <= ITEMS_BYTES) {
+            return Err(ImportError::False);
+        }
+        pieces.push(piece);
+    }
+    Ok((Trie::cold(range).join(&pieces)?.ok_or(ImportError::False)?, sent_bytes))
+}
+
 /// Why a chunk was not taken. The importer is unchanged.
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
@@ -90,6 +147,11 @@ pub enum ImportError {
 impl Tree {
     /// The chunk that an [`Importer`] asks for, or `None` if this tree has no items there.
     pub fn chunk(&self, id: &ChunkId) -> Result<Option<Chunk>> {
+        self.chunk_without(id, &Marks::default())
+    }
+
+    /// The same, leaving out the pages that the importer holds.
+    pub fn chunk_without(&self, id: &ChunkId, marks: &Marks) -> Result<Option<Chunk>> {
         let trie = Trie::cold(id.range);
         let Some(subtree) = trie.subtree(self.top(id.range), &id.prefix)? else { return Ok(None) };
         if !trie.is_page(&subtree) && subtree.summary.totals.bytes > ITEMS_BYTES {
@@ -98,11 +160,40 @@ impl Tree {
             return Ok(Some(Chunk(Content::Outline(parts))));
         }
         let mut walk = Walk::new(id.range, Some(subtree), &[]);
+        if !marks.0.is_empty() {
+            return Ok(Some(Chunk(Content::Changes(changes(walk, marks)?))));
+        }
         let mut batch = Batch::default();
         while let Some(page) = walk.next_page()? {
             batch.push_page(page, |_| true);
         }
         Ok(Some(Chunk(Content::Items(batch.encode(0..batch.len())))))
+    }
+
+    /// The pages under a chunk's prefix. There are none if far more lies there than one chunk can hold.
+    pub fn held(&self, id: &ChunkId) -> Result<Held> {
+        let subtree = Trie::cold(id.range).subtree(self.top(id.range), &id.prefix)?;
+        let subtree = subtree.filter(|subtree| subtree.summary.totals.bytes <= 2 * ITEMS_BYTES);
+        let mut walk = Walk::new(id.range, subtree, &[]);
+        let pages = std::iter::from_fn(|| walk.next_subtree(0).transpose());
+        pages.take(MAX_MARKS).collect::<Result<_>>().map(Held)
+    }
+}
+
+/// Reads only the pages that it sends.
+fn changes(mut walk: Walk, marks: &Marks) -> Result<Vec<Page>> {
+    let positions: BTreeMap<_, _> = marks.0.iter().zip(0..MAX_MARKS as u16).collect();
+    let mut pages = Vec::new();
+    loop {
+        while walk.descend()? {}
+        if let Some(&position) = walk.peek().and_then(|page| positions.get(&mark(page))) {
+            walk.skip();
+            pages.push(Page::Held(position));
+        } else if let Some(page) = walk.next_page()? {
+            pages.push(Page::Sent(page.to_vec()));
+        } else {
+            return Ok(pages);
+        }
     }
 }
 
@@ -124,48 +215,58 @@ fn outline(trie: Trie, children: &[Link], parts: &mut Vec<Summary>) -> Result<()
 pub struct Importer {
     tree: Tree,
     wanted: BTreeMap<ChunkId, Wanted>,
+    /// The wanted chunks, each with whether the tree has an older version of it. Those come last: if the
+    /// target moves on before the end, they would have to be fetched again.
+    order: BTreeSet<(bool, ChunkId)>,
+    missing_bytes: u64,
     received_bytes: u64,
 }
 
+#[derive(Clone, Copy)]
 struct Wanted {
     hash: Hash,
     /// Zero for a whole range, whose size its root does not tell.
     bytes: u64,
+    is_outdated: bool,
 }
 
 impl Importer {
     /// Starts from `local`, which may be empty, partly imported, or an older state.
     pub fn new(mut local: Tree, roots: Roots) -> Self {
-        let mut wanted = BTreeMap::new();
+        let (mut wanted, mut order) = (BTreeMap::new(), BTreeSet::new());
         for (range, hash) in Range::ALL.into_iter().zip(roots) {
             if hash == empty_root() {
                 local = local.cleared(range);
             } else if hash != local.root(range) {
-                wanted.insert(ChunkId { range, prefix: Prefix::default() }, Wanted { hash, bytes: 0 });
+                let id = ChunkId { range, prefix: Prefix::default() };
+                wanted.insert(id.clone(), Wanted { hash, bytes: 0, is_outdated: false });
+                order.insert((false, id));
             }
         }
-        Self { tree: local, wanted, received_bytes: 0 }
+        Self { tree: local, wanted, order, missing_bytes: 0, received_bytes: 0 }
     }
 
     /// The first `max` chunks that are still missing. They may be fetched at once and come in any order.
     /// With none left, the tree has the target's roots.
     pub fn wanted(&self, max: usize) -> Vec<ChunkId> {
-        self.wanted.keys().take(max).cloned().collect()
+        self.order.iter().take(max).map(|(_, id)| id.clone()).collect()
     }
 
     /// Checks a chunk and takes it in. One that is not wanted, such as a repeat, is ignored.
     pub fn accept(&mut self, id: &ChunkId, chunk: &Chunk) -> Result<(), ImportError> {
-        self.take(id, chunk.unpack(id))
+        self.take(id, chunk.unpack(id, &Held::default()))
     }
 
     /// The same for a chunk that was unpacked for `id`, perhaps on another thread.
     pub fn take(&mut self, id: &ChunkId, chunk: Unpacked) -> Result<(), ImportError> {
-        let Some(&Wanted { hash, .. }) = self.wanted.get(id) else { return Ok(()) };
+        let Some(Wanted { hash, bytes, is_outdated }) = self.wanted.get(id).copied() else { return Ok(()) };
         match chunk.0 {
             Hashed::Subtree(subtree) => self.accept_subtree(id, hash, subtree?)?,
             Hashed::Outline(parts) => self.accept_outline(id, hash, &parts)?,
         }
         self.wanted.remove(id);
+        self.order.remove(&(is_outdated, id.clone()));
+        self.missing_bytes -= bytes;
         Ok(())
     }
 
@@ -181,14 +282,18 @@ impl Importer {
 
     /// The size of the missing chunks. A range counts only once its first chunk has come.
     pub fn missing_bytes(&self) -> u64 {
-        self.wanted.values().fold(0, |sum, wanted| sum.saturating_add(wanted.bytes))
+        self.missing_bytes
     }
 
-    fn accept_subtree(&mut self, id: &ChunkId, hash: Hash, subtree: Link) -> Result<(), ImportError> {
+    fn accept_subtree(
+        &mut self,
+        id: &ChunkId,
+        hash: Hash,
+        (subtree, bytes): (Link, u64),
+    ) -> Result<(), ImportError> {
         if subtree.summary.hash != hash {
             return Err(ImportError::False);
         }
-        let bytes = subtree.summary.totals.bytes;
         self.graft(id, Some(subtree))?;
         self.received_bytes += bytes;
         Ok(())
@@ -206,12 +311,18 @@ impl Importer {
             let local = trie.subtree(self.tree.top(id.range), &part.prefix)?;
             if local.as_ref().is_none_or(|local| local.summary.hash != part.hash) {
                 let id = ChunkId { range: id.range, prefix: part.prefix.clone() };
-                differing.push((id, Wanted { hash: part.hash, bytes: part.totals.bytes }));
+                let bytes = part.totals.bytes;
+                let is_outdated = local.as_ref().is_some_and(|it| it.summary.totals.bytes > bytes / 8 * 7);
+                differing.push((id, Wanted { hash: part.hash, bytes, is_outdated }));
             }
             kept.extend(local);
         }
         self.graft(id, trie.join(&kept)?)?;
-        self.wanted.extend(differing);
+        for (id, wanted) in differing {
+            self.missing_bytes += wanted.bytes;
+            self.order.insert((wanted.is_outdated, id.clone()));
+            self.wanted.insert(id, wanted);
+        }
         Ok(())
     }
 

@@ -1,7 +1,8 @@
 //! Old versions of the state that a node keeps readable while peers download them.
 //!
-//! A lease stops the store from freeing what later blocks replace. So leases are few and mortal, and one
-//! ends as soon as half of the space that was free when it began is gone.
+//! A lease stops the store from freeing what later blocks replace. So leases are few and mortal, and all
+//! end before half of the free space is gone. A bound for each would not do: a lease that began when half
+//! was gone would take half of the rest, and so on.
 
 use super::Version;
 use std::{
@@ -25,12 +26,23 @@ struct Lease {
     version: Version,
     granted: SystemTime,
     used: SystemTime,
-    least_free_bytes: u64,
+}
+
+/// The disk's free space since there was last no lease.
+#[derive(Default)]
+struct Room {
+    most: u64,
+    latest: u64,
+    /// The largest fall from one look to the next. A block of a fast migration can pin gigabytes.
+    largest_fall: u64,
 }
 
 /// The leases of one node, by height. Peers that want the same height share one.
 #[derive(Default)]
-pub struct Leases(BTreeMap<Height, Lease>);
+pub struct Leases {
+    held: BTreeMap<Height, Lease>,
+    room: Room,
+}
 
 /// A step back of the clock counts as time passing, so that it cannot prolong a lease.
 fn between(earlier: SystemTime, now: SystemTime) -> Duration {
@@ -40,39 +52,46 @@ fn between(earlier: SystemTime, now: SystemTime) -> Duration {
 impl Leases {
     /// The leased state at `height`. Using a lease renews it.
     pub fn renew(&mut self, height: Height, now: SystemTime) -> Option<Version> {
-        let lease = self.0.get_mut(&height)?;
+        let lease = self.held.get_mut(&height)?;
         lease.used = now;
         Some(lease.version.clone())
     }
 
     /// Leases `version`, unless every place is in use.
-    pub fn grant(&mut self, version: Version, now: SystemTime, free_bytes: u64) -> Option<Version> {
+    pub fn grant(&mut self, version: Version, now: SystemTime) -> Option<Version> {
         let height = version.header.height;
-        if !self.0.contains_key(&height) {
-            if self.0.len() == MAX_LEASES {
-                let (&idlest, lease) = self.0.iter().max_by_key(|(_, lease)| between(lease.used, now))?;
+        if !self.held.contains_key(&height) {
+            if self.held.len() == MAX_LEASES {
+                let (&idlest, lease) = self.held.iter().max_by_key(|(_, lease)| between(lease.used, now))?;
                 if between(lease.used, now) < YIELD_IDLE {
                     return None;
                 }
-                self.0.remove(&idlest);
+                self.held.remove(&idlest);
             }
-            self.0
-                .insert(height, Lease { version, granted: now, used: now, least_free_bytes: free_bytes / 2 });
+            self.held.insert(height, Lease { version, granted: now, used: now });
         }
         self.renew(height, now)
     }
 
     /// The latest height that is leased.
     pub fn newest(&self) -> Option<Height> {
-        self.0.keys().next_back().copied()
+        self.held.keys().next_back().copied()
     }
 
     /// Ends the leases that are too old, idle or costly.
     pub fn expire(&mut self, now: SystemTime, free_bytes: u64) {
-        self.0.retain(|_, lease| {
-            between(lease.used, now) <= MAX_IDLE
-                && between(lease.granted, now) <= MAX_AGE
-                && free_bytes >= lease.least_free_bytes
+        self.held.retain(|_, lease| {
+            between(lease.used, now) <= MAX_IDLE && between(lease.granted, now) <= MAX_AGE
         });
+        let Room { most, latest, largest_fall } = self.room;
+        let largest_fall = largest_fall.max(latest.saturating_sub(free_bytes));
+        self.room = Room { most: most.max(free_bytes), latest: free_bytes, largest_fall };
+        if !self.held.is_empty() && free_bytes.saturating_sub(largest_fall) <= most / 2 {
+            tracing::info!(free_mib = free_bytes >> 20, "ending the leases on old states, to spare the disk");
+            self.held.clear();
+        }
+        if self.held.is_empty() {
+            self.room = Room { most: free_bytes, latest: free_bytes, largest_fall: 0 };
+        }
     }
 }

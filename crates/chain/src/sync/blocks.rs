@@ -83,7 +83,8 @@ impl Peers {
             self.blocking(move |peers| peers.check_headers(&after, &headers).map(|()| headers)).await
         };
         let exists = from <= self.final_height();
-        let found = self.first_answer(self.everyone(), exists, |peer| attempt(peer).boxed()).await?;
+        let found =
+            self.first_answer(self.ranked(self.everyone()), exists, |peer| attempt(peer).boxed()).await?;
         Ok(found.unwrap_or_default())
     }
 

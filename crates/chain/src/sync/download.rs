@@ -16,8 +16,8 @@ use stepwise_engine::{Runtimes, State};
 use stepwise_state::{Importer, Range, Store};
 use stepwise_types::{Hash, Header, encode};
 
-/// The blocks that are on their way at once.
-pub(super) const PARALLEL_BLOCKS: usize = 4;
+/// The blocks whose receipts are on their way at once. Each may queue behind a peer's chunks.
+const PARALLEL_RECEIPTS: usize = 12;
 
 /// How much history goes with a state.
 #[derive(Clone, Copy)]
@@ -35,7 +35,8 @@ impl Peers {
         let disk = data.disks().state.clone();
         let interrupted = self.blocking(|_| interrupted_height(disk)).await;
         let least = data.state().map_or(0, |state| state.height() + 1);
-        let lease = self.lease(interrupted, least).await?;
+        let mut lease = self.lease(interrupted, least).await?;
+        lease.is_provisional = true;
         let (beginning, finishing) = (data.clone(), data.clone());
         let store = self.blocking(move |_| beginning.begin_download()).await?;
         self.download(&lease, &store, &data.history(), Depth::Recall, data.runtimes(), progress).await?;
@@ -129,7 +130,7 @@ impl Peers {
                 Depth::Recall => self.recall(&sealed.header).await,
             };
             window.truncate(window.len().saturating_sub(whole.len()));
-            let older = stream::iter(window).map(fetch).buffered(PARALLEL_BLOCKS);
+            let older = stream::iter(window).map(fetch).buffered(PARALLEL_RECEIPTS);
             let mut blocks = older.chain(stream::iter(whole.into_iter().rev().map(Ok))).boxed();
             while let Some(Recalled { header, body, receipts }) = blocks.next().await.transpose()? {
                 let (history, seal) =

@@ -5,18 +5,16 @@
 
 use super::{
     Peers, Request, Response,
+    flow::{Flow, MAX_CHUNKS},
     offers::Lease,
-    peers::{Attempt, Miss},
+    peers::{Attempt, Miss, Peer},
 };
 use crate::{Error, Result};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::{Mutex, MutexGuard};
-use std::{collections::BTreeSet, sync::Arc};
-use stepwise_state::{Chunk, ChunkId, Disk, ImportError, Importer, Store, Tree};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use stepwise_state::{Chunk, ChunkId, Disk, Held, ImportError, Importer, Store, Tree};
 use stepwise_types::{Height, encode};
-
-/// The chunks that are on their way at once, up to a megabyte each.
-const PARALLEL_CHUNKS: usize = 16;
 
 /// One checkpoint is written while the next is collected. So a crash can lose twice this, and about as
 /// much of the tree is held in memory.
@@ -54,22 +52,25 @@ struct Import {
     committed_bytes: u64,
     /// The chunks that have been asked for, and not accepted.
     asked: BTreeSet<ChunkId>,
+    /// Also locked alone, by the task that may not block.
+    flow: Arc<Mutex<Flow>>,
 }
 
 impl Import {
-    /// More chunks to ask for.
-    fn plan(&mut self) -> Vec<ChunkId> {
+    /// More chunks to ask for, each with the peer to ask first.
+    fn plan(&mut self, now: Duration) -> Vec<(ChunkId, Peer)> {
         if self.importer.received_bytes() >= self.max_bytes {
             return Vec::new();
         }
-        let room = PARALLEL_CHUNKS - self.asked.len();
-        let wanted = self.importer.wanted(PARALLEL_CHUNKS).into_iter();
-        wanted.filter(|id| self.asked.insert(id.clone())).take(room).collect()
+        let wanted = self.importer.wanted(MAX_CHUNKS).into_iter().filter(|id| !self.asked.contains(id));
+        let planned = Vec::from_iter(wanted.map_while(|id| Some((id, self.flow.lock().take(now)?))));
+        self.asked.extend(planned.iter().map(|(id, _)| id.clone()));
+        planned
     }
 
     /// Holds the lock neither for the hashing nor for a checkpoint.
-    fn accept(import: &Mutex<Self>, id: &ChunkId, chunk: &Chunk) -> Attempt<()> {
-        let (unpacked, mut import) = (chunk.unpack(id), import.lock());
+    fn accept(import: &Mutex<Self>, id: &ChunkId, chunk: &Chunk, held: &Held) -> Attempt<()> {
+        let (unpacked, mut import) = (chunk.unpack(id, held), import.lock());
         match import.importer.take(id, unpacked) {
             Ok(()) => import.asked.remove(id),
             Err(ImportError::False) => return Err(Miss::False("its chunk is not of the finalized state")),
@@ -115,19 +116,30 @@ impl Peers {
         let height = lease.offer.height();
         let max_bytes = if store.is_some() { u64::MAX } else { MAX_MEMORY_BYTES };
         let store = Arc::new(Mutex::new(store));
+        let (flow, asked) = (Arc::new(Mutex::new(Flow::new(&lease.holders))), BTreeSet::new());
         let import =
-            Import { importer, height, store, max_bytes, committed_bytes: 0, asked: BTreeSet::new() };
+            Import { importer, height, store, max_bytes, committed_bytes: 0, asked, flow: flow.clone() };
         let (import, mut running) = (Arc::new(Mutex::new(import)), FuturesUnordered::new());
         loop {
             let shared = import.clone();
-            let plan = move |_: &Self| {
+            let plan = move |peers: &Self| {
                 let mut import = shared.lock();
-                (import.plan(), import.transfer(), import.importer.tree().clone())
+                (import.plan(peers.host().elapsed()), import.transfer(), import.importer.tree().clone())
             };
-            let (ids, transfer, tree) = self.blocking(plan).await;
+            let (planned, transfer, tree) = self.blocking(plan).await;
             progress(transfer);
-            running.extend(ids.into_iter().map(|id| self.fetch_chunk(lease, id, import.clone())));
-            match running.next().await {
+            running.extend(planned.into_iter().map(|(id, first)| {
+                let (flow, tree, import) = (&flow, tree.clone(), import.clone());
+                async move {
+                    let fetched = self.fetch_chunk(lease, id, first, tree, import).await;
+                    flow.lock().give_back(first, fetched.clone().ok().flatten(), self.host().elapsed());
+                    fetched.map(drop)
+                }
+            }));
+            let is_over = lease.is_provisional && self.can_improve_on(lease);
+            let few = || Error::Retry("few peers hold this state, so others are asked".into());
+            match running.next().await.map(|fetched| if is_over { fetched.and(Err(few())) } else { fetched })
+            {
                 Some(Ok(())) => {}
                 Some(Err(retry @ Error::Retry(_))) => {
                     // The chunks that are on their way are worth keeping.
@@ -150,19 +162,42 @@ impl Peers {
         }
     }
 
-    async fn fetch_chunk(&self, lease: &Lease, id: ChunkId, import: Arc<Mutex<Import>>) -> Result<()> {
-        let (height, id, import) = (lease.offer.height(), &id, &import);
-        let patience = self.large_patience();
-        let attempt = |peer| async move {
-            match self.ask_large(peer, Request::Chunk(height, id.clone()), patience).await? {
-                Response::Chunk(chunk) => {
-                    let (import, id) = (import.clone(), id.clone());
-                    self.blocking(move |_| Import::accept(&import, &id, &chunk)).await
-                }
-                Response::Unavailable => Err(Miss::Failed("its lease has ended".into())),
-                _ => Err(Miss::False("it answered another question")),
-            }
+    /// Gives the time that `first` took, unless another holder supplied the chunk.
+    async fn fetch_chunk(
+        &self,
+        lease: &Lease,
+        id: ChunkId,
+        first: Peer,
+        local: Tree,
+        import: Arc<Mutex<Import>>,
+    ) -> Result<Option<Duration>> {
+        let (height, prefix) = (lease.offer.height(), id.clone());
+        let held = Arc::new(self.blocking(move |_| local.held(&prefix)).await?);
+        let (id, import, held, patience) = (&id, &import, &held, self.large_patience());
+        let ask = move |peer, request| async move {
+            let start = self.host().elapsed();
+            let chunk = match self.ask_large(peer, request, patience).await? {
+                Response::Chunk(chunk) => chunk,
+                Response::Unavailable => return Err(Miss::Failed("its lease has ended".into())),
+                _ => return Err(Miss::False("it answered another question")),
+            };
+            let took = self.host().elapsed().saturating_sub(start);
+            let (import, id, held) = (import.clone(), id.clone(), held.clone());
+            self.blocking(move |_| Import::accept(&import, &id, &chunk, &held)).await?;
+            Ok((peer == first).then_some(took))
         };
-        self.require(lease.holders.clone(), |peer| attempt(peer).boxed()).await
+        let attempt = |peer| async move {
+            if let Some(marks) = held.marks() {
+                // A refusal may come from an older release, and a false answer from a false match.
+                match ask(peer, Request::Changes(height, id.clone(), marks)).await {
+                    Err(Miss::Failed(_) | Miss::False(_)) => {}
+                    result => return result,
+                }
+            }
+            ask(peer, Request::Chunk(height, id.clone())).await
+        };
+        let mut order = self.ranked(lease.holders.clone());
+        order.sort_by_key(|&peer| peer != first);
+        self.require_in_order(order, |peer| attempt(peer).boxed()).await
     }
 }

@@ -7,6 +7,7 @@
 mod blocks;
 mod differences;
 mod download;
+mod flow;
 mod import;
 mod offers;
 mod peers;

@@ -6,16 +6,27 @@ use super::{
 };
 use crate::{Error, Result};
 use futures::future::join_all;
+use std::time::Duration;
 use stepwise_state::ledger_root;
 use stepwise_types::Height;
 
-/// The most peers that are asked for a lease at once.
-const LEASED_PEERS: usize = 8;
+/// The most peers that are asked for a lease at once. Over 180 ms, Linux's default TCP window lets each
+/// send about 20 MiB a second.
+const LEASED_PEERS: usize = 12;
+
+/// How long a node downloads from very few holders before it asks whether more have a later state.
+const LAST_RESORT_TIME: Duration = Duration::from_secs(60);
 
 /// A checked offer, and the peers that made it.
 pub(super) struct Lease {
     pub offer: Offer,
     pub holders: Vec<Peer>,
+    /// Whether no more than a third of the peers asked hold it.
+    is_last_resort: bool,
+    /// The peers that were connected when it was sought, and the time by the steady clock.
+    sought: (usize, Duration),
+    /// Whether to give it up when one with more holders may be had.
+    pub is_provisional: bool,
 }
 
 impl Peers {
@@ -24,7 +35,10 @@ impl Peers {
     /// ever and never serve it, so theirs is the last resort.
     pub(super) async fn lease(&self, preferred: Option<Height>, least: Height) -> Result<Lease> {
         let mut reason = String::from("there is no peer to ask");
-        for peers in self.ranked(self.everyone()).chunks(LEASED_PEERS) {
+        let (sought, mut candidates) =
+            ((self.reachable(), self.host().elapsed()), self.ranked(self.everyone()));
+        candidates.sort_by_cached_key(|&peer| !self.is_reachable(peer));
+        for peers in candidates.chunks(LEASED_PEERS) {
             let mut offers = match preferred {
                 Some(_) => self.offers(peers, preferred, &mut reason).await,
                 None => Vec::new(),
@@ -48,16 +62,26 @@ impl Peers {
                 holders.extend(
                     self.offers(&others, Some(height), &mut reason).await.iter().map(|(peer, _)| peer),
                 );
-                if holders.len() > peers.len() / 3 {
-                    return Ok(Lease { offer, holders });
+                let is_last_resort = holders.len() <= peers.len() / 3;
+                let lease = Lease { offer, holders, is_last_resort, sought, is_provisional: false };
+                if !is_last_resort {
+                    return Ok(lease);
                 }
-                last_resort.get_or_insert(Lease { offer, holders });
+                last_resort.get_or_insert(lease);
             }
             if let Some(lease) = last_resort {
                 return Ok(lease);
             }
         }
         Err(Error::Retry(format!("no peer offers a state at height {least} or later ({reason})")))
+    }
+
+    /// Whether far more peers could serve a download than hold `lease`. A node that has just started takes
+    /// one from the first peer to connect, which alone would set its speed.
+    pub(super) fn can_improve_on(&self, lease: &Lease) -> bool {
+        let (connected, at) = lease.sought;
+        2 * self.reachable().min(LEASED_PEERS) >= 3 * connected.max(lease.holders.len())
+            || lease.is_last_resort && self.host().elapsed() > at + LAST_RESORT_TIME
     }
 
     async fn offers(

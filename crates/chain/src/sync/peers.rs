@@ -168,6 +168,10 @@ impl Peers {
         (0..self.0.sources.len()).collect()
     }
 
+    pub(super) fn is_reachable(&self, peer: Peer) -> bool {
+        self.0.sources[peer].is_reachable()
+    }
+
     pub(super) fn reachable(&self) -> usize {
         self.0.sources.iter().filter(|source| source.is_reachable()).count()
     }
@@ -260,7 +264,7 @@ impl Peers {
         format!("{name}: {reason}")
     }
 
-    /// Tries peers until one attempt succeeds. Gives nothing if enough of them say that they have not
+    /// Tries peers, in this order, until one attempt succeeds. Gives nothing if enough of them say that they have not
     /// got that far, unless the answer `exists`. A slow peer keeps its chance, while the next one is asked as
     /// well. The more of them lack the answer, the more are asked at once: it may take hundreds to be sure.
     pub(super) async fn first_answer<'a, T: Send + 'a>(
@@ -270,7 +274,7 @@ impl Peers {
         attempt: impl Fn(Peer) -> BoxFuture<'a, Attempt<T>>,
     ) -> Result<Option<T>> {
         let enough_behind = if exists { among.len() } else { self.witnesses() };
-        let mut waiting = self.ranked(among).into_iter();
+        let mut waiting = among.into_iter();
         let mut running = FuturesUnordered::new();
         let mut asked = Vec::new();
         let (mut behind, mut pruned, mut reason) = (0, Vec::new(), String::from("there is no peer to ask"));
@@ -325,13 +329,21 @@ impl Peers {
         &self.0.host
     }
 
-    /// Like [`Peers::first_answer`], for something that is known to exist.
+    /// Asks for something that is known to exist, the peers in best standing first.
     pub(super) async fn require<'a, T: Send + 'a>(
         &'a self,
         among: Vec<Peer>,
         attempt: impl Fn(Peer) -> BoxFuture<'a, Attempt<T>>,
     ) -> Result<T> {
-        let found = self.first_answer(among, true, attempt).await?;
+        self.require_in_order(self.ranked(among), attempt).await
+    }
+
+    pub(super) async fn require_in_order<'a, T: Send + 'a>(
+        &'a self,
+        order: Vec<Peer>,
+        attempt: impl Fn(Peer) -> BoxFuture<'a, Attempt<T>>,
+    ) -> Result<T> {
+        let found = self.first_answer(order, true, attempt).await?;
         found.ok_or_else(|| Error::Retry("the peers are behind".into()))
     }
 }

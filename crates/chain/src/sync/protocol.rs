@@ -2,14 +2,14 @@
 
 use crate::{Error, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use stepwise_state::{Chunk, ChunkId, Roots};
+use stepwise_state::{Chunk, ChunkId, Marks, Roots};
 use stepwise_types::{
     Genesis, Header, Height, Seal, encoded_body_hash, encoded_receipts_hash,
     limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_TRANSACTIONS_BYTES},
 };
 
 /// The largest encoded [`Request`].
-pub const MAX_REQUEST_BYTES: usize = 4 << 10;
+pub const MAX_REQUEST_BYTES: usize = 12 << 10;
 
 /// The largest encoded [`Response`].
 pub const MAX_RESPONSE_BYTES: usize = 8 << 20;
@@ -106,6 +106,8 @@ pub enum Request {
     Lease(Option<Height>),
     /// A chunk of the leased state at this height.
     Chunk(Height, ChunkId),
+    /// The same, without the pages that the asker holds. A peer of 0.4.0 refuses it.
+    Changes(Height, ChunkId, Marks),
 }
 
 /// A peer's answer.
@@ -127,11 +129,16 @@ pub enum Response {
     Piece(Vec<u8>),
     /// Answers [`Request::Lease`].
     Offer(Box<Offer>),
-    /// Answers [`Request::Chunk`].
+    /// Answers [`Request::Chunk`] and [`Request::Changes`].
     Chunk(Chunk),
 }
 
 impl Request {
+    /// Whether it is part of a state sync's bulk, which gives way to blocks and to other requests.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Chunk(..) | Self::Changes(..))
+    }
+
     /// Reads a request from a peer's bytes.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         decode(bytes, "request", MAX_REQUEST_BYTES)

@@ -3,7 +3,7 @@
 //! A state needs only the receipts of its window. Without more, a node whose disk was replaced could
 //! not give recent blocks and outcomes, or serve the audit of an upgrade that has just ended.
 
-use super::{Part, Peers, download::PARALLEL_BLOCKS};
+use super::{Part, Peers};
 use crate::Result;
 use futures::{StreamExt, future::try_join, stream};
 use std::time::Duration;
@@ -12,6 +12,9 @@ use stepwise_types::{Body, Header, Receipt, encode};
 /// The blocks are held in memory, and the node waits for them, so both size and time are bounded.
 const RECALL_BYTES: usize = 64 << 20;
 const RECALL_TIME: Duration = Duration::from_secs(3);
+
+/// The blocks that are on their way at once.
+const PARALLEL_BLOCKS: usize = 4;
 
 /// A finalized block and its receipts.
 pub(super) struct Recalled {

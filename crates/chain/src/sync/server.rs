@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{Data, Result, history::window_of};
 use std::time::SystemTime;
-use stepwise_state::ChunkId;
+use stepwise_state::{ChunkId, Marks};
 use stepwise_types::Height;
 
 /// Answers [`Request`]s.
@@ -47,7 +47,8 @@ impl Server {
             Request::Window(height) => self.window(height),
             Request::Piece { part, height, index } => self.piece(part, height, index),
             Request::Lease(height) => self.lease(height, now),
-            Request::Chunk(height, ref id) => self.chunk(height, id, now),
+            Request::Chunk(height, ref id) => self.chunk(height, id, &Marks::default(), now),
+            Request::Changes(height, ref id, ref marks) => self.chunk(height, id, marks, now),
         }
     }
 
@@ -99,11 +100,10 @@ impl Server {
 
     fn lease(&self, height: Option<Height>, now: SystemTime) -> Result<Response> {
         self.expire(now);
-        let free_bytes = self.data.disks().state.free_bytes()?;
         let current =
             self.data.offered().into_iter().find(|it| height.is_none_or(|height| height == it.header.height));
         let mut leases = self.data.leases();
-        let granted = current.and_then(|version| leases.grant(version, now, free_bytes));
+        let granted = current.and_then(|version| leases.grant(version, now));
         let version = granted.or_else(|| {
             let shared = height.or(leases.newest())?;
             leases.renew(shared, now)
@@ -117,8 +117,8 @@ impl Server {
         })
     }
 
-    fn chunk(&self, height: Height, id: &ChunkId, now: SystemTime) -> Result<Response> {
+    fn chunk(&self, height: Height, id: &ChunkId, marks: &Marks, now: SystemTime) -> Result<Response> {
         let Some(version) = self.data.leases().renew(height, now) else { return Ok(Response::Unavailable) };
-        Ok(version.tree.chunk(id)?.map_or(Response::Unavailable, Response::Chunk))
+        Ok(version.tree.chunk_without(id, marks)?.map_or(Response::Unavailable, Response::Chunk))
     }
 }

@@ -4,6 +4,7 @@ use crate::fixture::{
     CHAIN, LAST, MIGRATING, Machine, RUNTIMES, Target, advance, assert_state, garbling, honest, peer, peers,
     silent, simulate, unadopted_with,
 };
+use futures::future::BoxFuture;
 use std::{
     sync::{
         Arc,
@@ -11,7 +12,7 @@ use std::{
     },
     time::{Duration, SystemTime},
 };
-use stepwise_chain::{Data, Error, Part, Peers, Request, Response, Server, Snapshot, Source};
+use stepwise_chain::{Data, Error, Part, Peers, Request, Response, Server, Snapshot, Source, SourceError};
 use stepwise_engine::{State, item};
 use stepwise_host::Host;
 use stepwise_state::{Disk, Range};
@@ -115,7 +116,7 @@ fn a_node_keeps_its_state_until_a_later_one_is_on_offer() {
 fn a_changed_bit_never_gets_through_and_an_honest_peer_makes_up_for_it() {
     let targets: [(Height, Target); 5] = [
         (4, |it| matches!(it, Request::Lease(_))),
-        (4, |it| matches!(it, Request::Chunk(..))),
+        (4, Request::is_bulk),
         (4, |it| matches!(it, Request::Window(_))),
         (4, |it| matches!(it, Request::Piece { .. })),
         (0, |it| matches!(it, Request::FirstCode)),
@@ -290,6 +291,52 @@ fn a_lease_ends_before_it_fills_the_disk() {
 }
 
 #[test]
+fn leases_that_follow_each_other_take_no_more_than_half_of_the_free_space_together() {
+    const FREE: u64 = 8_000_000;
+    let machine = Machine::at(1);
+    machine.state.set_capacity(Some(machine.state.used_bytes() + FREE));
+    let data = machine.open().unwrap();
+    let server = Server::new(data.clone());
+    // Each block pins another tenth, and a peer leases it.
+    let pins = |tenths: &u64| {
+        let height = [1, 2, 4, 5, 7, 8, 10, 11, 13, 14][*tenths as usize];
+        let earlier = lease(&server, None, 10 * tenths);
+        advance(&data, height).unwrap();
+        assert_eq!(lease(&server, None, 10 * tenths + 6), Some(height));
+        machine.state.replace(&format!("pinned-{tenths}"), &[0; FREE as usize / 10]).unwrap();
+        advance(&data, height + 1).unwrap();
+        server.expire(SystemTime::UNIX_EPOCH + Duration::from_secs(10 * tenths + 6));
+        let id = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+        let now = SystemTime::UNIX_EPOCH + Duration::from_secs(10 * tenths + 6);
+        earlier.is_some() && matches!(server.answer(&Request::Chunk(height, id), now), Ok(Response::Chunk(_)))
+    };
+    assert_eq!((0..9).take_while(pins).count(), 3);
+}
+
+#[test]
+fn an_old_disk_gets_only_the_changed_pages_and_whole_chunks_from_a_peer_that_knows_no_better() {
+    let source = Machine::at(100).open().unwrap();
+    let [changes, whole] = [true, false].map(|knows_changes| {
+        let sent = Arc::new(AtomicU64::new(0));
+        let counter = sent.clone();
+        let conduct = move |request: &Request, response| {
+            let is_known = knows_changes || !matches!(request, Request::Changes(..));
+            let response = if is_known { response } else { Response::Unavailable };
+            counter.fetch_add(if request.is_bulk() { encode(&response).len() as u64 } else { 0 }, Relaxed);
+            Some(response)
+        };
+        simulate(0, async |host| {
+            let (peers, data) =
+                (peers(host, [peer(host, &source, conduct)]), Machine::at(98).open().unwrap());
+            assert_state(&sync(&peers, &data).await.unwrap(), 100);
+            data.store().unwrap().audit().unwrap();
+        });
+        sent.load(Relaxed)
+    });
+    assert!(changes < whole / 4, "{changes} of {whole} bytes");
+}
+
+#[test]
 fn differences_name_the_accounts_and_fetch_little() {
     let source = Machine::at(4).open().unwrap();
     let tree = source.state().unwrap().tree().clone();
@@ -319,7 +366,7 @@ fn no_request_panics_a_server() {
     lease(&server, None, 0);
     let mut answered = 0;
     for (variant, length, fill) in
-        (0..9u8).flat_map(|a| (0..48).flat_map(move |b| [0, 1, 255].map(|c| (a, b, c))))
+        (0..10u8).flat_map(|a| (0..48).flat_map(move |b| [0, 1, 255].map(|c| (a, b, c))))
     {
         for height in [vec![], 4u64.to_le_bytes().to_vec()] {
             let Ok(request) = Request::decode(&[vec![variant], height, vec![fill; length]].concat()) else {
@@ -330,4 +377,40 @@ fn no_request_panics_a_server() {
         }
     }
     assert!(answered > 20);
+}
+
+/// A peer that connects at a given time.
+struct Late(Host, Duration, Arc<dyn Source>);
+
+impl Source for Late {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        match self.is_reachable() {
+            true => self.2.ask(request),
+            false => Box::pin(async { Err(SourceError("it is not connected".into())) }),
+        }
+    }
+
+    fn is_reachable(&self) -> bool {
+        self.0.elapsed() >= self.1
+    }
+
+    fn name(&self) -> String {
+        self.2.name()
+    }
+}
+
+#[test]
+fn the_first_peer_to_connect_is_not_made_the_only_source() {
+    let source = Machine::at(4).open().unwrap();
+    simulate(0, async |host| {
+        let (sources, sent): (Vec<_>, Vec<_>) = (0..3).map(|_| metered(host, &source, u64::MAX)).unzip();
+        let late = |(source, millis)| {
+            Arc::new(Late(host.clone(), host.elapsed() + Duration::from_millis(millis), source)) as _
+        };
+        let all = peers(host, sources.into_iter().zip([0, 25, 25]).map(late));
+        let data = Machine::default().open().unwrap();
+        assert!(matches!(sync(&all, &data).await, Err(Error::Retry(_))));
+        assert_state(&sync(&all, &data).await.unwrap(), 4);
+        assert!(sent.iter().all(|sent| sent.load(Relaxed) > 0));
+    });
 }

@@ -151,7 +151,8 @@ impl Check {
         let charter: Charter = read_json(&self.charter, "a charter")?;
         let genesis = check_against(&charter, &self.roster)?;
         if let Some(dir) = &self.genesis {
-            let founding = |it: &Genesis| (it.ledger_root, it.code_hash, it.members.clone());
+            let founding =
+                |it: &Genesis| (it.ledger_root, it.code_hash, it.members.clone(), it.params.epoch_blocks);
             let differs = format!("the charter has other accounts, code or members than {}", dir.display());
             ensure!(founding(open_genesis(dir)?.genesis()) == founding(&genesis), Exit::CheckFailed(differs));
         }

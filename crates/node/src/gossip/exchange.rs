@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 const ANSWERING: usize = 4;
 
 /// The requests that one peer may have waiting.
-const WAITING_PER_PEER: usize = 16;
+const WAITING_PER_PEER: usize = 48;
 
 /// A request or an answer, with the number that pairs them.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -42,7 +42,7 @@ struct Lanes {
 }
 
 fn lane(request: &Request) -> usize {
-    matches!(request, Request::Chunk(..)).into()
+    request.is_bulk().into()
 }
 
 impl Lanes {

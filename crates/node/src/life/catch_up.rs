@@ -1,7 +1,7 @@
 //! Brings a node level with its peers.
 
 use crate::{Node, condition::stale_after};
-use futures::{StreamExt, stream::BoxStream};
+use futures::{StreamExt, future::join, stream::BoxStream};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error, Peers, Result, Sealed, Transfer};
@@ -95,9 +95,13 @@ impl Node {
     }
 
     async fn apply_blocks(&self, mut blocks: BoxStream<'_, Result<(Block, Option<Seal>)>>) -> Result<()> {
-        while let Some((block, seal)) = blocks.next().await.transpose()? {
+        let mut next = blocks.next().await;
+        while let Some((block, seal)) = next.transpose()? {
             self.hear(block.header.height);
-            if !self.finalize(Arc::new(block), seal).await {
+            // The stream fetches and checks later blocks only while it is polled.
+            let is_held;
+            (is_held, next) = join(self.finalize(Arc::new(block), seal), blocks.next()).await;
+            if !is_held {
                 break;
             }
         }

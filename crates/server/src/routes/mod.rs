@@ -40,7 +40,7 @@ const FOLLOWING: Limits =
     Limits { requests: 16_384, body_bytes: 0, memory_bytes: 128 << 20, reserved: false };
 const PROVING: Limits = Limits { requests: 64, ..QUERYING };
 const FEEDING: Limits = Limits { requests: 1024, ..FOLLOWING };
-const COPYING: Limits = Limits { requests: 32, body_bytes: stepwise_chain::MAX_REQUEST_BYTES, ..FOLLOWING };
+const COPYING: Limits = Limits { requests: 128, body_bytes: stepwise_chain::MAX_REQUEST_BYTES, ..FOLLOWING };
 const GOVERNING: Limits = Limits { requests: 256, memory_bytes: 32 << 20, reserved: true, ..SUBMITTING };
 const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
 

@@ -181,3 +181,29 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn changes_carry_only_the_pages_that_differ_and_false_ones_are_refused() {
+    let random = &mut random(3);
+    let (_, store) = new_store();
+    let old = large(&store, random);
+    let new = old.step(random, 100);
+    let mut importer = Importer::new(old.tree.clone(), new.tree.roots());
+    while let Some(id) = importer.wanted(1).pop() {
+        let held = importer.tree().held(&id).unwrap();
+        let chunk = new.tree.chunk_without(&id, &held.marks().unwrap_or_default()).unwrap().unwrap();
+        let (before, wire) = (importer.tree().roots(), encode(&chunk));
+        for _ in 0..10 {
+            let Ok(false_chunk) = borsh::from_slice::<Chunk>(&damage(random, wire.clone())) else { continue };
+            // A change to the encoding alone may leave the items as they were.
+            if importer.take(&id, false_chunk.unpack(&id, &held)).is_ok() {
+                break;
+            }
+            assert_eq!(importer.tree().roots(), before);
+        }
+        importer.take(&id, chunk.unpack(&id, &held)).unwrap();
+    }
+    new.check_tree(importer.tree());
+    assert_eq!(importer.missing_bytes(), 0);
+    assert!(importer.received_bytes() < import(old.tree, &new.tree).received_bytes() / 2);
+}
