@@ -12,7 +12,7 @@ Sample = dict[str, float]
 
 # A label, its metric, the metric's unit, and whether it is counted for each block.
 ROWS = [
-    ("connections", "peers", 1, False),
+    ("connections", "connected_peers", 1, False),
     ("peak memory, MiB", "peak_resident_bytes", 2**20, False),
     ("CPU a block, ms", "cpu_seconds_total", 0.001, True),
     ("sent a block, kB", "peer_sent_bytes_total", 1000, True),

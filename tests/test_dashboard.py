@@ -13,7 +13,17 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from harness import HANG_SECONDS, PROGRAM, RUNTIMES, eventually, fetch, follower, plant_disagreement, running, stop
+from harness import (
+    HANG_SECONDS,
+    PROGRAM,
+    RUNTIMES,
+    eventually,
+    fetch,
+    follower,
+    plant_disagreement,
+    running,
+    stop,
+)
 from playwright.sync_api import Error, expect, sync_playwright
 
 MARKUP = "<img src=x onerror=alert(1)></td><script>alert(2)</script>&amp; Zoë"
@@ -209,7 +219,9 @@ def test_a_full_network_shows_as_slowed_payments(devnet, page):
         look(page, "Payments slowed", "This node refuses")
 
 
-def test_a_node_that_keeps_freezing_is_slow_and_a_frozen_quorum_is_seen_before_the_node_is_stale(devnet, page):
+def test_a_node_that_keeps_freezing_is_slow_and_a_frozen_quorum_is_seen_before_the_node_is_stale(
+    devnet, page
+):
     def freeze(pids, seconds):
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
@@ -221,7 +233,9 @@ def test_a_node_that_keeps_freezing_is_slow_and_a_frozen_quorum_is_seen_before_t
     with repeatedly(lambda: (freeze(devnet.pids[:1], 0.11), time.sleep(0.002))):
         look(page, "Slow", "longer than the budget")
     with repeatedly(lambda: freeze(devnet.pids[2:], 8)):
-        expect(page.locator("body[data-state=blocks-late], #notices [data-state=blocks-late]")).to_be_visible()
+        expect(
+            page.locator("body[data-state=blocks-late], #notices [data-state=blocks-late]")
+        ).to_be_visible()
         look(page, "No quorum", "Not voting: node2, node3.")
 
 

@@ -43,9 +43,13 @@ def test_the_manual_has_no_dead_link(prefixes):
 
 def test_the_python_client_installs_from_the_package(prefixes, tmp_path):
     client = prefixes[0] / "share/doc/stepwise/clients/python"
-    subprocess.run([sys.executable, "-m", "pip", "install", "--no-deps", "--target", tmp_path, client], check=True)
+    subprocess.run(
+        [sys.executable, "-m", "pip", "install", "--no-deps", "--target", tmp_path, client], check=True
+    )
     script = "import stepwise_client as it; it.Client; print(it.__file__)"
-    assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True).startswith(str(tmp_path))
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True).startswith(
+        str(tmp_path)
+    )
 
 
 def test_systemd_accepts_the_unit(prefixes, tmp_path):
