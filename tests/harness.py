@@ -130,6 +130,16 @@ def follower(network, home):
     return api
 
 
+@contextmanager
+def frozen(pid):
+    """Keeps a process from running until the block ends."""
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
 def stop(home):
     """Stops the node of a home, and waits until it has let go of it."""
     with open(home / "node.pid") as lock:

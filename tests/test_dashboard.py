@@ -20,6 +20,7 @@ from harness import (
     eventually,
     fetch,
     follower,
+    frozen,
     plant_disagreement,
     running,
     stop,
@@ -219,24 +220,29 @@ def test_a_full_network_shows_as_slowed_payments(devnet, page):
         look(page, "Payments slowed", "This node refuses")
 
 
-def test_a_node_that_keeps_freezing_is_slow_and_a_frozen_quorum_is_seen_before_the_node_is_stale(
-    devnet, page
-):
-    def freeze(pids, seconds):
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        time.sleep(seconds)
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+def test_a_node_that_keeps_freezing_is_slow(devnet, page):
+    def stutter():
+        with frozen(devnet.pids[0]):
+            time.sleep(0.11)
+        time.sleep(0.002)
 
     look(page, "Serving")
-    with repeatedly(lambda: (freeze(devnet.pids[:1], 0.11), time.sleep(0.002))):
+    with repeatedly(stutter):
         look(page, "Slow", "longer than the budget")
-    with repeatedly(lambda: freeze(devnet.pids[2:], 8)):
-        expect(
-            page.locator("body[data-state=blocks-late], #notices [data-state=blocks-late]")
-        ).to_be_visible()
+
+
+def test_a_frozen_quorum_shows_before_the_node_is_stale(devnet, page):
+    with frozen(devnet.pids[2]), frozen(devnet.pids[3]):
+        # Only a node that still serves says this.
+        expect(page.locator("[data-state=blocks-late]")).to_be_visible()
         look(page, "No quorum", "Not voting: node2, node3.")
+
+
+def test_a_change_of_operators_is_announced(devnet, page):
+    devnet.run("keys", "new", "--count=1", "--out=newcomer")
+    newcomer = (devnet.folder / "newcomer/public.txt").read_text().strip()
+    devnet.run("upgrade", "roster", "--add-operator", newcomer, "--height=100000", OPERATORS)
+    look(page, "Roster change pending", "is due at height 100000")
 
 
 def test_a_refusal_for_too_many_requests_is_not_taken_for_syncing_and_a_follower_goes_stale(devnet, page):

@@ -1,11 +1,9 @@
 """What a node says about who votes, by every way of asking."""
 
 import json
-import os
-import signal
 from contextlib import ExitStack
 
-from harness import PROGRAM, Devnet, attempt, eventually, fetch, plant_disagreement, running, stop
+from harness import PROGRAM, Devnet, attempt, eventually, fetch, frozen, plant_disagreement, running, stop
 
 
 def await_absent(devnet, *names):
@@ -50,11 +48,8 @@ def test_halted_validators_are_not_counted_and_leave_no_margin(tmp_path):
 
 def test_a_frozen_validator_is_not_counted_until_it_wakes(devnet):
     await_absent(devnet)
-    os.kill(devnet.pids[2], signal.SIGSTOP)
-    try:
+    with frozen(devnet.pids[2]):
         assert not await_absent(devnet, "node2")["voters"]["may_stop"]
-    finally:
-        os.kill(devnet.pids[2], signal.SIGCONT)
     assert await_absent(devnet)["voters"]["may_stop"]
 
 

@@ -139,7 +139,7 @@ groups:
           summary: The operators hold calls
           runbook: docs/alerts.md#stepwisecallsheld
       - alert: StepwiseChangeLapsed
-        expr: max without (kind) (stepwise_notice{kind=~"upgrade-lapsed|protocol-lapsed"}) == 1
+        expr: max without (kind) (stepwise_notice{kind=~".*-lapsed"}) == 1
         for: 1m
         labels: {severity: warning}
         annotations:

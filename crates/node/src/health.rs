@@ -1,10 +1,10 @@
 //! What a node says about itself.
 
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stepwise_consensus::Wait;
 use stepwise_engine::Rejection;
-use stepwise_types::{Hash, Header, Height, PublicKey};
+use stepwise_types::{Epoch, Hash, Header, Height, PublicKey};
 
 /// Why a node gives no answer now. Another node may.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -193,8 +193,12 @@ pub struct Health {
     pub voting: bool,
     /// The consensus view.
     pub view: u64,
-    /// The peers that it hears from.
+    /// The validators and operators of the next block.
+    pub epoch: Arc<Epoch>,
+    /// The validators that it has a link to.
     pub peers: usize,
+    /// The other validators that it sees vote.
+    pub voters: BTreeSet<PublicKey>,
     /// Transactions waiting.
     pub pool_transactions: usize,
     /// Their size.

@@ -15,7 +15,7 @@ use std::{
 use stepwise_chain::{Data, History, Request, Response, Server, Storage};
 use stepwise_engine::{QueryError, State};
 use stepwise_host::Host;
-use stepwise_types::{Genesis, Hash, Height, PublicKey, Transaction, governance::Message, quorum};
+use stepwise_types::{Epoch, Genesis, Hash, Height, PublicKey, Transaction, governance::Message, quorum};
 use tokio::sync::watch;
 
 /// A validator or follower. Clones are handles to the same node, which [`Node::run`] drives.
@@ -103,7 +103,10 @@ impl Node {
             since_last_block: condition.anchor.map(|anchor| now.saturating_sub(anchor.seen)),
             voting: condition.is_voting(now, self.block_time(), quorum(self.genesis.validators.len())),
             view: condition.view,
+            epoch: (condition.state.as_ref())
+                .map_or_else(|| Epoch::first(&self.genesis).into(), |state| state.epoch().clone()),
             peers: condition.peers,
+            voters: condition.voters.clone(),
             pool_transactions: pool.transactions,
             pool_bytes: pool.bytes,
             disk_bytes,

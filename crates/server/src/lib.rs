@@ -55,7 +55,7 @@ pub async fn serve(
         names,
         recent: Recent::default(),
         payments: Payments::default(),
-        metrics: Metrics::new(node.genesis().validators.len()),
+        metrics: Metrics::new(),
         // A query may wait for the disk, so more of them run than there are cores.
         queries: Turns::new(2 * std::thread::available_parallelism()?.get()),
         proofs: Turns::new(2),

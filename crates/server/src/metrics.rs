@@ -35,13 +35,11 @@ struct Answer {
 pub struct Metrics {
     answers: Family<Answer, Counter>,
     block_work: Histogram,
-    validators: usize,
 }
 
 impl Metrics {
-    pub fn new(validators: usize) -> Self {
+    pub fn new() -> Self {
         Self {
-            validators,
             answers: Family::default(),
             block_work: Histogram::new(exponential_buckets(1.0 / 256.0, 2.0, 12)),
         }
@@ -66,11 +64,6 @@ impl Metrics {
             "Wall time per block, apart from catching up",
             self.block_work.clone(),
         );
-        let committee = [
-            ("validators", "The network's validators", Some(self.validators as f64)),
-            ("quorum_validators", "Validators that finalize a block", Some(quorum(self.validators) as f64)),
-        ];
-        register_gauges(&mut registry, &committee);
         register_node(&mut registry, node);
         register_voters(&mut registry, node);
         register_usage(&mut registry, traffic);
@@ -101,6 +94,8 @@ fn register_node(registry: &mut Registry, node: &NodeStatus) {
         ("finalized_height", "The last block on its disk", count(node.applied_height)),
         ("lag_blocks", "Finalized blocks that it has not applied", count(node.lag_blocks)),
         ("last_block_age_seconds", "Time since it applied a block", node.since_last_block_ms.map(seconds)),
+        ("validators", "The network's validators", count(node.validators as u64)),
+        ("quorum_validators", "Validators that finalize a block", count(quorum(node.validators) as u64)),
         ("peers", "Other validators that it sees vote", count(node.peers as u64)),
         ("connected_peers", "Validators that it has a link to", count(node.connected_peers as u64)),
         ("pool_transactions", "Transactions waiting", count(node.pool_transactions as u64)),
@@ -192,8 +187,12 @@ fn register_governance(registry: &mut Registry, status: &Status) {
         ("protocol_change_height", "The pending change's first block", change.map(|it| it.height as f64)),
     ];
     register_gauges(registry, &gauges);
-    let reports =
-        status.upgrade.iter().flat_map(|it| &it.validators).chain(change.iter().flat_map(|it| &it.not_ready));
+    let reports = status
+        .upgrade
+        .iter()
+        .flat_map(|it| &it.validators)
+        .chain(change.iter().flat_map(|it| &it.not_ready))
+        .chain(status.roster_change.iter().filter(|it| it.ending.is_none()).flat_map(|it| &it.not_ready));
     let not_ready = reports.filter(|it| !it.ready).map(|it| (it.identity, &it.name, 1));
     registry.register(
         "validator_not_ready",

@@ -5,7 +5,7 @@ use crate::{
     notices::notices,
     views::{self, LISTED_IN_STATUS},
 };
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::cmp::Reverse;
 use stepwise_engine::{OpenMotion, State};
 use stepwise_node::{Health, Unavailable, Wait};
 use stepwise_types::{
@@ -37,8 +37,9 @@ pub fn status(app: &App, state: &State) -> api::Status {
         migration: views::migration(app, state),
         upgrade: upgrade.map(|it| views::abridged(it, node.identity)),
         lapsed_upgrade: system.ended.as_ref().filter(|_| system.pending.is_none()).and_then(views::lapse),
-        motions: motions(app, &system.ballots.open),
+        motions: motions(app, state),
         rules: views::rules(app, state),
+        roster_change: views::roster_change(app, state),
         held_calls: views::held_calls(state),
         node,
     };
@@ -56,7 +57,7 @@ pub fn node(app: &App) -> api::NodeStatus {
 }
 
 fn without_notices(app: &App) -> api::NodeStatus {
-    let (health, others) = (app.node.health(), app.node.voters());
+    let health = app.node.health();
     let applied_height = health.header.as_ref().map_or(0, |header| header.height);
     let since_last_block_ms = health.since_last_block.map(|time| time.as_millis() as u64);
     let is_late = since_last_block_ms > Some(app.node.genesis().params.block_time_ms * 3 / 2 + 1000);
@@ -73,14 +74,15 @@ fn without_notices(app: &App) -> api::NodeStatus {
         identity: health.identity,
         name: health.identity.map(|identity| app.names.of(&identity)),
         voting: health.voting,
-        voters: voters(app, &health, &others, is_late),
+        voters: voters(app, &health, is_late),
         applied_height,
         lag_blocks: health.network_height.saturating_sub(applied_height),
         since_last_block_ms,
         is_late,
         clock_trouble: app.node.clock_trouble(),
         over_budget_blocks: health.over_budget_blocks,
-        peers: others.len(),
+        validators: health.epoch.validators.len(),
+        peers: health.voters.len(),
         connected_peers: health.peers,
         pool_transactions: health.pool_transactions,
         peak_rss_bytes: peak_rss_bytes(),
@@ -90,17 +92,19 @@ fn without_notices(app: &App) -> api::NodeStatus {
 }
 
 /// Only a validator that takes part in consensus hears who else does.
-fn voters(app: &App, health: &Health, voters: &BTreeSet<PublicKey>, is_late: bool) -> Option<api::Voters> {
+fn voters(app: &App, health: &Health, is_late: bool) -> Option<api::Voters> {
     let own = health.identity.filter(|_| matches!(health.unavailable, None | Some(Unavailable::Stale)))?;
-    let validators = &app.node.genesis().validators;
-    let (others, quorum) = (voters.len(), quorum(validators.len()));
+    let (validators, voters) = (&health.epoch.validators, &health.voters);
+    let others = validators.iter().filter(|it| voters.contains(&it.identity)).count();
+    let quorum = quorum(validators.len());
     let hears_quorum = others + 1 >= quorum;
     // One that has just started has links and blocks before it has heard a round of votes.
     if !hears_quorum && !is_late && health.peers + 1 >= quorum {
         return None;
     }
     // Without a quorum no validator counts as voting, though this one is not to blame.
-    let is_present = health.voting || !hears_quorum && !app.node.is_rejoining();
+    let is_present =
+        (health.voting || !hears_quorum && !app.node.is_rejoining()) && health.epoch.has_validator(&own);
     let is_absent = |key: &PublicKey| if *key == own { !is_present } else { !voters.contains(key) };
     let voting = others + usize::from(is_present);
     Some(api::Voters {
@@ -113,8 +117,8 @@ fn voters(app: &App, health: &Health, voters: &BTreeSet<PublicKey>, is_late: boo
     })
 }
 
-fn motions(app: &App, open: &[OpenMotion]) -> Vec<api::MotionSummary> {
-    let (mut open, operators) = (Vec::from_iter(open), &app.node.genesis().operators);
+fn motions(app: &App, state: &State) -> Vec<api::MotionSummary> {
+    let (mut open, operators) = (Vec::from_iter(&state.system().ballots.open), &state.epoch().operators);
     open.sort_by_key(|it| Reverse(it.approvals.len()));
     let summarize = |OpenMotion { motion, approvals }: &OpenMotion| {
         let mut summary = motion.action.to_string();

@@ -54,7 +54,7 @@ struct Tally {
 struct Clients {
     accepted: u64,
     refused: u64,
-    held_back: Option<usize>,
+    held_back: usize,
     waits: Vec<Duration>,
 }
 
@@ -111,7 +111,7 @@ pub async fn follow(app: &App) {
         for (id, since) in sample {
             waiting.entry(id).or_insert((since, last));
         }
-        let (waits, held_back) = (settle(app, &mut waiting), None);
+        let (waits, held_back) = (settle(app, &mut waiting), app.node.calls_held_back());
         for height in last.max(height.saturating_sub(FLOW_BLOCKS)) + 1..=height {
             let tally = read(app, height).await.unwrap_or(Tally { height, ..Tally::default() });
             tallies.push_back(Tally { clients: (last > 0).then(Clients::default), ..tally });
@@ -189,7 +189,7 @@ fn flow(tallies: &[Tally], mut waits: Vec<Duration>) -> Flow {
         wait_ms: waits.get(waits.len() / 2).map(|wait| wait.as_millis() as u64),
         accepted_per_block: mean(clients.iter().map(|it| it.accepted)),
         refused_per_block: mean(clients.iter().map(|it| it.refused)),
-        held_back: clients.last().and_then(|it| it.held_back),
+        held_back: clients.last().map(|it| it.held_back),
     }
 }
 
@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn calls_that_never_run_lengthen_the_wait() {
         let seconds = |waits: &[u64]| Vec::from_iter(waits.iter().copied().map(Duration::from_secs));
-        let clients = Clients { accepted: 8, refused: 2, held_back: Some(5), waits: seconds(&[1, 2]) };
+        let clients = Clients { accepted: 8, refused: 2, held_back: 5, waits: seconds(&[1, 2]) };
         let tallies = [Tally::default(), Tally { height: 2, calls: 6, failed: 1, clients: Some(clients) }];
         let expected = Flow {
             calls_per_block: 3.0,

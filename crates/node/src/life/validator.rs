@@ -2,14 +2,12 @@
 
 use crate::Node;
 use std::{
-    collections::BTreeSet,
     convert::Infallible,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 use stepwise_chain::{Data, Error, Peers, Result, Sealed};
 use stepwise_consensus::{Floor, Keys, Links, Network, Voter};
-use stepwise_types::PublicKey;
 
 /// The least time between two lines about whom the validator waits for.
 const LOG_PAUSE: Duration = Duration::from_secs(2);
@@ -27,11 +25,6 @@ pub struct Validator {
 }
 
 impl Node {
-    /// The other validators that this one sees vote.
-    pub fn voters(&self) -> BTreeSet<PublicKey> {
-        self.condition.lock().voters.clone()
-    }
-
     pub(super) async fn validate(
         &self,
         validator: Validator,

@@ -10,7 +10,7 @@ use stepwise_types::{
 const JUDGED_BLOCKS: usize = 10;
 
 const REPAIR: &str = "Give the output of `stepwise upgrade parked` to the module's author, \
-    and enact the corrected module as a repair (docs/runbook.md).";
+    and enact the corrected module as a repair (docs/drill.md).";
 
 /// What a node that serves knows of its chain.
 pub struct Chain<'a> {
@@ -115,7 +115,7 @@ impl Chain<'_> {
                 .because(format!(
                     "The sweep converted no item in {JUDGED_BLOCKS} blocks, and nobody paused it."
                 ))
-                .then("Keep the logs and a snapshot, and see StepwiseMigrationStuck in docs/alerts.md."),
+                .then("Unless items are being parked, keep the logs and a snapshot, and report it."),
             Phase::Migrating => {
                 let has_ceiling =
                     migration.ceiling.is_some_and(|it| it.items.is_some() || it.steps.is_some());

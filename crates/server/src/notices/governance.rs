@@ -2,7 +2,7 @@
 
 use super::{Finding, Kind, words};
 use stepwise_types::{
-    Hash, Height, Protocol,
+    Hash, Height,
     api::{Ending, MotionSummary, PendingUpgrade, Scheduled, Stage, Status, ValidatorReadiness},
 };
 
@@ -15,8 +15,15 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
         .lapsed_upgrade
         .as_ref()
         .and_then(|it| lapse(status, Kind::UpgradeLapsed, &code(&it.code_hash), it.height, &it.reason));
-    let protocol = status.rules.protocol_change.as_ref().and_then(|it| protocol(status, it));
-    [pending, lapsed, protocol].into_iter().flatten().chain(status.motions.iter().map(motion))
+    let protocol = status.rules.protocol_change.as_ref().and_then(|it| {
+        let kinds = [Kind::ProtocolPending, Kind::ProtocolFailing, Kind::ProtocolLapsed];
+        scheduled(status, it, format!("Protocol {}", it.to.version), kinds)
+    });
+    let roster = status.roster_change.as_ref().and_then(|it| {
+        let kinds = [Kind::RosterPending, Kind::RosterFailing, Kind::RosterLapsed];
+        scheduled(status, it, "A change of validators or operators".to_owned(), kinds)
+    });
+    [pending, lapsed, protocol, roster].into_iter().flatten().chain(status.motions.iter().map(motion))
 }
 
 fn code(hash: &Hash) -> String {
@@ -44,19 +51,19 @@ fn upgrade(status: &Status, pending: &PendingUpgrade) -> Finding {
     change.judge(status, Kind::UpgradePending, Kind::UpgradeFailing)
 }
 
-fn protocol(status: &Status, change: &Scheduled<Protocol>) -> Option<Finding> {
+fn scheduled<T>(
+    status: &Status,
+    change: &Scheduled<T>,
+    what: String,
+    [pending, failing, lapsed]: [Kind; 3],
+) -> Option<Finding> {
     let Scheduled { height, lock_height, ready, needed, .. } = *change;
-    let (what, validators) =
-        (format!("Protocol {}", change.to.version), (&change.not_ready[..], ready + change.not_ready.len()));
+    let validators = (&change.not_ready[..], ready + change.not_ready.len());
     match change.ending {
-        None => Some(Change { what, height, lock_height, ready, needed, validators }.judge(
-            status,
-            Kind::ProtocolPending,
-            Kind::ProtocolFailing,
-        )),
-        Some(Ending::Lapsed) => {
-            lapse(status, Kind::ProtocolLapsed, &what, lock_height, change.reason.as_ref()?)
-        }
+        None => Some(
+            Change { what, height, lock_height, ready, needed, validators }.judge(status, pending, failing),
+        ),
+        Some(Ending::Lapsed) => lapse(status, lapsed, &what, lock_height, change.reason.as_ref()?),
         Some(Ending::Enacted | Ending::Cancelled) => None,
     }
 }

@@ -1,9 +1,10 @@
 //! Answers about the chain's head and the node itself.
 
 use super::{
-    HeldCalls, Lapse, MotionSummary, Notice, Payments, PendingUpgrade, ProtocolStatus, Staged, Voters,
+    HeldCalls, Lapse, MotionSummary, Notice, Payments, PendingUpgrade, ProtocolStatus, Scheduled, Staged,
+    Voters,
 };
-use crate::{Hash, Height, Layout, Progress, PublicKey, governance::Ceiling};
+use crate::{Hash, Height, Layout, Progress, PublicKey, RosterChange, governance::Ceiling};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -44,6 +45,8 @@ pub struct Status {
     /// The node's own rules, and their change.
     #[serde(flatten)]
     pub rules: ProtocolStatus,
+    /// The latest authorized change of validators or operators, pending or ended.
+    pub roster_change: Option<Scheduled<RosterChange>>,
     /// The calls that the operators keep out of blocks.
     #[serde(default)]
     pub held_calls: Option<HeldCalls>,
@@ -142,6 +145,9 @@ pub struct NodeStatus {
     pub clock_trouble: Option<String>,
     /// The blocks that took it longer than the budget since it started, apart from catching up.
     pub over_budget_blocks: u64,
+    /// The network's validators.
+    #[serde(default)]
+    pub validators: usize,
     /// The other validators that it sees vote.
     pub peers: usize,
     /// Those that it has a link to, whether or not they vote.
