@@ -2,7 +2,7 @@
 //!
 //! This is all that the sweep, conversion on access and the offline migration have in common.
 
-use crate::{Fault, error::clipped, item::Item, weight};
+use crate::{Fault, Unit, error::clipped, item::Item, weight};
 use std::collections::BTreeMap;
 use stepwise_types::Layout;
 use stepwise_vm::{Instance, Manifest, Metered, NewEntries, Runtime, decode_holdings};
@@ -42,6 +42,11 @@ impl Conversion {
     /// Whether it converts whole accounts, and not single items.
     pub fn folds(&self) -> bool {
         self.converters[0].manifest().folds
+    }
+
+    /// What converts together.
+    pub fn unit(&self) -> Unit {
+        if self.folds() { Unit::Account } else { Unit::Item }
     }
 
     /// Refuses a repair of the other kind: an account cannot be half converted for a fold.

@@ -1,14 +1,15 @@
 //! The next block, before its content is known.
 
 use crate::{
-    ApplyError, Conversion, Fault, State, all_signed,
+    ApplyError, Conversion, Fault, Stager, State, all_signed,
     calls::Deferred,
     execution::{Execution, Fate, LeftOut},
     ledger::Stored,
+    stager::Adopted,
     sweep::{Stage, Sweep},
+    unit::Units,
     weight,
 };
-use stepwise_state::Range;
 use stepwise_types::{Block, Body, Hash, Receipt, Transaction, governance::Message};
 use stepwise_vm::Runtime;
 
@@ -22,6 +23,7 @@ pub struct Draft {
     conversion: Option<Conversion>,
     /// Indexed by the number of steps.
     stages: Vec<Stage>,
+    stager: Option<Stager>,
 }
 
 /// The result of a block.
@@ -48,12 +50,7 @@ pub struct Proposal {
 
 impl Draft {
     pub(crate) fn new(parent: &State) -> Result<Self, Fault> {
-        let tree = parent.tree().tidy()?;
-        let mut system = parent.system().clone();
-        system.enact(
-            parent.height() + 1,
-            tree.totals(Range::Headers).items + tree.totals(Range::Entries).items,
-        );
+        let (tree, system) = (parent.tree().tidy()?, parent.next_system());
         Ok(Self {
             parent: parent.clone(),
             runtime: parent.compiled(&system.code_hash)?,
@@ -61,8 +58,21 @@ impl Draft {
                 .open_migration()
                 .map(|migration| parent.conversion_of(migration))
                 .transpose()?,
-            stages: vec![Stage { tree, system, weight: 0, visited: 0, bytes: 0 }],
+            stages: vec![Stage {
+                tree,
+                system,
+                weight: 0,
+                visited: 0,
+                bytes: 0,
+                adopted: Adopted::default(),
+            }],
+            stager: None,
         })
+    }
+
+    /// Has each step adopt what `stager` has staged by then. No result depends on it.
+    pub fn adopting(self, stager: &Stager) -> Self {
+        Self { stager: Some(stager.clone()), ..self }
     }
 
     /// The state that it builds on.
@@ -78,6 +88,18 @@ impl Draft {
     /// About how many bytes of items the steps so far add to the commit. For pacing only.
     pub fn written_bytes(&self) -> u64 {
         self.last().bytes
+    }
+
+    /// The weight that the steps so far converted themselves, since it was not staged. For pacing only.
+    pub fn unstaged_weight(&self) -> u64 {
+        self.last().weight - self.last().adopted.weight
+    }
+
+    /// Whether the next step would adopt nearly all that it passes. For pacing only.
+    pub fn next_is_staged(&self) -> bool {
+        let Stage { tree, system, .. } = self.last();
+        let staged = |(stager, sweep): (&Stager, Sweep<'_>)| stager.ahead_of(tree, system, sweep.units, 1);
+        self.stager.as_ref().zip(self.sweep()).and_then(staged).is_some_and(|staged| staged.steps > 0)
     }
 
     /// Whether new code takes over in this block.
@@ -115,8 +137,8 @@ impl Draft {
         in_time: &(dyn Fn() -> bool + Sync),
     ) -> Result<Proposal, Fault> {
         let block_weight = self.last().system.block_weight;
-        let steps =
-            self.leaving_room(steps, weight::TYPICAL_TRANSACTION.saturating_mul(candidates.len() as u64));
+        let wanted = weight::TYPICAL_TRANSACTION.saturating_mul(candidates.len() as u64);
+        let steps = self.leaving_room(steps, wanted).min(self.intact_steps());
         let mut execution = self.execution(steps, time_ms)?;
         let (mut body, mut set_aside) = (Body::default(), Vec::new());
         body.governance = execution.accepted(governance)?;
@@ -177,6 +199,7 @@ impl Draft {
         if header.parent != self.parent.header().hash() || header.height != self.parent.height() + 1 {
             return Err(ApplyError::Invalid(format!("it does not follow block {}", self.parent.height())));
         }
+        self.stages.truncate(self.intact_steps() as usize + 1);
         while self.steps() < header.sweep_steps {
             if !self.can_step() {
                 let (asked, most) = (header.sweep_steps, self.steps());
@@ -200,9 +223,16 @@ impl Draft {
 
     /// Transactions go first: cuts `steps` until they have the `wanted` weight, but keeps one.
     pub fn leaving_room(&self, steps: u32, wanted: u64) -> u32 {
-        let room = self.last().system.block_weight.saturating_sub(wanted);
-        let fitting = self.stages.partition_point(|stage| stage.weight <= room) as u32 - 1;
+        let system = &self.last().system;
+        let wanted = wanted.min(system.block_weight);
+        let fitting =
+            self.stages.partition_point(|stage| system.call_weight(stage.weight) >= wanted) as u32 - 1;
         fitting.max(1).min(steps).min(self.steps())
+    }
+
+    /// The steps before the first that adopted from a file which has been changed since.
+    fn intact_steps(&self) -> u32 {
+        self.stages.partition_point(|stage| stage.adopted.seal.check().is_ok()) as u32 - 1
     }
 
     fn execution(&self, steps: u32, time_ms: u64) -> Result<Execution<'_>, Fault> {
@@ -218,7 +248,9 @@ impl Draft {
 
     fn sweep(&self) -> Option<Sweep<'_>> {
         let (step_weight, height) = (self.parent.params().step_weight, self.parent.height() + 1);
-        Some(Sweep { conversion: self.conversion.as_ref()?, step_weight, height })
+        let units = Units { conversion: self.conversion.as_ref()?, step_weight, give_way: &|| () };
+        let staged = self.stager.as_ref().and_then(|stager| stager.table(&self.last().system, step_weight));
+        Some(Sweep { units, height, staged: staged.unwrap_or_default() })
     }
 
     fn last(&self) -> &Stage {

@@ -120,7 +120,7 @@ impl<'a> Execution<'a> {
                 stored,
                 stage.system.rules(),
                 block,
-                stage.system.block_weight.saturating_sub(stage.weight),
+                stage.system.call_weight(stage.weight),
             )?,
             sweep_weight: stage.weight,
             messages: 0,

@@ -9,7 +9,8 @@
 //! 4. Transactions run. An item of the old layout is converted before their logic sees it.
 //!    A fold converts its whole account, or has the transaction wait if the account is large.
 //!
-//! The first two depend on the parent alone, so a [`Draft`] computes them ahead of the proposal.
+//! The first two depend on the parent alone, so a [`Draft`] computes them ahead of the proposal. A
+//! [`Stager`] converts further ahead still, so that the sweep has only to adopt its work.
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
@@ -33,10 +34,12 @@ mod replay;
 mod runtimes;
 mod schedule;
 mod signatures;
+mod stager;
 mod state;
 mod sweep;
 mod system;
 mod trial;
+mod unit;
 pub mod weight;
 
 pub use admission::{Checked, Rejected};
@@ -54,5 +57,7 @@ pub use replay::Replay;
 pub use runtimes::Runtimes;
 pub use schedule::{Reports, Scheduled};
 pub use signatures::{all_signed, survives_panic};
+pub use stager::{Staged, Stager, Worked};
 pub use state::State;
 pub use system::{Ended, Ending, Pending, Protocols, SinceV2, System};
+pub use unit::Unit;

@@ -75,16 +75,6 @@ impl Cursor {
             Self::End => None,
         }
     }
-
-    /// The cursor after a pass over `range` that stopped before `next`.
-    pub(crate) fn after(range: Range, next: Option<Vec<u8>>) -> Self {
-        match (range, next) {
-            (Range::Headers, Some(key)) => Self::Headers(key),
-            (Range::Headers, None) => Self::Entries(Vec::new()),
-            (_, Some(key)) => Self::Entries(key),
-            (_, None) => Self::End,
-        }
-    }
 }
 
 /// An item that stays in the old layout because no enacted conversion succeeds on it. In a fold it is a

@@ -1,15 +1,21 @@
 //! The sweep: moves the cursor in steps of fixed weight, and stores what it passes in the new layout.
 
 use crate::{
-    Conversion, Converter, Cursor, Fault, Job, Migration, Parked, Pause, System, Unfolded,
-    fold::{self, End},
+    Fault, Job, Migration, Parked, Pause, State, System, Unfolded,
+    fold::End,
     item::{Item, account_key},
     migration::Count,
     records::{self, Changes},
+    stager::{Adopted, Table},
+    unit::{Left, Unit, Units, stored},
     weight,
 };
-use stepwise_state::{Limit, Range, Rewriter, Rewritten, Tree, Verdict};
-use stepwise_types::{Height, Layout, Phase, limits::MAX_PARKED};
+use std::sync::Arc;
+use stepwise_state::{Extent, Limit, Range, Tree};
+use stepwise_types::{Height, Phase, limits::MAX_PARKED};
+
+/// The most steps in a block that can weigh less than a whole one.
+const SHORT_STEPS: u64 = 3;
 
 /// The state of a block after some number of steps.
 #[derive(Clone)]
@@ -22,32 +28,48 @@ pub(crate) struct Stage {
     pub visited: u64,
     /// About how many bytes of items they wrote. No result depends on it.
     pub bytes: u64,
+    pub adopted: Adopted,
 }
 
 /// What all steps of one block share.
 pub(crate) struct Sweep<'a> {
-    pub conversion: &'a Conversion,
-    pub step_weight: u64,
+    pub units: Units<'a>,
     pub height: Height,
+    /// What they may adopt.
+    pub staged: Arc<Table>,
 }
 
-/// A stretch of one range, converted.
-pub(crate) struct Pass {
-    pub tree: Tree,
-    /// The first key that it did not reach.
-    pub next: Option<Vec<u8>>,
-    pub weight: u64,
-    pub visited: u64,
-    pub bytes: u64,
-    /// The old items that are no longer stored.
-    pub converted: u64,
-    pub left: Vec<Left>,
+impl System {
+    /// The most that a block's steps may weigh.
+    pub fn chunk_weight(&self) -> u64 {
+        (self.block_weight / 4).saturating_mul(self.rules().chunk_quarters)
+    }
+
+    /// The weight that is open to a block's calls after a chunk.
+    pub fn call_weight(&self, chunk: u64) -> u64 {
+        self.block_weight.saturating_sub(if self.rules().chunk_has_own_allowance { 0 } else { chunk })
+    }
 }
 
-/// An item that a pass left in the old layout. In a fold, it is a header and stands for its account.
-pub(crate) struct Left {
-    pub key: Vec<u8>,
-    pub why: Unfolded,
+impl State {
+    /// The system state with which the next block starts.
+    pub(crate) fn next_system(&self) -> System {
+        let (mut system, tree) = (self.system().clone(), self.tree());
+        system
+            .enact(self.height() + 1, tree.totals(Range::Headers).items + tree.totals(Range::Entries).items);
+        system
+    }
+
+    /// The most steps that the next block can have, from this state alone. A header that states more can be
+    /// refused before any work is done.
+    pub fn most_steps(&self) -> u32 {
+        let system = self.next_system();
+        system.open_migration().map_or(0, |migration| {
+            // A step weighs less than its share only at the end of a range, or of the items to retry.
+            let by_weight = (system.chunk_weight() / self.params().step_weight).saturating_add(SHORT_STEPS);
+            migration.ceiling.steps.unwrap_or(u32::MAX).min(by_weight.try_into().unwrap_or(u32::MAX))
+        })
+    }
 }
 
 impl Stage {
@@ -80,12 +102,12 @@ impl Sweep<'_> {
         let ceiling = stage.system.open_migration().and_then(|migration| migration.ceiling.steps);
         stage.has_work()
             && ceiling.is_none_or(|most| steps < most)
-            && stage.weight + self.step_weight <= weight::sweep_share(stage.system.block_weight)
+            && stage.weight + self.units.step_weight <= stage.system.chunk_weight()
     }
 
     /// Runs one step. It ends with the item that spends its weight, so it weighs under two steps.
     pub fn step(&self, before: &Stage) -> Result<Stage, Fault> {
-        let (mut stage, end) = (before.clone(), before.weight + self.step_weight);
+        let (mut stage, end) = (before.clone(), before.weight + self.units.step_weight);
         loop {
             let (visited, weight) = (stage.visited, end - stage.weight);
             let migration = stage.migration();
@@ -99,7 +121,7 @@ impl Sweep<'_> {
                 self.advance(&mut stage, limit)?;
             }
             stage.migration().settle(self.height);
-            if !self.conversion.folds() || stage.weight >= end || !stage.has_work() {
+            if self.units.unit() == Unit::Item || stage.weight >= end || !stage.has_work() {
                 return Ok(stage);
             }
         }
@@ -108,15 +130,12 @@ impl Sweep<'_> {
     fn advance(&self, stage: &mut Stage, limit: Limit) -> Result<(), Fault> {
         let cursor = stage.migration().cursor.clone();
         let (range, from) = cursor.position().ok_or_else(|| broken("old items lie behind the cursor"))?;
-        let pass = self.pass(&stage.tree, range, from, limit)?;
-        stage.migration().cursor = match Cursor::after(range, pass.next) {
-            Cursor::Entries(_) if self.conversion.folds() => Cursor::End,
-            cursor => cursor,
-        };
-        stage.migration().count(pass.converted, Count::Remaining, Count::Swept)?;
+        let pass = self.staged.pass(self.units, &stage.tree, (range, from), limit, &mut stage.adopted)?;
+        stage.migration().cursor = self.units.unit().cursor_after(range, pass.next);
+        stage.migration().count(pass.sums.converted, Count::Remaining, Count::Swept)?;
         stage.tree = pass.tree;
-        stage.weight += pass.weight;
-        stage.visited += pass.visited;
+        stage.weight += pass.sums.weight;
+        stage.visited += pass.sums.visited;
         stage.bytes += pass.bytes;
 
         let mut failed = Vec::new();
@@ -145,22 +164,28 @@ impl Sweep<'_> {
                 break;
             }
             let range = if parked.entry.is_some() { Range::Entries } else { Range::Headers };
-            let mut one = self.pass(&stage.tree, range, &key, Limit { items: 1, ..limit })?;
+            let mut one =
+                self.units.pass(&stage.tree, Extent::from(range, &key), Limit { items: 1, ..limit })?;
             match one.left.pop().map(|left| left.why) {
                 Some(Unfolded::Failed(reason)) => changes.parked(&key, Some(&Parked { reason, ..parked })),
                 Some(Unfolded::Large) => {
                     changes.parked(&key, None);
-                    stage.migration().count(self.items_at(&tree, &key)?, Count::Parked, Count::Remaining)?;
+                    stage.migration().count(
+                        self.units.unit().items_at(&tree, &key)?,
+                        Count::Parked,
+                        Count::Remaining,
+                    )?;
                     stage.migration().jobs.add(Job { account: parked.account, is_demanded: false });
                 }
-                None if one.converted > 0 => {
+                None if one.sums.converted > 0 => {
                     changes.parked(&key, None);
-                    stage.migration().count(one.converted, Count::Parked, Count::Swept)?;
+                    stage.migration().count(one.sums.converted, Count::Parked, Count::Swept)?;
                 }
                 None => return Err(broken("a parked item is not stored in the old layout")),
             }
             stage.tree = one.tree;
-            stage.weight += (one.weight + weight::RANDOM_READ + weight::RANDOM_WRITE).min(self.step_weight);
+            stage.weight +=
+                (one.sums.weight + weight::RANDOM_READ + weight::RANDOM_WRITE).min(self.units.step_weight);
             stage.visited += 1;
             stage.bytes += one.bytes;
         }
@@ -170,13 +195,23 @@ impl Sweep<'_> {
     /// Gives a large account its turn.
     fn work_on(&self, stage: &mut Stage, job: Job, limit: Limit) -> Result<(), Fault> {
         let key = account_key(&job.account).0;
-        let (value, items) = (stored(&stage.tree, Range::Headers, &key)?, self.items_at(&stage.tree, &key)?);
-        let (header, bookmark) =
-            (Item::parse(Range::Headers, &key, &value)?, records::bookmark(&stage.tree, &key)?);
-        let limit = if job.is_demanded { Limit { items: u64::MAX, ..limit } } else { limit };
-        let turn = self.conversion.converter()?.turn(&stage.tree, &header, bookmark, limit)?;
+        let items = Unit::Account.items_at(&stage.tree, &key)?;
+        let bookmark = records::bookmark(&stage.tree, &key)?;
+        let limit = Limit {
+            weight: if stage.system.rules().turns_are_whole { self.units.step_weight } else { limit.weight },
+            items: if job.is_demanded { u64::MAX } else { limit.items },
+        };
+        let turn =
+            match self.staged.turn(self.units, &stage.tree, (&key, &bookmark), limit, &mut stage.adopted) {
+                Some(turn) => turn,
+                None => {
+                    let value = stored(&stage.tree, Range::Headers, &key)?;
+                    let header = Item::parse(Range::Headers, &key, &value)?;
+                    self.units.conversion.converter()?.turn(&stage.tree, &header, bookmark, limit)?
+                }
+            };
         stage.tree = turn.tree;
-        stage.weight += turn.weight.min(self.step_weight);
+        stage.weight += turn.weight.min(self.units.step_weight);
         stage.visited += if job.is_demanded { 0 } else { turn.visited };
         stage.bytes += turn.bytes;
 
@@ -204,7 +239,7 @@ impl Sweep<'_> {
         }
         let mut changes = Changes::default();
         for (key, reason) in failed {
-            let items = self.items_at(&stage.tree, &key)?;
+            let items = self.units.unit().items_at(&stage.tree, &key)?;
             stage.migration().count(items, Count::Remaining, Count::Parked)?;
             changes.parked(&key, Some(&describe(&stage.tree, range, &key, reason)?));
         }
@@ -213,60 +248,6 @@ impl Sweep<'_> {
             stage.migration().pause.get_or_insert(Pause::TooManyParked);
         }
         Ok(())
-    }
-
-    /// The old items that convert together with the one at `key`, itself included.
-    fn items_at(&self, tree: &Tree, key: &[u8]) -> Result<u64, Fault> {
-        if !self.conversion.folds() {
-            return Ok(1);
-        }
-        let prefix =
-            Item::parse(Range::Headers, key, &stored(tree, Range::Headers, key)?)?.entry_prefix(0)?;
-        Ok(1 + tree.totals_under(Range::Entries, &prefix)?.items)
-    }
-
-    fn pass(&self, tree: &Tree, range: Range, from: &[u8], limit: Limit) -> Result<Pass, Fault> {
-        if self.conversion.folds() {
-            return fold::pass(self, tree, from, limit);
-        }
-        let (to, step_weight) = (self.conversion.to(), self.step_weight);
-        let worker = || Ok(Worker { converter: self.conversion.converter()?, range, to, step_weight });
-        let (pass, failed) = Pass::of(tree.rewrite(range, from, limit, worker)?);
-        let left = failed.into_iter().map(|(key, reason)| Left { key, why: Unfolded::Failed(reason) });
-        Ok(Pass { left: left.collect(), ..pass })
-    }
-}
-
-impl Pass {
-    /// Takes a rewrite apart into what it replaced and what it flagged.
-    pub fn of<N>(rewritten: Rewritten<N>) -> (Self, Vec<(Vec<u8>, N)>) {
-        let Rewritten { tree, next, weight, visited, bytes, replaced, flagged } = rewritten;
-        (Self { tree, next, weight, visited, bytes, converted: replaced, left: Vec::new() }, flagged)
-    }
-}
-
-struct Worker {
-    converter: Converter,
-    range: Range,
-    to: Layout,
-    step_weight: u64,
-}
-
-impl Rewriter for Worker {
-    type Note = String;
-    type Error = Fault;
-
-    fn item(&mut self, key: &[u8], value: &[u8], out: &mut Vec<u8>) -> Result<(u64, Verdict<String>), Fault> {
-        let item = Item::parse(self.range, key, value)?;
-        let mut weight = weight::of_scan(key, value);
-        let mut verdict = Verdict::Keep;
-        if item.layout != self.to {
-            let converted = self.converter.convert(&item, out)?;
-            weight += converted.weight;
-            verdict = converted.failure.map_or(Verdict::Replace, Verdict::Flag);
-        }
-        // No item outweighs a step, so none can be too heavy for every block.
-        Ok((weight.min(self.step_weight), verdict))
     }
 }
 
@@ -277,10 +258,6 @@ pub(crate) fn describe(tree: &Tree, range: Range, key: &[u8], reason: String) ->
     let header = stored(tree, Range::Headers, item.account_key)?;
     let (account, _) = Item::parse(Range::Headers, item.account_key, &header)?.account()?;
     Ok(Parked { account: account.to_owned(), entry: item.entry.map(<[u8]>::to_vec), reason })
-}
-
-fn stored(tree: &Tree, range: Range, key: &[u8]) -> Result<bytes::Bytes, Fault> {
-    tree.get(range, key)?.ok_or_else(|| broken("an old item or its header is missing"))
 }
 
 fn broken(reason: &str) -> Fault {

@@ -51,11 +51,6 @@ pub const TYPICAL_ENTRY: u64 = 1_000;
 /// A plain transfer between two cold accounts. A leader reserves this much for each candidate.
 pub const TYPICAL_TRANSACTION: u64 = 55_000;
 
-/// The most that a sweep may weigh. The rest of the block is always open to transactions.
-pub fn sweep_share(block_weight: u64) -> u64 {
-    block_weight / 4 * 3
-}
-
 pub(crate) fn of_gas(gas: u64) -> u64 {
     gas / GAS_PER_UNIT
 }

@@ -1,19 +1,18 @@
-//! Times the first blocks of an upgrade, each with the same number of standard calls and sweep steps.
+//! Times the blocks of an upgrade on one engine, each with the same number of standard calls.
 //!
-//! No clock decides what a block holds, so two builds must print the same header hashes. Signatures
-//! are left out, and commits are synced.
-//!
-//! `upgrade_blocks SNAPSHOT CODE SCRATCH THREADS BLOCKS STEPS [cold]`. With `cold`, the upgrade finds
-//! none of the state in the kernel's page cache.
+//! Signatures, the network and consensus are left out, and commits are synced. Equal steps must print
+//! equal header hashes, in every mode and every build.
 
+use clap::{Parser, ValueEnum};
 use std::{
     error::Error,
     fs,
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
 use stepwise_chain::Snapshot;
-use stepwise_engine::{Runtimes, State};
+use stepwise_engine::{Runtimes, Stager, State, Worked};
 use stepwise_offline::traffic::{SAMPLE_ACCOUNTS, Traffic};
 use stepwise_state::{Disk, OsDisk, Store};
 use stepwise_types::{Nonce, Params, Signature, Transaction, governance::Ceiling};
@@ -21,53 +20,109 @@ use stepwise_types::{Nonce, Params, Signature, Transaction, governance::Ceiling}
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Six seconds of standard traffic.
-const CALLS: usize = 19_800;
-
 /// Blocks on the old code, which warm the caches.
-const BLOCKS_BEFORE: u64 = 4;
+const BLOCKS_BEFORE: usize = 4;
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
+#[derive(Parser)]
+struct Options {
+    snapshot: PathBuf,
+    code: PathBuf,
+    scratch: PathBuf,
+    #[arg(long, default_value_t = 2)]
+    threads: usize,
+    /// Stop after this many blocks, if the migration has not finished.
+    #[arg(long, default_value_t = 1000)]
+    blocks: usize,
+    /// The most steps of each block from H on. The last number repeats.
+    #[arg(long, value_delimiter = ',', default_value = "1000000")]
+    steps: Vec<u32>,
+    #[arg(long, value_enum, default_value = "staged")]
+    mode: Mode,
+    /// A slot. Halve it to imitate a machine of half the speed.
+    #[arg(long, default_value_t = 6000)]
+    slot_ms: u64,
+    /// The calls in a block. The default is six seconds of standard traffic.
+    #[arg(long, default_value_t = 19_800)]
+    calls: usize,
+    /// Start with none of the state in the kernel's page cache.
+    #[arg(long)]
+    cold: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Mode {
+    /// Stage in what a block leaves of its slot. The next block takes what is staged.
+    Staged,
+    /// Stage nothing, and sweep until the block would fill its slot.
+    Idle,
+    /// Stage nothing, and take the steps whatever the time.
+    Fixed,
+}
+
+struct Bench {
+    options: Options,
+    store: Store,
+    stager: Stager,
+    /// What the last block took after its steps.
+    tail: Duration,
+    /// Processor seconds since H: of the stager, of steps, and of the rest of the blocks.
+    spent: [f64; 3],
+}
+
 fn main() -> Result<()> {
-    let mut arguments = Vec::from_iter(std::env::args().skip(1));
-    let is_cold = arguments.pop_if(|last| last == "cold").is_some();
-    let [snapshot, code, scratch, threads, blocks, steps] = &arguments[..] else {
-        return Err("usage: upgrade_blocks SNAPSHOT CODE SCRATCH THREADS BLOCKS STEPS [cold]".into());
-    };
-    let (threads, blocks, steps) = (threads.parse()?, blocks.parse::<u64>()?, steps.parse()?);
-    let snapshot = Snapshot::open(snapshot, Runtimes::default())?;
-    let scratch = tempfile::tempdir_in(scratch)?;
+    let options = Options::parse();
+    let snapshot = Snapshot::open(&options.snapshot, Runtimes::default())?;
+    let scratch = tempfile::tempdir_in(&options.scratch)?;
     let disk = Arc::new(OsDisk::new(scratch.path()));
     snapshot.store().copy_to(disk.clone())?;
     let store = Store::open(disk.clone())?;
     let mut state = snapshot.state_in(&store, snapshot.genesis())?;
     let traffic = Traffic::over(snapshot.state(), 0, SAMPLE_ACCOUNTS, Box::new(|_| true))?;
     let mut traffic = traffic.ok_or("the snapshot has no accounts")?;
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads);
     let pool = pool.thread_name(|_| "block".to_owned()).build()?;
+    let stager = Stager::new(store.clone());
+    let mut bench = Bench { options, store, stager, tail: Duration::ZERO, spent: [0.0; 3] };
 
-    println!("height  calls jobs    swept | ms: clean  sweep  calls commit | MB: written   disk | header");
-    for block in 0..BLOCKS_BEFORE + blocks {
+    println!(
+        "height  calls jobs steps    swept | ms: clean  steps  calls commit  stage | MB: written   disk | header"
+    );
+    let mut blocks = 0;
+    for block in 0..BLOCKS_BEFORE + bench.options.blocks {
+        let Options { code, threads, steps, cold, calls, .. } = &bench.options;
+        let steps = block.checked_sub(BLOCKS_BEFORE).map_or(0, |index| steps[index.min(steps.len() - 1)]);
         if block == BLOCKS_BEFORE {
-            let params = Params::for_devnet(Duration::from_secs(6), threads as u64);
+            let params = Params::for_devnet(Duration::from_secs(6), *threads as u64);
             state = state.rehearsal(&fs::read(code)?, Ceiling::default(), params)??;
             state.compile_ahead()?;
-            for name in disk.list()?.iter().filter(|_| is_cold) {
+            for name in disk.list()?.iter().filter(|_| *cold) {
                 let file = disk.open_read_only(name)?;
                 file.uncache(0, file.size()?);
             }
+            (blocks, bench.spent) = (0, [0.0; 3]);
         }
-        let calls = runnable_calls(&state, &mut traffic)?;
-        state = pool.install(|| run(&state, &store, steps, calls))?;
+        let calls = runnable_calls(&state, &mut traffic, *calls)?;
+        state = pool.install(|| bench.slot(&state, steps, calls))?;
+        blocks += 1;
+        if block >= BLOCKS_BEFORE && state.system().open_migration().is_none() {
+            break;
+        }
     }
+    let [stager, steps, rest] =
+        bench.spent.map(|seconds| seconds * 1e9 / state.header().migration.done() as f64);
+    println!(
+        "{blocks} blocks from H. Core-ns an item: stager {stager:.0}, steps {steps:.0}, calls and commits {rest:.0}"
+    );
+    println!("peak memory {} MB", counter("status", "VmHWM:")? / 1000);
     Ok(())
 }
 
 /// Leaves out those that wait for a large account, as a pool does.
-fn runnable_calls(state: &State, traffic: &mut Traffic) -> Result<Vec<Transaction>> {
+fn runnable_calls(state: &State, traffic: &mut Traffic, count: usize) -> Result<Vec<Transaction>> {
     let mut calls = Vec::new();
-    while calls.len() < CALLS {
+    while calls.len() < count {
         let call = traffic.next_call();
         let (signer, call) = (traffic.accounts()[call.sender()].owner, call.to_json(traffic.accounts()));
         if state.awaited_by(&[&call])?[0].is_none() {
@@ -79,31 +134,69 @@ fn runnable_calls(state: &State, traffic: &mut Traffic) -> Result<Vec<Transactio
     Ok(calls)
 }
 
-fn run(state: &State, store: &Store, steps: u32, calls: Vec<Transaction>) -> Result<State> {
-    let (written, mut last) = (written_bytes()?, Instant::now());
-    let mut lap = || std::mem::replace(&mut last, Instant::now()).elapsed().as_millis();
-    let mut draft = state.draft()?;
-    let clean = lap();
-    (0..steps).try_for_each(|_| draft.step())?;
-    let sweep = lap();
-    let applied = draft.propose(steps, 0, Vec::new(), calls, &|| true)?.applied;
-    let execution = lap();
-    store.commit(applied.state.tree(), &[])?;
-    let (commit, header) = (lap(), applied.state.header());
-    println!(
-        "{:6} {:6} {:4} {:>8} | {clean:9} {sweep:6} {execution:6} {commit:6} | {:11} {:6} | {:.12}",
-        header.height,
-        applied.receipts.len(),
-        applied.state.system().open_migration().map_or(0, |migration| migration.jobs.all().len()),
-        header.migration.swept,
-        (written_bytes()? - written) / 1_000_000,
-        store.disk_bytes() / 1_000_000,
-        hex::encode(header.hash().0),
-    );
-    Ok(applied.state)
+impl Bench {
+    /// Runs a block and stages after it. It skips the rest of the slot.
+    fn slot(&mut self, state: &State, most: u32, calls: Vec<Transaction>) -> Result<State> {
+        let (mode, slot) = (self.options.mode, Duration::from_millis(self.options.slot_ms));
+        let (written, start, at_start) = (counter("io", "wchar:")?, Instant::now(), processor_seconds()?);
+        let mut last = start;
+        let mut lap = || std::mem::replace(&mut last, Instant::now()).elapsed();
+        let mut draft = state.draft()?.adopting(&self.stager);
+        let (clean, before_steps) = (lap(), processor_seconds()?);
+        while draft.steps() < most
+            && draft.can_step()
+            && match mode {
+                Mode::Staged => draft.steps() == 0 || draft.next_is_staged(),
+                Mode::Idle => draft.steps() == 0 || start.elapsed() + self.tail < slot,
+                Mode::Fixed => true,
+            }
+        {
+            draft.step()?;
+        }
+        let (sweep, after_steps) = (lap(), processor_seconds()?);
+        let applied = draft.propose(draft.steps(), 0, Vec::new(), calls, &|| true)?.applied;
+        drop(draft);
+        let execution = lap();
+        self.store.commit(applied.state.tree(), &[])?;
+        let (commit, after_block, header) = (lap(), processor_seconds()?, applied.state.header());
+        while mode == Mode::Staged
+            && start.elapsed() < slot
+            && self.stager.work(&applied.state, &|| ())? != Worked::Idle
+        {}
+        self.tail = execution + commit;
+        self.spent[0] += processor_seconds()? - after_block;
+        self.spent[1] += after_steps - before_steps;
+        self.spent[2] += before_steps - at_start + after_block - after_steps;
+        let [clean, sweep, execution, commit, stage] =
+            [clean, sweep, execution, commit, lap()].map(|it| it.as_millis());
+        println!(
+            "{:6} {:6} {:4} {:5} {:>8} | {clean:9} {sweep:6} {execution:6} {commit:6} {stage:6} | {:11} {:6} | {:.12}",
+            header.height,
+            applied.receipts.len(),
+            applied.state.system().open_migration().map_or(0, |migration| migration.jobs.all().len()),
+            header.sweep_steps,
+            header.migration.swept,
+            (counter("io", "wchar:")? - written) / 1_000_000,
+            self.store.disk_bytes() / 1_000_000,
+            hex::encode(header.hash().0),
+        );
+        Ok(applied.state)
+    }
 }
 
-fn written_bytes() -> Result<u64> {
-    let counters = fs::read_to_string("/proc/self/io")?;
-    Ok(counters.lines().find_map(|line| line.strip_prefix("wchar: ")).ok_or("no count of writes")?.parse()?)
+/// The number after `name` in one of the kernel's files about this process.
+fn counter(file: &str, name: &str) -> Result<u64> {
+    let text = fs::read_to_string(format!("/proc/self/{file}"))?;
+    let number = text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next());
+    Ok(number.ok_or("the kernel lacks a counter")?.parse()?)
+}
+
+fn processor_seconds() -> Result<f64> {
+    let mut nanoseconds = 0;
+    for task in fs::read_dir("/proc/self/task")? {
+        // A thread may have ended since the listing.
+        let counters = fs::read_to_string(task?.path().join("schedstat")).unwrap_or_default();
+        nanoseconds += counters.split(' ').next().and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
+    }
+    Ok(nanoseconds as f64 / 1e9)
 }

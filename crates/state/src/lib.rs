@@ -39,10 +39,16 @@ pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk};
 pub use fault::{Fault, Result};
 pub use format::{Change, MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root};
 pub use proof::Proof;
-pub use store::{Store, space::TOLERATED_PERCENT};
+pub use store::{
+    Store,
+    space::TOLERATED_PERCENT,
+    spool::{Seal, Spool},
+};
 pub use sync::{Chunk, ChunkId, Held, ImportError, Importer, MAX_CHUNK_BYTES, Marks, Unpacked};
 pub use tree::Tree;
 pub use trie::{
     difference::Difference,
-    rewrite::{Limit, Rewriter, Rewritten, Verdict},
+    excerpt::Excerpt,
+    rewrite::{Extent, Limit, Mark, Rewriter, Rewritten, Verdict},
+    spans::Spans,
 };

@@ -10,7 +10,7 @@ use stepwise_types::Hash;
 use crate::{
     Fault, MAX_KEY_BYTES, Range, Result, Roots, Totals,
     format::{self, Prefix, page::Reader},
-    store::space::Cleaning,
+    store::{space::Cleaning, stored_top},
     trie::{
         Trie,
         link::Link,
@@ -141,6 +141,17 @@ impl Tree {
         let mut fork = self.clone();
         fork.tops[range as usize] = None;
         fork
+    }
+
+    /// The ledger of a committed tree, read past the store's cache and apart from all other forks. So its
+    /// reader takes no lock that they need. `None` unless the tree is committed.
+    pub fn detached(&self) -> Option<Self> {
+        let mut tree = self.cleared(Range::System);
+        for top in tree.tops.iter_mut().flatten() {
+            let stored = top.stored()?;
+            *top = stored_top(top.summary.clone(), stored.location, stored.files.uncached());
+        }
+        Some(tree)
     }
 
     pub(crate) fn top(&self, range: Range) -> &Option<Link> {

@@ -27,6 +27,12 @@ pub struct Rules {
     pub shows_block: bool,
     /// A block may be stamped before its parent, when a quorum's clocks show the parent's stamp to be in the future.
     pub stamps_return: bool,
+    /// The most that a block's sweep may weigh, in quarters of the block weight.
+    pub chunk_quarters: u64,
+    /// That weight comes on top of the block weight, and takes none of it from calls.
+    pub chunk_has_own_allowance: bool,
+    /// A large account's turn may weigh a whole step even in the middle of one, so it can be staged.
+    pub turns_are_whole: bool,
 }
 
 impl Rules {
@@ -49,6 +55,9 @@ static TABLE: [Rules; 2] = [
         checks_totals: false,
         shows_block: false,
         stamps_return: false,
+        chunk_quarters: 3,
+        chunk_has_own_allowance: false,
+        turns_are_whole: false,
     },
     Rules {
         // A draft.
@@ -61,6 +70,9 @@ static TABLE: [Rules; 2] = [
         checks_totals: true,
         shows_block: true,
         stamps_return: true,
+        chunk_quarters: 6,
+        chunk_has_own_allowance: true,
+        turns_are_whole: true,
     },
 ];
 

@@ -17,7 +17,7 @@ const PLACED_ENTRIES: usize = 512;
 const BATCHES: u64 = 64;
 
 /// A job between two turns.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Bookmark {
     /// The converter that has the account. Those before it have failed.
     converter: u32,
@@ -41,6 +41,7 @@ pub(crate) struct Turn {
 }
 
 /// How a turn ended.
+#[derive(Clone)]
 pub(crate) enum End {
     Unfinished(Bookmark),
     Converted,
@@ -191,6 +192,11 @@ impl<I: Iterator<Item = stepwise_state::Result<OldEntry>>> RunAhead<I> {
 }
 
 impl Turn {
+    /// A turn whose pages are on disk already.
+    pub fn adopted(tree: Tree, weight: u64, visited: u64, end: End) -> Self {
+        Self { tree, weight, visited, bytes: 0, end, placed: 0 }
+    }
+
     /// Charges for each place among the stored entries at which new ones land. Keys that keep their order
     /// land in one, and scattered keys rewrite a page each.
     fn place(&mut self, output: &mut Output) -> Result<(), Fault> {

@@ -7,13 +7,11 @@ mod access;
 mod accounts;
 mod job;
 mod jobs;
-mod pass;
 
 pub(crate) use access::{Obstacle, Restructured};
 pub(crate) use accounts::{Accounts, Whole};
-pub(crate) use job::{Bookmark, End};
+pub(crate) use job::{Bookmark, End, Turn};
 pub use jobs::{Job, Jobs, MAX_DEMANDED};
-pub(crate) use pass::pass;
 
 use crate::{
     Converter, Fault,
@@ -34,7 +32,7 @@ const MAX_UNSETTLED: usize = 1024;
 pub(crate) type OldEntry = (Vec<u8>, Bytes);
 
 /// One converter's way through one account.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Fold {
     converter: u32,
     accumulator: Vec<u8>,

@@ -129,8 +129,9 @@ fn a_block_may_not_sweep_past_the_ceiling() {
 }
 
 #[test]
-fn transactions_go_before_the_sweep_and_both_stay_within_the_weight() {
-    let mut chain = Chain::new(&accounts(20_000, 0));
+fn under_the_first_protocol_transactions_go_before_the_sweep_and_both_stay_within_the_weight() {
+    let params = Params { protocol: stepwise_types::Protocol::FIRST, ..*Chain::new(&[]).state.params() };
+    let mut chain = Chain::with_params(&accounts(20_000, 0), params);
     chain.prepare("marrow-v2");
     let limit = chain.state.params().block_weight;
     let idle = chain.propose(u32::MAX, Vec::new(), Vec::new()).block.header;

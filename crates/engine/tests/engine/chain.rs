@@ -118,7 +118,9 @@ impl Chain {
         let applied = self.state.draft().unwrap().apply(&block).unwrap();
         let progress = block.header.migration;
         assert_eq!(progress.total, progress.done() + progress.parked + progress.remaining);
-        assert!(block.header.weight <= self.state.system().block_weight);
+        let (system, chunk) = (self.state.system(), applied.sweep_weight);
+        assert!(chunk < system.chunk_weight() + self.state.params().step_weight);
+        assert!(block.header.weight - chunk <= system.call_weight(chunk));
         self.store.commit(applied.state.tree(), &[]).unwrap();
         let before = std::mem::replace(&mut self.state, applied.state);
         let outcomes = applied.receipts.iter().map(|receipt| receipt.outcome.clone()).collect();

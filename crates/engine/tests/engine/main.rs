@@ -9,4 +9,5 @@ mod migration;
 mod motions;
 mod proof;
 mod repair;
+mod staging;
 mod upgrade;

@@ -18,7 +18,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
-use stepwise_state::{Fault, Limit, OsDisk, Range, Rewriter, RootBuilder, Store, Tree, Verdict};
+use stepwise_state::{Extent, Fault, Limit, OsDisk, Range, Rewriter, RootBuilder, Store, Tree, Verdict};
 use workload::{counter, median_and_worst, processor_ms};
 
 /// The node's allocator.
@@ -164,7 +164,8 @@ impl Chain {
             let cursors = std::mem::take(&mut self.cursors);
             let limit = Limit { weight: self.step_items / cursors.len().max(1) as u64, items: u64::MAX };
             for (range, from) in cursors {
-                let step = forks[forks.len() - 1].rewrite(range, &from, limit, || Ok(Convert))?;
+                let step =
+                    forks[forks.len() - 1].rewrite(Extent::from(range, &from), limit, || Ok(Convert))?;
                 self.cursors.extend(step.next.map(|next| (range, next)));
                 forks.push(step.tree);
             }

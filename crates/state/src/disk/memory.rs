@@ -43,6 +43,8 @@ struct NameChange {
 struct Content {
     bytes: Vec<u8>,
     unsynced: Vec<Undo>,
+    /// Counts writes and truncations.
+    version: u64,
     /// What the device holds, by offset, where a failed sync has dropped writes. Reads still give the
     /// written bytes, and later syncs succeed without them, as on ext4 and XFS.
     dropped: Vec<(usize, Vec<u8>)>,
@@ -181,6 +183,7 @@ impl NameChange {
 impl Content {
     /// Records how to take back a change to the bytes from `offset` to `end`.
     fn remember(&mut self, offset: usize, end: usize) {
+        self.version += 1;
         let old_size = self.bytes.len();
         let offset = offset.min(old_size);
         self.unsynced.push(Undo {
@@ -335,6 +338,11 @@ impl DiskFile for MemFile {
     fn size(&self) -> io::Result<u64> {
         let _folder = self.powered()?;
         Ok(self.inode.lock().bytes.len() as u64)
+    }
+
+    fn version(&self) -> io::Result<u64> {
+        let is_named = self.powered()?.names.values().any(|inode| Arc::ptr_eq(inode, &self.inode));
+        is_named.then(|| self.inode.lock().version).ok_or(io::ErrorKind::NotFound.into())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

@@ -67,6 +67,9 @@ pub trait DiskFile: Send + Sync {
     /// The file's length in bytes.
     fn size(&self) -> io::Result<u64>;
 
+    /// A number that changes when anyone writes to the file. It fails once the file is removed.
+    fn version(&self) -> io::Result<u64>;
+
     /// Fills `buffer`. Reading past the end is [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 

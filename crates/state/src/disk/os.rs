@@ -138,6 +138,13 @@ impl DiskFile for OsFile {
         Ok(self.file().metadata()?.len())
     }
 
+    fn version(&self) -> io::Result<u64> {
+        let file = self.file().metadata()?;
+        let modified_ns = file.mtime().wrapping_mul(1_000_000_000).wrapping_add(file.mtime_nsec());
+        let version = modified_ns.cast_unsigned() ^ file.len().rotate_left(32);
+        (file.nlink() > 0).then_some(version).ok_or(io::ErrorKind::NotFound.into())
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file().read_exact_at(buffer, offset)
     }

@@ -94,6 +94,20 @@ impl Prefix {
         &self.lowest
     }
 
+    /// The lowest key above all that this prefix covers, if there is one.
+    pub fn end(&self) -> Option<Vec<u8>> {
+        let (mut key, whole) = (self.lowest.to_vec(), usize::from(self.bits / BITS_PER_BYTE));
+        match key.get_mut(whole) {
+            Some(partial) => *partial |= 0xff >> (self.bits % BITS_PER_BYTE - 1),
+            // It covers one key alone.
+            None if !self.bits.is_multiple_of(BITS_PER_BYTE) => return Some([&key[..], &[0]].concat()),
+            None => {}
+        }
+        key.truncate(key.iter().rposition(|byte| *byte != u8::MAX)? + 1);
+        *key.last_mut()? += 1;
+        Some(key)
+    }
+
     /// Whether `key` starts with this prefix.
     pub fn covers(&self, key: &[u8]) -> bool {
         first_difference(&self.lowest, key) >= self.bits

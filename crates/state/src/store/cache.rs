@@ -4,7 +4,7 @@
 //! what it waits for memory. Here that is one wait: a record can be in one small set only, which
 //! holds its own lock.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -20,6 +20,7 @@ const CLASSES: [(u32, usize, usize); 2] = [(2 << 10, 32 << 10, 4 << 10), (24 << 
 #[derive(Default)]
 pub struct Cache {
     tables: [OnceLock<Box<[Set]>>; CLASSES.len()],
+    is_off: bool,
 }
 
 /// Its records start with the one that was used last.
@@ -30,6 +31,11 @@ struct Set(Mutex<Ways>);
 type Ways = [(u64, Option<Record>); WAYS];
 
 impl Cache {
+    /// A cache that holds nothing, and so takes no lock.
+    pub fn off() -> Arc<Self> {
+        Arc::new(Self { is_off: true, ..Self::default() })
+    }
+
     /// The record at `location`, if it is held.
     pub fn get(&self, location: Location) -> Option<Record> {
         let (mut ways, _) = self.set(location)?;
@@ -72,6 +78,9 @@ impl Cache {
 
     /// The set for a record, and the most bytes that it may hold.
     fn set(&self, location: Location) -> Option<(MutexGuard<'_, Ways>, usize)> {
+        if self.is_off {
+            return None;
+        }
         let (table, &(_, sets, bytes)) =
             self.tables.iter().zip(&CLASSES).find(|(_, (longest, ..))| location.size <= *longest)?;
         let table = table.get_or_init(|| std::iter::repeat_with(Set::default).take(sets).collect());

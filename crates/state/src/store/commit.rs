@@ -4,7 +4,7 @@
 //! manifest, and only then remove the segments that nothing uses. A crash before the manifest's
 //! rename leaves the old commit whole, with some bytes after it that the next open drops.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use rayon::prelude::*;
 
@@ -15,6 +15,7 @@ use super::{
     record::{Location, tier},
     segment::{self, Segments, Stream},
     space::{Cleaning, Tally},
+    spool::Pinned,
 };
 use crate::{
     Fault, Range, Result, Tree,
@@ -45,9 +46,13 @@ impl Store {
     /// The steps of [`Store::commit`]. After a failure `segments` no longer matches the disk.
     pub(super) fn write_commit(&self, segments: &mut Segments, tree: &Tree, note: &[u8]) -> Result<()> {
         let disk = &*self.shared.disk;
-        let written = self.count_stored_records(segments, tree)?;
-        let (plan, bulk) = self.place_new_records(segments, &written)?;
-        let unused: Vec<_> = segments.all.extract_if(.., |_, segment| segment.usage.live == 0).collect();
+        let pinned = self.shared.spooled.offer_to(segments);
+        let written = self.count_stored_records(segments, tree, &pinned)?;
+        let full_size = segment::full_size(Range::ALL.map(|range| tree.totals(range).bytes).iter().sum());
+        let (plan, bulk) = self.place_new_records(segments, &written, full_size)?;
+        let (waiting, unused): (Vec<_>, Vec<_>) = (segments.all)
+            .extract_if(.., |_, segment| segment.usage.live == 0)
+            .partition(|(number, _)| pinned.contains(*number));
         segments.heads.retain(|_, number| segments.all.contains_key(number));
         segments.write(&plan, &bulk, |slot, buffer| self.encode(slot, buffer))?;
         segments.sync(disk)?;
@@ -75,18 +80,24 @@ impl Store {
 
         let files = segments.files(&self.shared.cache);
         settle(plan, tree, &manifest, &files);
-        *tree.origin.write() = Cleaning::after(&manifest);
+        let mut cleanable = manifest.clone();
+        cleanable.segments.retain(|number, _| !pinned.contains(*number));
+        *tree.origin.write() = Cleaning::after(&cleanable);
+        let spooled_bytes = waiting.iter().map(|(_, segment)| u64::from(segment.usage.size)).sum();
         let _previous = std::mem::replace(
             &mut *self.shared.latest.write(),
-            super::Commit { tree: tree.clone(), manifest, files },
+            super::Commit { tree: tree.clone(), manifest, files, spooled_bytes },
         );
-        unused.iter().try_for_each(|(number, _)| Ok(disk.remove(&segment::file_name(*number))?))
+        unused.iter().try_for_each(|(number, _)| match disk.remove(&segment::file_name(*number)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => Ok(removed?),
+        })
     }
 
     /// Updates the live counts for the records of `tree` that are already on disk, and returns the
     /// tree to write. That is `tree` itself, unless it branched off before the latest commit and
     /// uses a segment that has been removed since. Those records are then written again.
-    fn count_stored_records(&self, segments: &mut Segments, tree: &Tree) -> Result<Tree> {
+    fn count_stored_records(&self, segments: &mut Segments, tree: &Tree, pinned: &Pinned) -> Result<Tree> {
         let mut written = tree.clone();
         let mut changes = self.tally(segments, &written)?;
         if changes.is_none() {
@@ -100,9 +111,15 @@ impl Store {
             }
             changes = self.tally(segments, &written)?;
         }
-        for (segment, change) in segments.all.values_mut().zip(changes.ok_or_else(miscounted)?) {
+        for ((&number, segment), change) in segments.all.iter_mut().zip(changes.ok_or_else(miscounted)?) {
             let live = u32::try_from(i64::from(segment.usage.live) + change).ok();
             segment.usage.live = live.filter(|live| *live <= segment.usage.size).ok_or_else(miscounted)?;
+            if change > 0 {
+                pinned.check(number)?;
+            }
+            if pinned.contains(number) {
+                continue;
+            }
             // The new records then go to memory that was just in use. Some virtual machines take idle
             // memory back, and writing to that costs ten times as much. A sweep empties a segment of
             // pages from its start.
@@ -124,14 +141,18 @@ impl Store {
 
     /// Gives a place to each node of `tree` that is still in memory, and counts it as live. Also returns
     /// the segments that get swept entries, which must not push the headers out of memory.
-    fn place_new_records(&self, segments: &mut Segments, tree: &Tree) -> Result<(Plan, Vec<u32>)> {
+    pub(super) fn place_new_records(
+        &self,
+        segments: &mut Segments,
+        tree: &Tree,
+        full_size: u32,
+    ) -> Result<(Plan, Vec<u32>)> {
         let mut unwritten = Unwritten::new();
         for range in Range::ALL {
             if let Some(top) = tree.top(range) {
                 list_unwritten(range, top_slot(top), 0, &mut unwritten);
             }
         }
-        let full_size = segment::full_size(Range::ALL.map(|range| tree.totals(range).bytes).iter().sum());
         let mut plan = Vec::with_capacity(unwritten.values().flatten().map(Vec::len).sum());
         let mut bulk = Vec::new();
         for (stream, lists) in unwritten {
@@ -155,7 +176,7 @@ impl Store {
     }
 
     /// Appends a node's record, and caches it if the next block is likely to read it.
-    fn encode(&self, slot: &Slot, buffer: &mut Vec<u8>) {
+    pub(super) fn encode(&self, slot: &Slot, buffer: &mut Vec<u8>) {
         let is_hot = slot.heat == Heat::Hot;
         let start = buffer.len();
         let record = match &*slot.node() {
@@ -214,11 +235,16 @@ fn top_slot(top: &Link) -> &Arc<Slot> {
 
 /// Points the written nodes and the tree's tops at the new commit, which frees their memory.
 fn settle(plan: Plan, tree: &Tree, manifest: &Manifest, files: &Arc<Files>) {
+    settle_all(plan, files);
+    for (top, (_, location)) in tree.tops.iter().flatten().zip(manifest.tops.iter().flatten()) {
+        top_slot(top).settle(Stored::whole(*location, files.clone()));
+    }
+}
+
+/// Points written nodes at their records.
+pub(super) fn settle_all(plan: Plan, files: &Arc<Files>) {
     plan.into_par_iter().with_min_len(PARALLEL_NODES).for_each_init(
         || Arc::new(Files::clone(files)),
         |files, (location, slot)| slot.settle(Stored::whole(location, files.clone())),
     );
-    for (top, (_, location)) in tree.tops.iter().flatten().zip(manifest.tops.iter().flatten()) {
-        top_slot(top).settle(Stored::whole(*location, files.clone()));
-    }
 }

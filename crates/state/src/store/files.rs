@@ -9,6 +9,7 @@ use super::{
     patch,
     record::{self, Location, Record},
     segment::file_name,
+    spool::Seal,
 };
 use crate::{DiskFile, Fault, Result, format::page, trie::link::Heat};
 
@@ -27,17 +28,24 @@ struct Open {
     segments: Vec<(u32, Arc<dyn DiskFile>)>,
     /// Shared by all commits of a store, which never uses a location twice.
     cache: Arc<Cache>,
+    /// Those of the segments that a commit may not have taken up yet.
+    _seal: Seal,
 }
 
 impl Files {
     /// Reads from `segments`, which are sorted by number.
     pub fn new(segments: Vec<(u32, Arc<dyn DiskFile>)>, cache: Arc<Cache>) -> Arc<Self> {
-        Arc::new(Self(Arc::new(Open { segments, cache })))
+        Self::pinning(segments, cache, Seal::default())
+    }
+
+    /// The same for spooled segments, which stay pinned for as long as any tree reads from them.
+    pub fn pinning(segments: Vec<(u32, Arc<dyn DiskFile>)>, cache: Arc<Cache>, seal: Seal) -> Arc<Self> {
+        Arc::new(Self(Arc::new(Open { segments, cache, _seal: seal })))
     }
 
     /// The same files, with nothing cached.
     pub fn uncached(&self) -> Arc<Self> {
-        Self::new(self.0.segments.clone(), Arc::default())
+        Self::new(self.0.segments.clone(), Cache::off())
     }
 
     /// Whether both are handles of one commit.

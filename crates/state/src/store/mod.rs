@@ -8,6 +8,7 @@ pub mod patch;
 pub mod record;
 pub mod segment;
 pub mod space;
+pub mod spool;
 
 use std::{
     io,
@@ -31,6 +32,7 @@ use manifest::Manifest;
 use record::Location;
 use segment::{Segment, Segments, Usage};
 use space::{Cleaning, Tally};
+use spool::Register;
 
 /// How much is copied at once.
 const COPY_BYTES: u32 = 4 << 20;
@@ -54,7 +56,8 @@ struct Shared {
     /// The writer's view of the files, or the reason why this store takes no writes.
     segments: Mutex<Result<Segments>>,
     next_segment: AtomicU32,
-    _lock: Option<DiskLock>,
+    spooled: Register,
+    lock: Option<DiskLock>,
 }
 
 #[derive(Clone)]
@@ -62,6 +65,8 @@ struct Commit {
     tree: Tree,
     manifest: Manifest,
     files: Arc<Files>,
+    /// The size of the spooled segments that the manifest does not name.
+    spooled_bytes: u64,
 }
 
 impl Store {
@@ -126,14 +131,14 @@ impl Store {
             cursors: [manifest.page_cursor.clone(), manifest.branch_cursor.clone()],
             origin: Arc::new(RwLock::new(Cleaning::after(&manifest))),
         };
-        let read_only = || Fault::Misuse("the state store was opened read-only".into());
         let shared = Shared {
             disk,
             cache,
             segments: Mutex::new(lock.is_some().then_some(segments).ok_or_else(read_only)),
             next_segment: AtomicU32::new(manifest.next_segment),
-            latest: RwLock::new(Commit { tree, manifest, files }),
-            _lock: lock,
+            latest: RwLock::new(Commit { tree, manifest, files, spooled_bytes: 0 }),
+            spooled: Register::default(),
+            lock,
         };
         Self { shared: Arc::new(shared) }
     }
@@ -168,9 +173,10 @@ impl Store {
         Builder::new(self.clone())
     }
 
-    /// The size of the latest commit's files. Older trees that are still held may keep more.
+    /// The size of the folder's files at the latest commit. Older trees that are still held may keep more.
     pub fn disk_bytes(&self) -> u64 {
-        self.shared.latest.read().manifest.segments.values().map(|usage| u64::from(usage.size)).sum()
+        let Commit { manifest, spooled_bytes, .. } = &*self.shared.latest.read();
+        spooled_bytes + manifest.segments.values().map(|usage| u64::from(usage.size)).sum::<u64>()
     }
 
     /// How much of [`Self::disk_bytes`] the latest commit uses.
@@ -204,7 +210,7 @@ impl Store {
     /// Reads every record of the latest commit from disk and checks it, and checks the counts of
     /// live bytes against a full walk.
     pub fn audit(&self) -> Result<()> {
-        let Commit { tree, manifest, files } = self.shared.latest.read().clone();
+        let Commit { tree, manifest, files, .. } = self.shared.latest.read().clone();
         let tree = Tree { tops: stored_tops(manifest.tops, &files.uncached()), ..tree };
         let tally = Tally::new(manifest.segments.keys().copied(), &self.shared.cache);
         for range in Range::ALL {
@@ -252,6 +258,10 @@ impl Store {
     }
 }
 
+fn read_only() -> Fault {
+    Fault::Misuse("the state store was opened read-only".into())
+}
+
 /// Locks a folder that must not hold a store yet.
 fn claim_new(disk: &dyn Disk) -> Result<DiskLock> {
     let lock = disk.lock()?;
@@ -283,8 +293,10 @@ fn open_segments(disk: &dyn Disk, manifest: &Manifest, writable: bool) -> Result
 }
 
 fn stored_tops(tops: [Option<(Summary, Location)>; 3], files: &Arc<Files>) -> [Option<Link>; 3] {
-    tops.map(|top| {
-        let (summary, location) = top?;
-        Some(Link::shared(summary, Node::Stored(Stored::whole(location, files.clone())), Heat::Hot))
-    })
+    tops.map(|top| top.map(|(summary, location)| stored_top(summary, location, files.clone())))
+}
+
+/// The top of a committed tree.
+pub fn stored_top(summary: Summary, location: Location, files: Arc<Files>) -> Link {
+    Link::shared(summary, Node::Stored(Stored::whole(location, files)), Heat::Hot)
 }

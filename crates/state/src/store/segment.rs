@@ -9,7 +9,7 @@ use super::{cache::Cache, files::Files, record::Location};
 use crate::{Disk, DiskFile, Range, Result, trie::link::Heat};
 
 /// Records that lie side by side are written in runs of about this size.
-const RUN_BYTES: u32 = 2 << 20;
+pub const RUN_BYTES: u32 = 2 << 20;
 
 /// How many runs of bulk records the device may have before it.
 const RUNS_UNDER_WAY: usize = 12;

@@ -2,8 +2,13 @@
 
 use bytes::Bytes;
 
-use super::walk::Items;
-use crate::{Range, Result, Tree};
+use super::{
+    Trie,
+    link::Link,
+    spans::Spans,
+    walk::{Items, Walk},
+};
+use crate::{Range, Result, Tree, format::page::Reader};
 
 /// A key whose value is not the same in two trees. `None` means that it is absent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +34,76 @@ impl Tree {
             let [ours, theirs] = sides.as_mut()?;
             next_difference(ours, theirs).inspect_err(|_| sides = None).transpose()
         })
+    }
+
+    /// The differences from `other` among the keys in `spans`. It is the faster way for two versions of
+    /// one tree, whose shapes are nearly equal.
+    pub fn differences_in(&self, other: &Self, range: Range, spans: &Spans) -> Result<Vec<Difference>> {
+        let (trie, mut found) = (Trie::cold(range), Vec::new());
+        let [ours, theirs] = [self, other].map(|tree| trie.cut(tree.top(range), spans, true));
+        trie.differences([&ours?, &theirs?], &mut found)?;
+        Ok(found)
+    }
+}
+
+impl Trie {
+    /// Compares the items of two lists of pieces.
+    fn differences(self, mut sides: [&[Link]; 2], found: &mut Vec<Difference>) -> Result<()> {
+        while let Some(widest) = sides.iter().filter_map(|side| Some(&side.first()?.summary.prefix)).min() {
+            let inside = sides.each_mut().map(|side| {
+                let count = side.iter().take_while(|link| widest.contains(&link.summary.prefix)).count();
+                side.split_off(..count).expect("counted within the slice")
+            });
+            if matches!(inside, [[ours], [theirs]] if ours.summary.hash == theirs.summary.hash) {
+                continue;
+            }
+            let opens = inside.map(|side| match side {
+                [link] if link.summary.prefix == *widest && !self.is_page(link) => Some(link),
+                _ => None,
+            });
+            if opens.iter().all(Option::is_none) {
+                self.differences_of_items(inside, found)?;
+                continue;
+            }
+            let [ours, theirs] = opens.map(|link| link.map(|link| link.children(self.heat)).transpose());
+            let children = [ours?, theirs?];
+            self.differences([0, 1].map(|side| children[side].as_deref().unwrap_or(inside[side])), found)?;
+        }
+        Ok(())
+    }
+
+    fn differences_of_items(self, sides: [&[Link]; 2], found: &mut Vec<Difference>) -> Result<()> {
+        if let [[ours], [theirs]] = sides
+            && self.is_page(ours)
+            && self.is_page(theirs)
+        {
+            differences_of_pages(&ours.page(self.heat)?, &theirs.page(self.heat)?, found);
+            return Ok(());
+        }
+        let [mut ours, mut theirs] = sides.map(|links| Items::new(Walk::over(self.range, links)));
+        while let Some(difference) = next_difference(&mut ours, &mut theirs)? {
+            found.push(difference);
+        }
+        Ok(())
+    }
+}
+
+fn differences_of_pages(ours: &[u8], theirs: &[u8], found: &mut Vec<Difference>) {
+    let (mut ours, mut theirs) = (Reader::new(ours), Reader::new(theirs));
+    let (mut our, mut their) = (ours.next_item(), theirs.next_item());
+    while let Some(key) = our.iter().chain(&their).map(|(key, _)| *key).min() {
+        let [a, b] = [our, their].map(|item| item.filter(|item| item.0 == key).map(|item| item.1));
+        let goes_on = [a.is_some(), b.is_some()];
+        if a != b {
+            let [ours, theirs] = [a, b].map(|value| value.map(Bytes::copy_from_slice));
+            found.push(Difference { key: key.to_vec(), ours, theirs });
+        }
+        if goes_on[0] {
+            our = ours.next_item();
+        }
+        if goes_on[1] {
+            their = theirs.next_item();
+        }
     }
 }
 

@@ -8,9 +8,11 @@
 pub mod apply;
 pub mod branch;
 pub mod difference;
+pub mod excerpt;
 pub mod get;
 pub mod link;
 pub mod rewrite;
+pub mod spans;
 pub mod splice;
 pub mod tidy;
 pub mod under;

@@ -74,6 +74,33 @@ pub struct Limit {
     pub items: u64,
 }
 
+/// The items that a rewrite may visit.
+#[derive(Clone, Copy, Debug)]
+pub struct Extent<'a> {
+    /// Their range.
+    pub range: Range,
+    /// The lowest key.
+    pub from: &'a [u8],
+    /// The key at which it stops, whatever the limit.
+    pub until: Option<&'a [u8]>,
+    /// Asks for a [`Mark`] at the first item, and then at least once for about this much weight.
+    pub mark_every: Option<u64>,
+}
+
+/// A visited item, and the sums over those that were visited before it. Which items are marked depends on
+/// the threads.
+#[derive(Clone, Debug)]
+pub struct Mark {
+    /// Its key.
+    pub key: Vec<u8>,
+    /// Their weight.
+    pub weight: u64,
+    /// Their number.
+    pub visited: u64,
+    /// How many of them got a new value.
+    pub replaced: u64,
+}
+
 /// The result of [`Tree::rewrite`].
 #[derive(Debug)]
 pub struct Rewritten<N> {
@@ -91,14 +118,25 @@ pub struct Rewritten<N> {
     pub bytes: u64,
     /// The flagged items, in key order.
     pub flagged: Vec<(Vec<u8>, N)>,
+    /// In key order, if the extent asked for them.
+    pub marks: Vec<Mark>,
+}
+
+impl<'a> Extent<'a> {
+    /// All items of a range from a key on.
+    pub fn from(range: Range, from: &'a [u8]) -> Self {
+        Self { range, from, until: None, mark_every: None }
+    }
 }
 
 impl Limit {
-    fn is_spent(self) -> bool {
+    /// Whether it allows no further item.
+    pub fn is_spent(self) -> bool {
         self.weight == 0 || self.items == 0
     }
 
-    fn after(self, weight: u64, items: u64) -> Self {
+    /// What is left after some items.
+    pub fn after(self, weight: u64, items: u64) -> Self {
         Self { weight: self.weight.saturating_sub(weight), items: self.items.saturating_sub(items) }
     }
 }
@@ -114,6 +152,7 @@ struct Part<N> {
     replaced: u64,
     bytes: u64,
     flagged: Vec<(Vec<u8>, N)>,
+    marks: Vec<Mark>,
 }
 
 /// What the workers share while they run ahead.
@@ -131,24 +170,30 @@ struct Ahead<N> {
 
 struct Worker<'a, R> {
     trie: Trie,
-    from: &'a [u8],
+    extent: Extent<'a>,
     rewriter: R,
     batch: Batch,
     out: Vec<u8>,
 }
 
 impl Tree {
-    /// Visits the items from `from` on, in key order and up to `limit`, on all cores.
+    /// Visits the items of `extent` in key order and up to `limit`, on all cores.
     pub fn rewrite<R: Rewriter>(
         &self,
-        range: Range,
-        from: &[u8],
+        extent: Extent<'_>,
         limit: Limit,
         worker: impl Fn() -> Result<R, R::Error> + Sync,
     ) -> Result<Rewritten<R::Note>, R::Error> {
+        let Extent { range, from, .. } = extent;
         let trie = Trie::cold(range);
         let start = || {
-            worker().map(|rewriter| Worker { trie, from, rewriter, batch: Batch::default(), out: Vec::new() })
+            worker().map(|rewriter| Worker {
+                trie,
+                extent,
+                rewriter,
+                batch: Batch::default(),
+                out: Vec::new(),
+            })
         };
         let threads = (self.totals(range).bytes / THREAD_BYTES).clamp(1, rayon::current_num_threads() as u64);
         let ahead = Mutex::new(Ahead {
@@ -178,6 +223,7 @@ impl Tree {
             replaced: 0,
             bytes: 0,
             flagged: Vec::new(),
+            marks: Vec::new(),
         };
         for taken in parts {
             let (link, part) = taken?;
@@ -186,6 +232,12 @@ impl Tree {
                 Some(part) if !left.after(part.weight, part.visited).is_spent() => part,
                 _ => worker.run(&link, left)?,
             };
+            sum.marks.extend(part.marks.into_iter().map(|mark| Mark {
+                weight: sum.weight.saturating_add(mark.weight),
+                visited: sum.visited + mark.visited,
+                replaced: sum.replaced + mark.replaced,
+                ..mark
+            }));
             sum.weight = sum.weight.saturating_add(part.weight);
             sum.visited += part.visited;
             sum.replaced += part.replaced;
@@ -225,8 +277,8 @@ fn run_ahead<'a, R: Rewriter>(
         let part = worker.run(&link, left).ok();
         shared = ahead.lock();
         shared.left = match &part {
-            Some(part) => shared.left.after(part.weight, part.visited),
-            None => Limit { weight: 0, items: 0 },
+            Some(part) if part.next.is_none() => shared.left.after(part.weight, part.visited),
+            _ => Limit { weight: 0, items: 0 },
         };
         if let Some(part) = &part {
             let share = shared.left.weight / shared.parts_left;
@@ -249,6 +301,7 @@ impl<R: Rewriter> Worker<'_, R> {
             replaced: 0,
             bytes: 0,
             flagged: Vec::new(),
+            marks: Vec::new(),
         };
         part.subtree = self.rewrite(subtree, limit, &mut part)?;
         Ok(part)
@@ -266,7 +319,7 @@ impl<R: Rewriter> Worker<'_, R> {
         walk.descend()?;
         while let Some(child) = walk.skip() {
             let replaced = part.replaced;
-            if part.next.is_some() || child.summary.prefix.is_below(self.from) {
+            if part.next.is_some() || child.summary.prefix.is_below(self.extent.from) {
                 pieces.push(child);
             } else if !self.trie.is_page(&child) {
                 pieces.extend(self.rewrite(&child, limit, part)?);
@@ -289,13 +342,21 @@ impl<R: Rewriter> Worker<'_, R> {
 
     /// Visits the items of one page, and leaves all of them in the batch as they should be.
     fn visit(&mut self, page: &[u8], limit: Limit, part: &mut Part<R::Note>) -> Result<(), R::Error> {
+        let Extent { from, until, mark_every, .. } = self.extent;
         self.batch.clear();
         let mut reader = Reader::new(page);
         while let Some((key, mut value)) = reader.next_item() {
-            let is_due = part.next.is_none() && (part.visited > 0 || key >= self.from);
-            if is_due && limit.after(part.weight, part.visited).is_spent() {
+            let is_due = part.next.is_none() && (part.visited > 0 || key >= from);
+            let is_past = until.is_some_and(|until| key >= until);
+            if is_due && (is_past || limit.after(part.weight, part.visited).is_spent()) {
                 part.next = Some(key.to_vec());
             } else if is_due {
+                if let Some(every) = mark_every
+                    && part.marks.last().is_none_or(|last| part.weight - last.weight >= every)
+                {
+                    let Part { weight, visited, replaced, .. } = *part;
+                    part.marks.push(Mark { key: key.to_vec(), weight, visited, replaced });
+                }
                 self.out.clear();
                 let (weight, verdict) = self.rewriter.item(key, value, &mut self.out)?;
                 part.weight = part.weight.saturating_add(weight);

@@ -47,6 +47,11 @@ impl Walk {
         }
     }
 
+    /// Goes through some subtrees, which are in key order.
+    pub fn over(range: Range, links: &[Link]) -> Self {
+        Self { ahead: links.iter().rev().cloned().collect(), ..Self::new(range, None, &[]) }
+    }
+
     /// The next subtree, whatever its size.
     pub fn peek(&self) -> Option<&Link> {
         self.ahead.last()

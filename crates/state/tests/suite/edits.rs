@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::RngExt;
-use stepwise_state::{Fault, Limit, MAX_VALUE_BYTES, Range, Rewriter, Store, Verdict};
+use stepwise_state::{Extent, Fault, Limit, MAX_VALUE_BYTES, Range, Rewriter, Store, Verdict};
 
 use crate::model::{Resize, Version, key, new_store, random};
 
@@ -143,7 +143,7 @@ proptest! {
         let (range, resize) = (Range::ALL[seed as usize % 2], Resize { percent });
         let (mut tree, mut cursor, mut visited) = (start.tree.clone(), Some(Vec::new()), 0);
         while let Some(from) = cursor {
-            let step = tree.rewrite(range, &from, Limit { weight, items: u64::MAX }, || Ok(resize)).unwrap();
+            let step = tree.rewrite(Extent::from(range, &from), Limit { weight, items: u64::MAX }, || Ok(resize)).unwrap();
             (tree, cursor, visited) = (step.tree, step.next, visited + step.visited);
         }
         assert_eq!(visited, start.tree.totals(range).items);
@@ -196,8 +196,10 @@ fn a_rewriter_error_counts_only_before_the_cut() {
     let items = (0..5000u16).map(|key| (key.to_be_bytes().to_vec(), Some(vec![0; 100])));
     let tree = store.empty().apply(Range::Headers, items.collect()).unwrap();
     for failing in 2990..3010 {
-        let result = tree
-            .rewrite(Range::Headers, &[], Limit { weight: 3000, items: u64::MAX }, || Ok(FailAt(failing)));
+        let result =
+            tree.rewrite(Extent::from(Range::Headers, &[]), Limit { weight: 3000, items: u64::MAX }, || {
+                Ok(FailAt(failing))
+            });
         assert_eq!(result.is_err(), failing < 3000);
     }
 }
@@ -222,8 +224,9 @@ fn input_past_the_limits_is_refused() {
     }
 
     let largest = store.empty().apply(Range::System, vec![item(&[1; 120], MAX_VALUE_BYTES)]).unwrap();
-    let grown =
-        largest.rewrite(Range::System, &[], Limit { weight: 1, items: 1 }, || Ok(Resize { percent: 101 }));
+    let grown = largest.rewrite(Extent::from(Range::System, &[]), Limit { weight: 1, items: 1 }, || {
+        Ok(Resize { percent: 101 })
+    });
     assert!(matches!(grown, Err(Fault::Misuse(_))));
     assert!(matches!(new_store().1.commit(&largest, b""), Err(Fault::Misuse(_))));
     store.commit(&largest, b"").unwrap();

@@ -4,7 +4,7 @@
 use std::{io, sync::Arc};
 
 use rand::RngExt;
-use stepwise_state::{Disk, Fault, Limit, MemDisk, OsDisk, Range, Result, Store};
+use stepwise_state::{Disk, Extent, Fault, Limit, MemDisk, OsDisk, Range, Result, Store};
 
 use crate::model::{Resize, Version, new_store, random};
 
@@ -130,8 +130,9 @@ fn a_flipped_byte_is_a_fault_and_never_a_wrong_answer() {
             }
             assert!(refused > 0);
             let everything = Limit { weight: u64::MAX, items: u64::MAX };
-            let sweep =
-                |range| tree.rewrite(range, &[], everything, || Ok(Resize { percent: 100 })).map(drop);
+            let sweep = |range| {
+                tree.rewrite(Extent::from(range, &[]), everything, || Ok(Resize { percent: 100 })).map(drop)
+            };
             assert!(Range::ALL.into_iter().try_for_each(sweep).is_err());
             assert!(
                 Range::ALL.into_iter().flat_map(|range| tree.items(range, &[])).any(|item| item.is_err())

@@ -8,3 +8,4 @@ mod model;
 mod patches;
 mod peers;
 mod space;
+mod spool;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stepwise_state::{
-    Change, Fault, Limit, MemDisk, Range, Rewriter, RootBuilder, Roots, Store, Tree, Verdict,
+    Change, Extent, Fault, Limit, MemDisk, Range, Rewriter, RootBuilder, Roots, Store, Tree, Verdict,
 };
 
 pub type Random = ChaCha8Rng;
@@ -134,7 +134,7 @@ impl Version {
 
     /// Rewrites the tree, and checks the result against one thread going through the map.
     pub fn rewrite(&self, range: Range, from: &[u8], limit: Limit, resize: Resize) -> Self {
-        let result = self.tree.rewrite(range, from, limit, || Ok(resize)).unwrap();
+        let result = self.tree.rewrite(Extent::from(range, from), limit, || Ok(resize)).unwrap();
         let mut items = self.items.clone();
         let (mut weight, mut visited, mut replaced, mut flagged, mut next) = (0, 0, 0, Vec::new(), None);
         let mut bytes = 0;

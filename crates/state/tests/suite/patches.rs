@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stepwise_state::{Disk, Fault, Limit, MemDisk, Range, Rewriter, Store, Verdict};
+use stepwise_state::{Disk, Extent, Fault, Limit, MemDisk, Range, Rewriter, Store, Verdict};
 
 use crate::model::{Version, new_store, random};
 
@@ -123,7 +123,8 @@ fn a_page_that_a_patch_has_converted_keeps_no_old_file_after_a_sweep() {
     store.commit(&store.latest().0.apply(Range::Headers, vec![change]).unwrap(), b"").unwrap();
 
     let everything = Limit { weight: u64::MAX, items: u64::MAX };
-    let swept = store.latest().0.rewrite(Range::Headers, &[], everything, || Ok(Convert)).unwrap();
+    let swept =
+        store.latest().0.rewrite(Extent::from(Range::Headers, &[]), everything, || Ok(Convert)).unwrap();
     assert_eq!(swept.replaced, 254);
     store.commit(&swept.tree, b"").unwrap();
     assert!(!disk.list().unwrap().contains(&old_file));

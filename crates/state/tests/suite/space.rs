@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{RngExt, seq::IndexedRandom};
-use stepwise_state::{Disk, Limit, MemDisk, OsDisk, Range, Store, Tree};
+use stepwise_state::{Disk, Extent, Limit, MemDisk, OsDisk, Range, Store, Tree};
 
 use crate::model::{Random, Resize, Version, bytes, new_store, random};
 
@@ -58,8 +58,11 @@ fn a_sweep_gives_back_the_old_files_as_it_goes() {
     let mut cursor = Some(Vec::new());
     while let Some(from) = cursor {
         let limit = Limit { weight: u64::MAX, items: 1000 };
-        let step =
-            store.latest().0.rewrite(Range::Headers, &from, limit, || Ok(Resize { percent: 120 })).unwrap();
+        let step = store
+            .latest()
+            .0
+            .rewrite(Extent::from(Range::Headers, &from), limit, || Ok(Resize { percent: 120 }))
+            .unwrap();
         assert_eq!(step.replaced, step.visited);
         store.commit(&step.tree, b"").unwrap();
         assert!(disk.used_bytes() * 100 <= store.live_bytes() * 125);
@@ -79,7 +82,9 @@ fn the_files_do_not_depend_on_the_number_of_threads() {
                 let limit = Limit { weight: random.random_range(0..600_000), items: u64::MAX };
                 let tree = store.latest().0.tidy().unwrap();
                 let from = keys.choose(random).unwrap();
-                let step = tree.rewrite(Range::Headers, from, limit, || Ok(Resize { percent: 100 })).unwrap();
+                let step = tree
+                    .rewrite(Extent::from(Range::Headers, from), limit, || Ok(Resize { percent: 100 }))
+                    .unwrap();
                 store.commit(&traffic(&step.tree, &keys, 120, random), b"").unwrap();
             }
         });

@@ -1,0 +1,133 @@
+//! Converts ahead of the cursor, so that a block's steps have only to adopt the result.
+//!
+//! What becomes of a unit depends on its bytes and the conversion alone. So the stager runs the sweep's own
+//! passes on a committed state, and writes their pages to segments that no commit uses yet. A step compares
+//! that state with its own, corrects the few units that calls have changed since, and links the pages in.
+//!
+//! Staged work is a cache. With any of it, with none, or with its files changed, a block has the same header.
+
+mod job;
+mod outlook;
+mod stretch;
+mod table;
+mod work;
+
+pub(crate) use table::{Adopted, Table};
+
+use crate::{Fault, State, System, unit::Units};
+use arc_swap::ArcSwap;
+use outlook::Outlook;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use stepwise_state::{Store, Tree};
+use stepwise_types::Phase;
+use table::Terms;
+use work::Work;
+
+/// Stages the migrations of one open store. Clones share it.
+#[derive(Clone)]
+pub struct Stager(Arc<Shared>);
+
+struct Shared {
+    store: Store,
+    /// What is synced. Blocks read nothing else here, so they never wait for the stager.
+    published: ArcSwap<Table>,
+    work: Mutex<Option<Work>>,
+}
+
+/// What one call of [`Stager::work`] did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Worked {
+    /// Nothing is to be done before the next commit.
+    Idle,
+    /// It converted, or brought earlier work up to date.
+    Piece {
+        /// About the weight of that.
+        weight: u64,
+        /// What it wrote.
+        bytes: u64,
+    },
+}
+
+/// How far the stager is ahead of one state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Staged {
+    /// About how many of the coming steps only adopt. They may be more than one block can have.
+    pub steps: u32,
+    /// Whether those reach the end of the migration.
+    pub is_all: bool,
+    /// What they take on disk.
+    pub bytes: u64,
+}
+
+impl Stager {
+    /// Starts with nothing staged.
+    pub fn new(store: Store) -> Self {
+        Self(Arc::new(Shared { store, published: ArcSwap::default(), work: Mutex::default() }))
+    }
+
+    /// Does one piece of work ahead of `state`, on the current rayon pool: up to four steps, or about 8 MB.
+    /// `state` should be the latest that the store has committed. It starts with the state before H,
+    /// and after F it frees what it holds.
+    ///
+    /// `give_way` is called about every millisecond and before every write, and may block. After a fault
+    /// nothing is staged, and the node can go on.
+    pub fn work(&self, state: &State, give_way: &(dyn Fn() + Sync)) -> Result<Worked, Fault> {
+        let (Shared { store, published, .. }, mut held) = (&*self.0, self.0.work.lock());
+        let system = state.next_system();
+        let terms = Terms::of(&system, state.params().step_weight);
+        if held.take_if(|work| work.table.terms != terms).is_some() {
+            published.store(Arc::default());
+        }
+        let Some(migration) = system.open_migration() else { return Ok(Worked::Idle) };
+        let (conversion, step_weight) = (&state.conversion_of(migration)?, state.params().step_weight);
+        let mut work = held.take().map_or_else(|| Work::new(store, terms), Ok)?;
+        let publish = |table: &Table| published.store(Arc::new(table.clone()));
+        let worked = work.piece(state, migration, Units { conversion, step_weight, give_way }, &publish);
+        match worked {
+            // That lets go of the files that it was appending to.
+            Ok(Worked::Idle) if work.table.bytes() == 0 => {}
+            Ok(_) => *held = Some(work),
+            Err(_) => published.store(Arc::default()),
+        }
+        worked
+    }
+
+    /// How far it is ahead of `state`. Nothing counts after a repair, or once a staged file was changed.
+    pub fn staged(&self, state: &State) -> Staged {
+        let look = || {
+            let (system, step_weight) = (state.next_system(), state.params().step_weight);
+            // Without a table it compiles nothing.
+            self.table(&system, step_weight)?;
+            let conversion = &state.conversion_of(system.open_migration()?).ok()?;
+            self.ahead_of(
+                state.tree(),
+                &system,
+                Units { conversion, step_weight, give_way: &|| () },
+                u32::MAX,
+            )
+        };
+        look().unwrap_or_default()
+    }
+
+    /// The same inside a block. It may stop counting at `enough` steps.
+    pub(crate) fn ahead_of(
+        &self,
+        tree: &Tree,
+        system: &System,
+        units: Units<'_>,
+        enough: u32,
+    ) -> Option<Staged> {
+        let table = self.table(system, units.step_weight)?;
+        // After a repair the parked units come first, and those are not staged.
+        let migration = system.open_migration().filter(|migration| migration.retry.is_none())?;
+        table.seal().check().ok()?;
+        let Outlook { steps, bytes, gap, .. } = Outlook::of(&table, tree, migration, units, enough).ok()?;
+        Some(Staged { steps, bytes, is_all: gap.is_none() && migration.progress.phase == Phase::Migrating })
+    }
+
+    /// What is staged for the migration that is open in `system`.
+    pub(crate) fn table(&self, system: &System, step_weight: u64) -> Option<Arc<Table>> {
+        Some(self.0.published.load_full()).filter(|table| table.terms == Terms::of(system, step_weight))
+    }
+}

@@ -1,0 +1,143 @@
+//! Goes through staged work in the order in which the coming steps need it, up to the first gap.
+
+use super::{job::StagedTurn, table::Table};
+use crate::{
+    Cursor, Fault, Migration, Unfolded,
+    fold::Bookmark,
+    item::account_key,
+    records,
+    unit::{Unit, Units},
+};
+use std::sync::Arc;
+use stepwise_state::Tree;
+use stepwise_types::Phase;
+
+/// What the steps after one state find staged.
+#[derive(Default)]
+pub(super) struct Outlook {
+    /// How many are staged whole. It is an estimate, since calls change some weights.
+    pub steps: u32,
+    /// The weight of the step after those, so far.
+    spent: u64,
+    step_weight: u64,
+    /// The units that they visit.
+    pub visited: u64,
+    pub bytes: u64,
+    /// `None` if all is staged that the rules let blocks do.
+    pub gap: Option<Gap>,
+}
+
+/// The first work that is not staged.
+pub(super) enum Gap {
+    /// A turn of the account with this key, after these staged ones.
+    Turn {
+        key: Vec<u8>,
+        staged: Vec<Arc<StagedTurn>>,
+        from: Bookmark,
+    },
+    Stretch(Cursor),
+}
+
+impl Outlook {
+    /// Looks ahead of the state that has this tree and migration. It may end at `enough` steps, as at a gap.
+    pub fn of(
+        table: &Table,
+        tree: &Tree,
+        migration: &Migration,
+        units: Units<'_>,
+        enough: u32,
+    ) -> Result<Self, Fault> {
+        let mut outlook = Self { step_weight: units.step_weight, ..Self::default() };
+        outlook.gap = outlook.up_to_gap(table, tree, migration, units.unit(), enough)?;
+        if outlook.gap.is_none() {
+            outlook.end_step();
+        }
+        Ok(outlook)
+    }
+
+    fn up_to_gap(
+        &mut self,
+        table: &Table,
+        tree: &Tree,
+        migration: &Migration,
+        unit: Unit,
+        enough: u32,
+    ) -> Result<Option<Gap>, Fault> {
+        let mut jobs = Vec::new();
+        for job in migration.jobs.all() {
+            let key = account_key(&job.account).0.to_vec();
+            jobs.push((records::bookmark(tree, &key)?, key));
+        }
+        let (demanded, others) = jobs.split_at(migration.jobs.demanded().len());
+        if let gap @ Some(_) = self.take_turns(table, demanded) {
+            return Ok(gap);
+        }
+        if migration.progress.phase != Phase::Migrating {
+            return Ok(None);
+        }
+        if let gap @ Some(_) = others.chunks(1).find_map(|job| self.take_turns(table, job)) {
+            return Ok(gap);
+        }
+
+        let Some((range, from)) = migration.cursor.position() else { return Ok(None) };
+        let mut cursor = migration.cursor.clone();
+        for (index, stretch) in table.stretches_from(range, from).iter().enumerate() {
+            if self.steps >= enough {
+                break;
+            }
+            let first = if index == 0 { stretch.group_of(from) } else { 0 };
+            let large = stretch.left.iter().filter(|left| left.why == Unfolded::Large).map(|left| &left.key);
+            let mut large = large.filter(|key| &key[..] >= from).peekable();
+            self.bytes += stretch.bytes;
+            for (index, group) in stretch.groups.iter().enumerate().skip(first) {
+                self.visited += group.sums.visited;
+                self.spend(group.sums.weight);
+                while let Some(key) = large.next_if(|key| stretch.group_of(key) <= index) {
+                    let is_due = !jobs.iter().any(|job| job.1 == *key) && !records::is_parked(tree, key)?;
+                    if is_due
+                        && let gap @ Some(_) = self.take_turns(table, &[(Bookmark::default(), key.clone())])
+                    {
+                        return Ok(gap);
+                    }
+                }
+            }
+            if stretch.until.is_none() && unit == Unit::Item {
+                self.end_step();
+            }
+            cursor = unit.cursor_after(stretch.range, stretch.until.clone());
+        }
+        Ok((cursor != Cursor::End).then_some(Gap::Stretch(cursor)))
+    }
+
+    /// Lets some jobs take turns until all have ended.
+    fn take_turns(&mut self, table: &Table, jobs: &[(Bookmark, Vec<u8>)]) -> Option<Gap> {
+        let staged = |(from, key): &(_, _)| table.jobs.get(key).map_or(&[][..], |turns| turns.from(from));
+        let mut jobs = Vec::from_iter(jobs.iter().map(|job| (job, staged(job))));
+        for round in 0.. {
+            for ((start, key), staged) in &jobs {
+                let Some(turn) = staged.get(round) else {
+                    let from = staged.last().and_then(|last| last.next()).unwrap_or(start).clone();
+                    return Some(Gap::Turn { key: key.clone(), staged: staged.to_vec(), from });
+                };
+                self.bytes += turn.bytes;
+                self.spend(turn.weight);
+            }
+            jobs.retain(|(_, staged)| staged[round].next().is_some());
+            if jobs.is_empty() {
+                break;
+            }
+        }
+        None
+    }
+
+    fn spend(&mut self, weight: u64) {
+        self.spent += weight;
+        if self.spent >= self.step_weight {
+            self.end_step();
+        }
+    }
+
+    fn end_step(&mut self) {
+        self.steps += u32::from(std::mem::take(&mut self.spent) > 0);
+    }
+}

@@ -1,0 +1,170 @@
+//! Units in a row that were converted ahead of the cursor, and how they follow the blocks.
+
+use crate::{
+    Fault, Unfolded,
+    unit::{Left, Note, Pass, Sums, Unit, Units},
+};
+use std::{collections::BTreeMap, ops::Range as Span};
+use stepwise_state::{Difference, Excerpt, Extent, Limit, Range, Seal, Spans, Tree};
+
+/// A step has about this many groups. The one that its edge cuts is converted in the block.
+const GROUPS_PER_STEP: u64 = 256;
+
+/// About what a unit that changed after it was staged adds to the commit: a branch record with a patch.
+const REDONE_BYTES: u64 = 1 << 10;
+
+/// What a pass over some keys makes of one version of the ledger.
+#[derive(Clone)]
+pub(super) struct Stretch {
+    pub range: Range,
+    /// Never empty. The first starts where the stretch does.
+    pub groups: Vec<Group>,
+    /// Where it ends, unless with its range.
+    pub until: Option<Vec<u8>>,
+    pub left: Vec<Left>,
+    /// That version.
+    base: Tree,
+    pub excerpt: Excerpt,
+    pub seal: Seal,
+    /// What it takes on disk.
+    pub bytes: u64,
+}
+
+/// The units from a key up to the next group's.
+#[derive(Clone)]
+pub(super) struct Group {
+    pub from: Vec<u8>,
+    pub sums: Sums,
+    /// How often one of them has changed since it was staged.
+    redone: u64,
+}
+
+impl Stretch {
+    /// Converts about `weight` of a committed tree, in memory.
+    pub fn convert(
+        units: Units<'_>,
+        base: &Tree,
+        range: Range,
+        from: &[u8],
+        weight: u64,
+    ) -> Result<Self, Fault> {
+        let extent =
+            Extent { mark_every: Some(units.step_weight / GROUPS_PER_STEP), ..Extent::from(range, from) };
+        let pass = units.pass(base, extent, Limit { weight, items: u64::MAX })?;
+        let (mut groups, mut start) =
+            (Vec::with_capacity(pass.marks.len()), (from.to_vec(), Sums::default()));
+        for end in pass.marks.into_iter().skip(1).chain([(Vec::new(), pass.sums)]) {
+            let sums = end.1 - start.1;
+            groups.push(Group { from: std::mem::replace(&mut start, end).0, sums, redone: 0 });
+        }
+        let (keys, mut spans) = (Spans::between(from, pass.next.as_deref()), <[Spans; 3]>::default());
+        if units.unit() == Unit::Account {
+            // An entry's key starts with its header's. Jobs have the entries of large accounts.
+            let large = pass.left.iter().filter(|left| left.why == Unfolded::Large);
+            spans[Range::Entries as usize] = keys.without(&Spans::under(large.map(|left| &left.key[..])));
+        }
+        spans[range as usize] = keys;
+        let (excerpt, seal) = (pass.tree.excerpt(spans)?, Seal::default());
+        Ok(Self {
+            range,
+            groups,
+            until: pass.next,
+            left: pass.left,
+            base: base.clone(),
+            excerpt,
+            seal,
+            bytes: 0,
+        })
+    }
+
+    pub fn from(&self) -> &[u8] {
+        &self.groups[0].from
+    }
+
+    /// The key at which a group starts. Past the last, where the stretch ends.
+    pub fn edge(&self, group: usize) -> Option<&[u8]> {
+        self.groups.get(group).map(|group| &group.from[..]).or(self.until.as_deref())
+    }
+
+    /// The group that has `key`, which must not be below the stretch.
+    pub fn group_of(&self, key: &[u8]) -> usize {
+        self.groups.partition_point(|group| &group.from[..] <= key) - 1
+    }
+
+    pub fn sums(&self) -> Sums {
+        self.groups.iter().fold(Sums::default(), |sums, group| sums + group.sums)
+    }
+
+    pub fn redone(&self) -> u64 {
+        self.groups.iter().map(|group| group.redone).sum()
+    }
+
+    /// The groups from `start` on that leave some of `limit`, so that a pass would visit all their units.
+    pub fn fitting(&self, start: usize, mut limit: Limit) -> Option<Self> {
+        let fits = |group: &&Group| {
+            limit = group.sums.leave(limit);
+            !limit.is_spent()
+        };
+        let count = self.groups[start..].iter().take_while(fits).count();
+        (count > 0).then(|| self.part(start..start + count))
+    }
+
+    /// Some of the groups.
+    pub fn part(&self, groups: Span<usize>) -> Self {
+        let until = self.edge(groups.end);
+        let keys = Spans::between(&self.groups[groups.start].from, until);
+        let spans = self.excerpt.spans.each_ref().map(|spans| spans.and(&keys));
+        Self {
+            range: self.range,
+            until: until.map(<[u8]>::to_vec),
+            left: self.left.iter().filter(|left| keys.contains(&left.key)).cloned().collect(),
+            base: self.base.clone(),
+            excerpt: Excerpt { tree: self.excerpt.tree.clone(), spans },
+            seal: self.seal.clone(),
+            bytes: self.bytes * groups.len() as u64 / self.groups.len() as u64,
+            groups: self.groups[groups].to_vec(),
+        }
+    }
+
+    /// What the same pass makes of `tree`. Whatever a block writes has the new layout, so a unit that differs
+    /// from the base's stays as it is in `tree`. If one would not, `tree` is no successor, and this gives `None`.
+    pub fn rebased(mut self, units: Units<'_>, tree: &Tree) -> Result<Option<Self>, Fault> {
+        let base = std::mem::replace(&mut self.base, tree.clone());
+        let (range, keys) = (self.range, Spans::between(self.from(), self.until.as_deref()));
+        let (mut before, mut after) = (units.worker(&base, range)?, units.worker(tree, range)?);
+        let (mut changes, mut entries) = (Vec::new(), BTreeMap::new());
+        for Difference { key, ours, theirs } in base.differences_in(tree, range, &keys)? {
+            let (was, note) = ours.map(|value| before.visit(&key, &value)).transpose()?.unwrap_or_default();
+            let is = theirs.as_ref().map(|value| after.visit(&key, value)).transpose()?.unwrap_or_default();
+            let (is @ Sums { converted: 0, .. }, None) = is else { return Ok(None) };
+            match note {
+                Some(Note::Entries(_, made)) => entries.extend(made.into_iter().map(|(key, _)| (key, None))),
+                Some(Note::Left(_)) => self.left.retain(|left| left.key != key),
+                None => {}
+            }
+            let group = self.group_of(&key);
+            self.groups[group].sums = self.groups[group].sums + is - was;
+            self.groups[group].redone += 1;
+            changes.push((key, theirs.map(Vec::from)));
+        }
+        let Excerpt { tree: staged, spans } = &mut self.excerpt;
+        if units.unit() == Unit::Account {
+            let differences = base.differences_in(tree, Range::Entries, &spans[Range::Entries as usize])?;
+            entries.extend(differences.into_iter().map(|it| (it.key, it.theirs.map(Vec::from))));
+        }
+        *staged = staged.apply(range, changes)?.apply(Range::Entries, entries.into_iter().collect())?;
+        Ok(Some(self))
+    }
+
+    /// The pass over its base.
+    pub fn into_pass(self) -> Result<Pass, Fault> {
+        Ok(Pass {
+            tree: self.base.overlaid(&self.excerpt)?,
+            sums: self.sums(),
+            bytes: self.redone() * REDONE_BYTES,
+            next: self.until,
+            left: self.left,
+            marks: Vec::new(),
+        })
+    }
+}

@@ -1,0 +1,230 @@
+//! The stager's own side: what it does next, and how far it may go.
+
+use super::{
+    Worked,
+    job::{StagedTurn, Turns},
+    outlook::{Gap, Outlook},
+    stretch::Stretch,
+    table::{Table, Terms},
+};
+use crate::{Fault, Migration, State, fold::Bookmark, item::account_key, records, unit::Units, weight};
+use std::{collections::BTreeMap, sync::Arc};
+use stepwise_state::{Excerpt, Range, Seal, Spool, Store, Tree};
+use stepwise_types::{Height, Phase};
+
+/// A piece writes about this much. One piece is under way at a time, so a commit never queues behind more.
+const PIECE_BYTES: u64 = 8 << 20;
+
+/// A piece weighs at most this many steps.
+const PIECE_STEPS: u64 = 4;
+
+/// It stages what this many of the heaviest blocks would take. One is being adopted while one is reported.
+const LOOKAHEAD_BLOCKS: u64 = 3;
+
+/// Staged work takes at most this part of the ledger's size on disk, unless that is under the least.
+const LOOKAHEAD_PART: u64 = 5;
+const LEAST_LOOKAHEAD_BYTES: u64 = 256 << 20;
+
+/// It leaves this much of the device to the commits.
+const RESERVE_BYTES: u64 = 512 << 20;
+
+/// Corrections stay in memory. Once this part of a stretch, and a few units more, have changed, it is staged anew.
+const REDONE_PART: u64 = 16;
+const FEW_REDONE: u64 = 1024;
+
+pub(super) struct Work {
+    spool: Spool,
+    /// With what is not synced yet.
+    pub table: Table,
+    is_published: bool,
+    /// The height of the state that it works on, and its ledger.
+    base: Option<(Height, Tree)>,
+    /// How many stretches, from the first, still have an earlier base.
+    stale: usize,
+    /// The range of the last stretch, and the weight that would have made a piece of it.
+    piece_weight: Option<(Range, u64)>,
+    /// For a job, the base with its staged turns.
+    shadows: BTreeMap<Vec<u8>, Tree>,
+}
+
+impl Work {
+    pub fn new(store: &Store, terms: Option<Terms>) -> Result<Self, Fault> {
+        Ok(Self {
+            spool: store.spool()?,
+            table: Table { terms, ..Table::default() },
+            is_published: false,
+            base: None,
+            stale: 0,
+            piece_weight: None,
+            shadows: BTreeMap::new(),
+        })
+    }
+
+    pub fn piece(
+        &mut self,
+        state: &State,
+        migration: &Migration,
+        units: Units<'_>,
+        publish: &dyn Fn(&Table),
+    ) -> Result<Worked, Fault> {
+        self.spool.check()?;
+        if self.base.as_ref().is_none_or(|(height, _)| *height < state.height()) {
+            let Some(base) = state.tree().detached() else { return Ok(Worked::Idle) };
+            self.forget_passed(state, migration)?;
+            (self.base, self.stale) = (Some((state.height(), base)), self.table.stretches.len());
+        }
+        let Some((_, base)) = self.base.clone().filter(|(height, _)| *height == state.height()) else {
+            return Ok(Worked::Idle);
+        };
+        let mut piece = Piece { work: self, units, base, publish, weight: 0, bytes: 0 };
+        let is_idle = if piece.work.stale > 0 { piece.refresh()? } else { piece.stage(state, migration)? };
+        Ok(if is_idle { Worked::Idle } else { Worked::Piece { weight: piece.weight, bytes: piece.bytes } })
+    }
+
+    /// Drops what blocks have passed, and all stretches while the sweep stands still.
+    fn forget_passed(&mut self, state: &State, migration: &Migration) -> Result<(), Fault> {
+        let position = migration.cursor.position().filter(|_| migration.progress.phase == Phase::Migrating);
+        let mut stretches =
+            position.map_or(&[][..], |(range, key)| self.table.stretches_from(range, key)).to_vec();
+        if let Some((first, (_, key))) = stretches.first_mut().zip(position) {
+            *first = Arc::new(first.part(first.group_of(key)..first.groups.len()));
+        }
+        let open = migration.jobs.all().iter().map(|job| account_key(&job.account).0.to_vec());
+        let coming = stretches.iter().flat_map(|stretch| &stretch.left).map(|left| left.key.clone());
+        let mut jobs = BTreeMap::new();
+        for (key, turns) in open.chain(coming).filter_map(|key| self.table.jobs.remove_entry(&key)) {
+            let turns = Turns(turns.from(&records::bookmark(state.tree(), &key)?).to_vec());
+            jobs.insert(key, turns);
+        }
+        (self.table.stretches, self.table.jobs, self.is_published) = (stretches, jobs, false);
+        self.shadows.clear();
+        Ok(())
+    }
+}
+
+/// One call's work.
+struct Piece<'a> {
+    work: &'a mut Work,
+    units: Units<'a>,
+    base: Tree,
+    publish: &'a dyn Fn(&Table),
+    weight: u64,
+    bytes: u64,
+}
+
+impl Piece<'_> {
+    /// Brings stretches up to date. That spares the block the work, and lets go of files that a commit has
+    /// removed. It starts with the last, since the next block is already at the first.
+    fn refresh(&mut self) -> Result<bool, Fault> {
+        while self.work.stale > 0 && self.weight < self.units.step_weight {
+            (self.units.give_way)();
+            self.work.stale -= 1;
+            let (index, stretches) = (self.work.stale, &mut self.work.table.stretches);
+            let (stretch, before) = (Stretch::clone(&stretches[index]), stretches[index].redone());
+            let fresh = stretch.rebased(self.units, &self.base)?;
+            self.weight += fresh.as_ref().map_or(0, |it| it.redone() - before) * weight::RANDOM_WRITE;
+            match fresh.filter(|it| it.redone() <= it.sums().visited / REDONE_PART + FEW_REDONE) {
+                Some(fresh) => stretches[index] = Arc::new(fresh),
+                None => stretches.truncate(index),
+            }
+        }
+        self.work.is_published = false;
+        self.flush()?;
+        Ok(false)
+    }
+
+    /// Fills the first gaps, as far as the bounds allow. Says whether it did nothing.
+    fn stage(&mut self, state: &State, migration: &Migration) -> Result<bool, Fault> {
+        let most_weight = PIECE_STEPS * self.units.step_weight;
+        let mut is_idle = true;
+        while self.weight < most_weight / 2 && self.bytes < PIECE_BYTES / 2 {
+            let outlook = Outlook::of(&self.work.table, state.tree(), migration, self.units, u32::MAX)?;
+            let has_room = self.has_room(state, migration, &outlook)?;
+            match outlook.gap.filter(|_| has_room) {
+                None => break,
+                Some(Gap::Stretch(cursor)) => {
+                    let (range, from) = cursor.position().expect("a gap lies before the end");
+                    self.stretch(range, from, most_weight)?;
+                }
+                Some(Gap::Turn { key, staged, from }) => {
+                    let shadow = self.work.shadows.remove(&key);
+                    let replay =
+                        || staged.iter().try_fold(self.base.clone(), |tree, it| tree.overlaid(&it.excerpt));
+                    let shadow = shadow.map_or_else(replay, Ok)?;
+                    self.turn(shadow, key, staged, from)?;
+                }
+            }
+            is_idle = false;
+        }
+        if is_idle {
+            self.flush()?;
+        }
+        Ok(is_idle)
+    }
+
+    fn has_room(&self, state: &State, migration: &Migration, ahead: &Outlook) -> Result<bool, Fault> {
+        let most_bytes = (self.ledger_bytes() / LOOKAHEAD_PART).max(LEAST_LOOKAHEAD_BYTES);
+        let most_visited =
+            migration.ceiling.items.map_or(u64::MAX, |most| most.saturating_mul(LOOKAHEAD_BLOCKS));
+        Ok(u64::from(ahead.steps) < LOOKAHEAD_BLOCKS * u64::from(state.most_steps())
+            && ahead.visited < most_visited
+            && ahead.bytes < most_bytes
+            // An account in demand goes before work that is staged already.
+            && self.work.table.bytes() < 2 * most_bytes
+            && self.work.spool.free_bytes()? > RESERVE_BYTES)
+    }
+
+    fn stretch(&mut self, range: Range, from: &[u8], most_weight: u64) -> Result<(), Fault> {
+        // A byte weighs one unit when it is read, and one when it is written.
+        let learned = self.work.piece_weight.filter(|(last, _)| *last == range);
+        let weight = learned.map_or(2 * PIECE_BYTES, |(_, weight)| weight).clamp(1, most_weight);
+        let mut stretch = Stretch::convert(self.units, &self.base, range, from, weight)?;
+        let weight = stretch.sums().weight;
+        (stretch.bytes, stretch.seal) = self.write(&stretch.excerpt, weight)?;
+        self.work.piece_weight = Some((range, weight.saturating_mul(PIECE_BYTES) / stretch.bytes.max(1)));
+        self.work.table.stretches.push(Arc::new(stretch));
+        Ok(())
+    }
+
+    fn turn(
+        &mut self,
+        shadow: Tree,
+        key: Vec<u8>,
+        mut staged: Vec<Arc<StagedTurn>>,
+        from: Bookmark,
+    ) -> Result<(), Fault> {
+        (self.units.give_way)();
+        let mut turn = StagedTurn::take(self.units, &shadow, &key, from)?;
+        (turn.bytes, turn.seal) = self.write(&turn.excerpt, turn.weight)?;
+        if turn.next().is_some() {
+            self.work.shadows.insert(key.clone(), shadow.overlaid(&turn.excerpt)?);
+        }
+        staged.push(Arc::new(turn));
+        self.work.table.jobs.insert(key, Turns(staged));
+        Ok(())
+    }
+
+    /// The device has had the last piece while this one was converted, so its sync hardly waits.
+    fn write(&mut self, excerpt: &Excerpt, weight: u64) -> Result<(u64, Seal), Fault> {
+        if self.weight == 0 {
+            self.flush()?;
+        }
+        (self.units.give_way)();
+        let (bytes, seal) = self.work.spool.write(excerpt, self.ledger_bytes())?;
+        (self.weight, self.bytes) = (self.weight + weight, self.bytes + bytes);
+        self.work.is_published = false;
+        Ok((bytes, seal))
+    }
+
+    fn flush(&mut self) -> Result<(), Fault> {
+        if !std::mem::replace(&mut self.work.is_published, true) {
+            self.work.spool.sync()?;
+            (self.publish)(&self.work.table);
+        }
+        Ok(())
+    }
+
+    fn ledger_bytes(&self) -> u64 {
+        self.base.totals(Range::Headers).bytes + self.base.totals(Range::Entries).bytes
+    }
+}

@@ -1,0 +1,244 @@
+//! What converts together, and a pass over many of those in key order.
+//!
+//! What becomes of a unit depends on its stored bytes and the conversion alone. The sweep, the stager and the
+//! corrections to staged work all rely on that, and all come here.
+
+use crate::{
+    Conversion, Converter, Cursor, Fault, Unfolded,
+    fold::{Accounts, Whole},
+    item::Item,
+    weight,
+};
+use std::ops::{Add, Sub};
+use stepwise_state::{Change, Extent, Limit, Range, Rewriter, Tree, Verdict};
+
+/// A worker offers to give way once for about this much weight.
+const GIVE_WAY_WEIGHT: u64 = 1_000_000;
+
+/// What converts together. The item under the cursor stands for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unit {
+    /// A header or an entry, alone.
+    Item,
+    /// In a fold, a header with all its entries.
+    Account,
+}
+
+/// Converts the units of one migration.
+#[derive(Clone, Copy)]
+pub(crate) struct Units<'a> {
+    pub conversion: &'a Conversion,
+    /// No unit outweighs a step, so none can be too heavy for every block.
+    pub step_weight: u64,
+    /// Called now and then, with no lock held.
+    pub give_way: &'a (dyn Fn() + Sync),
+}
+
+/// Sums over units.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sums {
+    pub weight: u64,
+    pub visited: u64,
+    /// The old items that are no longer stored.
+    pub converted: u64,
+}
+
+/// Some units in a row, converted.
+pub(crate) struct Pass {
+    pub tree: Tree,
+    /// The first key that it did not reach.
+    pub next: Option<Vec<u8>>,
+    pub sums: Sums,
+    pub left: Vec<Left>,
+    /// About how many bytes it adds to the commit.
+    pub bytes: u64,
+    /// If they were asked for: some of the units' keys, each with the sums over those before it.
+    pub marks: Vec<(Vec<u8>, Sums)>,
+}
+
+/// A unit that a pass left in the old layout.
+#[derive(Clone)]
+pub(crate) struct Left {
+    pub key: Vec<u8>,
+    pub why: Unfolded,
+}
+
+/// What became of a unit, apart from the item that stands for it.
+pub(crate) enum Note {
+    /// It had this many entries, which these changes replace.
+    Entries(u64, Vec<Change>),
+    Left(Unfolded),
+}
+
+/// Converts units on one thread.
+pub(crate) struct Worker<'a> {
+    units: Units<'a>,
+    range: Range,
+    converter: Converter,
+    /// In a fold, the way to the entries.
+    accounts: Option<Accounts<'a>>,
+    weight_since_giving_way: u64,
+}
+
+impl Unit {
+    /// The cursor after a pass over `range` that stopped before `next`.
+    pub(crate) fn cursor_after(self, range: Range, next: Option<Vec<u8>>) -> Cursor {
+        match (range, next) {
+            (Range::Headers, Some(key)) => Cursor::Headers(key),
+            (Range::Headers, None) if self == Self::Item => Cursor::Entries(Vec::new()),
+            (_, Some(key)) => Cursor::Entries(key),
+            (_, None) => Cursor::End,
+        }
+    }
+
+    /// How many items the old unit at `key` has.
+    pub(crate) fn items_at(self, tree: &Tree, key: &[u8]) -> Result<u64, Fault> {
+        if self == Self::Item {
+            return Ok(1);
+        }
+        let header = stored(tree, Range::Headers, key)?;
+        let prefix = Item::parse(Range::Headers, key, &header)?.entry_prefix(0)?;
+        Ok(1 + tree.totals_under(Range::Entries, &prefix)?.items)
+    }
+}
+
+impl<'a> Units<'a> {
+    pub fn unit(&self) -> Unit {
+        self.conversion.unit()
+    }
+
+    /// Converts the units of `extent` up to `limit`, on all cores.
+    pub fn pass(&self, tree: &Tree, extent: Extent<'_>, limit: Limit) -> Result<Pass, Fault> {
+        let rewritten = tree.rewrite(extent, limit, || self.worker(tree, extent.range))?;
+        let (mut left, mut entries, mut old_entries) = (Vec::new(), Vec::new(), 0);
+        let (mut notes, mut marks) = (rewritten.flagged.into_iter().peekable(), Vec::new());
+        let mut old_entries_before = |end: Option<&[u8]>| {
+            while let Some((key, note)) = notes.next_if(|(key, _)| end.is_none_or(|end| &key[..] < end)) {
+                match note {
+                    Note::Entries(old, changes) => {
+                        old_entries += old;
+                        entries.extend(changes);
+                    }
+                    Note::Left(why) => left.push(Left { key, why }),
+                }
+            }
+            old_entries
+        };
+        for mark in rewritten.marks {
+            let converted = mark.replaced + old_entries_before(Some(&mark.key));
+            marks.push((mark.key, Sums { weight: mark.weight, visited: mark.visited, converted }));
+        }
+        let converted = rewritten.replaced + old_entries_before(None);
+        let sizes = entries.iter().filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()));
+        Ok(Pass {
+            next: rewritten.next,
+            sums: Sums { weight: rewritten.weight, visited: rewritten.visited, converted },
+            bytes: rewritten.bytes + sizes.sum::<usize>() as u64,
+            tree: rewritten.tree.apply_bulk(Range::Entries, entries)?,
+            left,
+            marks,
+        })
+    }
+
+    /// A worker on the units that the items of `range` in `tree` stand for.
+    pub fn worker(&self, tree: &'a Tree, range: Range) -> Result<Worker<'a>, Fault> {
+        Ok(Worker {
+            units: *self,
+            range,
+            converter: self.conversion.converter()?,
+            accounts: (self.unit() == Unit::Account).then(|| Accounts::new(tree, self.step_weight)),
+            weight_since_giving_way: 0,
+        })
+    }
+}
+
+impl Worker<'_> {
+    /// What one unit adds to a pass.
+    pub fn visit(&mut self, key: &[u8], value: &[u8]) -> Result<(Sums, Option<Note>), Fault> {
+        let (weight, verdict) = self.item(key, value, &mut Vec::new())?;
+        let (converted, note) = match verdict {
+            Verdict::Keep => (0, None),
+            Verdict::Replace => (1, None),
+            Verdict::Flag(note) => (0, Some(note)),
+            Verdict::ReplaceAndFlag(note) => (1, Some(note)),
+        };
+        let old_entries = if let Some(Note::Entries(old, _)) = note { old } else { 0 };
+        Ok((Sums { weight, visited: 1, converted: converted + old_entries }, note))
+    }
+
+    fn convert(&mut self, item: &Item<'_>, out: &mut Vec<u8>) -> Result<(u64, Verdict<Note>), Fault> {
+        let Some(accounts) = &mut self.accounts else {
+            let converted = self.converter.convert(item, out)?;
+            let flag = |reason| Verdict::Flag(Note::Left(Unfolded::Failed(reason)));
+            return Ok((converted.weight, converted.failure.map_or(Verdict::Replace, flag)));
+        };
+        let Whole { weight, old_keys, result } = accounts.convert_next(&mut self.converter, item)?;
+        let folded = match result {
+            Ok(folded) => folded,
+            Err(why) => return Ok((weight, Verdict::Flag(Note::Left(why)))),
+        };
+        out.extend(folded.header);
+        let count = old_keys.len() as u64;
+        // The old generation sorts before the new one.
+        let old = old_keys.into_iter().map(|key| (key, None));
+        let new = folded.entries.into_iter().map(|(key, value)| (key, Some(value)));
+        Ok(match Vec::from_iter(old.chain(new)) {
+            changes if changes.is_empty() => (weight, Verdict::Replace),
+            changes => (weight, Verdict::ReplaceAndFlag(Note::Entries(count, changes))),
+        })
+    }
+}
+
+impl Rewriter for Worker<'_> {
+    type Note = Note;
+    type Error = Fault;
+
+    fn item(&mut self, key: &[u8], value: &[u8], out: &mut Vec<u8>) -> Result<(u64, Verdict<Note>), Fault> {
+        let item = Item::parse(self.range, key, value)?;
+        let is_new = item.layout == self.converter.to;
+        let (weight, verdict) = if is_new { (0, Verdict::Keep) } else { self.convert(&item, out)? };
+        let weight = weight + weight::of_scan(key, value);
+        self.weight_since_giving_way += weight;
+        if self.weight_since_giving_way >= GIVE_WAY_WEIGHT {
+            self.weight_since_giving_way = 0;
+            (self.units.give_way)();
+        }
+        Ok((weight.min(self.units.step_weight), verdict))
+    }
+}
+
+impl Sums {
+    /// What these units leave of a limit.
+    pub fn leave(self, limit: Limit) -> Limit {
+        limit.after(self.weight, self.visited)
+    }
+}
+
+impl Add for Sums {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            weight: self.weight + other.weight,
+            visited: self.visited + other.visited,
+            converted: self.converted + other.converted,
+        }
+    }
+}
+
+impl Sub for Sums {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            weight: self.weight - other.weight,
+            visited: self.visited - other.visited,
+            converted: self.converted - other.converted,
+        }
+    }
+}
+
+/// The value of an old item, or of its header.
+pub(crate) fn stored(tree: &Tree, range: Range, key: &[u8]) -> Result<bytes::Bytes, Fault> {
+    tree.get(range, key)?.ok_or_else(|| Fault::Inconsistent("an old item or its header is missing".into()))
+}

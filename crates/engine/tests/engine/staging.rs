@@ -1,0 +1,326 @@
+//! Staged work is a cache: any of it, none, or a damaged one gives the same header.
+
+use crate::chain::*;
+use proptest::prelude::*;
+use serde_json::{Value, json};
+use std::sync::Arc;
+use stepwise_engine::{Draft, Staged, Stager, State, Worked};
+use stepwise_state::{Disk, Store};
+use stepwise_types::{
+    Params, Phase, Protocol, Transaction,
+    governance::{Action, Ceiling, Message},
+};
+
+const ACCOUNTS: usize = 150;
+
+/// The amount on which the faulty runtimes misbehave.
+const TRIGGER: u64 = 424_242;
+
+/// A chain whose leader stages nothing, and whose follower adopts what it has.
+struct Follower {
+    chain: Chain,
+    stager: Stager,
+    /// The state at H-1, on a disk that never loses power.
+    before_h: State,
+}
+
+#[derive(Clone, Debug)]
+enum Event {
+    /// A block with up to this many steps. Something happens after the follower has taken them.
+    Block(u32, Vec<Value>, Option<Box<Event>>),
+    Stage(usize),
+    /// The stager is handed the state before the last block.
+    StageLate,
+    /// The disk fails after this many writes of the stager.
+    FailWrites(u64),
+    /// One of the files that no commit uses is overwritten, cut or removed.
+    Damage(usize, u8),
+    PowerLoss(u64),
+    Decide(Action),
+    Demand(String),
+    Repair,
+}
+
+impl Follower {
+    /// At H-1. A step passes about 60 small items under `scale` 1.
+    fn before(runtime: &str, accounts: &[Account], scale: u64, protocol: Protocol) -> Self {
+        let (step_weight, block_weight) = (50_000 * scale, 10_000_000 * scale);
+        let params = Params { step_weight, block_weight, protocol, ..*Chain::new(&[]).state.params() };
+        let mut chain = Chain::with_params(accounts, params);
+        if runtime.contains("v3") {
+            chain.prepare("marrow-v2");
+            chain.sweep();
+        }
+        chain.prepare(runtime);
+        let before_h = chain.state.clone();
+        chain.restart();
+        Self { stager: Stager::new(chain.store.clone()), chain, before_h }
+    }
+
+    fn stage(&self, state: &State, pieces: usize) {
+        // A fault costs only what is staged.
+        (0..pieces).find(|_| matches!(self.stager.work(state, &|| ()), Ok(Worked::Idle)));
+    }
+
+    fn stage_all(&self) -> Staged {
+        while self.stager.work(&self.chain.state, &|| ()).unwrap() != Worked::Idle {}
+        self.stager.staged(&self.chain.state)
+    }
+
+    /// Gives the follower's draft.
+    fn block(&mut self, steps: u32, calls: &[Value], meanwhile: impl FnOnce(&mut Self)) -> Draft {
+        let transactions: Vec<Transaction> = calls.iter().map(|call| self.chain.sign(call)).collect();
+        let block = self.chain.propose(steps, Vec::new(), transactions).block;
+        assert!(block.header.sweep_steps <= self.chain.state.most_steps());
+        let mut draft = self.chain.state.draft().unwrap().adopting(&self.stager);
+        (0..steps.min(block.header.sweep_steps + 2)).for_each(|_| draft.step().unwrap());
+        meanwhile(self);
+        let applied = draft.apply(&block).unwrap();
+        self.chain.store.commit(applied.state.tree(), &[]).unwrap();
+        self.chain.store.audit().unwrap();
+        let before = std::mem::replace(&mut self.chain.state, applied.state);
+        self.chain.history.push((block, applied.receipts, before));
+        draft
+    }
+
+    fn unused_files(&self) -> Vec<String> {
+        let copy = self.chain.disk.copy();
+        drop(Store::open(Arc::new(copy.clone())).unwrap());
+        let used = copy.list().unwrap();
+        self.chain.disk.list().unwrap().into_iter().filter(|name| !used.contains(name)).collect()
+    }
+
+    fn damage(&self, which: usize, how: u8) {
+        let (disk, names) = (&self.chain.disk, self.unused_files());
+        let Some(name) = names.get(which % names.len().max(1)) else { return };
+        let file = disk.open(name).unwrap();
+        let size = file.size().unwrap();
+        match how {
+            0 => file.write_at(size / 2, &vec![0x55; size as usize / 4 + 1]).unwrap(),
+            1 => file.truncate(size / 2).unwrap(),
+            _ => disk.remove(name).unwrap(),
+        }
+    }
+
+    fn play(&mut self, event: &Event, repair: &str) {
+        match event {
+            Event::Block(steps, calls, meanwhile) => {
+                self.block(*steps, calls, |this| meanwhile.iter().for_each(|event| this.play(event, repair)));
+            }
+            Event::Stage(pieces) => self.stage(&self.chain.state, *pieces),
+            Event::StageLate => self.stage(&self.chain.history.last().unwrap().2, 5),
+            Event::FailWrites(after) => {
+                self.chain.disk.fail_after(Some(*after));
+                self.stage(&self.chain.state, 10);
+                self.chain.disk.fail_after(None);
+            }
+            Event::Damage(which, how) => self.damage(*which, *how),
+            Event::PowerLoss(seed) => {
+                self.chain.disk.crash(*seed);
+                self.chain.restart();
+                self.chain.store.audit().unwrap();
+                self.stager = Stager::new(self.chain.store.clone());
+            }
+            Event::Decide(action) => drop(self.chain.decide(action.clone())),
+            Event::Demand(account) => drop(self.chain.govern(vec![Message::Demand(account.clone())])),
+            Event::Repair => self.chain.prepare(repair),
+        }
+    }
+
+    fn sweep(&mut self, steps: u32) -> Phase {
+        while self.chain.phase() == Phase::Migrating {
+            self.stage(&self.chain.state, usize::MAX);
+            self.block(steps, &[], |_| ());
+        }
+        self.chain.phase()
+    }
+
+    /// Checks the result, and that the stager leaves no file behind.
+    fn ends_as_offline(&mut self) {
+        assert_eq!((self.chain.phase(), self.chain.old_items()), (Phase::Finished, 0));
+        self.chain.history[self.before_h.height() as usize].2 = self.before_h.clone();
+        assert_eq!(self.chain.offline_root(), self.chain.state.header().ledger_root);
+        assert_eq!(self.stage_all(), Staged::default());
+        self.block(0, &[], |_| ());
+        assert_eq!(self.unused_files(), [""; 0]);
+    }
+}
+
+fn id() -> impl Strategy<Value = String> {
+    prop_oneof![0..4usize, 0..ACCOUNTS + 20].prop_map(|index| format!("a{index}"))
+}
+
+fn call() -> impl Strategy<Value = Value> {
+    prop_oneof![
+        (id(), id(), 1..60u64).prop_map(|(from, to, amount)| transfer(&from, &to, amount)),
+        (id(), 0..600u64, 1..30u64).prop_map(|(account, hold, amount)| place_hold(&account, hold, amount)),
+        (id(), prop_oneof![0..3u64, 0..400u64]).prop_map(|(account, hold)| release_hold(&account, hold)),
+        id().prop_map(|account| json!({"open": {"account": account}})),
+    ]
+}
+
+/// The first four accounts are the busiest, and often large.
+fn ledger() -> impl Strategy<Value = Vec<Account>> {
+    let amount = || prop_oneof![400 => 1..1000u64, 1 => Just(TRIGGER)];
+    let account = |holds: BoxedStrategy<usize>| {
+        (amount(), holds.prop_flat_map(move |count| prop::collection::vec(amount(), count)))
+    };
+    let busy = prop::collection::vec(account(prop_oneof![0..4usize, 100..900usize].boxed()), 4);
+    let others = account(prop_oneof![30 => 0..4usize, 3 => 10..60usize, 1 => 60..200usize].boxed());
+    (busy, prop::collection::vec(others, 0..ACCOUNTS)).prop_map(|(busy, others)| {
+        let all = busy.into_iter().chain(others).enumerate();
+        all.map(|(index, (balance, holds))| (format!("a{index}"), balance, holds)).collect()
+    })
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    let background = || {
+        prop_oneof![
+            6 => (1..40usize).prop_map(Event::Stage),
+            1 => Just(Event::StageLate),
+            1 => (0..12u64).prop_map(Event::FailWrites),
+            1 => (0..100usize, 0..3u8).prop_map(|(which, how)| Event::Damage(which, how)),
+        ]
+    };
+    let calls = prop::collection::vec(call(), 0..25);
+    let ceiling = (prop::option::of(1..6u32), prop::option::of(1..200u64));
+    prop_oneof![
+        14 => (0..7u32, calls, prop::option::of(background().prop_map(Box::new)))
+            .prop_map(|(steps, calls, meanwhile)| Event::Block(steps, calls, meanwhile)),
+        12 => background(),
+        1 => any::<u64>().prop_map(Event::PowerLoss),
+        1 => prop_oneof![Just(Action::Pause), Just(Action::Resume)].prop_map(Event::Decide),
+        1 => ceiling.prop_map(|(steps, items)| Event::Decide(Action::Pace(Ceiling { steps, items }))),
+        1 => id().prop_map(Event::Demand),
+        1 => Just(Event::Repair),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(120))]
+
+    #[test]
+    fn any_staging_gives_the_headers_of_none(
+        accounts in ledger(),
+        (runtime, repair) in prop::sample::select(vec![
+            ("marrow-v2", "faulty/marrow-v2-repair"),
+            ("faulty/marrow-v2-lose-cent", "faulty/marrow-v2-repair"),
+            ("marrow-v3", "faulty/marrow-v3-repair"),
+            ("faulty/marrow-v3-trap-one", "faulty/marrow-v3-repair"),
+            ("faulty/marrow-v3-split", "faulty/marrow-v3-repair"),
+        ]),
+        scale in prop_oneof![Just(1), Just(6)],
+        protocol in prop::sample::select(Protocol::known()),
+        before_h in 0..4usize,
+        events in prop::collection::vec(event(), 1..30),
+    ) {
+        let mut follower = Follower::before(runtime, &accounts, scale, protocol);
+        follower.stage(&follower.chain.state, before_h);
+        follower.block(0, &[transfer("a0", "a9", 1)], |_| ());
+        for event in &events {
+            follower.play(event, repair);
+        }
+        for action in [Action::Resume, Action::Pace(Ceiling::default())] {
+            follower.chain.decide(action);
+        }
+        if follower.sweep(20) == Phase::NeedsRepair {
+            follower.play(&Event::Repair, repair);
+            follower.block(0, &[], |_| ());
+            follower.sweep(20);
+        }
+        follower.ends_as_offline();
+    }
+}
+
+#[test]
+fn blocks_convert_almost_nothing_of_what_is_reported_as_staged() {
+    for runtime in ["marrow-v2", "marrow-v3"] {
+        let mut follower = Follower::before(runtime, &accounts(6000, 5000), 4, Protocol::newest());
+        let step_weight = follower.chain.state.params().step_weight;
+        follower.block(0, &[transfer("a1", "a0", 1)], |_| ());
+        while follower.chain.phase() == Phase::Migrating {
+            assert!(follower.stage_all().steps > 0);
+            let height = follower.chain.state.height();
+            let calls =
+                Vec::from_iter((0..20).map(|index| transfer(&format!("a{}", height * 20 + index), "a1", 1)));
+            follower.block(0, &calls, |_| ());
+            assert!(follower.chain.state.draft().unwrap().adopting(&follower.stager).next_is_staged());
+            let draft = follower.block(10, &[], |_| ());
+            assert!(draft.unstaged_weight() < u64::from(draft.steps()) * step_weight / 16);
+        }
+        follower.ends_as_offline();
+    }
+}
+
+#[test]
+fn all_that_is_reported_as_staged_ends_the_migration() {
+    for runtime in ["marrow-v2", "marrow-v3"] {
+        let mut follower = Follower::before(runtime, &accounts(1000, 1000), 4, Protocol::newest());
+        follower.block(0, &[], |_| ());
+        let Staged { steps, is_all, .. } = follower.stage_all();
+        let taken = follower.block(u32::MAX, &[], |_| ()).steps();
+        assert!(is_all && taken.abs_diff(steps) <= 1, "{steps} steps were reported, and {taken} taken");
+        follower.ends_as_offline();
+    }
+}
+
+#[test]
+fn the_lookahead_follows_the_ceiling_and_is_given_up_in_a_pause() {
+    let mut follower = Follower::before("marrow-v2", &accounts(3000, 0), 1, Protocol::newest());
+    follower.block(0, &[], |_| ());
+    follower.chain.decide(Action::Pace(Ceiling { steps: Some(4), items: None }));
+    let staged = follower.stage_all();
+    assert!((12..=16).contains(&staged.steps) && !staged.is_all && staged.bytes > 0);
+
+    follower.chain.decide(Action::Pause);
+    assert_eq!(follower.stage_all(), Staged::default());
+    follower.block(0, &[], |_| ());
+    assert_eq!(follower.unused_files(), [""; 0]);
+}
+
+#[test]
+fn nothing_counts_as_staged_after_damage_or_a_repair() {
+    let mut follower = Follower::before("marrow-v2", &accounts(3000, 0), 1, Protocol::newest());
+    follower.block(0, &[], |_| ());
+    for how in 0..3 {
+        assert!(follower.stage_all().is_all);
+        follower.damage(0, how);
+        assert_eq!(follower.stager.staged(&follower.chain.state), Staged::default());
+        assert!(follower.stager.work(&follower.chain.state, &|| ()).is_err());
+        follower.block(0, &[], |_| ());
+    }
+    assert!(follower.stage_all().is_all);
+    follower.chain.prepare("faulty/marrow-v2-repair");
+    let draft = follower.block(2, &[], |_| ());
+    assert!(draft.unstaged_weight() >= 2 * follower.chain.state.params().step_weight);
+    assert_eq!(follower.stager.staged(&follower.chain.state), Staged::default());
+}
+
+#[test]
+fn a_commit_refuses_staged_pages_that_were_changed_after_the_block_ran() {
+    let mut follower = Follower::before("marrow-v2", &accounts(3000, 0), 1, Protocol::newest());
+    follower.block(0, &[], |_| ());
+    follower.stage_all();
+    let block = follower.chain.propose(u32::MAX, Vec::new(), Vec::new()).block;
+    let applied = follower.chain.state.draft().unwrap().adopting(&follower.stager).apply(&block).unwrap();
+    (0..follower.unused_files().len()).for_each(|which| follower.damage(which, 0));
+    assert!(follower.chain.store.commit(applied.state.tree(), &[]).is_err());
+
+    follower.play(&Event::PowerLoss(0), "");
+    follower.chain.finalize(block);
+    follower.ends_as_offline();
+}
+
+#[test]
+fn the_chunk_takes_no_weight_from_calls_under_the_newest_protocol() {
+    let block = |protocol| {
+        let mut chain = Follower::before("marrow-v2", &accounts(25_000, 0), 1, protocol).chain;
+        let calls = (0..150).map(|index| chain.sign(&transfer(&format!("a{index}"), "a1", 1))).collect();
+        let (block, most) = (chain.propose(u32::MAX, Vec::new(), calls).block, chain.state.most_steps());
+        assert_eq!(block.body.transactions.len(), 150);
+        assert!(block.header.sweep_steps <= most);
+        block.header.weight
+    };
+    assert!(block(Protocol::FIRST) <= 10_000_000);
+    assert!((20_000_000..=25_000_000).contains(&block(Protocol::newest())));
+}

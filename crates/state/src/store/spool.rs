@@ -1,0 +1,231 @@
+//! Writing records ahead of the commit that may use them.
+//!
+//! A spool appends to segments of its own, beside the commits and without their lock. Such a segment enters
+//! the manifest with the first commit that uses a record of it. Until then a crash removes it like any other
+//! file that the manifest does not name. While anything outside the store holds it, it is *pinned*: the store
+//! neither removes nor cleans it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU32, AtomicU64, Ordering::SeqCst},
+        mpsc,
+    },
+};
+
+use parking_lot::Mutex;
+
+use super::{
+    Store,
+    cache::Cache,
+    commit::settle_all,
+    files::Files,
+    segment::{self, Segment, Segments, Usage},
+};
+use crate::{DiskFile, Excerpt, Fault, Result};
+
+/// Stands for a segment's version while the spool writes to it.
+const BEING_WRITTEN: u64 = u64::MAX;
+
+/// Stands for the version of a segment that is known to be damaged.
+const SPOILED: u64 = u64::MAX - 1;
+
+/// One segment that a spool has made.
+struct Spooled {
+    number: u32,
+    file: Arc<dyn DiskFile>,
+    has_only_branches: bool,
+    synced: AtomicU32,
+    /// The file's version after the spool's last write.
+    version: AtomicU64,
+}
+
+/// Writes excerpts to a store's folder. Dropping it, and all that it wrote, frees what no commit has used.
+pub struct Spool {
+    store: Store,
+    /// The segments that it appends to, and those that wait for a sync.
+    open: Segments,
+    pins: BTreeMap<u32, Arc<Spooled>>,
+    /// The segments of entries that wait for a sync, and where their new bytes start.
+    bulk: Vec<(u32, u32)>,
+    made: Vec<Weak<Spooled>>,
+}
+
+/// Pins spooled segments, and tells whether they are still as they were written.
+#[derive(Clone, Default)]
+pub struct Seal(Vec<Arc<Spooled>>);
+
+/// The store's list of spooled segments. Only commits take its locks.
+pub struct Register {
+    sender: mpsc::Sender<Arc<Spooled>>,
+    receiver: Mutex<mpsc::Receiver<Arc<Spooled>>>,
+    known: Mutex<Vec<Arc<Spooled>>>,
+}
+
+/// The spooled segments that were pinned when a commit began.
+pub struct Pinned(BTreeMap<u32, Arc<Spooled>>);
+
+impl Store {
+    /// Starts writing ahead of the commits.
+    pub fn spool(&self) -> Result<Spool> {
+        if self.shared.lock.is_none() {
+            return Err(super::read_only());
+        }
+        let (open, pins, bulk, made) = Default::default();
+        Ok(Spool { store: self.clone(), open, pins, bulk, made })
+    }
+}
+
+impl Spool {
+    /// Writes an excerpt's records, which frees their memory. No tree that is to be committed may take
+    /// them before [`Self::sync`]. `store_bytes` sizes the files. Gives the bytes written.
+    ///
+    /// After a failure of either, the spool must be dropped.
+    pub fn write(&mut self, excerpt: &Excerpt, store_bytes: u64) -> Result<(u64, Seal)> {
+        let (store, before) = (&self.store, self.open.size());
+        let placed = store.place_new_records(&mut self.open, &excerpt.tree, segment::full_size(store_bytes));
+        self.register();
+        let (plan, bulk) = placed?;
+        let runs = plan.chunk_by(|(a, _), (b, _)| a.segment == b.segment);
+        let numbers = BTreeSet::from_iter(runs.map(|run| run[0].0.segment));
+        let seal = Seal(numbers.iter().map(|number| self.pins[number].clone()).collect());
+        seal.check()?;
+        seal.0.iter().for_each(|spooled| spooled.set_version(BEING_WRITTEN));
+        let written = self.open.write(&plan, &[], |slot, buffer| self.store.encode(slot, buffer));
+        for spooled in &seal.0 {
+            spooled.set_version(spooled.file.version().unwrap_or(SPOILED));
+        }
+        written?;
+        self.bulk.extend(bulk.into_iter().map(|number| (number, self.open.all[&number].synced)));
+        let segments = seal.0.iter().map(|spooled| (spooled.number, spooled.file.clone())).collect();
+        settle_all(plan, &Files::pinning(segments, Cache::off(), seal.clone()));
+        Ok((self.open.size() - before, seal))
+    }
+
+    /// Makes all that was written durable, and lets commits use it.
+    pub fn sync(&mut self) -> Result<()> {
+        self.open.sync(&*self.store.shared.disk)?;
+        for (number, segment) in &self.open.all {
+            self.pins[number].synced.store(segment.synced, SeqCst);
+        }
+        // As in a commit, swept entries must not push the headers out of memory.
+        for (number, start) in self.bulk.drain(..) {
+            let (segment, start) = (&self.open.all[&number], start - start % segment::RUN_BYTES);
+            segment.file.uncache(start.into(), (segment.synced - start).into());
+        }
+        let Segments { all, heads, .. } = &mut self.open;
+        all.retain(|number, _| heads.values().any(|head| head == number));
+        self.pins.retain(|number, _| all.contains_key(number));
+        Ok(())
+    }
+
+    /// Checks that no segment of this spool that is still pinned was changed or removed.
+    pub fn check(&mut self) -> Result<()> {
+        self.made.retain(|spooled| spooled.strong_count() > 1);
+        Seal(self.made.iter().filter_map(Weak::upgrade).collect()).check()
+    }
+
+    /// The space left on the device.
+    pub fn free_bytes(&self) -> Result<u64> {
+        Ok(self.store.shared.disk.free_bytes()?)
+    }
+
+    /// Tells the store of new files, so that it removes them whatever happens here.
+    fn register(&mut self) {
+        for (&number, Segment { file, has_only_branches, .. }) in &self.open.all {
+            self.pins.entry(number).or_insert_with(|| {
+                let spooled = Arc::new(Spooled {
+                    number,
+                    file: file.clone(),
+                    has_only_branches: *has_only_branches,
+                    synced: AtomicU32::new(0),
+                    version: AtomicU64::new(BEING_WRITTEN),
+                });
+                self.made.push(Arc::downgrade(&spooled));
+                self.store.shared.spooled.sender.send(spooled.clone()).expect("the store has the receiver");
+                spooled
+            });
+        }
+    }
+}
+
+impl Seal {
+    /// Fails if anyone but the spool has written to one of the files, or cut or removed it. Damage that
+    /// the file system does not see is found as in any record: when it is read.
+    pub fn check(&self) -> Result<()> {
+        self.0.iter().try_for_each(|spooled| spooled.check())
+    }
+
+    /// Makes every later check fail.
+    pub fn spoil(&self) {
+        self.0.iter().for_each(|spooled| spooled.set_version(SPOILED));
+    }
+
+    /// Adds the segments of another seal.
+    pub fn include(&mut self, other: &Self) {
+        for spooled in &other.0 {
+            if !self.0.iter().any(|own| own.number == spooled.number) {
+                self.0.push(spooled.clone());
+            }
+        }
+    }
+}
+
+impl Spooled {
+    fn set_version(&self, version: u64) {
+        let _ = self.version.fetch_update(SeqCst, SeqCst, |old| (old != SPOILED).then_some(version));
+    }
+
+    fn check(&self) -> Result<()> {
+        let before = self.version.load(SeqCst);
+        let is_same = self.file.version().is_ok_and(|now| now == before);
+        // The spool may have written meanwhile.
+        if is_same || before == BEING_WRITTEN || self.version.load(SeqCst) != before {
+            return Ok(());
+        }
+        self.set_version(SPOILED);
+        Err(Fault::Damaged(format!("{} was changed after it was staged", segment::file_name(self.number))))
+    }
+}
+
+impl Default for Register {
+    fn default() -> Self {
+        let (sender, receiver) = mpsc::channel();
+        Self { sender, receiver: Mutex::new(receiver), known: Mutex::default() }
+    }
+}
+
+impl Register {
+    /// Adds the spooled segments to those of a commit, as far as they are synced.
+    pub fn offer_to(&self, segments: &mut Segments) -> Pinned {
+        let mut known = self.known.lock();
+        known.extend(self.receiver.lock().try_iter());
+        known.retain(|spooled| {
+            // In this order: once it is no longer pinned, it does not grow.
+            let (is_pinned, size) = (Arc::strong_count(spooled) > 1, spooled.synced.load(SeqCst));
+            let Spooled { file, has_only_branches, .. } = &**spooled;
+            let segment = segments.all.entry(spooled.number).or_insert_with(|| Segment {
+                file: file.clone(),
+                usage: Usage::default(),
+                synced: 0,
+                has_only_branches: *has_only_branches,
+            });
+            (segment.usage.size, segment.synced) = (size, size);
+            is_pinned
+        });
+        Pinned(known.iter().map(|spooled| (spooled.number, spooled.clone())).collect())
+    }
+}
+
+impl Pinned {
+    /// Whether the segment must stay as it is.
+    pub fn contains(&self, number: u32) -> bool {
+        self.0.contains_key(&number)
+    }
+
+    /// Refuses to let a commit take up records of a segment that was changed.
+    pub fn check(&self, number: u32) -> Result<()> {
+        self.0.get(&number).map_or(Ok(()), |spooled| spooled.check())
+    }
+}

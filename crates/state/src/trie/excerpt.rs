@@ -1,0 +1,83 @@
+//! Taking the new part out of one fork, to lay it over another.
+
+use super::{
+    Trie,
+    link::{Heat, Link, Node},
+    spans::Spans,
+};
+use crate::{Range, Result, Tree};
+
+/// A stored page up to this size is copied into an excerpt. Leaving a hole for it would cost more.
+const COPIED_BYTES: u64 = 2 << 10;
+
+/// What a fork holds in some spans of keys. It uses no record of the tree that the fork came from, so it
+/// keeps none of that tree's files open, and the cleaner may move what it likes.
+#[derive(Clone)]
+pub struct Excerpt {
+    /// The items. Any outside the spans mean nothing.
+    pub tree: Tree,
+    /// For each range, the keys for which it speaks. One of them that `tree` lacks is absent.
+    pub spans: [Spans; 3],
+}
+
+impl Tree {
+    /// What this fork holds in `spans`, less the subtrees that are on disk. The fork has not changed those.
+    pub fn excerpt(&self, mut spans: [Spans; 3]) -> Result<Excerpt> {
+        let mut tree = Self { tops: Default::default(), ..self.clone() };
+        for (range, spans) in Range::ALL.into_iter().zip(&mut spans) {
+            let (trie, mut own, mut stored) = (Trie::cold(range), Vec::new(), Vec::new());
+            for piece in trie.cut(self.top(range), spans, true)? {
+                trie.sift(piece, &mut own, &mut stored)?;
+            }
+            *spans = spans.without(&Spans::of(stored.into_iter().map(|link| link.summary.prefix)));
+            tree = tree.with_top(range, trie.join(&own)?)?;
+        }
+        Ok(Excerpt { tree, spans })
+    }
+
+    /// A fork whose items in the excerpt's spans are the excerpt's. It reads only along their edges.
+    pub fn overlaid(&self, excerpt: &Excerpt) -> Result<Self> {
+        let mut fork = self.clone();
+        for (range, spans) in Range::ALL.into_iter().zip(&excerpt.spans).filter(|(_, it)| !it.is_empty()) {
+            let trie = Trie::cold(range);
+            let mut pieces = trie.cut(self.top(range), spans, false)?;
+            pieces.extend(trie.cut(excerpt.tree.top(range), spans, true)?);
+            pieces.sort_by(|a, b| a.summary.prefix.cmp(&b.summary.prefix));
+            fork = fork.with_top(range, trie.join(&pieces)?)?;
+        }
+        Ok(fork)
+    }
+}
+
+impl Trie {
+    /// Takes a subtree apart into the largest that are wholly in memory, and those that are on disk.
+    fn sift(self, link: Link, own: &mut Vec<Link>, stored: &mut Vec<Link>) -> Result<()> {
+        let is_small = self.is_page(&link) && link.summary.totals.bytes <= COPIED_BYTES;
+        match link.stored() {
+            // A patch may be the fork's own.
+            Some(record) if is_small || record.patch.is_some() => {
+                let page = Node::Page(link.page(self.heat)?);
+                own.push(Link::shared(link.summary, page, Heat::Cold));
+            }
+            Some(_) => stored.push(link),
+            None if link.slot().is_some_and(|slot| is_in_memory(&slot.node())) => own.push(link),
+            None => {
+                for child in link.children(self.heat)? {
+                    self.sift(child, own, stored)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_in_memory(node: &Node) -> bool {
+    match node {
+        Node::Page(_) => true,
+        Node::Branch(_, branch) => {
+            branch.children().count() == branch.slots().len()
+                && branch.slots().all(|slot| is_in_memory(&slot.node()))
+        }
+        Node::Stored(_) | Node::Exhibit(_) => false,
+    }
+}

@@ -1,0 +1,116 @@
+//! Sets of keys, and cutting a trie along their edges.
+
+use std::ops::Range as Span;
+
+use super::{Trie, link::Link};
+use crate::{
+    MAX_KEY_BYTES, Result,
+    format::{Prefix, bit_at, first_difference, page::Batch},
+};
+
+/// Sorts after every key.
+const END: &[u8] = &[u8::MAX; MAX_KEY_BYTES + 1];
+
+/// A set of keys: those from the first edge up to the second, from the third up to the fourth, and so on.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Spans {
+    edges: Vec<Vec<u8>>,
+}
+
+impl Spans {
+    /// The keys from `from` on, and below `until` if it is given.
+    pub fn between(from: &[u8], until: Option<&[u8]>) -> Self {
+        let until = until.unwrap_or(END);
+        Self { edges: if from < until { vec![from.to_vec(), until.to_vec()] } else { Vec::new() } }
+    }
+
+    /// The keys that start with one of the sorted, disjoint `prefixes`.
+    pub fn under<'a>(prefixes: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        Self::of(prefixes.into_iter().map(Prefix::of_bytes))
+    }
+
+    pub(super) fn of(prefixes: impl Iterator<Item = Prefix>) -> Self {
+        let mut edges = Vec::new();
+        for prefix in prefixes {
+            if edges.pop_if(|last| last == prefix.lowest()).is_none() {
+                edges.push(prefix.lowest().to_vec());
+            }
+            edges.push(prefix.end().unwrap_or_else(|| END.to_vec()));
+        }
+        Self { edges }
+    }
+
+    /// Whether it has no key.
+    pub fn is_empty(&self) -> bool {
+        self.edges.is_empty()
+    }
+
+    /// Whether it has this key.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.passed(key) % 2 == 1
+    }
+
+    /// The keys that are in both.
+    pub fn and(&self, other: &Self) -> Self {
+        self.combine(other, |ours, theirs| ours && theirs)
+    }
+
+    /// The keys that `other` lacks.
+    pub fn without(&self, other: &Self) -> Self {
+        self.combine(other, |ours, theirs| ours && !theirs)
+    }
+
+    /// Whether it has all keys under `prefix` or none. `None` if it has some.
+    fn covers(&self, prefix: &Prefix) -> Option<bool> {
+        let passed = self.passed(prefix.lowest());
+        let is_crossed = self.edges.get(passed).is_some_and(|edge| edge != END && prefix.covers(edge));
+        (!is_crossed).then_some(passed % 2 == 1)
+    }
+
+    fn passed(&self, key: &[u8]) -> usize {
+        self.edges.partition_point(|edge| &edge[..] <= key)
+    }
+
+    fn combine(&self, other: &Self, rule: impl Fn(bool, bool) -> bool) -> Self {
+        let mut all = Vec::from_iter(self.edges.iter().chain(&other.edges));
+        all.sort();
+        let mut edges = Vec::new();
+        for edge in all {
+            if rule(self.contains(edge), other.contains(edge)) != (edges.len() % 2 == 1) {
+                edges.push(edge.clone());
+            }
+        }
+        Self { edges }
+    }
+}
+
+impl Trie {
+    /// The items under `top` that are in `spans`, or all others unless `inside`, as pieces. No piece's
+    /// prefix reaches over an edge, so pieces from both sides can be joined.
+    pub(super) fn cut(self, top: &Option<Link>, spans: &Spans, inside: bool) -> Result<Vec<Link>> {
+        let (mut pieces, mut ahead) = (Vec::new(), Vec::from_iter(top.clone()));
+        while let Some(link) = ahead.pop() {
+            match spans.covers(&link.summary.prefix) {
+                Some(side) => pieces.extend((side == inside).then_some(link)),
+                None if self.is_page(&link) => {
+                    let mut batch = Batch::default();
+                    batch.push_page(&link.page(self.heat)?, |_| true);
+                    self.cut_items(&batch, 0..batch.len(), spans, inside, &mut pieces);
+                }
+                None => ahead.extend(link.children(self.heat)?.into_iter().rev()),
+            }
+        }
+        Ok(pieces)
+    }
+
+    fn cut_items(self, batch: &Batch, run: Span<usize>, spans: &Spans, inside: bool, pieces: &mut Vec<Link>) {
+        let (first, last) = (batch.key(run.start), batch.key(run.end - 1));
+        if let Some(side) = spans.covers(&Prefix::spanning(first, last)) {
+            return pieces.extend((side == inside).then(|| self.page(batch, run)));
+        }
+        let position = first_difference(first, last);
+        let middle = batch.partition_point(run.clone(), |key| !bit_at(key, position));
+        self.cut_items(batch, run.start..middle, spans, inside, pieces);
+        self.cut_items(batch, middle..run.end, spans, inside, pieces);
+    }
+}

@@ -1,0 +1,92 @@
+//! Excerpts: taken from one fork, written ahead of the commits, and laid over another.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use rand::RngExt;
+use stepwise_state::{Difference, Disk, Range, Spans, Store};
+
+use crate::model::*;
+
+fn spans(random: &mut Random) -> Spans {
+    let mut ends = [key(random), key(random)];
+    ends.sort();
+    let from = if random.random() { &ends[0][..] } else { &[] };
+    let hole = key(random);
+    Spans::between(from, random.random_bool(0.7).then_some(&ends[1]))
+        .without(&Spans::under([&hole[..random.random_range(1..=hole.len())]]))
+}
+
+#[test]
+fn an_excerpt_gives_any_tree_its_items_and_needs_none_of_the_files_that_it_came_from() {
+    for seed in 0..60 {
+        let (random, (disk, store)) = (&mut random(seed), new_store());
+        let base = Version::filled(&store, random, 300);
+        store.commit(&base.tree, &[]).unwrap();
+        let fork = (0..4).fold(base.clone(), |fork, _| fork.step(random, 40));
+        let wanted = Range::ALL.map(|_| spans(random));
+        let excerpt = fork.tree.excerpt(wanted.clone()).unwrap();
+        let mut spool = store.spool().unwrap();
+        spool.write(&excerpt, 0).unwrap();
+        spool.sync().unwrap();
+
+        let take = |onto: &Version, spans: &[Spans; 3]| {
+            let mut items = onto.items.clone();
+            for ((items, taken), spans) in items.iter_mut().zip(&fork.items).zip(spans) {
+                items.retain(|key, _| !spans.contains(key));
+                items.extend(taken.clone().into_iter().filter(|(key, _)| spans.contains(key)));
+            }
+            Version { tree: onto.tree.overlaid(&excerpt).unwrap(), items }
+        };
+        // What it leaves out is unchanged.
+        take(&base, &wanted).check();
+
+        let other = Version::filled(&store, random, 100);
+        store.commit(&other.tree, &[]).unwrap();
+        let mixed = take(&other, &excerpt.spans);
+        store.commit(&mixed.tree, &[]).unwrap();
+        disk.crash(seed);
+        let store = Store::open(Arc::new(disk)).unwrap();
+        store.audit().unwrap();
+        mixed.check_tree(&store.latest().0);
+    }
+}
+
+#[test]
+fn spooled_files_stay_while_they_are_held_and_go_afterwards() {
+    let (random, (disk, store)) = (&mut random(1), new_store());
+    let fork = Version::filled(&store, random, 300);
+    let excerpt = fork.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
+    drop(fork);
+    let mut spool = store.spool().unwrap();
+    let (bytes, _) = spool.write(&excerpt, 0).unwrap();
+    spool.sync().unwrap();
+    let adopted = store.empty().overlaid(&excerpt).unwrap();
+    drop((spool, excerpt));
+
+    store.commit(&store.empty(), &[]).unwrap();
+    assert_eq!((store.disk_bytes(), store.live_bytes()), (bytes, 0));
+    drop(adopted);
+    store.commit(&store.empty(), &[]).unwrap();
+    assert_eq!(disk.list().unwrap(), ["manifest"]);
+}
+
+#[test]
+fn differences_in_spans_are_those_of_the_models() {
+    for seed in 0..100 {
+        let (random, (_, store)) = (&mut random(seed), new_store());
+        let ours = Version::filled(&store, random, 300);
+        let theirs = (0..3).fold(ours.clone(), |fork, _| fork.step(random, 40));
+        for range in Range::ALL {
+            let (spans, sides) = (spans(random), [&ours, &theirs].map(|it| &it.items[range as usize]));
+            let keys = BTreeSet::from_iter(sides.iter().flat_map(|items| items.keys()));
+            let expected = keys.into_iter().filter(|key| spans.contains(key)).filter_map(|key| {
+                let [ours, theirs] = sides.map(|items| items.get(key).cloned().map(Into::into));
+                (ours != theirs).then(|| Difference { key: key.clone(), ours, theirs })
+            });
+            assert_eq!(
+                ours.tree.differences_in(&theirs.tree, range, &spans).unwrap(),
+                Vec::from_iter(expected)
+            );
+        }
+    }
+}
