@@ -29,6 +29,7 @@ pub(crate) enum Checked<'m> {
     Upload(&'m [u8], Manifest),
     Readiness(&'m Readiness),
     Demand(&'m str),
+    Correction(u64),
 }
 
 impl Governance<'_> {
@@ -49,6 +50,9 @@ impl Governance<'_> {
             Message::Readiness(report) => {
                 self.check_readiness(system, report).map(|()| Checked::Readiness(report))
             }
+            Message::Correction(call) => {
+                system.check_correction(call).map(|()| Checked::Correction(call.index))
+            }
             Message::Demand(account) => {
                 check_demand(system, stored, account)?.map(|()| Checked::Demand(account))
             }
@@ -57,6 +61,9 @@ impl Governance<'_> {
 
     /// The operators' call that `message` would pass. The caller runs it before [`Self::apply`].
     pub fn call<'m>(&self, system: &System, message: &'m Message) -> Option<&'m str> {
+        if let Message::Correction(proven) = message {
+            return Some(&proven.call);
+        }
         let Message::Approval(approval) = message else { return None };
         let Action::Call(call) = &approval.motion.action else { return None };
         system.ballots.would_decide(approval, system.epoch.operators.len()).then_some(call)
@@ -91,6 +98,7 @@ impl Governance<'_> {
                 Some((reports, _)) => reports.add(report),
                 None => system.pending.as_mut().expect(PENDING).reports.add(report),
             },
+            Checked::Correction(index) => system.count_correction(index, call_failure),
             Checked::Demand(account) => {
                 let migration = system.open_migration_mut().expect("it was checked against the migration");
                 migration.jobs.add(Job { account: account.to_owned(), is_demanded: true });
@@ -155,6 +163,8 @@ impl Governance<'_> {
             Action::Cancel => self.cancel(system, motion.sequence)?,
             Action::Hold(kind) => system.v2.holds.hold(kind.as_ref(), self.height + 1)?,
             Action::Lift(kind) => system.v2.holds.lift(kind.as_ref())?,
+            Action::Correct(terms) => system.authorize_correction(terms)?,
+            Action::StopCorrection => system.stop_correction()?,
             Action::Pause => {
                 system.open_migration_mut().ok_or(Reason::NoMigration)?.pause = Some(Pause::Operators)
             }
@@ -252,6 +262,7 @@ fn can_be_member(system: &System, key: &PublicKey) -> bool {
 /// An action that the protocol lacks stays out of blocks, since older binaries cannot read it.
 fn check_action(system: &System, action: &Action) -> Result<(), MessageError> {
     let is_known = match action {
+        Action::Correct(_) | Action::StopCorrection => system.rules().corrects_conversions,
         Action::Hold(_) | Action::Lift(_) => system.rules().holds_calls,
         Action::Roster(_) => system.rules().changes_roster,
         _ => true,

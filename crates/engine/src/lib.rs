@@ -18,6 +18,7 @@ mod admission;
 mod ballots;
 mod calls;
 mod conversion;
+mod correction;
 mod draft;
 mod error;
 mod execution;

@@ -9,7 +9,7 @@ use crate::{
 };
 use std::sync::Arc;
 use stepwise_state::Tree;
-use stepwise_types::{Block, Genesis, Hash, Phase, Receipt, governance::Message, receipts_hash};
+use stepwise_types::{Block, Genesis, Hash, Outcome, Phase, Receipt, governance::Message, receipts_hash};
 use stepwise_vm::{Runtime, Signer};
 
 /// Accounts that know no cursor, sweep or weight limit.
@@ -64,10 +64,14 @@ impl Replay {
         for message in block.body.governance.iter().filter(|message| !matches!(message, Message::Demand(_))) {
             let checked =
                 governance.check(&self.system, &stored, message)?.map_err(|error| differs(&error))?;
-            if let Some(call) = governance.call(&self.system, message) {
-                calls.run_alone(Signer::Operators, call)?.map_err(|deferred| differs(&deferred))?;
+            let mut failure = None;
+            if let Some(call) = governance.call(&self.system, message)
+                && let Outcome::Failed(reason) =
+                    calls.run_alone(Signer::Operators, call)?.map_err(|deferred| differs(&deferred))?
+            {
+                failure = Some(reason);
             }
-            governance.apply(&mut self.system, &mut Changes::default(), checked, None);
+            governance.apply(&mut self.system, &mut Changes::default(), checked, failure);
         }
         self.system.ballots.expire(height);
         self.system.pass_deadline(height);

@@ -44,6 +44,8 @@ pub struct System {
 pub struct SinceV2 {
     /// The calls that later blocks must leave out.
     pub holds: Holds,
+    /// The latest correction of a conversion.
+    pub correction: Option<stepwise_types::correction::Correcting>,
     /// The number of the epoch.
     pub epoch: u64,
     /// The latest authorized change of validators or operators.

@@ -1,5 +1,6 @@
 //! What operators and validators send to change the rules.
 
+use crate::correction::{Correction, CorrectionCall};
 use crate::{Hash, Height, Layout, Protocol, PublicKey, RosterChange, SecretKey, Signature, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ pub enum Message {
     /// The id of a large account that a call or a query waits for, which moves its conversion ahead of
     /// the sweep. It needs no signature, since it changes only the order of work.
     Demand(String),
+    /// One call of the authorized correction.
+    Correction(CorrectionCall),
 }
 
 impl Message {
@@ -72,6 +75,10 @@ pub enum Action {
     Lift(Option<String>),
     /// Changes the validators or the operators.
     Roster(RosterChange),
+    /// Lets the calls with this root run as the operators', each once.
+    Correct(Correction),
+    /// Stops the correction where it is.
+    StopCorrection,
 }
 
 /// What a motion is about. Of the motions on one subject that are open together, only one is decided.
@@ -95,6 +102,8 @@ pub enum Subject {
     Roster,
     /// The one action with this hash.
     Only(Hash),
+    /// Which correction runs.
+    Correction,
 }
 
 impl Action {
@@ -108,6 +117,7 @@ impl Action {
             Self::Pause | Self::Resume => Subject::Sweep,
             Self::Pace(_) => Subject::Ceiling,
             Self::BlockWeight(_) => Subject::BlockWeight,
+            Self::Correct(_) | Self::StopCorrection => Subject::Correction,
             Self::Hold(_) | Self::Lift(_) => Subject::Holds,
             Self::AddMembers(_) | Self::RemoveMembers(_) | Self::Call(_) => {
                 Subject::Only(Hash::of(&encode(self)))

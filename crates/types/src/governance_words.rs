@@ -46,6 +46,11 @@ impl fmt::Display for Action {
             Self::Hold(Some(kind)) => format!("hold the calls of kind {kind}"),
             Self::Lift(None) => "lift every hold on calls".to_owned(),
             Self::Lift(Some(kind)) => format!("lift the hold on calls of kind {kind}"),
+            Self::Correct(terms) => format!(
+                "correct the migration of height {} as code {} converts, by the {} calls with root {}",
+                terms.enactment_height, terms.code_hash, terms.calls, terms.root
+            ),
+            Self::StopCorrection => "stop the correction".to_owned(),
             Self::Pause => "pause the sweep".to_owned(),
             Self::Resume => "resume the sweep".to_owned(),
             Self::Pace(pace) => format!("sweep with {pace}"),
@@ -54,6 +59,18 @@ impl fmt::Display for Action {
             Self::RemoveMembers(keys) => format!("remove the members {}", list(keys)),
             Self::Call(call) => format!("run this call as the operators: {call}"),
         })
+    }
+}
+
+impl fmt::Display for crate::correction::Correcting {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} of {} calls have run", self.done(), self.terms.calls)?;
+        if self.is_stopped {
+            formatter.write_str("; the operators have stopped it")?;
+        }
+        self.failure
+            .iter()
+            .try_for_each(|it| write!(formatter, "; call {} FAILED: {:?}", it.index, it.reason))
     }
 }
 

@@ -8,6 +8,7 @@
 pub mod api;
 mod block;
 mod bytes;
+pub mod correction;
 mod epoch;
 mod genesis;
 pub mod governance;

@@ -21,6 +21,8 @@ pub struct Rules {
     pub concurrent_motions: bool,
     /// A motion can hold calls back.
     pub holds_calls: bool,
+    /// A motion can authorize the calls that correct a conversion.
+    pub corrects_conversions: bool,
     /// A call fails if it changes an asset's total without declaring that, in a module that describes its buckets.
     pub checks_totals: bool,
     /// A module may read its block's height and time.
@@ -52,6 +54,7 @@ static TABLE: [Rules; 2] = [
         coded_reasons: false,
         concurrent_motions: false,
         holds_calls: false,
+        corrects_conversions: false,
         checks_totals: false,
         shows_block: false,
         stamps_return: false,
@@ -67,6 +70,7 @@ static TABLE: [Rules; 2] = [
         coded_reasons: true,
         concurrent_motions: true,
         holds_calls: true,
+        corrects_conversions: true,
         checks_totals: true,
         shows_block: true,
         stamps_return: true,

@@ -13,6 +13,7 @@ use stepwise_consensus::Link;
 use stepwise_engine::{MessageError, State};
 use stepwise_types::{
     Hash, Protocol, PublicKey,
+    correction::WINDOW,
     governance::{Action, Message},
     limits::MAX_OPEN_APPROVALS,
     quorum,
@@ -23,6 +24,9 @@ const PER_SIGNER: usize = 2 * MAX_OPEN_APPROVALS;
 
 /// The messages forwarded together.
 pub const MESSAGE_BATCH: usize = 64;
+
+/// With one more call, and an upload behind them, these still fit a message of the link.
+const CORRECTION_BATCH_BYTES: usize = 512 << 10;
 
 struct Held {
     id: Hash,
@@ -53,13 +57,16 @@ impl Messages {
     }
 
     /// The next batch of this node's own messages from an arrival number on, and the number after
-    /// them. An upload ends a batch.
+    /// them. An upload ends a batch, and so do many bytes of corrections.
     pub fn outgoing(&self, from: u64) -> (Vec<Message>, u64) {
-        let (mut batch, mut next) = (Vec::new(), from);
+        let (mut batch, mut next, mut bytes) = (Vec::new(), from, 0);
         for (number, held) in self.held.range(from..).filter(|(_, held)| held.is_local).take(MESSAGE_BATCH) {
             batch.push(held.message.clone());
             next = number + 1;
-            if matches!(held.message, Message::Upload(_)) {
+            if let Message::Correction(proven) = &held.message {
+                bytes += proven.call.len();
+            }
+            if matches!(held.message, Message::Upload(_)) || bytes >= CORRECTION_BATCH_BYTES {
                 break;
             }
         }
@@ -77,7 +84,8 @@ impl Messages {
             return true;
         }
         self.held.retain(|_, held| held.id != id);
-        if self.held.values().filter(|held| share(&held.message) == share(&message)).count() >= PER_SIGNER {
+        let most = if matches!(message, Message::Correction(_)) { WINDOW as usize } else { PER_SIGNER };
+        if self.held.values().filter(|held| share(&held.message) == share(&message)).count() >= most {
             return false;
         }
         self.held.insert(self.next_number, Held { id, message, is_local, together });
@@ -86,12 +94,12 @@ impl Messages {
     }
 }
 
-/// Whose room a message takes. Uploads have their own, and so have demands.
+/// Whose room a message takes. Uploads have their own, and so have demands and corrections.
 fn share(message: &Message) -> (Discriminant<Message>, Option<PublicKey>) {
     let signer = match message {
         Message::Approval(approval) => Some(approval.operator),
         Message::Readiness(readiness) => Some(readiness.validator),
-        Message::Upload(_) | Message::Demand(_) => None,
+        Message::Upload(_) | Message::Demand(_) | Message::Correction(_) => None,
     };
     (discriminant(message), signer)
 }

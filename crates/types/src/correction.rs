@@ -1,0 +1,166 @@
+//! Operators' calls that correct what a conversion got wrong.
+//!
+//! They are computed offline from the ledger of H-1, so no node needs that any more. One motion commits to
+//! all of them by a Merkle root. Anybody can then send each with its proof, and it runs once.
+
+use crate::{Hash, Height};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use utoipa::ToSchema;
+
+/// How far a call may be ahead of the first that has not run.
+pub const WINDOW: u64 = 128;
+
+/// The terms of a correction.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Correction {
+    /// H of the migration that it corrects.
+    pub enactment_height: Height,
+    /// The module whose conversion is the right one.
+    pub code_hash: Hash,
+    /// The Merkle root of its calls.
+    pub root: Hash,
+    /// Their number.
+    pub calls: u64,
+}
+
+/// One call of the authorized correction. Its proof stands in for a signature.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CorrectionCall {
+    /// Its place among the calls, from 0.
+    pub index: u64,
+    /// Its JSON text.
+    pub call: String,
+    /// The siblings on its path to the root, lowest first.
+    pub proof: Vec<Hash>,
+}
+
+impl CorrectionCall {
+    /// The root that its proof leads to.
+    pub fn root(&self) -> Hash {
+        let climb = |(hash, index): (Hash, u64), sibling: &Hash| {
+            (if index % 2 == 0 { pair(&hash, sibling) } else { pair(sibling, &hash) }, index / 2)
+        };
+        self.proof.iter().fold((leaf(self.index, &self.call), self.index), climb).0
+    }
+}
+
+/// How far the latest correction has come.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Correcting {
+    /// What was authorized.
+    pub terms: Correction,
+    /// The first call that has not run.
+    pub next: u64,
+    /// The later ones that have. No two calls touch one record, so their order is free.
+    pub ahead: BTreeSet<u64>,
+    /// Whether the operators have stopped it. Authorizing it again lets it go on.
+    pub is_stopped: bool,
+    /// The call that failed last. Nothing more runs until the code changes, or it is authorized again.
+    pub failure: Option<CorrectionFailure>,
+}
+
+/// A call of a correction that failed, and so has not run.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct CorrectionFailure {
+    /// Its place among the calls.
+    pub index: u64,
+    /// The code that it failed under.
+    pub code_hash: Hash,
+    /// Why.
+    pub reason: String,
+}
+
+impl Correcting {
+    /// The calls that have run.
+    pub fn done(&self) -> u64 {
+        self.next + self.ahead.len() as u64
+    }
+
+    /// Whether all have.
+    pub fn is_finished(&self) -> bool {
+        self.next == self.terms.calls
+    }
+
+    /// Whether this one has.
+    pub fn has_run(&self, index: u64) -> bool {
+        index < self.next || self.ahead.contains(&index)
+    }
+}
+
+/// Hashes calls in order, for their root and their proofs.
+#[derive(Default)]
+pub struct Leaves(Vec<Hash>);
+
+impl Leaves {
+    /// Adds the next call.
+    pub fn push(&mut self, call: &str) {
+        self.0.push(leaf(self.0.len() as u64, call));
+    }
+
+    /// The tree over them.
+    pub fn finish(self) -> CallTree {
+        let above = |level: &Vec<Hash>| {
+            let parent = |two: &[Hash]| pair(&two[0], two.get(1).unwrap_or(&Hash::default()));
+            (level.len() > 1).then(|| level.chunks(2).map(parent).collect())
+        };
+        CallTree(std::iter::successors(Some(self.0), above).collect())
+    }
+}
+
+/// A Merkle tree, leaves first. A missing sibling counts as zero.
+pub struct CallTree(Vec<Vec<Hash>>);
+
+impl CallTree {
+    /// The number of calls.
+    pub fn calls(&self) -> u64 {
+        self.0[0].len() as u64
+    }
+
+    /// Its root, which is zero if there is no call.
+    pub fn root(&self) -> Hash {
+        self.0.last().and_then(|top| top.first()).copied().unwrap_or_default()
+    }
+
+    /// Call number `index`, with its proof.
+    pub fn prove(&self, index: u64, call: String) -> CorrectionCall {
+        let below_root = self.0.iter().take(self.0.len() - 1).enumerate();
+        let sibling = |(height, level): (usize, &Vec<Hash>)| {
+            level.get((index as usize >> height) ^ 1).copied().unwrap_or_default()
+        };
+        CorrectionCall { index, call, proof: below_root.map(sibling).collect() }
+    }
+}
+
+fn leaf(index: u64, call: &str) -> Hash {
+    Hash::of_parts(&[b"stepwise-correction-call", &index.to_be_bytes(), call.as_bytes()])
+}
+
+fn pair(left: &Hash, right: &Hash) -> Hash {
+    Hash::of_parts(&[b"stepwise-correction-pair", &left.0, &right.0])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proof_holds_for_its_own_call_and_place_only() {
+        for count in 1..=9 {
+            let mut leaves = Leaves::default();
+            (0..count).for_each(|_| leaves.push("same"));
+            let tree = leaves.finish();
+            for index in 0..count {
+                let proven = tree.prove(index, "same".to_owned());
+                assert_eq!(proven.root(), tree.root());
+                assert_ne!(CorrectionCall { index: index + 16, ..proven.clone() }.root(), tree.root());
+                assert_ne!(CorrectionCall { call: "other".to_owned(), ..proven }.root(), tree.root());
+            }
+        }
+    }
+}
