@@ -2,13 +2,13 @@
 //!
 //! This is all that the sweep, conversion on access and the offline migration have in common.
 
-use crate::{Fault, Unit, error::clipped, item::Item, weight};
+use crate::{Fault, Unit, item::Item, weight};
 use std::collections::BTreeMap;
-use stepwise_types::Layout;
+use stepwise_types::{
+    Layout,
+    reason::{Reason, in_words},
+};
 use stepwise_vm::{Instance, Manifest, Metered, NewEntries, Runtime, decode_holdings};
-
-/// A parked item's reason is in the state, so these words are fixed.
-const CHANGED_HOLDINGS: &str = "the conversion changes the item's holdings";
 
 /// The modules that take items from one layout to the next.
 #[derive(Clone)]
@@ -100,7 +100,7 @@ pub(crate) struct Attempt {
 pub struct Converted {
     /// The work done, failed attempts included.
     pub weight: u64,
-    /// Why the last converter failed, if all did.
+    /// Why the last converter failed, if all did. It is coded.
     pub failure: Option<String>,
 }
 
@@ -131,7 +131,8 @@ impl Converter {
 
     /// The last conversion's `failure` for a report, with the first bucket that differs if that was the cause.
     pub fn explain(&self, failure: String) -> String {
-        if failure != CHANGED_HOLDINGS {
+        let (is_of_holdings, failure) = (failure == Reason::ItemHoldings.with(&[]), in_words(failure));
+        if !is_of_holdings {
             return failure;
         }
         let mut buckets = BTreeMap::<_, [u128; 2]>::new();
@@ -172,24 +173,24 @@ impl Converter {
         out: &mut Vec<u8>,
         gas: &mut u64,
     ) -> Result<Option<String>, Fault> {
-        let mut failure = |stage: &str, call: Metered<()>| {
+        let mut failure = |stage: Reason, call: Metered<()>| {
             *gas += call.gas;
-            call.result.err().map(|failure| clipped(format_args!("{stage}: {failure}")))
+            call.result.err().map(|failure| stage.with(&[&failure.coded()]))
         };
-        if let Some(reason) = failure("old holdings", self.audit(index, item)?) {
+        if let Some(reason) = failure(Reason::InOldHoldings, self.audit(index, item)?) {
             return Ok(Some(reason));
         }
         let (instance, entry, settings) =
             (&mut self.attempts[index].instance, item.entry, item.is_settings());
         item.write_envelope(self.to, out);
         let body = out.len();
-        if let Some(reason) = failure("convert", instance.convert(entry, settings, item.body, out)?) {
+        if let Some(reason) = failure(Reason::InConvert, instance.convert(entry, settings, item.body, out)?) {
             return Ok(Some(reason));
         }
         let call = instance.holdings(self.to, entry, settings, &out[body..], &mut self.after)?;
-        if let Some(reason) = failure("new holdings", call) {
+        if let Some(reason) = failure(Reason::InNewHoldings, call) {
             return Ok(Some(reason));
         }
-        Ok((self.before != self.after).then(|| CHANGED_HOLDINGS.to_owned()))
+        Ok((self.before != self.after).then(|| Reason::ItemHoldings.into()))
     }
 }

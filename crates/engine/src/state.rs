@@ -206,9 +206,11 @@ impl State {
         &self.members
     }
 
-    /// The parked items, in key order.
+    /// The parked items, in key order, with their reasons in words.
     pub fn parked(&self) -> impl Iterator<Item = Result<Parked, Fault>> {
-        records::parked(&self.tree, &[]).map(|record| Ok(record?.1))
+        records::parked(&self.tree, &[]).map(|record| {
+            record.map(|(_, it)| Parked { reason: stepwise_types::reason::in_words(it.reason), ..it })
+        })
     }
 
     /// The decision with this number.

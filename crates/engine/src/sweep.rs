@@ -167,7 +167,12 @@ impl Sweep<'_> {
             let mut one =
                 self.units.pass(&stage.tree, Extent::from(range, &key), Limit { items: 1, ..limit })?;
             match one.left.pop().map(|left| left.why) {
-                Some(Unfolded::Failed(reason)) => changes.parked(&key, Some(&Parked { reason, ..parked })),
+                Some(Unfolded::Failed(reason)) => {
+                    changes.parked(
+                        &key,
+                        Some(&Parked { reason: stage.system.rules().stored(reason), ..parked }),
+                    );
+                }
                 Some(Unfolded::Large) => {
                     changes.parked(&key, None);
                     stage.migration().count(
@@ -241,6 +246,7 @@ impl Sweep<'_> {
         for (key, reason) in failed {
             let items = self.units.unit().items_at(&stage.tree, &key)?;
             stage.migration().count(items, Count::Remaining, Count::Parked)?;
+            let reason = stage.system.rules().stored(reason);
             changes.parked(&key, Some(&describe(&stage.tree, range, &key, reason)?));
         }
         stage.record(changes)?;

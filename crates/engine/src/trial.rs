@@ -85,6 +85,7 @@ impl State {
                 for stored in self.tree.items(range, &[start]).take(SAMPLE_RUN) {
                     let (key, value) = stored?;
                     if let Some(reason) = failure(&Item::parse(range, &key, &value)?)? {
+                        let reason = stepwise_types::reason::in_words(reason);
                         let Parked { reason, account, .. } = describe(&self.tree, range, &key, reason)?;
                         return Ok(Some(clipped(format_args!(
                             "{reason}, in {}",

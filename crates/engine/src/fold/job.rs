@@ -3,11 +3,12 @@
 //! The new entries are stored under the account's next generation, which nothing reads. The last turn
 //! writes the header that names that generation, and drops the old one.
 
-use super::{Broken, Fold, OldEntry, Output, SAME_KEY, call_step};
+use super::{Broken, Fold, OldEntry, Output, call_step};
 use crate::{Converter, Fault, item::Item, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{mem::swap, ops::Range as Span};
 use stepwise_state::{Limit, Range, Tree};
+use stepwise_types::reason::Reason;
 use stepwise_vm::{Instance, Metered, NewEntries};
 
 /// How many new entries are looked at together, to find the pages that they land in.
@@ -228,7 +229,7 @@ impl Turn {
         let changes = entries.into_iter().map(|(key, value)| (key, Some(value))).collect();
         self.tree = self.tree.apply_bulk(Range::Entries, changes)?;
         if self.tree.totals_under(Range::Entries, &output.prefix)?.items != made {
-            return Err(Broken::Failed(SAME_KEY.to_owned()));
+            return Err(Broken::Failed(Reason::SameKey.into()));
         }
         Ok(made)
     }

@@ -15,7 +15,6 @@ pub use jobs::{Job, Jobs, MAX_DEMANDED};
 
 use crate::{
     Converter, Fault,
-    error::clipped,
     item::{self, ENTRY_PREFIX_BYTES, Item},
     weight,
 };
@@ -23,6 +22,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use stepwise_state::Range;
+use stepwise_types::reason::Reason;
 use stepwise_vm::{Holding, Instance, Metered, NewEntries, decode_holdings};
 
 /// The holdings that may differ between the old and the new entries before the fold ends.
@@ -68,7 +68,7 @@ pub struct Folded {
 /// Why an account was not converted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Unfolded {
-    /// Every converter fails on it, the last for this reason.
+    /// Every converter fails on it, the last for this coded reason.
     Failed(String),
     /// It is too heavy to convert at once.
     Large,
@@ -114,7 +114,7 @@ impl Converter {
         output.entries.sort_unstable();
         if let Some(pair) = output.entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
             let key = hex::encode(&pair[0].0[ENTRY_PREFIX_BYTES..]);
-            return Err(Broken::Failed(clipped(format_args!("{SAME_KEY}, {key}"))));
+            return Err(Broken::Failed(Reason::SameKeyAt.with(&[&key])));
         }
         Ok(Some(Folded { header, entries: std::mem::take(&mut output.entries) }))
     }
@@ -126,7 +126,10 @@ impl Converter {
     fn begin(&mut self, converter: u32, header: &Item<'_>, output: &mut Output) -> Result<Fold, Broken> {
         self.check_layout(header)?;
         let (instance, mut accumulator) = (&mut self.attempts[converter as usize].instance, Vec::new());
-        output.paid("begin", instance.fold_begin(header.is_settings(), header.body, &mut accumulator)?)?;
+        output.paid(
+            Reason::InBegin,
+            instance.fold_begin(header.is_settings(), header.body, &mut accumulator)?,
+        )?;
         Ok(Fold { converter, accumulator, unsettled: BTreeMap::new() })
     }
 
@@ -147,7 +150,7 @@ impl Converter {
         let entry = Item::parse(Range::Entries, key, value)?;
         self.check_layout(&entry)?;
         output.weight += weight::of_scan(key, value);
-        output.paid("step", call)?;
+        output.paid(Reason::InStep, call)?;
         self.replace(fold, &entry, None, output)
     }
 
@@ -155,11 +158,10 @@ impl Converter {
     fn finish(&mut self, mut fold: Fold, header: &Item<'_>, output: &mut Output) -> Result<Vec<u8>, Broken> {
         let (instance, mut body) = (&mut self.attempts[fold.converter as usize].instance, Vec::new());
         self.made.clear();
-        output.paid("finish", instance.fold_finish(&fold.accumulator, &mut body, &mut self.made)?)?;
+        output.paid(Reason::InFinish, instance.fold_finish(&fold.accumulator, &mut body, &mut self.made)?)?;
         self.replace(&mut fold, header, Some(&body), output)?;
         if let Some((asset, bucket)) = fold.unsettled.keys().next() {
-            let reason = format_args!("the conversion changes the account's holdings of {asset} {bucket}");
-            return Err(Broken::Failed(clipped(reason)));
+            return Err(Broken::Failed(Reason::AccountHoldings.with(&[asset, bucket])));
         }
         let (account, generation) = header.account()?;
         output.weight += weight::of_bytes(body.len());
@@ -175,12 +177,12 @@ impl Converter {
         output: &mut Output,
     ) -> Result<(), Broken> {
         output.weight += weight::CONVERSION;
-        output.paid("old holdings", self.audit(fold.converter as usize, old)?)?;
+        output.paid(Reason::InOldHoldings, self.audit(fold.converter as usize, old)?)?;
         let instance = &mut self.attempts[fold.converter as usize].instance;
         let new_entries = self.made.iter().map(|(sub_key, body)| (Some(sub_key), body));
         for (entry, body) in header.map(|body| (None, body)).into_iter().chain(new_entries) {
             let call = instance.holdings(self.to, entry, old.is_settings(), body, &mut self.after)?;
-            output.paid("new holdings", call)?;
+            output.paid(Reason::InNewHoldings, call)?;
         }
         for (sub_key, body) in self.made.iter() {
             let (key, value) = ([&output.prefix[..], sub_key].concat(), item::entry_value(self.to, body));
@@ -193,8 +195,7 @@ impl Converter {
             decode_holdings(&self.after).into_iter().for_each(|holding| fold.book(holding, false));
         }
         if fold.unsettled.len() > MAX_UNSETTLED {
-            let reason = format!("more than {MAX_UNSETTLED} holdings differ between old and new entries");
-            return Err(Broken::Failed(reason));
+            return Err(Broken::Failed(Reason::ManyUnsettled.with(&[&MAX_UNSETTLED])));
         }
         Ok(())
     }
@@ -209,9 +210,6 @@ fn call_step(
     let body = Item::parse(Range::Entries, key, value)?.body;
     Ok(instance.fold_step(accumulator, &key[ENTRY_PREFIX_BYTES..], body, made)?)
 }
-
-/// Why a fold fails whose outputs collide.
-const SAME_KEY: &str = "the conversion gives two entries the same key";
 
 impl Fold {
     fn book(&mut self, holding: Holding, is_old: bool) {
@@ -237,9 +235,9 @@ impl Output {
         self.weight += weight::FAILED_CONVERSION;
     }
 
-    fn paid(&mut self, stage: &str, call: Metered<()>) -> Result<(), Broken> {
+    fn paid(&mut self, stage: Reason, call: Metered<()>) -> Result<(), Broken> {
         self.weight += weight::of_gas(call.gas);
-        call.result.map_err(|failure| Broken::Failed(clipped(format_args!("{stage}: {failure}"))))
+        call.result.map_err(|failure| Broken::Failed(stage.with(&[&failure.coded()])))
     }
 }
 

@@ -93,7 +93,7 @@ pub fn convert(converter: &mut Converter, unit: &Unit) -> Result<(u64, Result<Un
             let entries = entries.into_iter().map(|(key, value)| (key, value.into())).collect();
             Ok(Unit { range: *range, first: (key.clone(), header.into()), entries: Some(entries) })
         }
-        Err(Unfolded::Failed(reason)) => Err(reason),
+        Err(Unfolded::Failed(reason)) => Err(stepwise_types::reason::in_words(reason)),
         Err(Unfolded::Large) => unreachable!("there is no limit"),
     };
     Ok((weight, result))
