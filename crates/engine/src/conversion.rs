@@ -3,12 +3,12 @@
 //! This is all that the sweep, conversion on access and the offline migration have in common.
 
 use crate::{Fault, Unit, item::Item, weight};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range as Span};
 use stepwise_types::{
     Layout,
     reason::{Reason, in_words},
 };
-use stepwise_vm::{Instance, Manifest, Metered, NewEntries, Runtime, decode_holdings};
+use stepwise_vm::{Instance, Manifest, Metered, NewEntries, Record, Runtime, decode_holdings, same_holdings};
 
 /// The modules that take items from one layout to the next.
 #[derive(Clone)]
@@ -79,7 +79,7 @@ impl Conversion {
 
 /// Runs a [`Conversion`] on one thread.
 pub struct Converter {
-    from: Layout,
+    pub(crate) from: Layout,
     pub(crate) to: Layout,
     old: Instance,
     pub(crate) attempts: Vec<Attempt>,
@@ -113,8 +113,7 @@ impl Converter {
         for index in 0..self.attempts.len() {
             let mut gas = 0;
             converted.failure = self.attempt(index, item, out, &mut gas)?;
-            converted.weight +=
-                weight::CONVERSION + weight::of_gas(gas) + weight::of_bytes(out.len() - start);
+            converted.weight += weight::of_conversion(gas, out.len() - start);
             if converted.failure.is_none() {
                 break;
             }
@@ -122,6 +121,32 @@ impl Converter {
             out.truncate(start);
         }
         Ok(converted)
+    }
+
+    /// Converts the first of some items of the old layout, for as long as they are light and the first converter
+    /// succeeds on them. It appends their new values to `out`, and gives for each what [`Self::convert`] weighs
+    /// and where its value is.
+    pub(crate) fn convert_run(&mut self, items: &[Item<'_>], out: &mut Vec<u8>) -> Vec<(u64, Span<usize>)> {
+        fn record<'a>(item: &Item<'a>, body: &'a [u8]) -> Record<'a> {
+            Record { entry: item.entry, settings: item.is_settings(), body }
+        }
+        let (first, old) = (&mut self.attempts[0].instance, items.iter().map(|item| record(item, item.body)));
+        let mut made = Vec::with_capacity(items.len());
+        for (item, (gas, body)) in items.iter().zip(first.convert_run(old.clone())) {
+            let start = out.len();
+            item.write_envelope(self.to, out);
+            made.push((gas, start..out.len() + body.len(), out.len()));
+            out.extend_from_slice(body);
+        }
+        let new =
+            items.iter().zip(&made).map(|(item, (_, value, body))| record(item, &out[*body..value.end]));
+        let audits = self.old.holdings_run(old.take(made.len())).zip(first.holdings_run(new));
+        let mut done = Vec::with_capacity(made.len());
+        done.extend(made.iter().zip(audits).map_while(|((gas, value, _), (before, after))| {
+            let weight = weight::of_conversion(before.0 + gas + after.0, value.len());
+            same_holdings(before.1, after.1, &mut self.before).then(|| (weight, value.clone()))
+        }));
+        done
     }
 
     /// The holdings of the item converted last, for `stepwise_vm::decode_holdings`.

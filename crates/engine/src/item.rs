@@ -62,11 +62,13 @@ pub struct Item<'a> {
 
 impl<'a> Item<'a> {
     /// Reads an item of `Range::Headers` or `Range::Entries`.
+    #[inline]
     pub fn parse(range: Range, key: &'a [u8], value: &'a [u8]) -> Result<Self, Fault> {
         Self::split(range, key, value)
             .ok_or_else(|| Fault::Inconsistent(format!("item {} is cut short", hex::encode(key))))
     }
 
+    #[inline]
     fn split(range: Range, key: &'a [u8], value: &'a [u8]) -> Option<Self> {
         let (layout, rest) = value.split_first_chunk()?;
         let (entry, envelope_bytes) = match range {

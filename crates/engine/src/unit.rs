@@ -10,10 +10,14 @@ use crate::{
     weight,
 };
 use std::ops::{Add, Sub};
-use stepwise_state::{Change, Extent, Limit, Range, Rewriter, Tree, Verdict};
+use stepwise_state::{Change, Decided, Extent, Limit, Range, Rewriter, Tree, Verdict};
 
 /// A worker offers to give way once for about this much weight.
 const GIVE_WAY_WEIGHT: u64 = 1_000_000;
+
+/// Items are converted in runs of up to this many, unless the last one weighed more than a light one.
+const RUN_ITEMS: usize = 128;
+const LIGHT_WEIGHT: u64 = 8_000;
 
 /// What converts together. The item under the cursor stands for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +82,7 @@ pub(crate) struct Worker<'a> {
     /// In a fold, the way to the entries.
     accounts: Option<Accounts<'a>>,
     weight_since_giving_way: u64,
+    last_weight: u64,
 }
 
 impl Unit {
@@ -148,6 +153,7 @@ impl<'a> Units<'a> {
             converter: self.conversion.converter()?,
             accounts: (self.unit() == Unit::Account).then(|| Accounts::new(tree, self.step_weight)),
             weight_since_giving_way: 0,
+            last_weight: 0,
         })
     }
 }
@@ -164,6 +170,17 @@ impl Worker<'_> {
         };
         let old_entries = if let Some(Note::Entries(old, _)) = note { old } else { 0 };
         Ok((Sums { weight, visited: 1, converted: converted + old_entries }, note))
+    }
+
+    /// What a unit weighs, given its conversion's weight.
+    fn weigh(&mut self, conversion: u64, scan: u64) -> u64 {
+        self.last_weight = conversion;
+        self.weight_since_giving_way += conversion + scan;
+        if self.weight_since_giving_way >= GIVE_WAY_WEIGHT {
+            self.weight_since_giving_way = 0;
+            (self.units.give_way)();
+        }
+        (conversion + scan).min(self.units.step_weight)
     }
 
     fn convert(&mut self, item: &Item<'_>, out: &mut Vec<u8>) -> Result<(u64, Verdict<Note>), Fault> {
@@ -197,13 +214,32 @@ impl Rewriter for Worker<'_> {
         let item = Item::parse(self.range, key, value)?;
         let is_new = item.layout == self.converter.to;
         let (weight, verdict) = if is_new { (0, Verdict::Keep) } else { self.convert(&item, out)? };
-        let weight = weight + weight::of_scan(key, value);
-        self.weight_since_giving_way += weight;
-        if self.weight_since_giving_way >= GIVE_WAY_WEIGHT {
-            self.weight_since_giving_way = 0;
-            (self.units.give_way)();
+        Ok((self.weigh(weight, weight::of_scan(key, value)), verdict))
+    }
+
+    fn ahead<'a>(&mut self, coming: impl Iterator<Item = (&'a [u8], &'a [u8])>, decided: &mut Decided<Note>) {
+        if self.accounts.is_some() || self.last_weight > LIGHT_WEIGHT {
+            return;
         }
-        Ok((weight.min(self.units.step_weight), verdict))
+        let (mut old, mut scans) = (Vec::with_capacity(RUN_ITEMS), Vec::with_capacity(RUN_ITEMS));
+        for (key, value) in coming.take(RUN_ITEMS) {
+            let layouts = [self.converter.from, self.converter.to];
+            let Some(item) =
+                Item::parse(self.range, key, value).ok().filter(|it| layouts.contains(&it.layout))
+            else {
+                break;
+            };
+            scans.push((weight::of_scan(key, value), item.layout == self.converter.from));
+            old.extend((item.layout == self.converter.from).then_some(item));
+        }
+        let mut converted = self.converter.convert_run(&old, &mut decided.values).into_iter();
+        for (scan, is_old) in scans {
+            let Some((weight, value)) = (if is_old { converted.next() } else { Some((0, 0..0)) }) else {
+                break;
+            };
+            let verdict = if is_old { Verdict::Replace } else { Verdict::Keep };
+            decided.items.push_back((self.weigh(weight, scan), verdict, value));
+        }
     }
 }
 

@@ -55,6 +55,10 @@ pub(crate) fn of_gas(gas: u64) -> u64 {
     gas / GAS_PER_UNIT
 }
 
+pub(crate) fn of_conversion(gas: u64, new_bytes: usize) -> u64 {
+    CONVERSION + of_gas(gas) + of_bytes(new_bytes)
+}
+
 pub(crate) fn of_scan(key: &[u8], value: &[u8]) -> u64 {
     SCAN + of_bytes(key.len() + value.len())
 }

@@ -49,6 +49,6 @@ pub use tree::Tree;
 pub use trie::{
     difference::Difference,
     excerpt::Excerpt,
-    rewrite::{Extent, Limit, Mark, Rewriter, Rewritten, Verdict},
+    rewrite::{Decided, Extent, Limit, Mark, Rewriter, Rewritten, Verdict},
     spans::Spans,
 };

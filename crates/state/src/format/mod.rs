@@ -87,6 +87,7 @@ pub fn empty_root() -> Hash {
 }
 
 /// Checks that an item is within the limits and comes after `previous`, which is empty at first.
+#[inline]
 pub fn check_item(previous: &[u8], key: &[u8], value: &[u8]) -> Result<()> {
     let problem = if key.is_empty() || key.len() > MAX_KEY_BYTES {
         format!("a key has {} bytes, and must have 1 to {MAX_KEY_BYTES}", key.len())

@@ -208,11 +208,13 @@ impl Batch {
     }
 
     /// How many items there are.
+    #[inline]
     pub fn len(&self) -> usize {
         self.starts.len()
     }
 
     /// The key of one item.
+    #[inline]
     pub fn key(&self, index: usize) -> &[u8] {
         let (key, value) = self.starts[index];
         &self.bytes[key..value]
@@ -224,6 +226,7 @@ impl Batch {
     }
 
     /// The value of one item.
+    #[inline]
     pub fn value(&self, index: usize) -> &[u8] {
         &self.bytes[self.starts[index].1..self.start(index + 1)]
     }
@@ -256,6 +259,7 @@ impl Batch {
         (Summary { prefix, totals: self.totals(span), hash: hash(&page) }, page)
     }
 
+    #[inline]
     fn start(&self, index: usize) -> usize {
         self.starts.get(index).map_or(self.bytes.len(), |&(key, _)| key)
     }

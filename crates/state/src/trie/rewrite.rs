@@ -6,6 +6,8 @@
 //! any subtree that crosses the limit or failed, this time knowing the exact sum before it. The
 //! result is that of one thread going item by item.
 
+use std::{collections::VecDeque, ops::Range as Span};
+
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -17,14 +19,14 @@ use super::{
 };
 use crate::{
     Fault, Range, Result, Tree,
-    format::{
-        check_item,
-        page::{Batch, Reader},
-    },
+    format::{check_item, page::Batch},
 };
 
 /// The most that a worker takes at once, unless one page is larger.
 const PART_BYTES: u64 = 256 << 10;
+
+/// A worker reads pages in a row up to this size before it decides on their items.
+const COMING_BYTES: u64 = 16 << 10;
 
 /// Less than this is not worth another thread.
 const THREAD_BYTES: u64 = 32 << 10;
@@ -50,6 +52,22 @@ pub trait Rewriter {
         value: &[u8],
         out: &mut Vec<u8>,
     ) -> Result<(u64, Verdict<Self::Note>), Self::Error>;
+
+    /// Decides on any number of the coming items at once, from the first on, exactly as [`Self::item`] would.
+    fn ahead<'a>(
+        &mut self,
+        _coming: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+        _decided: &mut Decided<Self::Note>,
+    ) {
+    }
+}
+
+/// What becomes of some items in a row.
+pub struct Decided<N> {
+    /// The new values, end to end.
+    pub values: Vec<u8>,
+    /// Each item's weight and verdict, and where its new value is.
+    pub items: VecDeque<(u64, Verdict<N>, Span<usize>)>,
 }
 
 /// What becomes of one item.
@@ -168,12 +186,14 @@ struct Ahead<N> {
     parts: Vec<(Link, Option<Part<N>>)>,
 }
 
-struct Worker<'a, R> {
+struct Worker<'a, R: Rewriter> {
     trie: Trie,
     extent: Extent<'a>,
     rewriter: R,
+    /// The items of some pages in a row, and the first of them that no page has taken.
+    coming: (Batch, usize),
+    decided: Decided<R::Note>,
     batch: Batch,
-    out: Vec<u8>,
 }
 
 impl Tree {
@@ -192,7 +212,8 @@ impl Tree {
                 extent,
                 rewriter,
                 batch: Batch::default(),
-                out: Vec::new(),
+                coming: Default::default(),
+                decided: Decided { values: Vec::new(), items: VecDeque::new() },
             })
         };
         let threads = (self.totals(range).bytes / THREAD_BYTES).clamp(1, rayon::current_num_threads() as u64);
@@ -303,6 +324,7 @@ impl<R: Rewriter> Worker<'_, R> {
             flagged: Vec::new(),
             marks: Vec::new(),
         };
+        self.forget_coming();
         part.subtree = self.rewrite(subtree, limit, &mut part)?;
         Ok(part)
     }
@@ -324,7 +346,10 @@ impl<R: Rewriter> Worker<'_, R> {
             } else if !self.trie.is_page(&child) {
                 pieces.extend(self.rewrite(&child, limit, part)?);
             } else {
-                self.visit(walk.read(&child)?, limit, part)?;
+                if self.coming.1 == self.coming.0.len() {
+                    self.read_from(&child, &mut walk)?;
+                }
+                self.visit(child.summary.totals.items as usize, limit, part)?;
                 if let (Range::Entries, Place::Stored(stored)) = (self.trie.range, &child.place) {
                     stored.files.sweep_past(stored.location)?;
                 }
@@ -340,32 +365,64 @@ impl<R: Rewriter> Worker<'_, R> {
         Ok(if part.pages == before { Some(subtree.clone()) } else { self.trie.join(&pieces)? })
     }
 
-    /// Visits the items of one page, and leaves all of them in the batch as they should be.
-    fn visit(&mut self, page: &[u8], limit: Limit, part: &mut Part<R::Note>) -> Result<(), R::Error> {
-        let Extent { from, until, mark_every, .. } = self.extent;
+    fn forget_coming(&mut self) {
+        self.coming.0.clear();
+        self.coming.1 = 0;
+        self.decided.items.clear();
+    }
+
+    /// Reads a page, and those right after it in the walk that are small enough and not past the extent.
+    fn read_from(&mut self, first: &Link, walk: &mut Walk) -> Result<()> {
+        self.forget_coming();
+        self.coming.0.push_page(walk.read(first)?, |_| true);
+        let (mut bytes, until) = (first.summary.totals.bytes, self.extent.until);
+        let is_due = |link: &Link| {
+            bytes += link.summary.totals.bytes;
+            self.trie.is_page(link)
+                && bytes <= COMING_BYTES
+                && until.is_none_or(|end| link.summary.prefix.lowest() < end)
+        };
+        walk.read_ahead(is_due, |page| self.coming.0.push_page(page, |_| true))
+    }
+
+    /// Visits the next `count` items, which are one page, and leaves all of them in the batch as they should be.
+    fn visit(&mut self, count: usize, limit: Limit, part: &mut Part<R::Note>) -> Result<(), R::Error> {
+        let Self { extent: Extent { from, until, mark_every, .. }, coming: (coming, next), decided, .. } =
+            self;
         self.batch.clear();
-        let mut reader = Reader::new(page);
-        while let Some((key, mut value)) = reader.next_item() {
-            let is_due = part.next.is_none() && (part.visited > 0 || key >= from);
-            let is_past = until.is_some_and(|until| key >= until);
-            if is_due && (is_past || limit.after(part.weight, part.visited).is_spent()) {
+        for index in *next..*next + count {
+            let (key, mut value) = (coming.key(index), coming.value(index));
+            let is_due = part.next.is_none() && (part.visited > 0 || key >= *from);
+            let is_past = |key| until.is_some_and(|until| key >= until);
+            if is_due && (is_past(key) || limit.after(part.weight, part.visited).is_spent()) {
                 part.next = Some(key.to_vec());
             } else if is_due {
-                if let Some(every) = mark_every
+                if let Some(every) = *mark_every
                     && part.marks.last().is_none_or(|last| part.weight - last.weight >= every)
                 {
                     let Part { weight, visited, replaced, .. } = *part;
                     part.marks.push(Mark { key: key.to_vec(), weight, visited, replaced });
                 }
-                self.out.clear();
-                let (weight, verdict) = self.rewriter.item(key, value, &mut self.out)?;
+                if decided.items.is_empty() {
+                    decided.values.clear();
+                    let items = (index..coming.len()).map(|index| (coming.key(index), coming.value(index)));
+                    self.rewriter.ahead(items.take_while(|(key, _)| !is_past(key)), decided);
+                }
+                let (weight, verdict, new) = match decided.items.pop_front() {
+                    Some(item) => item,
+                    None => {
+                        decided.values.clear();
+                        let (weight, verdict) = self.rewriter.item(key, value, &mut decided.values)?;
+                        (weight, verdict, 0..decided.values.len())
+                    }
+                };
                 part.weight = part.weight.saturating_add(weight);
                 part.visited += 1;
                 if let Verdict::Replace | Verdict::ReplaceAndFlag(_) = verdict {
-                    check_item(&[], key, &self.out)?;
+                    value = &decided.values[new];
+                    check_item(&[], key, value)?;
                     part.replaced += 1;
-                    part.bytes += (key.len() + self.out.len()) as u64;
-                    value = &self.out;
+                    part.bytes += (key.len() + value.len()) as u64;
                 }
                 if let Verdict::Flag(note) | Verdict::ReplaceAndFlag(note) = verdict {
                     part.flagged.push((key.to_vec(), note));
@@ -373,6 +430,7 @@ impl<R: Rewriter> Worker<'_, R> {
             }
             self.batch.push(key, value);
         }
+        *next += count;
         Ok(())
     }
 }
