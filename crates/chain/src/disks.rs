@@ -1,10 +1,11 @@
 //! The two folders that hold a chain, in a node's home and in a snapshot alike.
 
 use crate::{Error, History, Options, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io, path::Path, sync::Arc};
 use stepwise_engine::{Runtimes, State};
 use stepwise_state::{Disk, DiskLock, OsDisk, Store, Tree};
-use stepwise_types::{Header, Height, encode};
+use stepwise_types::{Hash, Header, Height, encode};
 
 /// Where a node keeps its data.
 #[derive(Clone)]
@@ -103,4 +104,21 @@ pub fn committed_state(store: &Store) -> Result<(Tree, Header)> {
     let header = borsh::from_slice(&note)
         .map_err(|_| Error::Damaged("the state is of no block: it may be half downloaded".into()))?;
     Ok((tree, header))
+}
+
+/// Replaces a small file durably, with `value` and a hash of it.
+pub fn write_record(disk: &dyn Disk, name: &str, value: &impl BorshSerialize) -> Result<()> {
+    let bytes = encode(value);
+    Ok(disk.replace(name, &[&bytes[..], &Hash::of(&bytes).0].concat())?)
+}
+
+/// What [`write_record`] wrote, if the file exists.
+pub fn read_record<T: BorshDeserialize>(disk: &dyn Disk, name: &str) -> Result<Option<T>> {
+    let bytes = match disk.read(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        read => read?,
+    };
+    let intact = bytes.split_last_chunk().filter(|(value, hash)| Hash::of(value).0 == **hash);
+    let value = intact.and_then(|(value, _)| borsh::from_slice(value).ok());
+    value.map(Some).ok_or_else(|| Error::Damaged(format!("the file {name} is damaged")))
 }

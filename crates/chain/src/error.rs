@@ -17,16 +17,17 @@ pub enum Error {
     Pruned(Height),
     /// The validators have sealed a history that leaves out a block which the caller holds as final.
     #[error(
-        "the validators have sealed two histories: block {height} is {ours} here, and {theirs} in the other"
+        "the validators have sealed two histories: block {height} is {ours} here, and {} in the other",
+        theirs.map_or("left out".to_owned(), |hash| hash.to_string())
     )]
     Conflict {
         /// A height at which the two differ.
         height: Height,
         /// The caller's block there.
         ours: Hash,
-        /// The other history's.
-        theirs: Hash,
-        /// The final header that shows it: that block's, or its child's.
+        /// The other history's, unless a recovery ends it below that height.
+        theirs: Option<Hash>,
+        /// The final header that shows it: that block's, its child's, or a recovery's last.
         evidence: Box<Header>,
     },
     /// Stored data is missing or fails its check. A node must stop, and fetch it again.
@@ -38,6 +39,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// For a refusal of something that was read from the caller's own files.
+    pub(crate) fn into_damage(self) -> Self {
+        match self {
+            Self::Refused(reason) => Self::Damaged(reason),
+            other => other,
+        }
+    }
+
     /// Damage to an archive is a fault: no peer can replace it, and discarding the state would not help.
     pub(crate) fn in_archive(self) -> Self {
         match self {

@@ -1,6 +1,7 @@
 //! Finalized history, snapshots and their transfer between nodes.
 //!
 //! - [`History`] stores finalized blocks, and [`Data`] keeps it in step with a node's state.
+//! - [`Epochs`] says who may seal each height, from the genesis document and the handovers since.
 //! - A [`Snapshot`] is a folder with the state at one height.
 //! - A [`Server`] answers [`Request`]s from a node's data. [`Peers`] asks them over any transport, and
 //!   believes only what it can check against the genesis document.
@@ -9,6 +10,7 @@
 
 mod data;
 mod disks;
+mod epochs;
 mod error;
 mod history;
 mod snapshot;
@@ -16,6 +18,7 @@ mod sync;
 
 pub use data::{Data, Options};
 pub use disks::{Disks, Storage};
+pub use epochs::{Epochs, Handover, Tenure};
 pub use error::{Error, Result};
 pub use history::{History, Retention};
 pub use snapshot::{Snapshot, Writer};

@@ -4,7 +4,7 @@
 //! at or after F. The node's own history is pruned as usual, and reads fall back on these.
 
 use crate::{
-    Disks, Error, History, Result, Retention,
+    Disks, Epochs, Error, History, Result, Retention,
     snapshot::{Writer, is_finished},
 };
 use std::{
@@ -59,13 +59,14 @@ impl Archive {
         child: &State,
         store: &Store,
         history: &History,
+        epochs: &Epochs,
     ) -> Result<()> {
         let folder = self.folder(parent.height());
         if parent.system().layout == child.system().layout || is_finished(&folder) {
             return Ok(());
         }
         tracing::info!(height = parent.height(), "archiving the state before the migration");
-        Writer::copying(&folder, store)?.finish_copy(parent, history)?;
+        Writer::copying(&folder, store)?.finish_copy(parent, history, epochs)?;
         self.attach(parent.height(), history)
     }
 

@@ -6,8 +6,9 @@
 
 use super::{Data, Leases, reached};
 use crate::{
-    Disks, Error, Result, Snapshot,
-    disks::{commit_state, holds, resume_download, wipe},
+    Disks, Error, Handover, Result, Snapshot,
+    disks::{commit_state, holds, read_record, resume_download, wipe},
+    epochs,
 };
 use stepwise_engine::State;
 use stepwise_state::Store;
@@ -18,7 +19,7 @@ const LEFTOVERS: &[u8] = b"1 leftovers\n";
 const DOWNLOAD: &[u8] = b"1 download\n";
 
 /// What outlives a history.
-const SPARED: &[&str] = &[MARKER, reached::FILE];
+const SPARED: &[&str] = &[MARKER, reached::FILE, epochs::FILE];
 
 /// Clears away the history of an interrupted install, and says whether the disks hold a state.
 pub(super) fn recover(disks: &Disks) -> Result<bool> {
@@ -35,6 +36,9 @@ impl Data {
         let _lock = disks.lock()?;
         disks.keep_reached()?;
         disks.history.replace(MARKER, LEFTOVERS)?;
+        if let Err(Error::Damaged(_)) = read_record::<Vec<Handover>>(&*disks.history, epochs::FILE) {
+            disks.history.remove(epochs::FILE)?;
+        }
         wipe(&*disks.history, SPARED)?;
         wipe(&*disks.state, &[])
     }
@@ -80,7 +84,14 @@ impl Data {
 
     fn install(&self, snapshot: &Snapshot, founding: bool) -> Result<State> {
         let _writing = self.0.archive.lock();
+        let epochs = self.epochs().extended(snapshot.handovers().iter().filter(|_| !founding))?;
+        if snapshot.finality().is_some_and(|it| !founding && !epochs.verify(&it.header, &it.seal)) {
+            return Err(Error::Refused(
+                "the snapshot's seal is not that of the validators of its height".into(),
+            ));
+        }
         self.discard()?;
+        self.keep_epochs(epochs)?;
         snapshot.store().copy_to(self.0.disks.state.clone())?;
         let store = Store::open(self.0.disks.state.clone())?;
         if founding {

@@ -7,9 +7,10 @@ mod archive;
 mod install;
 mod leases;
 mod reached;
+mod terms;
 
 use crate::{
-    Disks, Error, History, Result, Retention, Sealed,
+    Disks, Epochs, Error, History, Result, Retention, Sealed,
     disks::{commit_state, committed_state},
     history::window_of,
 };
@@ -57,6 +58,7 @@ struct Shared {
     leases: Mutex<Leases>,
     /// The highest sealed block of any history that was given up.
     discarded: Mutex<Option<Sealed>>,
+    epochs: RwLock<Epochs>,
     _lock: DiskLock,
 }
 
@@ -92,6 +94,7 @@ impl Data {
         let archive = options.archive.map(|dir| Archive::open(&dir, &history)).transpose()?;
         let data = Self(Arc::new(Shared {
             discarded: Mutex::new(disks.discarded()?),
+            epochs: RwLock::new(Epochs::load(&*disks.history, genesis)?),
             disks,
             genesis: genesis.clone(),
             runtimes,
@@ -101,6 +104,7 @@ impl Data {
             leases: Mutex::default(),
             _lock: lock,
         }));
+        data.forget_fenced();
         if has_state {
             let current = data.load(Store::open(data.0.disks.state.clone())?)?;
             *data.0.current.write() = Some(current);
@@ -129,7 +133,10 @@ impl Data {
                 current.sealed = Some(Sealed { header, seal });
             }
         }
-        current.advance(state, self.0.history.seal(height)?);
+        let seal = self.0.history.seal(height)?;
+        let epochs = self.epochs().through(&state, seal.as_ref());
+        self.keep_epochs(epochs.map_err(Error::into_damage)?)?;
+        current.advance(state, seal);
         Ok(current)
     }
 
@@ -143,7 +150,7 @@ impl Data {
                 ApplyError::Fault(fault) => fault.into(),
                 error => failed(error.to_string()),
             })?;
-            self.adopt(&mut archive, applied.state, history.seal(height)?, || ())?;
+            self.step(&mut archive, applied.state, history.seal(height)?, || ())?;
         }
         Ok(())
     }
@@ -176,12 +183,17 @@ impl Data {
         if self.0.history.last() != Some(held) {
             return Err(Error::Fault("an earlier commit failed, so the data must be opened again".into()));
         }
+        if let Some(named) = self.epochs().contradiction(header) {
+            return Err(terms::conflict(header, Some(named), header));
+        }
+        // First, so that no crash leaves a node in an epoch for which it has no evidence.
+        self.keep_epochs(self.epochs().through(&applied.state, seal)?)?;
         self.0.history.append(block, &applied.receipts, seal)?;
-        self.adopt(&mut archive, applied.state.clone(), seal.cloned(), announce)
+        self.step(&mut archive, applied.state.clone(), seal.cloned(), announce)
     }
 
     /// Moves the state on to a block that the history holds.
-    fn adopt(
+    fn step(
         &self,
         archive: &mut Option<Archive>,
         state: State,
@@ -190,7 +202,7 @@ impl Data {
     ) -> Result<()> {
         let mut current = self.current()?;
         if let Some(archive) = archive {
-            archive.keep_state(&current.state, &state, &current.store, &self.0.history)?;
+            archive.keep_state(&current.state, &state, &current.store, &self.0.history, &self.epochs())?;
             archive.keep_blocks(&self.0.history)?;
         }
         announce();
@@ -226,12 +238,9 @@ impl Data {
     /// Fails with [`Error::Conflict`] if the history holds another block in place of this final one.
     pub fn check_agrees(&self, finalized: &Header) -> Result<()> {
         match self.0.history.header(finalized.height)? {
-            Some(ours) if ours != *finalized => Err(Error::Conflict {
-                height: ours.height,
-                ours: ours.hash(),
-                theirs: finalized.hash(),
-                evidence: finalized.clone().into(),
-            }),
+            Some(ours) if ours != *finalized => {
+                Err(terms::conflict(&ours, Some(finalized.hash()), finalized))
+            }
             _ => Ok(()),
         }
     }

@@ -3,11 +3,12 @@
 //! A quorum's tips show how far the chain is only if no validator forgets a block that it has applied.
 //! Otherwise a quorum that was restored from one snapshot would find itself up to date.
 
-use crate::{Disks, Error, History, Result, Sealed};
-use std::io;
-use stepwise_types::{Hash, encode};
+use crate::{
+    Disks, Error, History, Result, Sealed,
+    disks::{read_record, write_record},
+};
 
-/// The file, in the history's folder: a sealed header, and the hash of its encoding.
+/// The file, in the history's folder.
 pub(super) const FILE: &str = "reached";
 
 impl Disks {
@@ -23,20 +24,16 @@ impl Disks {
 
     /// What [`Disks::keep_reached`] wrote. A damaged file counts as none: it would be a false answer.
     pub(super) fn discarded(&self) -> Result<Option<Sealed>> {
-        let bytes = match self.history.read(FILE) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            read => read?,
-        };
-        let intact = bytes.split_last_chunk().filter(|(sealed, hash)| Hash::of(sealed).0 == **hash);
-        Ok(intact.and_then(|(sealed, _)| borsh::from_slice(sealed).ok()))
+        match read_record(&*self.history, FILE) {
+            Err(Error::Damaged(_)) => Ok(None),
+            read => read,
+        }
     }
 
     /// Records [`Disks::reached`] durably, and returns it. Call it before any block is removed.
     pub(super) fn keep_reached(&self) -> Result<Option<Sealed>> {
         let reached = self.reached()?;
-        if let Some(bytes) = reached.as_ref().map(encode) {
-            self.history.replace(FILE, &[&bytes[..], &Hash::of(&bytes).0].concat())?;
-        }
+        reached.iter().try_for_each(|sealed| write_record(&*self.history, FILE, sealed))?;
         Ok(reached)
     }
 }

@@ -6,19 +6,19 @@
 //! | `genesis.json` | The chain's genesis document, for people and other tools |
 //! | `state/` | A state store |
 //! | `history/` | The headers and receipts of the expiry window. An archive adds the blocks that follow |
+//! | `history/handovers` | The chain of trust from the genesis document to the seal, once the validators have changed |
 
 mod writer;
 
 pub use writer::Writer;
 pub(crate) use writer::{Folder, is_finished};
 
-use crate::{Disks, Error, History, Result, Sealed, disks::committed_state};
+use crate::{Disks, Epochs, Error, Handover, History, Result, Sealed, disks::committed_state};
 use serde::{Deserialize, Serialize};
 use std::{
     fs,
     path::{Path, PathBuf},
 };
-use stepwise_consensus::Committee;
 use stepwise_engine::{Runtimes, State};
 use stepwise_state::Store;
 use stepwise_types::{Genesis, Hash, Header, Height};
@@ -73,6 +73,7 @@ pub struct Snapshot {
     history: History,
     state: State,
     finality: Option<Sealed>,
+    handovers: Vec<Handover>,
 }
 
 impl Snapshot {
@@ -82,7 +83,7 @@ impl Snapshot {
         let manifest = Manifest::read(&dir)?;
         let disks = Disks::existing(&dir);
         let store = Store::open_read_only(disks.state)?;
-        let history = History::open_read_only(disks.history)?;
+        let history = History::open_read_only(disks.history.clone())?;
         let (tree, header) = committed_state(&store)?;
         let state = history.open_state(runtimes.clone(), tree, header)?;
         if manifest != Manifest::of(&state) {
@@ -91,8 +92,16 @@ impl Snapshot {
                 dir.display()
             )));
         }
-        let finality = finality(&history, state.header(), state.genesis_document())?;
-        Ok(Self { dir, runtimes, store, history, state, finality })
+        let (mut finality, mut handovers) = (None, Vec::new());
+        if !state.genesis_document().validators.is_empty() {
+            let epochs = Epochs::load(&*disks.history, state.genesis_document());
+            let seal = history.seal(state.height())?;
+            let epochs =
+                epochs.and_then(|it| it.through(&state, seal.as_ref())).map_err(Error::into_damage)?;
+            finality = first_seal(&history, state.header(), &epochs)?;
+            handovers.extend(epochs.handovers().cloned());
+        }
+        Ok(Self { dir, runtimes, store, history, state, finality, handovers })
     }
 
     /// Starts a snapshot with an empty store. `dir` may hold other things, such as `keys/`.
@@ -128,6 +137,11 @@ impl Snapshot {
     /// The checked seal of its block, or of a descendant. Height 0 has none.
     pub fn finality(&self) -> Option<&Sealed> {
         self.finality.as_ref()
+    }
+
+    /// The checked changes of validators that lead to that seal.
+    pub fn handovers(&self) -> &[Handover] {
+        &self.handovers
     }
 
     /// Reads every page and every block, and checks them against their hashes. `progress` gets the
@@ -207,11 +221,11 @@ impl Snapshot {
 }
 
 /// The first seal at or after `header`, checked.
-fn finality(history: &History, header: &Header, genesis: &Genesis) -> Result<Option<Sealed>> {
+fn first_seal(history: &History, header: &Header, epochs: &Epochs) -> Result<Option<Sealed>> {
     let mut parent = header.parent;
     for height in header.height..=history.last().unwrap_or(0) {
         let (header, seal, _) = history.result(height)?;
-        let is_final = |seal| Committee::new(genesis).is_ok_and(|committee| committee.verify(&header, seal));
+        let is_final = |seal| epochs.verify(&header, seal);
         if header.parent != parent || !seal.as_ref().is_none_or(is_final) {
             return Err(Error::Damaged(format!("the snapshot's block {height} was not finalized")));
         }

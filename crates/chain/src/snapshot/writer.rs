@@ -2,7 +2,7 @@
 
 use super::{MANIFEST, Manifest};
 use crate::{
-    Disks, Error, History, Result, Retention,
+    Disks, Epochs, Error, History, Result, Retention,
     disks::{commit_state, holds, wipe},
 };
 use serde::Serialize;
@@ -104,7 +104,8 @@ impl Writer {
     }
 
     /// Finishes a copy whose committed state is `state`.
-    pub(crate) fn finish_copy(self, state: &State, history: &History) -> Result<()> {
+    pub(crate) fn finish_copy(self, state: &State, history: &History, epochs: &Epochs) -> Result<()> {
+        epochs.save(&*self.folder.disks.history)?;
         self.folder.history.copy_window(history, state.height())?;
         self.folder.finish(state)
     }

@@ -12,7 +12,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use std::time::Duration;
-use stepwise_types::{Block, Header, Receipt, Seal};
+use stepwise_types::{Block, Header, Height, Receipt, Seal};
 
 /// The blocks that are fetched ahead of the one being used.
 const PREFETCHED_BLOCKS: usize = 4;
@@ -44,7 +44,10 @@ impl Peers {
         while tip.answers < enough.max(1)
             && let Some((peer, answer)) = answers.next().await
         {
-            let checked = self.raise_tip(&mut tip, answer).await;
+            let checked = self.raise_tip(&mut tip, peer, answer).await;
+            if let Err(Miss::Final(error)) = checked {
+                return Err(error);
+            }
             reason = self.judge(peer, &checked);
         }
         if tip.answers == 0 {
@@ -54,12 +57,12 @@ impl Peers {
         Ok(tip)
     }
 
-    async fn raise_tip(&self, tip: &mut Tip, answer: Attempt<Response>) -> Attempt<()> {
+    async fn raise_tip(&self, tip: &mut Tip, peer: Peer, answer: Attempt<Response>) -> Attempt<()> {
         let best = tip.sealed.as_ref().map(|best| best.header.height);
         match answer? {
             Response::Tip(Some(sealed)) if Some(sealed.header.height) > best => {
-                let check = |peers: &Self| peers.is_final(&sealed.header, &sealed.seal).then_some(*sealed);
-                tip.sealed = Some(self.blocking(check).await.ok_or(Miss::False("its tip has a bad seal"))?);
+                self.check_seals(peer, vec![Sealed::clone(&sealed)], "its tip has a bad seal").await?;
+                tip.sealed = Some(*sealed);
             }
             Response::Tip(_) => {}
             other => return Err(Miss::of(other, 0)),
@@ -79,32 +82,22 @@ impl Peers {
                 Response::Headers(headers) => headers,
                 other => return Err(Miss::of(other, from)),
             };
-            let (after, _turn) = (after.clone(), checking.lock().await);
-            self.blocking(move |peers| peers.check_headers(&after, &headers).map(|()| headers)).await
+            let _turn = checking.lock().await;
+            let (height, ours) = (after.height, after.hash());
+            let (sealed, headers) = self.blocking(move |_| (seals_of_run(from, &headers), headers)).await;
+            self.check_seals(peer, sealed?, "one of its headers has a bad seal").await?;
+            match &headers[0].0 {
+                first if first.parent == ours => Ok(headers),
+                first => {
+                    let (theirs, evidence) = (Some(first.parent), first.clone().into());
+                    Err(Error::Conflict { height, ours, theirs, evidence }.into())
+                }
+            }
         };
         let exists = from <= self.final_height();
         let found =
             self.first_answer(self.ranked(self.everyone()), exists, |peer| attempt(peer).boxed()).await?;
         Ok(found.unwrap_or_default())
-    }
-
-    fn check_headers(&self, after: &Header, headers: &[(Header, Option<Seal>)]) -> Attempt<()> {
-        let (Some((first, _)), Some((_, Some(_)))) = (headers.first(), headers.last()) else {
-            return Err(Miss::False("its headers do not end in a seal"));
-        };
-        let is_linked = headers.windows(2).all(|pair| pair[1].0.parent == pair[0].0.hash());
-        let mut sealed = headers.iter().filter_map(|(header, seal)| Some((header, seal.as_ref()?)));
-        if first.height != after.height + 1 || !is_linked || sealed.clone().count() > MAX_SEALS {
-            return Err(Miss::False("its headers are not the run that was asked for"));
-        }
-        if !sealed.all(|(header, seal)| self.is_final(header, seal)) {
-            return Err(Miss::False("one of its headers has a bad seal"));
-        }
-        if first.parent != after.hash() {
-            let (height, ours, theirs) = (after.height, after.hash(), first.parent);
-            return Err(Error::Conflict { height, ours, theirs, evidence: first.clone().into() }.into());
-        }
-        Ok(())
     }
 
     /// The finalized blocks after `after`, in order, up to the peers' tip. Stop at the first error.
@@ -163,4 +156,20 @@ impl Peers {
         }
         Err(Miss::False("it sent more than a block can hold"))
     }
+}
+
+/// The sealed ones among `headers`, if they are a linked run from `from` that ends in a seal.
+fn seals_of_run(from: Height, headers: &[(Header, Option<Seal>)]) -> Attempt<Vec<Sealed>> {
+    let (Some((first, _)), Some((_, Some(_)))) = (headers.first(), headers.last()) else {
+        return Err(Miss::False("its headers do not end in a seal"));
+    };
+    let is_linked = headers.windows(2).all(|pair| pair[1].0.parent == pair[0].0.hash());
+    let sealed = headers
+        .iter()
+        .filter_map(|(header, seal)| Some(Sealed { seal: seal.clone()?, header: header.clone() }));
+    let sealed = Vec::from_iter(sealed.take(MAX_SEALS + 1));
+    if first.height != from || !is_linked || sealed.len() > MAX_SEALS {
+        return Err(Miss::False("its headers are not the run that was asked for"));
+    }
+    Ok(sealed)
 }

@@ -32,6 +32,7 @@ impl Peers {
     /// Replaces a node's state and history with a later finalized state. Nothing is given up before a peer
     /// has offered one. After [`Error::Retry`], call it again: it goes on from where it stopped.
     pub async fn sync(&self, data: &Data, progress: &(dyn Fn(Transfer) + Sync)) -> Result<State> {
+        self.learn_terms().await?;
         let disk = data.disks().state.clone();
         let interrupted = self.blocking(|_| interrupted_height(disk)).await;
         let least = data.state().map_or(0, |state| state.height() + 1);
@@ -40,7 +41,11 @@ impl Peers {
         let (beginning, finishing) = (data.clone(), data.clone());
         let store = self.blocking(move |_| beginning.begin_download()).await?;
         self.download(&lease, &store, &data.history(), Depth::Recall, data.runtimes(), progress).await?;
-        self.blocking(move |_| finishing.finish_download(store)).await
+        self.blocking(move |peers| {
+            finishing.learn(&Vec::from_iter(peers.epochs().handovers().cloned()))?;
+            finishing.finish_download(store)
+        })
+        .await
     }
 
     /// Writes the latest finalized state to a new snapshot in `dir`, or finishes an interrupted one.
@@ -54,6 +59,7 @@ impl Peers {
         let folder = self.blocking(move |_| Folder::claim(&claimed)).await?;
         let disk = folder.disks.state.clone();
         let interrupted = self.blocking(|_| interrupted_height(disk)).await;
+        self.learn_terms().await?;
         let tip = self.tip(self.witnesses()).await?;
         let lease = self.lease(interrupted, tip.sealed.map_or(0, |sealed| sealed.header.height)).await?;
 
@@ -64,7 +70,8 @@ impl Peers {
         };
         let store = self.blocking(begin).await?;
         self.download(&lease, &store, &folder.history, Depth::Window, runtimes.clone(), progress).await?;
-        let finish = move |_: &Self| {
+        let finish = move |peers: &Self| {
+            peers.epochs().save(&*folder.disks.history)?;
             let (tree, header) = committed_state(&store)?;
             let state = folder.history.open_state(runtimes.clone(), tree, header)?;
             folder.finish(&state)?;

@@ -1,6 +1,7 @@
 //! Fetching finalized blocks and state from peers, none of which is trusted.
 //!
-//! Trust starts at the genesis document, which names the validators. Their seal vouches for a header.
+//! Trust starts at the genesis document, which names the first validators. Their seal vouches for a header,
+//! and their last header for their successors.
 //! A header vouches for its parent, its body, its receipts and its state's roots, and a root vouches for
 //! each chunk below it. Nothing is stored or returned before its link to a seal is checked.
 
@@ -8,6 +9,7 @@ mod blocks;
 mod differences;
 mod download;
 mod flow;
+mod handovers;
 mod import;
 mod offers;
 mod peers;

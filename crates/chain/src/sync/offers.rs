@@ -106,15 +106,16 @@ impl Peers {
             Response::Offer(offer) if height.is_none_or(|height| height == offer.height()) => *offer,
             other => return Err(Miss::of(other, 0)),
         };
-        let check = |peers: &Self| {
-            let [headers, entries, system] = &offer.roots;
-            let ledger = ledger_root(headers, entries);
-            let is_true = offer.sealed.as_ref().map_or(ledger == peers.genesis().ledger_root, |sealed| {
-                (ledger, *system) == (sealed.header.ledger_root, sealed.header.system_root)
-                    && peers.is_final(&sealed.header, &sealed.seal)
-            });
-            is_true.then_some(offer).ok_or(Miss::False("it offered a state that was not finalized"))
-        };
-        self.blocking(check).await
+        const LIE: &str = "it offered a state that was not finalized";
+        let [headers, entries, system] = &offer.roots;
+        let ledger = ledger_root(headers, entries);
+        match &offer.sealed {
+            None if ledger == self.genesis().ledger_root => {}
+            Some(sealed) if (ledger, *system) == (sealed.header.ledger_root, sealed.header.system_root) => {
+                self.check_seals(peer, vec![sealed.clone()], LIE).await?;
+            }
+            _ => return Err(Miss::False(LIE)),
+        }
+        Ok(offer)
     }
 }

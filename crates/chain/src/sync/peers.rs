@@ -1,13 +1,17 @@
 //! Putting a question to several peers until one gives an answer that checks out.
 
 use super::{Request, Response, timing::Timing};
-use crate::{Error, Result};
+use crate::{Data, Epochs, Error, Handover, Result};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 use stepwise_consensus::Committee;
 use stepwise_host::Host;
-use stepwise_types::{Genesis, Header, Height, Seal};
+use stepwise_types::{Genesis, Height};
 
 /// The most peers that are asked one question because the others are slow.
 const HEDGED_PEERS: usize = 4;
@@ -98,12 +102,18 @@ pub struct Peers(Arc<Shared>);
 struct Shared {
     host: Host,
     genesis: Genesis,
-    committee: Committee,
-    sources: Vec<Arc<dyn Source>>,
+    /// What has been learnt of the validators, unless a node's data keeps that.
+    epochs: Mutex<Epochs>,
+    /// Held while handovers are checked, which readers of `epochs` need not wait for.
+    learning: Mutex<()>,
+    data: OnceLock<Data>,
     standing: Mutex<Standing>,
 }
 
 struct Standing {
+    /// Every peer that there has been. A question under way may still name a former one.
+    sources: Vec<Arc<dyn Source>>,
+    current: Vec<Peer>,
     /// Recent failures of each peer. Those with the fewest are asked first.
     strikes: Vec<u32>,
     /// Moves on with each question, to spread them over the peers in equal standing.
@@ -121,7 +131,7 @@ impl Peers {
         Ok(Self::with_committee(host, genesis, committee, sources))
     }
 
-    /// Like [`Peers::new`], for a caller that has checked the validators' keys already.
+    /// Like [`Peers::new`], for a caller that has checked the first validators' keys already.
     pub fn with_committee(
         host: Host,
         genesis: &Genesis,
@@ -129,19 +139,60 @@ impl Peers {
         sources: Vec<Arc<dyn Source>>,
     ) -> Self {
         let standing = Standing {
+            current: (0..sources.len()).collect(),
             strikes: vec![0; sources.len()],
             timing: Timing::default(),
             first_lie: None,
             final_height: 0,
             turn: usize::from(u16::from_le_bytes(host.random())),
+            sources,
         };
+        let (epochs, standing) = (Epochs::starting(genesis, committee).into(), standing.into());
         Self(Arc::new(Shared {
             host,
             genesis: genesis.clone(),
-            committee,
-            sources,
-            standing: standing.into(),
+            epochs,
+            learning: Mutex::default(),
+            data: OnceLock::new(),
+            standing,
         }))
+    }
+
+    /// Replaces the peers. One whose name is known keeps its standing.
+    pub fn set_sources(&self, new: Vec<Arc<dyn Source>>) {
+        let Standing { sources, current, strikes, .. } = &mut *self.0.standing.lock();
+        let mut known: BTreeMap<_, _> = sources.iter().map(|source| source.name()).zip(0..).collect();
+        current.clear();
+        for source in new {
+            let peer = known.remove(&source.name()).unwrap_or(sources.len());
+            match sources.get_mut(peer) {
+                Some(old) => *old = source,
+                None => sources.push(source),
+            }
+            current.push(peer);
+        }
+        strikes.resize(sources.len(), 0);
+    }
+
+    /// From now on, checks seals by the epochs that a node's data knows, and keeps there what it learns.
+    pub fn attach(&self, data: &Data) {
+        self.0.data.get_or_init(|| data.clone());
+    }
+
+    /// Who may seal each height, as far as is known.
+    pub fn epochs(&self) -> Epochs {
+        self.0.data.get().map_or_else(|| self.0.epochs.lock().clone(), Data::epochs)
+    }
+
+    /// Checks handovers, oldest first, and trusts them from now on. It blocks.
+    pub fn learn(&self, handovers: &[Handover]) -> Result<()> {
+        if let Some(data) = self.0.data.get() {
+            return data.learn(handovers);
+        }
+        let _learning = self.0.learning.lock();
+        let extended = self.epochs().extended(handovers)?;
+        *self.0.epochs.lock() = extended;
+        Ok(())
     }
 
     /// The first answer that failed its check, and who gave it. It tells a false peer from a silent one.
@@ -165,25 +216,28 @@ impl Peers {
     }
 
     pub(super) fn everyone(&self) -> Vec<Peer> {
-        (0..self.0.sources.len()).collect()
+        self.0.standing.lock().current.clone()
+    }
+
+    fn source(&self, peer: Peer) -> Arc<dyn Source> {
+        self.0.standing.lock().sources[peer].clone()
+    }
+
+    fn count(&self) -> usize {
+        self.0.standing.lock().current.len()
     }
 
     pub(super) fn is_reachable(&self, peer: Peer) -> bool {
-        self.0.sources[peer].is_reachable()
+        self.source(peer).is_reachable()
     }
 
     pub(super) fn reachable(&self) -> usize {
-        self.0.sources.iter().filter(|source| source.is_reachable()).count()
+        self.everyone().into_iter().filter(|&peer| self.is_reachable(peer)).count()
     }
 
     /// How many peers must agree before a claim that has no proof is acted on: more than a third.
     pub(super) fn witnesses(&self) -> usize {
-        self.0.sources.len() / 3 + 1
-    }
-
-    /// Whether the validators finalized `header`. It takes a few milliseconds.
-    pub(super) fn is_final(&self, header: &Header, seal: &Seal) -> bool {
-        self.0.committee.verify(header, seal)
+        self.count() / 3 + 1
     }
 
     /// Runs a check or a write off the async threads.
@@ -197,7 +251,8 @@ impl Peers {
 
     /// Puts a request for a few kilobytes to one peer.
     pub(super) async fn ask(&self, peer: Peer, request: Request) -> Attempt<Response> {
-        let patience = self.0.standing.lock().timing.small_patience(self.0.sources.len());
+        let count = self.count();
+        let patience = self.0.standing.lock().timing.small_patience(count);
         self.ask_within(peer, request, patience).await.unwrap_or_else(|| Err(Miss::silent(patience)))
     }
 
@@ -225,7 +280,7 @@ impl Peers {
         request: Request,
         patience: Duration,
     ) -> Option<Attempt<Response>> {
-        let answer = self.0.host.timeout(patience, self.0.sources[peer].ask(request)).await?;
+        let answer = self.0.host.timeout(patience, self.source(peer).ask(request)).await?;
         // The text may be the peer's own, and ends up in logs and terminals.
         Some(answer.map_err(|error| Miss::Failed(error.0.replace(char::is_control, " "))))
     }
@@ -242,7 +297,7 @@ impl Peers {
 
     /// Notes how a peer did, and returns what to say about it if it missed.
     pub(super) fn judge<T>(&self, peer: Peer, attempt: &Attempt<T>) -> String {
-        let name = self.0.sources[peer].name();
+        let name = self.source(peer).name();
         let Standing { strikes, first_lie, .. } = &mut *self.0.standing.lock();
         let strikes = &mut strikes[peer];
         let (added, reason) = match attempt {

@@ -1,6 +1,6 @@
 //! The messages, in Borsh. Variants are only ever appended.
 
-use crate::{Error, Result};
+use crate::{Error, Handover, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::{Chunk, ChunkId, Marks, Roots};
 use stepwise_types::{
@@ -108,6 +108,13 @@ pub enum Request {
     Chunk(Height, ChunkId),
     /// The same, without the pages that the asker holds. A peer of 0.4.0 refuses it.
     Changes(Height, ChunkId, Marks),
+    /// The handovers that begin terms after this one. A peer of 0.4.0 refuses it.
+    Handovers {
+        /// The term's epoch.
+        epoch: u64,
+        /// Its recoveries.
+        recoveries: u8,
+    },
 }
 
 /// A peer's answer.
@@ -131,6 +138,8 @@ pub enum Response {
     Offer(Box<Offer>),
     /// Answers [`Request::Chunk`] and [`Request::Changes`].
     Chunk(Chunk),
+    /// Answers [`Request::Handovers`] with the oldest that fit. There are none if the peer knows no later term.
+    Handovers(Vec<Handover>),
 }
 
 impl Request {

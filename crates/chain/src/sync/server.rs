@@ -4,10 +4,11 @@ use super::{
     Offer, Part, Request, Response, Sealed,
     protocol::{MAX_HEADERS, MAX_SEALS, PIECE_BYTES},
 };
-use crate::{Data, Result, history::window_of};
+use crate::{Data, Handover, Result, history::window_of};
 use std::time::SystemTime;
+use stepwise_consensus::Term;
 use stepwise_state::{ChunkId, Marks};
-use stepwise_types::Height;
+use stepwise_types::{Height, encode};
 
 /// Answers [`Request`]s.
 #[derive(Clone)]
@@ -24,16 +25,16 @@ impl Server {
     /// Answers one request, blocking on the disk. It fails only if this node's own disk does.
     pub fn answer(&self, request: &Request, now: SystemTime) -> Result<Response> {
         let genesis = self.data.genesis();
-        let Some(state) = self.data.state() else {
-            let is_genesis = matches!(request, Request::Genesis);
-            return Ok(if is_genesis {
-                Response::Genesis(genesis.clone().into())
-            } else {
-                Response::Unavailable
-            });
+        let state = match (request, self.data.state()) {
+            (Request::Genesis, _) => return Ok(Response::Genesis(genesis.clone().into())),
+            (&Request::Handovers { epoch, recoveries }, _) => {
+                return Ok(self.handovers(Term { epoch, recoveries }));
+            }
+            (_, None) => return Ok(Response::Unavailable),
+            (_, Some(state)) => state,
         };
         match *request {
-            Request::Genesis => Ok(Response::Genesis(genesis.clone().into())),
+            Request::Genesis | Request::Handovers { .. } => unreachable!("these need no state"),
             Request::FirstCode => Ok(state
                 .code(&genesis.code_hash)?
                 .map_or(Response::Unavailable, |code| Response::Piece(code.into()))),
@@ -79,6 +80,17 @@ impl Server {
             0 => Response::Pruned,
             _ => Response::Headers(headers),
         })
+    }
+
+    fn handovers(&self, after: Term) -> Response {
+        let (epochs, mut bytes) = (self.data.epochs(), 0);
+        let fits = |handover: &&Handover| {
+            let is_first = bytes == 0;
+            bytes += encode(handover).len();
+            is_first || bytes <= PIECE_BYTES
+        };
+        let later = epochs.handovers().filter(|handover| handover.term() > after);
+        Response::Handovers(later.take_while(fits).cloned().collect())
     }
 
     fn window(&self, height: Height) -> Result<Response> {

@@ -75,7 +75,11 @@ impl Node {
             let header = self.condition.lock().state.as_ref().map(|state| state.header().clone());
             if let Some(header) = header {
                 peers.note_final(self.condition.lock().network_height);
-                match self.apply_blocks(peers.blocks(header)).await {
+                let term = data.epochs().term();
+                // Seals that were checked before a handover was known may be those of a former set.
+                let is_same_term = || data.epochs().term() == term;
+                match self.apply_blocks(peers.blocks(header), is_same_term).await {
+                    Ok(()) if !is_same_term() => continue,
                     Err(Error::Pruned(height)) if self.give_up_state_below(height).await => {
                         tracing::warn!(height, "peers have pruned the next block");
                     }
@@ -94,9 +98,15 @@ impl Node {
         Ok(())
     }
 
-    async fn apply_blocks(&self, mut blocks: BoxStream<'_, Result<(Block, Option<Seal>)>>) -> Result<()> {
+    async fn apply_blocks(
+        &self,
+        mut blocks: BoxStream<'_, Result<(Block, Option<Seal>)>>,
+        is_checked: impl Fn() -> bool,
+    ) -> Result<()> {
         let mut next = blocks.next().await;
-        while let Some((block, seal)) = next.transpose()? {
+        while let Some((block, seal)) = next.transpose()?
+            && is_checked()
+        {
             self.hear(block.header.height);
             // The stream fetches and checks later blocks only while it is polled.
             let is_held;
@@ -150,6 +160,26 @@ impl Node {
     /// Catches up to a fresh tip, and then lets clients in. It does the same whenever the node falls
     /// far behind, and fetches blocks whenever none has come for `patience`.
     pub(super) async fn keep_up(&self, data: &Data, peers: &Peers, patience: Duration) -> Result<Infallible> {
+        peers.attach(data);
+        tokio::select! {
+            biased;
+            result = self.stay_level(data, peers, patience) => result,
+            result = self.watch_terms(peers) => result,
+        }
+    }
+
+    /// Asks for new terms while no block comes. A recovery is applied on one node, and spreads this way.
+    async fn watch_terms(&self, peers: &Peers) -> Result<Infallible> {
+        loop {
+            let before = self.condition.lock().height();
+            self.host.sleep(2 * self.block_time()).await;
+            if self.condition.lock().height() == before {
+                peers.learn_terms().await?;
+            }
+        }
+    }
+
+    async fn stay_level(&self, data: &Data, peers: &Peers, patience: Duration) -> Result<Infallible> {
         'asking: loop {
             // Fetching may take long, so the tip that counts is one asked for after it.
             self.fetch(data, peers).await?;

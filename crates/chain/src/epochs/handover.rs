@@ -1,0 +1,87 @@
+//! The evidence that one term of consensus has ended, and of who decides the next.
+
+use crate::{Error, Result, Sealed};
+use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_consensus::{SignedRecovery, Term};
+use stepwise_engine::{State, epoch_key};
+use stepwise_state::{Proof, Range};
+use stepwise_types::{Epoch, Hash, Header, Seal};
+
+/// Begins a term. Variants are only ever appended.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Handover {
+    /// The validators of one epoch name those of the next.
+    Epoch {
+        /// The new epoch's number.
+        number: u64,
+        /// The old epoch's last block.
+        last: Sealed,
+        /// Shows the new epoch's record in that block's state.
+        proof: Proof,
+        /// The roots of the headers and the entries, without which a proof does not open.
+        ledger: [Hash; 2],
+    },
+    /// The operators let a stopped chain go on.
+    Recovery(SignedRecovery),
+}
+
+impl Handover {
+    /// The handover after an epoch's last block.
+    pub(super) fn after(last: &State, seal: &Seal) -> Result<Self> {
+        let number = last.epoch().number;
+        let (read, proof) = last.tree().prove(|view| view.get(Range::System, &epoch_key(number)))?;
+        read?;
+        let ledger = [Range::Headers, Range::Entries].map(|range| last.tree().root(range));
+        Ok(Self::Epoch {
+            number,
+            last: Sealed { header: last.header().clone(), seal: seal.clone() },
+            proof,
+            ledger,
+        })
+    }
+
+    /// The term that it claims to begin.
+    pub fn term(&self) -> Term {
+        match self {
+            Self::Epoch { number, .. } => Term { epoch: *number, recoveries: 0 },
+            Self::Recovery(SignedRecovery { recovery, .. }) => {
+                Term { epoch: recovery.epoch, recoveries: recovery.number }
+            }
+        }
+    }
+
+    /// The last block before that term.
+    pub fn last(&self) -> &Header {
+        match self {
+            Self::Epoch { last, .. } => &last.header,
+            Self::Recovery(signed) => &signed.recovery.last,
+        }
+    }
+
+    /// The recovery, if it is one.
+    pub fn recovery(&self) -> Option<&SignedRecovery> {
+        match self {
+            Self::Epoch { .. } => None,
+            Self::Recovery(signed) => Some(signed),
+        }
+    }
+
+    /// Whether both decide the same, whoever signed each.
+    pub(super) fn agrees_with(&self, other: &Self) -> bool {
+        let [ours, theirs] =
+            [self, other].map(|it| (it.last(), it.recovery().map(|signed| &signed.recovery)));
+        ours == theirs
+    }
+}
+
+/// The epoch with this number, if `proof` shows that it begins right after `last`.
+pub(super) fn proven_epoch(number: u64, last: &Header, proof: &Proof, ledger: &[Hash; 2]) -> Result<Epoch> {
+    let tree = proof.clone().open([ledger[0], ledger[1], last.system_root]);
+    let record = tree.and_then(|tree| tree.get(Range::System, &epoch_key(number))).ok().flatten();
+    let epoch = record.and_then(|bytes| borsh::from_slice::<Epoch>(&bytes).ok());
+    let follows =
+        |epoch: &Epoch| epoch.number == number && epoch.first_height.checked_sub(1) == Some(last.height);
+    epoch.filter(follows).ok_or_else(|| {
+        Error::Refused(format!("nothing shows that epoch {number} follows block {}", last.height))
+    })
+}

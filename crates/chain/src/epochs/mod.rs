@@ -1,0 +1,192 @@
+//! The chain of trust: who may seal each height, given only the genesis document.
+//!
+//! Each term's last block, or its operators' recovery, names the next term. A term's keys seal nothing
+//! past its end. Knowledge only grows: no evidence replaces a term that is known, since former keys
+//! could forge it.
+
+mod handover;
+
+pub use handover::Handover;
+
+use crate::{
+    Error, Result,
+    disks::{read_record, write_record},
+};
+use std::sync::Arc;
+use stepwise_consensus::{Committee, Term};
+use stepwise_engine::State;
+use stepwise_state::Disk;
+use stepwise_types::{Epoch, Genesis, Hash, Header, Height, Params, Seal};
+
+/// The file in a history's folder that lists the handovers.
+pub(crate) const FILE: &str = "handovers";
+
+/// One term, and the evidence for it.
+pub struct Tenure {
+    /// Its validators.
+    pub committee: Committee,
+    /// The epoch that it belongs to.
+    pub epoch: Arc<Epoch>,
+    /// What began it. The first term has the genesis document instead.
+    pub handover: Option<Handover>,
+}
+
+impl Tenure {
+    /// Whether a recovery began it, and says that `header` stays.
+    fn keeps(&self, header: &Header) -> bool {
+        self.kept_at(header.height).is_some_and(|hash| hash == header.hash())
+    }
+
+    fn kept_at(&self, height: Height) -> Option<Hash> {
+        let index = usize::try_from(height.checked_sub(self.committee.first_height())?).ok()?;
+        self.handover.as_ref()?.recovery()?.recovery.kept.get(index).copied()
+    }
+}
+
+/// The terms that are known, every one checked. It never changes, and clones are cheap.
+#[derive(Clone)]
+pub struct Epochs {
+    chain_id: Hash,
+    params: Params,
+    tenures: Arc<[Arc<Tenure>]>,
+}
+
+impl Epochs {
+    /// Trusts `genesis`, and knows of no change.
+    pub fn new(genesis: &Genesis) -> Result<Self> {
+        Ok(Self::starting(genesis, Committee::new(genesis).map_err(refused)?))
+    }
+
+    /// The same, for a caller that has checked the first validators' keys.
+    pub(crate) fn starting(genesis: &Genesis, committee: Committee) -> Self {
+        let first = Tenure { committee, epoch: Epoch::first(genesis).into(), handover: None };
+        Self { chain_id: genesis.chain_id(), params: genesis.params, tenures: [first.into()].into() }
+    }
+
+    /// The term that decides the block after `height`.
+    pub fn after(&self, height: Height) -> &Arc<Tenure> {
+        self.up_to(height.saturating_add(1)).last().expect("the first term begins at height 0")
+    }
+
+    /// The last term that is known. It may lie ahead of a node that is catching up.
+    pub fn latest(&self) -> &Arc<Tenure> {
+        self.after(Height::MAX)
+    }
+
+    /// The number of that term.
+    pub fn term(&self) -> Term {
+        self.latest().committee.term()
+    }
+
+    fn up_to(&self, height: Height) -> &[Arc<Tenure>] {
+        &self.tenures[..self.tenures.partition_point(|tenure| tenure.committee.first_height() <= height)]
+    }
+
+    /// All the evidence, oldest first.
+    pub fn handovers(&self) -> impl Iterator<Item = &Handover> {
+        self.tenures.iter().filter_map(|tenure| tenure.handover.as_ref())
+    }
+
+    /// Whether the validators of its height finalized `header`. It takes a few milliseconds.
+    pub fn verify(&self, header: &Header, seal: &Seal) -> bool {
+        for tenure in self.up_to(header.height).iter().rev() {
+            if tenure.committee.verify(header, seal) {
+                return self.contradiction(header).is_none();
+            }
+            // A node that had finalized a kept block has only the former term's seal for it.
+            if !tenure.keeps(header) {
+                break;
+            }
+        }
+        false
+    }
+
+    /// The hash of the block that a handover names in place of `header`.
+    pub(crate) fn contradiction(&self, header: &Header) -> Option<Hash> {
+        let last = self.after(header.height).handover.as_ref().map(Handover::last);
+        let last = last.filter(|last| last.height == header.height).map(Header::hash);
+        let kept = self.up_to(header.height).last().and_then(|tenure| tenure.kept_at(header.height));
+        last.into_iter().chain(kept).find(|named| *named != header.hash())
+    }
+
+    /// Adds those of `handovers`, oldest first, that are news. It refuses any that is false, leaves a gap or
+    /// contradicts a known one. Each takes about 2 ms of a core for each of its validators.
+    pub fn extended<'a>(&self, handovers: impl IntoIterator<Item = &'a Handover>) -> Result<Self> {
+        handovers.into_iter().try_fold(self.clone(), |known, handover| {
+            let term = handover.term();
+            if term > known.term() {
+                let next = Arc::new(known.successor(handover)?);
+                return Ok(Self { tenures: known.tenures.iter().cloned().chain([next]).collect(), ..known });
+            }
+            if known.handovers().any(|ours| ours.term() == term && !ours.agrees_with(handover)) {
+                return Err(refused(format!("epoch {} is known to have had another history", term.epoch)));
+            }
+            Ok(known)
+        })
+    }
+
+    fn successor(&self, handover: &Handover) -> Result<Tenure> {
+        let Tenure { committee, epoch, .. } = &**self.latest();
+        let (committee, epoch) = match handover {
+            Handover::Epoch { number, last, proof, ledger } => {
+                let is_next = *number == epoch.number + 1
+                    && last.header.height.saturating_add(1) >= committee.first_height();
+                if !is_next || !self.verify(&last.header, &last.seal) {
+                    return Err(refused(format!(
+                        "epoch {} did not hand over to epoch {number}",
+                        epoch.number
+                    )));
+                }
+                let next = handover::proven_epoch(*number, &last.header, proof, ledger)?;
+                let Epoch { first_height, validators, .. } = &next;
+                (
+                    Committee::of_epoch(self.chain_id, self.params, *number, *first_height, validators),
+                    next.into(),
+                )
+            }
+            Handover::Recovery(signed) => match signed.missing(&epoch.operators) {
+                0 => (committee.recovered(&signed.recovery), epoch.clone()),
+                missing => {
+                    return Err(refused(format!("the recovery lacks {missing} operators' signatures")));
+                }
+            },
+        };
+        Ok(Tenure { committee: committee.map_err(refused)?, epoch, handover: Some(handover.clone()) })
+    }
+
+    /// These epochs, with the one that follows `state` if that is an epoch's last. It refuses a state whose
+    /// epoch is another than the handovers give for its height.
+    pub fn through(&self, state: &State, seal: Option<&Seal>) -> Result<Self> {
+        let (height, number) = (state.height(), state.epoch().number);
+        let epochs = match seal.filter(|_| number > self.term().epoch && state.epoch().first_height > height)
+        {
+            Some(seal) => self.extended([&Handover::after(state, seal)?])?,
+            None => self.clone(),
+        };
+        match epochs.after(height).epoch.number {
+            known if known == number => Ok(epochs),
+            known => Err(refused(format!(
+                "block {height} leads to epoch {number}, but the validators' handovers lead to epoch {known}"
+            ))),
+        }
+    }
+
+    /// Reads and checks what [`Epochs::save`] wrote.
+    pub(crate) fn load(disk: &dyn Disk, genesis: &Genesis) -> Result<Self> {
+        let handovers: Vec<Handover> = read_record(disk, FILE)?.unwrap_or_default();
+        Self::new(genesis)?.extended(&handovers)
+    }
+
+    /// Stores the handovers durably. A chain that has had none gets no file.
+    pub(crate) fn save(&self, disk: &dyn Disk) -> Result<()> {
+        let handovers = Vec::from_iter(self.handovers());
+        if !handovers.is_empty() {
+            write_record(disk, FILE, &handovers)?;
+        }
+        Ok(())
+    }
+}
+
+fn refused(reason: impl ToString) -> Error {
+    Error::Refused(reason.to_string())
+}
