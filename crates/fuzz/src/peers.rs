@@ -7,9 +7,9 @@ use std::{
 };
 use stepwise_chain::{MAX_RESPONSE_BYTES, Part, Request, Response, Server};
 use stepwise_consensus::Committee;
-use stepwise_producer::pace::{Capacity, Report};
+use stepwise_producer::pace::{Capacity, Peers, Report, Staged, Word};
 use stepwise_state::{Chunk, ChunkId, ImportError, Importer, MemDisk, Proof, Range, Store, Tree};
-use stepwise_types::{Hash, Header, Height, Seal, Transaction, encode};
+use stepwise_types::{Hash, Header, Height, PublicKey, Seal, Transaction, encode};
 
 pub fn messages() -> Vec<Vec<u8>> {
     let (block, seal) = CHAIN.block(1);
@@ -27,11 +27,22 @@ pub fn message(input: &[u8]) {
     }
     if let Some(reports) = decode::<Vec<Report>>(input) {
         let own = Capacity { transactions: 1000, floor: 2, beside_step: vec![900, 600, 300] };
-        let peers = Vec::from_iter(reports.into_iter().map(|report| report.capacity));
+        let keys = (0..=reports.len().min(255)).map(|index| PublicKey([index as u8; 32]));
+        let mut peers = Peers::new(keys.clone().next(), keys.clone());
+        peers.set_own(Report { height: 7, time_ms: 0, capacity: own }, Staged { steps: 3, rate: 9 });
+        for (key, report) in keys.skip(1).zip(reports) {
+            peers.hear_staged(key, Staged { steps: 0, rate: report.time_ms as u32 });
+            peers.hear(key, report);
+        }
         for waiting in [0, 700, u32::MAX] {
-            own.plan(&peers, peers.len() / 3, waiting, 0);
+            let plan = peers.limits(true).plan(waiting, 0);
+            assert!(
+                (1..=3).contains(&plan.steps) && plan.transactions <= 1000,
+                "more than the leader can take"
+            );
         }
     }
+    Word::decode(input);
     decode::<Vec<(Height, Transaction)>>(input);
 }
 

@@ -3,7 +3,7 @@
 //! It reaches the world only through a `Host`, `Disk`s and `Link`s, so a seeded
 //! simulation runs the same code as a real process.
 //!
-//! - `driver` executes, proposes, verifies and commits blocks, and [`pace`] sizes them.
+//! - `driver` runs the producer's jobs, by which it proposes, verifies, commits and stages.
 //! - `pool` holds transactions and governance messages, and `gossip` moves them to the leaders.
 //! - `life` starts the node, catches it up, and recovers from a halt.
 
@@ -16,11 +16,11 @@ mod gossip;
 mod health;
 mod life;
 mod node;
-pub mod pace;
 mod pool;
 mod priority;
 mod readiness;
 
+pub use driver::Staging;
 pub use gossip::Upstream;
 pub use health::{Failure, Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work};
 pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences, recorded_halt, remove_record};

@@ -3,7 +3,9 @@
 //! Work that comes in pieces waits for a gap between blocks. The rest runs on threads of lower priority.
 
 use crate::Node;
-use std::time::Duration;
+use rayon::{BroadcastContext, ThreadPool, ThreadPoolBuilder};
+use rustix::time::{ClockId, clock_gettime};
+use std::{sync::LazyLock, time::Duration};
 use stepwise_host::Host;
 use stepwise_producer::Producer;
 
@@ -54,6 +56,28 @@ pub(crate) fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
             work()
         });
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+/// Runs `work` on a pool of threads that give way to blocks, and gives the processor time that they took.
+///
+/// They are as low as the API's, and no lower. At idle priority a flood of reads or another process would starve them.
+pub(crate) fn on_staging_threads(work: impl FnOnce() + Send) -> Duration {
+    static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+        let builder = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
+        let builder = builder.thread_name(|_| "staging".to_owned()).start_handler(|_| give_way_to_blocks());
+        builder.build().expect("cannot start the threads for staging")
+    });
+    let spent = || {
+        let own = |_: BroadcastContext<'_>| {
+            Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+        };
+        POOL.broadcast(own).into_iter().sum::<Duration>()
+    };
+    POOL.install(|| {
+        let before = spent();
+        work();
+        spent() - before
     })
 }
 

@@ -1,8 +1,8 @@
 //! What goes into a producer, and what comes out.
 
-use crate::{Done, Job, Work, pace::Report};
+use crate::{Done, Job, Work, pace::Word};
 use std::sync::Arc;
-use stepwise_engine::{Fault, State};
+use stepwise_engine::{Fault, Stager, State};
 use stepwise_types::{Block, Hash, Header, PublicKey, Seal, Transaction, governance::Message};
 
 /// Pairs an answer with its request. The driver chooses it.
@@ -10,12 +10,12 @@ pub type Ticket = u64;
 
 /// Something that has happened.
 pub enum Event {
-    /// The node continues from this durable state, and every fork is forgotten.
-    Start(State),
-    /// Whether the node is still reading its state into memory.
-    Cold(bool),
-    /// Another validator has reported.
-    Heard(PublicKey, Report),
+    /// The node continues from this durable state, and every fork is forgotten. The stager is of its store.
+    Start(State, Stager),
+    /// The node has read its state into memory. After the first time it measures itself again.
+    Warmed,
+    /// Another validator has said something on the pace link.
+    Heard(PublicKey, Word),
     /// The driver wants something. Each request gets one [`Output::Answer`].
     Asked(Ticket, Request),
     /// A job has ended.
@@ -24,10 +24,13 @@ pub enum Event {
 
 /// What a driver may ask for. Requests are served in order, but for `Prepare`, which gives way to all.
 pub enum Request {
-    /// Runs sweep steps ahead on an executed block, for as long as they fit in its child. Gives [`Answer::Prepared`].
+    /// Adopts what is staged on an executed block, as far as it fits in its child, and says what this node can
+    /// take. It may be asked again, for what has been staged since. Gives [`Answer::Prepared`].
     Prepare {
         /// That block.
         parent: Hash,
+        /// Whether the slot is near, so that the floor is swept if nothing is staged.
+        is_last: bool,
     },
     /// Builds a block. Gives [`Answer::Built`].
     Build(Offer),
@@ -62,6 +65,10 @@ pub enum Output {
     Job(Job),
     /// A request has been served.
     Answer(Ticket, Answer),
+    /// Tell the coming leaders this.
+    Say(Word),
+    /// The stager has failed, and dropped its work. It tries again after the next commit.
+    StagingFailed(Fault),
     /// A block is durable, and this is what it cost.
     Committed {
         /// The state after it.
@@ -81,8 +88,8 @@ pub enum Output {
 pub enum Answer {
     /// The parent is not here or was dropped, a later request replaced this one, or the producer has stopped.
     Unknown,
-    /// What this node can take in the next block.
-    Prepared(Report),
+    /// The steps have run.
+    Prepared,
     /// A leader's block.
     Built(Box<Built>),
     /// The state after the block.

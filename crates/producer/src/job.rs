@@ -4,11 +4,16 @@ use crate::{
     Built, Commit, Disagreement, Effort, Machine, Offer, Work,
     forks::Fork,
     machine::timed,
-    pace::{Measured, Orders, Step},
+    pace::{Measured, Orders, Pace, Probe, Step},
+    probe::probe,
+    staging::Piece,
 };
 use std::{sync::Arc, time::Duration};
-use stepwise_engine::{Applied, ApplyError, Draft, Fault, State, all_signed};
+use stepwise_engine::{Applied, ApplyError, Draft, Fault, Stager, State, Worked, all_signed};
 use stepwise_types::{Block, Hash, Seal};
+
+/// A job that runs steps ahead ends after this long, so that a proposal does not wait for many.
+const SLICE: Duration = Duration::from_millis(20);
 
 /// Work that may block.
 pub struct Job(pub(crate) Box<Task>);
@@ -17,34 +22,57 @@ pub struct Job(pub(crate) Box<Task>);
 pub struct Done(pub(crate) Box<Result<Outcome, Fault>>);
 
 pub(crate) enum Task {
+    Probe(State, u64),
     /// Starts the draft on a block.
-    Open(State),
-    Step(Ahead),
+    Open(State, Stager),
+    Prepare(Ahead, Pace, Unstaged),
     Build(Ahead, Offer, Orders),
     Run {
         ahead: Ahead,
         block: Arc<Block>,
         is_final: bool,
+        may_wait: bool,
     },
     Commit(Storing),
     Free(Vec<Fork>),
+    Stage(State, Stager),
 }
 
 pub(crate) enum Outcome {
+    Probed(Probe),
     Drafted(Ahead),
+    /// No more steps are wanted now. It comes with how many are staged.
+    Prepared(Ahead, u32),
     Built(Ahead, Executed, Built),
+    /// The block's steps are not staged yet, and it may wait.
+    Waits(Ahead),
     Ran(Ahead, Result<Executed, Disagreement>),
     Stored(State, Work, Measured),
     NotStored,
-    Freed,
+    Nothing,
+    Staged(Piece),
+}
+
+/// Which steps are run ahead though they are not staged. The stager would soon do them again.
+#[derive(Clone, Copy)]
+pub(crate) enum Unstaged {
+    None,
+    /// The floor, if no step was adopted.
+    Floor,
+    /// All that fit.
+    All,
 }
 
 /// The next block's sweep, as far as it has run.
 pub(crate) struct Ahead {
     pub parent: Hash,
     pub draft: Draft,
+    stager: Stager,
     /// The first one's time includes `opening`.
     pub steps: Vec<Step>,
+    has_adopted: bool,
+    /// Whether steps were run for a slot that is near.
+    pub is_ready: bool,
     /// The time that starting the draft took.
     opening: Duration,
 }
@@ -70,36 +98,104 @@ pub(crate) struct Storing {
 }
 
 impl Job {
+    /// Whether it is staging, which may run beside another job and gives way to it.
+    pub fn is_background(&self) -> bool {
+        matches!(*self.0, Task::Stage(..))
+    }
+
     /// Does the work.
     pub fn run(self, machine: &dyn Machine) -> Done {
         Done(Box::new(match *self.0 {
-            Task::Open(state) => Ahead::open(&state, machine).map(Outcome::Drafted),
-            Task::Step(mut ahead) => ahead.step(machine).map(|()| Outcome::Drafted(ahead)),
+            // A real fault is for the block that needs the page.
+            Task::Probe(state, round) => {
+                Ok(probe(&state, round, machine).map_or(Outcome::Nothing, Outcome::Probed))
+            }
+            Task::Open(state, stager) => Ahead::open(&state, stager, machine).map(Outcome::Drafted),
+            Task::Prepare(ahead, pace, unstaged) => ahead.prepare(&pace, unstaged, machine),
             Task::Build(ahead, offer, orders) => ahead.build(offer, orders, machine),
-            Task::Run { ahead, block, is_final } => ahead.run(&block, is_final, machine),
+            Task::Run { ahead, block, may_wait: true, .. } if !ahead.covers(&block) => {
+                Ok(Outcome::Waits(ahead))
+            }
+            Task::Run { ahead, block, is_final, .. } => ahead.run(&block, is_final, machine),
             Task::Commit(storing) => Ok(storing.commit(machine)),
             Task::Free(forks) => {
                 drop(forks);
-                Ok(Outcome::Freed)
+                Ok(Outcome::Nothing)
             }
+            Task::Stage(state, stager) => Ok(Outcome::Staged(stage(&state, &stager, machine))),
         }))
     }
 }
 
+fn stage(state: &State, stager: &Stager, machine: &dyn Machine) -> Piece {
+    let (mut worked, mut steps) = (Ok(Worked::Idle), 0);
+    let (processor, wall) = timed(machine, || {
+        machine.in_background(&mut |give_way| {
+            worked = stager.work(state, give_way);
+            if let Ok(Worked::Piece { weight, bytes }) = worked {
+                machine.charge(Effort::Staging { weight, bytes });
+                steps = stager.staged(state).steps;
+            }
+        })
+    });
+    Piece {
+        height: state.height(),
+        worked,
+        staged_weight: u64::from(steps) * state.params().step_weight,
+        wall,
+        processor,
+    }
+}
+
 impl Ahead {
-    fn open(parent: &State, machine: &dyn Machine) -> Result<Self, Fault> {
-        let (draft, opening) = timed(machine, || parent.draft());
-        Ok(Self { parent: parent.header().hash(), draft: draft?, steps: Vec::new(), opening })
+    fn open(state: &State, stager: Stager, machine: &dyn Machine) -> Result<Self, Fault> {
+        let (draft, opening) = timed(machine, || state.draft());
+        let (parent, draft) = (state.header().hash(), draft?.adopting(&stager));
+        Ok(Self { parent, draft, stager, steps: Vec::new(), has_adopted: false, is_ready: false, opening })
+    }
+
+    fn prepare(mut self, pace: &Pace, unstaged: Unstaged, machine: &dyn Machine) -> Result<Outcome, Fault> {
+        let end = machine.now() + SLICE;
+        while self.draft.can_step() && pace.wants_step(&self.steps) {
+            let is_staged = self.draft.next_is_staged();
+            let is_wanted = match unstaged {
+                Unstaged::None => false,
+                Unstaged::Floor => !self.has_adopted && pace.floor_wants_step(&self.steps),
+                Unstaged::All => true,
+            };
+            if !is_staged && !is_wanted {
+                break;
+            }
+            if machine.now() >= end {
+                return Ok(Outcome::Drafted(self));
+            }
+            self.has_adopted |= is_staged;
+            self.step(machine)?;
+        }
+        self.is_ready |= !matches!(unstaged, Unstaged::None);
+        let staged = self.stager.staged(self.draft.parent()).steps;
+        Ok(Outcome::Prepared(self, staged))
+    }
+
+    /// Whether a block's steps have all run or are staged.
+    fn covers(&self, block: &Block) -> bool {
+        let wanted = block.header.sweep_steps;
+        wanted <= self.draft.steps() || {
+            let staged = self.stager.staged(self.draft.parent());
+            staged.is_all || wanted <= staged.steps
+        }
     }
 
     /// Runs and times one more step.
     fn step(&mut self, machine: &dyn Machine) -> Result<(), Fault> {
-        let draft = &mut self.draft;
-        let (is_awaited, written) = (draft.is_awaited(), draft.written_bytes());
-        let (stepped, time) = timed(machine, || draft.step().inspect(|()| machine.charge(Effort::Step)));
-        stepped?;
+        let (draft, start) = (&mut self.draft, machine.now());
+        let (is_awaited, written, unstaged) =
+            (draft.is_awaited(), draft.written_bytes(), draft.unstaged_weight());
+        draft.step()?;
+        machine.charge(Effort::Step { unstaged_weight: draft.unstaged_weight().saturating_sub(unstaged) });
+        let opening = if self.steps.is_empty() { self.opening } else { Duration::ZERO };
         self.steps.push(Step {
-            time: time + if self.steps.is_empty() { self.opening } else { Duration::ZERO },
+            time: machine.now().saturating_sub(start) + opening,
             bytes: draft.written_bytes().saturating_sub(written),
             is_awaited,
             is_enactment: draft.enacts(),

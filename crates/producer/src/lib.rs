@@ -6,6 +6,7 @@
 //! in any order and with modelled costs.
 //!
 //! One job on a block is out at a time. So no part of a block's wall time includes another's, and the budget is their sum.
+//! One job that stages a migration may be out beside it, in the background.
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 #![allow(
@@ -18,11 +19,13 @@ mod forks;
 mod job;
 mod machine;
 pub mod pace;
+mod probe;
 mod producer;
+mod staging;
 mod work;
 
 pub use event::{Answer, Built, Disagreement, Event, Offer, Output, Request, Ticket};
 pub use job::{Done, Job};
-pub use machine::{Commit, Effort, Machine};
+pub use machine::{Commit, Effort, GiveWay, Machine};
 pub use producer::Producer;
 pub use work::Work;

@@ -12,10 +12,21 @@ pub trait Machine: Sync {
     /// Hears of each piece of work as it ends. A modelled clock moves on by its cost, and a real one has moved already.
     fn charge(&self, _effort: Effort) {}
 
+    /// Runs staging at a low priority, and gives the processor time that it took. The work often calls a
+    /// function in which it may be kept waiting while a block runs.
+    fn in_background(&self, work: &mut (dyn FnMut(GiveWay<'_>) + Send)) -> Duration {
+        let start = self.now();
+        work(&|| ());
+        self.now().saturating_sub(start)
+    }
+
     /// Makes a block durable. It gives the part of its own time that went on other things, such as telling
     /// clients, or nothing after a fault, which it has reported itself.
     fn commit(&self, commit: Commit<'_>) -> Option<Duration>;
 }
+
+/// Returns once background work may go on.
+pub type GiveWay<'a> = &'a (dyn Fn() + Sync);
 
 /// A final block and its result.
 pub struct Commit<'a> {
@@ -36,12 +47,24 @@ pub struct Commit<'a> {
 pub enum Effort {
     /// Checking this many signatures.
     Signatures(u64),
-    /// A sweep step.
-    Step,
+    /// A sweep step in a block.
+    Step {
+        /// The weight that it converted itself. The rest it adopted.
+        unstaged_weight: u64,
+    },
+    /// A piece of staging.
+    Staging {
+        /// What it converted.
+        weight: u64,
+        /// What it wrote.
+        bytes: u64,
+    },
     /// Running a block's transactions, before the roots.
     Calls(u64),
     /// The roots after this many transactions.
     Roots(u64),
+    /// Reading and changing this many accounts at random, to measure the machine.
+    Probe(u64),
     /// A durable commit.
     Commit {
         /// The block's transactions.

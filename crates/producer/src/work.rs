@@ -5,7 +5,7 @@ use std::time::Duration;
 /// The wall time that this node spent on one block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Work {
-    /// The sweep steps that the block holds, wherever in the slot they ran.
+    /// The sweep steps that the block holds, adopted or swept, wherever in the slot they ran.
     pub sweep: Duration,
     /// Signature checks. A leader has done them at admission, which is not counted.
     pub signatures: Duration,
@@ -15,6 +15,10 @@ pub struct Work {
     pub commit: Duration,
     /// Sweep steps run ahead that the block did not take. Not part of the total.
     pub discarded: Duration,
+    /// The processor time of staging since the block before, in the background. Not part of the total.
+    pub staging: Duration,
+    /// How long the block waited for staging, while the node made up for a fault. Not part of the total.
+    pub recovery: Duration,
     /// Whether this node proposed the block.
     pub led: bool,
     /// Whether it ran the block while catching up.

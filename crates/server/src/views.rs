@@ -3,7 +3,7 @@
 use crate::App;
 use std::time::Duration;
 use stepwise_engine::{Cursor, Ended, Ending, Pause, Pending, Reports, Scheduled, State};
-use stepwise_node::{TransactionStatus, Work};
+use stepwise_node::{Staging, TransactionStatus, Work};
 use stepwise_types::{
     Hash, Height, Outcome, Phase, Protocol, PublicKey, RosterChange, Validator,
     api::{self, Fate, PausedBy, Stage},
@@ -28,6 +28,11 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
     let Some(migration) = &state.system().migration else { return api::Migration::default() };
     let progress = migration.progress;
     let pace = app.recent.pace().filter(|_| progress.phase == Phase::Migrating);
+    let Staging { held_by, mut staged } =
+        if migration.is_open() { app.node.staging() } else { Staging::default() };
+    staged.sort_by_key(|&(identity, steps)| (steps, identity));
+    let named =
+        |(identity, steps)| api::Staged { identity, name: app.names.of(&identity), steps: u64::from(steps) };
     api::Migration {
         progress,
         enactment_height: Some(migration.enacted_at),
@@ -48,9 +53,9 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
             Pause::Operators => PausedBy::Operators,
             Pause::TooManyParked => PausedBy::ParkedItems,
         }),
-        held_by: None,
-        held_by_name: None,
-        staged: Vec::new(),
+        held_by,
+        held_by_name: held_by.map(|identity| app.names.of(&identity)),
+        staged: staged.into_iter().take(LISTED_IN_STATUS).map(named).collect(),
         items_per_block: pace.as_ref().map(|pace| pace.items_per_block),
         seconds_left: pace.and_then(|pace| pace.seconds_left),
     }

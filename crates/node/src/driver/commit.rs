@@ -73,10 +73,11 @@ impl Node {
 
     /// Records a block whose state is written, and moves the head on if it was a rival's.
     pub(super) fn account(&self, state: State, transactions: usize, work: stepwise_producer::Work) {
-        let stepwise_producer::Work { sweep, signatures, execution, commit, discarded, led, catching_up } =
-            work;
-        let work = Work { sweep, signatures, execution, commit, discarded, led, catching_up };
         log(&state, transactions, &work);
+        let stepwise_producer::Work {
+            sweep, signatures, execution, commit, discarded, led, catching_up, ..
+        } = work;
+        let work = Work { sweep, signatures, execution, commit, discarded, led, catching_up };
         let (height, head) = (state.height(), self.head.borrow().as_ref().map(|head| head.hash));
         if head.is_none_or(|head| self.producer(|it| it.state(&head).is_none())) {
             self.head.send_replace(Some(Head::new(state)));
@@ -118,7 +119,7 @@ impl Node {
     }
 }
 
-fn log(state: &State, transactions: usize, work: &Work) {
+fn log(state: &State, transactions: usize, work: &stepwise_producer::Work) {
     tracing::info!(
         height = state.height(),
         transactions,
@@ -129,6 +130,8 @@ fn log(state: &State, transactions: usize, work: &Work) {
         execution_ms = work.execution.as_millis() as u64,
         commit_ms = work.commit.as_millis() as u64,
         discarded_ms = work.discarded.as_millis() as u64,
+        staging_ms = work.staging.as_millis() as u64,
+        recovery_ms = work.recovery.as_millis() as u64,
         led = work.led,
         "committed"
     );

@@ -1,15 +1,25 @@
 //! Owns the producer: tells it of events, runs its jobs on threads, and hands out its answers.
 
-use crate::Node;
-use parking_lot::Mutex;
+use crate::{Node, priority::on_staging_threads};
+use parking_lot::{Mutex, RwLock};
 use std::{collections::BTreeMap, time::Duration};
-use stepwise_producer::{Answer, Commit, Event, Job, Machine, Output, Producer, Request, Ticket};
+use stepwise_producer::{
+    Answer, Commit, Event, GiveWay, Job, Machine, Output, Producer, Request, Ticket, pace::Word,
+};
 use stepwise_types::{Genesis, PublicKey};
-use tokio::sync::oneshot;
+use tokio::sync::{broadcast, oneshot};
 
-/// The producer, and who waits for its answers. Its lock is never held over work, a wait or another lock, so
-/// any thread may take it.
-pub struct Driver(Mutex<Owned>);
+/// The words for peers that may wait to be sent.
+const UNSENT_WORDS: usize = 8;
+
+/// The producer, and the ways out of it.
+pub struct Driver {
+    /// It is never held over work, a wait or another lock, so any thread may take it.
+    owned: Mutex<Owned>,
+    /// A job on a block holds it for writing, and staging waits to read it.
+    right_of_way: RwLock<()>,
+    pub(super) words: broadcast::Sender<Word>,
+}
 
 struct Owned {
     producer: Producer,
@@ -20,26 +30,27 @@ struct Owned {
 impl Driver {
     pub fn new(genesis: &Genesis, identity: Option<PublicKey>) -> Self {
         let producer = Producer::new(genesis, identity);
-        Self(Mutex::new(Owned { producer, next_ticket: 0, askers: BTreeMap::new() }))
+        let owned = Mutex::new(Owned { producer, next_ticket: 0, askers: BTreeMap::new() });
+        Self { owned, right_of_way: RwLock::default(), words: broadcast::Sender::new(UNSENT_WORDS) }
     }
 }
 
 impl Node {
     /// Reads the producer.
     pub(crate) fn producer<T>(&self, read: impl FnOnce(&Producer) -> T) -> T {
-        read(&self.driver.0.lock().producer)
+        read(&self.driver.owned.lock().producer)
     }
 
     /// Forgets the state unless it has reached `height`, and says whether the node has none now.
     pub(crate) fn forget_state_below(&self, height: u64) -> bool {
-        self.driver.0.lock().producer.give_up_below(height)
+        self.driver.owned.lock().producer.give_up_below(height)
     }
 
     /// Has the producer serve a request. It does so even if the future is dropped.
     pub(super) async fn ask(&self, request: Request) -> Answer {
         let (asker, answer) = oneshot::channel();
         let ticket = {
-            let mut owned = self.driver.0.lock();
+            let mut owned = self.driver.owned.lock();
             owned.next_ticket += 1;
             let ticket = owned.next_ticket;
             owned.askers.insert(ticket, asker);
@@ -51,16 +62,21 @@ impl Node {
 
     /// Tells the producer of an event, and acts on what follows.
     pub(crate) fn tell(&self, event: Event) {
-        let outputs = self.driver.0.lock().producer.handle(self.host.elapsed(), event);
+        let outputs = self.driver.owned.lock().producer.handle(self.host.elapsed(), event);
         for output in outputs {
             match output {
                 Output::Job(job) => self.start(job),
                 Output::Answer(ticket, answer) => {
-                    let asker = self.driver.0.lock().askers.remove(&ticket);
+                    let asker = self.driver.owned.lock().askers.remove(&ticket);
                     // It may have stopped waiting.
                     if let Some(asker) = asker {
                         drop(asker.send(answer));
                     }
+                }
+                // A follower has nobody to tell.
+                Output::Say(word) => drop(self.driver.words.send(word)),
+                Output::StagingFailed(fault) => {
+                    tracing::warn!(%fault, "staging failed, and starts again after the next block")
                 }
                 Output::Committed { state, transactions, work } => self.account(state, transactions, work),
                 Output::Disagrees(block, disagreement) => self.disagree(&block.header, *disagreement),
@@ -71,13 +87,22 @@ impl Node {
 
     fn start(&self, job: Job) {
         let node = self.clone();
-        drop(self.host.blocking(move || node.tell(Event::Done(job.run(&node)))));
+        drop(self.host.blocking(move || {
+            let right_of_way = (!job.is_background()).then(|| node.driver.right_of_way.write());
+            let done = job.run(&node);
+            drop(right_of_way);
+            node.tell(Event::Done(done));
+        }));
     }
 }
 
 impl Machine for Node {
     fn now(&self) -> Duration {
         self.host.elapsed()
+    }
+
+    fn in_background(&self, work: &mut (dyn FnMut(GiveWay<'_>) + Send)) -> Duration {
+        on_staging_threads(|| work(&|| drop(self.driver.right_of_way.read())))
     }
 
     fn commit(&self, commit: Commit<'_>) -> Option<Duration> {

@@ -7,6 +7,7 @@ mod reports;
 mod sweep;
 
 pub use jobs::Driver;
+pub use reports::Staging;
 
 use crate::Node;
 use futures::{FutureExt, future::BoxFuture};

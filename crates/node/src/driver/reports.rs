@@ -5,35 +5,49 @@ use std::convert::Infallible;
 use stepwise_consensus::{Committee, Link};
 use stepwise_producer::{
     Event,
-    pace::{Capacity, MEMORY_BLOCKS, Report, Word},
+    pace::{MEMORY_BLOCKS, Word},
 };
-use stepwise_types::{Height, PublicKey};
+use stepwise_types::PublicKey;
+
+/// How far the validators have staged a migration, as far as this node has heard.
+#[derive(Clone, Debug, Default)]
+pub struct Staging {
+    /// The validator that limited the last block's steps, if one did.
+    pub held_by: Option<PublicKey>,
+    /// The steps beyond the cursor, this node's included. Silent validators are left out.
+    pub staged: Vec<(PublicKey, u32)>,
+}
 
 impl Node {
-    /// Tells this view's leader, and all who would have to size a block for this node if it now fell silent.
-    pub(crate) fn report(&self, committee: &Committee, link: &Link, height: Height, capacity: Capacity) {
-        let report = Word::Report(Report { height, time_ms: self.host.now_ms(), capacity }).encode();
-        let view = self.condition.lock().view;
+    /// How far the validators have staged.
+    pub fn staging(&self) -> Staging {
+        self.producer(|producer| Staging { held_by: producer.held_by(), staged: producer.staged() })
+    }
+
+    /// Passes on what the producer says. It goes to all who would have to size a block for this node if it now
+    /// fell silent, and to as many again, for their status pages.
+    pub(crate) fn report(&self, committee: &Committee, link: &Link, mut word: Word, (): ()) {
+        if let Word::Report(report) = &mut word {
+            report.time_ms = self.host.now_ms();
+        }
+        let (bytes, view) = (word.encode(), self.condition.lock().view);
         let leaders = (view..).take(committee.members().len()).map(|view| committee.leader(view));
-        let is_up = |leader: &PublicKey| Some(*leader) == self.identity || link.is_connected(leader);
-        for leader in leaders.filter(is_up).take(MEMORY_BLOCKS) {
-            if Some(leader) != self.identity {
-                link.send(leader, report.clone().into());
-            }
+        for leader in leaders.filter(|leader| link.is_connected(leader)).take(2 * MEMORY_BLOCKS as usize) {
+            link.send(leader, bytes.clone().into());
         }
     }
 
     pub(crate) async fn receive_reports(&self, link: &Link) -> Infallible {
         loop {
             let (peer, bytes) = link.recv().await;
-            match Word::decode(&bytes) {
-                Some(Word::Clock(time_ms)) => self.hear_clock(peer, time_ms),
-                Some(Word::Report(report)) => {
-                    self.hear_clock(peer, report.time_ms);
-                    self.tell(Event::Heard(peer, report));
-                }
-                None => tracing::debug!(%peer, "dropped a malformed message"),
+            let Some(word) = Word::decode(&bytes) else {
+                tracing::debug!(%peer, "dropped a malformed message");
+                continue;
+            };
+            if let Some(time_ms) = word.clock() {
+                self.hear_clock(peer, time_ms);
             }
+            self.tell(Event::Heard(peer, word));
         }
     }
 }

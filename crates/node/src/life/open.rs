@@ -8,7 +8,7 @@ use crate::{
 };
 use std::time::Duration;
 use stepwise_chain::{Data, Peers, Result, Server};
-use stepwise_engine::State;
+use stepwise_engine::{Stager, State};
 use stepwise_producer::Event;
 use stepwise_types::{Height, limits::EXPIRY_WINDOW};
 
@@ -74,7 +74,7 @@ impl Node {
         condition.state = Some(state.clone());
         drop(condition);
         // Only now can a commit follow.
-        self.tell(Event::Start(state.clone()));
+        self.tell(Event::Start(state.clone(), Stager::new(data.store().expect("it has a state"))));
         self.heights.send_replace(state.height());
         Ok(())
     }

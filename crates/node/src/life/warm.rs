@@ -29,7 +29,7 @@ impl Node {
     /// and a replay leaves no pauses to warm in. It also goes before a block that was sized for warm caches.
     pub(crate) async fn warm_before(&self, block: &Block) {
         let is_early = || {
-            let is_large = self.producer(|it| it.pace().needs_warmth(block.body.transactions.len()));
+            let is_large = self.producer(|it| it.needs_warmth(block.body.transactions.len()));
             let condition = self.condition.lock();
             let is_left_behind = condition.network_height > block.header.height.saturating_add(1);
             let is_new = block.header.height > condition.height();
@@ -44,7 +44,6 @@ impl Node {
     /// and in a fold every payment reads them.
     pub(super) async fn keep_warm(&self) -> Infallible {
         let (mut heights, mut warmed_for) = (self.heights(), None);
-        self.tell(Event::Cold(true));
         loop {
             let state = self.condition.lock().state.clone();
             let upgrade = state.map(|state| {
@@ -55,7 +54,7 @@ impl Node {
                 self.condition.lock().warming_until =
                     self.host.elapsed() + REPLAY_PATIENCE * self.block_time();
                 self.warm(warmed_for.is_none()).await;
-                self.tell(Event::Cold(false));
+                self.tell(Event::Warmed);
                 self.condition.lock().warming_until = Duration::ZERO;
                 warmed_for = upgrade;
             }

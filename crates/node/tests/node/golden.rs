@@ -1,7 +1,7 @@
 //! What validators of different versions send each other, and what a node leaves in its home.
 
 use stepwise_node::Halt;
-use stepwise_producer::pace::{Capacity, Report, Word};
+use stepwise_producer::pace::{Capacity, Report, Staged, Word};
 
 #[test]
 fn a_pace_report_is_pinned() {
@@ -13,10 +13,12 @@ fn a_pace_report_is_pinned() {
 }
 
 #[test]
-fn a_clock_is_pinned_and_cannot_be_taken_for_a_report() {
-    let bytes = Word::Clock(2).encode();
-    assert_eq!(bytes, b"\0\x02\0\0\0\0\0\0\0");
-    assert!(borsh::from_slice::<Report>(&bytes).is_err() && Word::decode(&bytes) == Some(Word::Clock(2)));
+fn the_other_words_are_pinned_and_cannot_be_taken_for_a_report() {
+    let staged = Word::Staged(Staged { steps: 3, rate: 4 });
+    for (word, bytes) in [(Word::Clock(2), b"\0\x02\0\0\0\0\0\0\0"), (staged, b"\x01\x03\0\0\0\x04\0\0\0")] {
+        assert_eq!((word.encode(), Word::decode(bytes)), (bytes.to_vec(), Some(word)));
+        assert!(borsh::from_slice::<Report>(bytes).is_err());
+    }
 }
 
 #[test]

@@ -10,3 +10,4 @@ mod overload;
 mod races;
 mod restores;
 mod serving;
+mod staging;

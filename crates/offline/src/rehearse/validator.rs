@@ -4,8 +4,11 @@ use super::{BlockCost, machine::Bench, outlook::Slot, pool::Pool, waits::demands
 use crate::{Error, ledger::reader::Names};
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::History;
-use stepwise_engine::{Applied, State, item::Item};
-use stepwise_producer::{Answer, Built, Event, Offer, Output, Producer, Request, Work, pace::Capacity};
+use stepwise_engine::{Applied, Stager, State, item::Item};
+use stepwise_producer::{
+    Answer, Built, Event, Job, Offer, Output, Producer, Request, Work,
+    pace::{Capacity, Word},
+};
 use stepwise_state::Store;
 use stepwise_types::{Block, Genesis, Hash, Transaction};
 
@@ -14,6 +17,12 @@ pub struct Validator {
     pub state: State,
     producer: Producer,
     bench: Bench,
+    /// The staging that waits for idle time.
+    staging: Option<Job>,
+    /// The last report.
+    capacity: Capacity,
+    /// What the last block took.
+    busy: Duration,
     pub pool: Pool,
     pub peaks: Peaks,
     pub slots: Vec<Slot>,
@@ -44,22 +53,39 @@ impl Validator {
         let mut validator = Self {
             producer: Producer::new(&alone, None),
             bench: Bench::new(store, history, *state.chain_id()),
+            staging: None,
+            capacity: Capacity::default(),
+            busy: Duration::ZERO,
             state,
             pool: Pool::default(),
             peaks: Peaks::default(),
             slots: Vec::new(),
         };
-        validator.tell(Event::Start(validator.state.clone()))?;
+        validator.start(validator.state.clone())?;
+        validator.tell(Event::Warmed)?;
         Ok(validator)
     }
 
     /// Lets the pace learn from a block on `old` that is thrown away, as a node's has from the blocks before H.
     pub fn warm_up(&mut self, old: &State, calls: Vec<Transaction>) -> Result<(), Error> {
         self.bench.keeps_blocks = false;
-        self.tell(Event::Start(old.clone()))?;
+        self.start(old.clone())?;
         self.make(old, calls, false)?;
         self.bench.keeps_blocks = true;
-        self.tell(Event::Start(self.state.clone())).map(drop)
+        self.start(self.state.clone())
+    }
+
+    fn start(&mut self, state: State) -> Result<(), Error> {
+        self.tell(Event::Start(state, Stager::new(self.bench.store.clone()))).map(drop)
+    }
+
+    /// Stages until the clock reads `end`, or nothing is left to stage.
+    fn stage_until(&mut self, end: Duration) -> Result<(), Error> {
+        while let Some(job) = self.staging.take_if(|_| self.bench.reading() < end) {
+            let done = self.bench.running(|| job.run(&self.bench));
+            self.tell(Event::Done(done))?;
+        }
+        Ok(())
     }
 
     /// Makes and commits the next block.
@@ -103,9 +129,8 @@ impl Validator {
         let (hash, block_time) = (parent.header().hash(), self.state.params().block_time());
         let slot_end = self.bench.reading() + block_time;
         self.bench.sign_twins(&transactions);
-        let Answer::Prepared(report) = self.ask(Request::Prepare { parent: hash })?.0 else {
-            return Err(unserved());
-        };
+        self.stage_until(slot_end.saturating_sub(self.busy))?;
+        self.ask(Request::Prepare { parent: hash, is_last: true })?;
 
         let time_ms = parent.header().time_ms + self.state.params().block_time_ms;
         let offer = Offer { parent: hash, time_ms, governance: demands(parent), transactions };
@@ -122,13 +147,14 @@ impl Validator {
         noted.error.map_or(Ok(()), Err)?;
         let (work, applied) = committed?.1.zip(noted.applied).ok_or_else(unserved)?;
         self.sample_memory();
+        self.busy = work.total();
         self.bench.skip_to(slot_end);
         let work = Work {
             signatures: noted.signatures,
             execution: work.execution.saturating_sub(noted.signatures),
             ..work
         };
-        Ok(Made { block, applied, set_aside, capacity: report.capacity, work })
+        Ok(Made { block, applied, set_aside, capacity: self.capacity.clone(), work })
     }
 
     /// Gives the answer, and the cost of the block that it committed.
@@ -142,9 +168,11 @@ impl Validator {
             match output {
                 Output::Answer(_, given) => answer = given,
                 Output::Committed { work, .. } => cost = Some(work),
-                Output::Fault(fault) => return Err(fault.into()),
+                Output::Fault(fault) | Output::StagingFailed(fault) => return Err(fault.into()),
                 Output::Disagrees(_, disagreement) => return Err(Error::Fault(disagreement.reason)),
-                Output::Job(_) => unreachable!("settling runs every job"),
+                Output::Job(job) => self.staging = Some(job),
+                Output::Say(Word::Report(report)) => self.capacity = report.capacity,
+                Output::Say(_) => {}
             }
         }
         Ok((answer, cost))

@@ -1,182 +1,288 @@
-//! What a leader takes each validator to be capable of, whether or not it has reported.
-//!
-//! One that is away must run the block later. Its last report is about other data, but how it compared with
-//! the others still holds. So it is given their present capacity, scaled by that.
+//! What every validator can take, whether or not it has reported, and the block that fits them all.
 
-use super::{Capacity, Report};
+use super::{Capacity, Report, Staged};
 use std::collections::BTreeMap;
-use stepwise_types::{Height, PublicKey};
+use stepwise_types::{Height, PublicKey, faults};
 
 /// Blocks are sized for a silent validator for this long. Then it counts as gone.
-pub const MEMORY_BLOCKS: usize = 32;
+pub const MEMORY_BLOCKS: Height = 32;
 
-/// A report describes the present for this many blocks after the one that it was made for.
-const FRESH_BLOCKS: Height = 2;
+/// A node is recovering for this long after a fault. After its start, it takes those that it has not heard for slow.
+pub const RECOVERY_BLOCKS: Height = 10;
 
-/// A silent validator is judged by so many of its last reports.
-const COMPARED_REPORTS: usize = 4;
+/// A wait of more block times than this is a stall, and as many blocks after it take in its backlog.
+pub const STALL_BLOCKS: u32 = 3;
 
-/// The percent of its speed that it is trusted with. Its calls had a margin already, but its steps had none,
-/// and it has not timed these.
-const SILENT_CALLS_PERCENT: u64 = 95;
-const SILENT_STEPS_PERCENT: u64 = 80;
+/// The percent that is trusted of a silent validator's steps, and of everybody's speed after a stall.
+const DOUBT_PERCENT: u64 = 80;
 
-/// For this many blocks after its start, a node takes one that it cannot compare to have this percent of the
-/// median's speed.
-const STRANGER_BLOCKS: Height = 10;
-const STRANGER_PERCENT: u64 = 60;
+/// The percent that is trusted of a silent validator's calls.
+const SILENT_PERCENT: u64 = 95;
 
-/// For this many blocks after a stall, every validator is trusted with this percent of its speed. Their
-/// estimates are from before, and now all take in a backlog at once.
-const AFTERMATH_BLOCKS: Height = 3;
-const AFTERMATH_PERCENT: u64 = 85;
+/// A slow validator and a liar look alike. So the lowest f count only down to the next one's calls and steps over these.
+const CALLS_BOUND: u32 = 2;
+const STEPS_BOUND: u32 = 4;
+
+/// With this many unfinalized ancestors, a block is left empty.
+const MAX_LAG: u64 = 8;
 
 /// The reports of every validator, this one included.
 pub struct Peers {
-    own: Option<PublicKey>,
-    others: Vec<PublicKey>,
+    identity: Option<PublicKey>,
+    own: Report,
+    own_staged: Staged,
+    others: BTreeMap<PublicKey, Peer>,
     /// The height of this node's first report.
     first: Option<Height>,
-    /// The last block that came after a long wait.
+    /// The last block that came after a stall.
     stalled: Option<Height>,
-    heard: BTreeMap<PublicKey, Heard>,
 }
 
-struct Heard {
-    latest: Report,
-    speeds: BTreeMap<Height, Speed>,
+#[derive(Default)]
+struct Peer {
+    report: Option<Report>,
+    staged: Option<Staged>,
+    /// The block that this node was preparing when it last heard from it.
+    heard: Option<Height>,
+    /// How its calls and its staging last compared with this node's.
+    calls_percent: Option<u64>,
+    rate_percent: Option<u64>,
 }
 
-/// What would fit in a block that held nothing else, as far as a report shows it.
-#[derive(Clone, Copy)]
-struct Speed {
-    transactions: Option<u64>,
-    /// In thousandths.
-    steps: Option<u64>,
+/// What a leader puts in its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// Sweep steps. The caller lowers it to what the migration has left.
+    pub steps: u32,
+    /// The most transactions.
+    pub transactions: u32,
+    /// The transactions that the slowest validator could take beside those steps.
+    pub room: u32,
 }
 
-impl Speed {
-    fn of(capacity: &Capacity) -> Self {
-        let steps = match capacity.beside_step[..] {
-            [first, ref between @ .., last] if first > last => {
-                Some(1000 + 1000 * (between.len() as u64 + 1) * u64::from(first) / u64::from(first - last))
-            }
-            _ => None,
-        };
-        Self { transactions: Some(capacity.transactions.into()), steps }
-    }
+/// What each validator can take in one block. The first is this node.
+pub struct Limits<'a> {
+    validators: Vec<Limit<'a>>,
+    faults: usize,
 }
+
+/// What one validator can take: a capacity, at some percent of its speed.
+struct Limit<'a> {
+    identity: Option<PublicKey>,
+    capacity: &'a Capacity,
+    percent: u64,
+    /// The steps that it stages in a slot.
+    rate: u32,
+    basis: Basis,
+}
+
+#[derive(PartialEq)]
+enum Basis {
+    Reported,
+    /// It runs 0.4.0, so its steps are no fair match for staged ones, and no bound is put on them.
+    ReportedUnstaged,
+    Assumed,
+}
+
+static NOTHING: Capacity = Capacity { transactions: 0, floor: 0, beside_step: Vec::new() };
 
 impl Peers {
-    /// Has heard nobody yet. A follower has no key of its own.
-    pub fn new(own: Option<PublicKey>, validators: impl Iterator<Item = PublicKey>) -> Self {
-        let others = validators.filter(|key| Some(*key) != own).collect();
-        Self { own, others, first: None, stalled: None, heard: BTreeMap::new() }
+    /// Has heard nobody yet. A follower has no identity.
+    pub fn new(identity: Option<PublicKey>, validators: impl Iterator<Item = PublicKey>) -> Self {
+        Self {
+            identity,
+            own: Report { height: 0, time_ms: 0, capacity: Capacity::default() },
+            own_staged: Staged { steps: 0, rate: u32::MAX },
+            others: validators
+                .filter(|key| Some(*key) != identity)
+                .map(|key| (key, Peer::default()))
+                .collect(),
+            first: None,
+            stalled: None,
+        }
     }
 
-    /// Keeps a report.
+    /// Keeps this node's own report. Plans are for its block.
+    pub fn set_own(&mut self, report: Report, staged: Staged) {
+        self.first.get_or_insert(report.height);
+        (self.own, self.own_staged) = (report, staged);
+        self.others.values_mut().for_each(|peer| peer.compare(&self.own, self.own_staged));
+    }
+
+    /// This node's last report.
+    pub fn own(&self) -> &Report {
+        &self.own
+    }
+
+    /// Keeps another validator's report.
     pub fn hear(&mut self, from: PublicKey, report: Report) {
-        if Some(from) == self.own {
-            self.first.get_or_insert(report.height);
-        }
-        let mut speeds = self.heard.remove(&from).map(|it| it.speeds).unwrap_or_default();
-        speeds.insert(report.height, Speed::of(&report.capacity));
-        if speeds.len() > MEMORY_BLOCKS + COMPARED_REPORTS {
-            speeds.pop_first();
-        }
-        self.heard.insert(from, Heard { latest: report, speeds });
+        self.update(from, |peer| peer.report = Some(report));
     }
 
-    /// Notes that the block at `height` comes after a long wait.
+    /// Keeps how far another validator has staged.
+    pub fn hear_staged(&mut self, from: PublicKey, staged: Staged) {
+        self.update(from, |peer| peer.staged = Some(staged));
+    }
+
+    fn update(&mut self, from: PublicKey, change: impl FnOnce(&mut Peer)) {
+        if let Some(peer) = self.others.get_mut(&from) {
+            change(peer);
+            peer.heard = self.first.map(|_| self.own.height);
+            peer.compare(&self.own, self.own_staged);
+        }
+    }
+
+    /// Notes that the block at `height` comes after a stall.
     pub fn stall(&mut self, height: Height) {
         self.stalled = Some(height);
     }
 
-    /// What each other validator can take in the block at `height`, but for those that are gone.
-    pub fn capacities(&self, height: Height) -> Vec<Capacity> {
-        // Short blocks can outrun most reports, so only one that is behind most others is missing.
-        let fresh = self.heard.values().filter(|it| it.is_fresh(height));
-        let Some(usual_height) = median(fresh.map(|it| it.latest.height.min(height))) else { return vec![] };
-        let is_present = |it: &Heard| it.is_fresh(height) && it.latest.height >= usual_height;
-        let present: Vec<&Heard> = self.heard.values().filter(|it| is_present(it)).collect();
+    /// The steps that each validator has staged, but for those that have fallen silent.
+    pub fn staged(&self) -> Vec<(PublicKey, u32)> {
+        let others = self.others.iter().filter(|(_, peer)| peer.is_current(&self.own));
+        let others = others.filter_map(|(key, peer)| Some((*key, peer.staged?.steps)));
+        self.identity.map(|key| (key, self.own_staged.steps)).into_iter().chain(others).collect()
+    }
 
-        let usual = median_capacity(&present);
-        let mut calls = Comparison::new(&present, |speed| speed.transactions);
-        let mut steps = Comparison::new(&present, |speed| speed.steps);
-        let is_new = self.first.is_none_or(|first| height < first + STRANGER_BLOCKS);
-        let stranger = || is_new.then(|| usual.stand_in(STRANGER_PERCENT, STRANGER_PERCENT));
-        let capacity = |key| match self.heard.get(key) {
-            Some(heard) if is_present(heard) => Some(heard.latest.capacity.clone()),
-            Some(heard) if heard.latest.height.abs_diff(height) <= MEMORY_BLOCKS as u64 => {
-                let Some(calls) = calls.percent(heard, height) else { return stranger() };
-                Some(usual.stand_in(calls, steps.percent(heard, height).unwrap_or(calls)))
+    /// What each validator can take in the block that this node last reported for. `all_stage` says that none can be 0.4.0.
+    pub fn limits(&self, all_stage: bool) -> Limits<'_> {
+        let (height, own, own_rate) = (self.own.height, &self.own.capacity, self.own_staged.rate);
+        let is_new = self.identity.and(self.first).is_some_and(|first| height < first + RECOVERY_BLOCKS);
+        let is_shaken = self.stalled.is_some_and(|stalled| height < stalled + Height::from(STALL_BLOCKS));
+        let trust = if is_shaken { DOUBT_PERCENT } else { 100 };
+        let mut validators = vec![Limit {
+            identity: self.identity,
+            capacity: own,
+            percent: 100,
+            rate: own_rate,
+            basis: Basis::Reported,
+        }];
+        for (key, peer) in &self.others {
+            let mut add = |capacity, percent: u64, rate, basis| {
+                validators.push(Limit {
+                    identity: Some(*key),
+                    capacity,
+                    percent: percent * trust / 100,
+                    rate,
+                    basis,
+                })
+            };
+            let rate = peer.staged.map_or(u32::MAX, |it| it.rate);
+            let is_remembered = peer.heard.is_some_and(|heard| height <= heard + MEMORY_BLOCKS);
+            match &peer.report {
+                Some(report) if is_remembered && !all_stage && peer.staged.is_none() => {
+                    add(&report.capacity, 100, rate, Basis::ReportedUnstaged)
+                }
+                Some(report) if report.height == height => add(&report.capacity, 100, rate, Basis::Reported),
+                // Its last report is about other data, but how it compared with this node still holds.
+                report if is_remembered && (peer.calls_percent.is_some() || rate == 0) => {
+                    let percent = peer.calls_percent.unwrap_or(100);
+                    let rate_percent = if rate == 0 { 0 } else { peer.rate_percent.unwrap_or(percent) };
+                    add(
+                        own,
+                        percent.min(100) * SILENT_PERCENT / 100,
+                        part(own_rate, rate_percent),
+                        Basis::Assumed,
+                    );
+                    // One that has just slowed down is the one that reports late.
+                    if let Some(late) = report.as_ref().filter(|it| it.height == height - 1) {
+                        add(&late.capacity, 100, rate, Basis::Assumed);
+                    }
+                }
+                _ if is_new => add(&NOTHING, 100, 0, Basis::Assumed),
+                _ => {}
             }
-            _ => stranger(),
+        }
+        Limits { validators, faults: faults(self.others.len() + 1) }
+    }
+}
+
+impl Peer {
+    /// Whether its report is for the same block as this node's, or the one before or after.
+    fn is_current(&self, own: &Report) -> bool {
+        self.report.as_ref().is_some_and(|report| report.height.abs_diff(own.height) <= 1)
+    }
+
+    fn compare(&mut self, own: &Report, own_staged: Staged) {
+        let percent = |theirs: u32, ours: u32| (u64::from(theirs) * 100).checked_div(ours.into());
+        let Some(report) = self.report.as_ref().filter(|_| self.is_current(own)) else { return };
+        // One that is a block behind when this node moves on has been compared for its own block already.
+        if report.height >= own.height || self.heard == Some(own.height) {
+            self.heard = Some(own.height);
+            self.calls_percent = percent(report.capacity.transactions, own.capacity.transactions);
+            let rate = self.staged.map(|it| it.rate).filter(|&rate| rate.max(own_staged.rate) < u32::MAX);
+            self.rate_percent = rate.and_then(|rate| percent(rate, own_staged.rate));
+        }
+    }
+}
+
+impl Limits<'_> {
+    /// Plans the block. `waiting` calls go first, and the sweep takes what is left. `lag` counts unfinalized ancestors.
+    pub fn plan(&self, waiting: u32, lag: u64) -> Plan {
+        if lag >= MAX_LAG {
+            return Plan { steps: 0, transactions: 0, room: 0 };
+        }
+        let transactions = waiting.min(self.most_calls());
+        // A full block leaves a slow machine little time to stage, so its bound is twice as wide.
+        let steps =
+            self.steps(transactions, if transactions < waiting { 2 * STEPS_BOUND } else { STEPS_BOUND });
+        // One unfinalized ancestor is usual when blocks are short. Each further one halves the sweep.
+        let steps = (steps >> lag.saturating_sub(1)).max(1);
+        Plan { steps, transactions, room: self.calls(steps).max(transactions) }
+    }
+
+    /// The calls that a full block holds.
+    pub fn most_calls(&self) -> u32 {
+        self.calls(self.steps(u32::MAX, 2 * STEPS_BOUND))
+    }
+
+    /// The validator that allows the fewest steps beside these calls, if it is well below the median.
+    pub fn held_by(&self, calls: u32) -> Option<PublicKey> {
+        let mut steps = Vec::from_iter(self.validators.iter().map(|it| (it.steps(calls), it.identity)));
+        steps.sort_unstable();
+        let (lowest, identity) = steps[0];
+        identity.filter(|_| lowest < part(steps[steps.len() / 2].0, DOUBT_PERCENT))
+    }
+
+    fn calls(&self, steps: u32) -> u32 {
+        let calls = |it: &Limit<'_>| part(it.capacity.beside(steps), it.percent);
+        let lowest = self.validators.iter().map(calls).min().unwrap_or(0);
+        lowest.max(self.trusted(calls) / CALLS_BOUND).min(calls(&self.validators[0]))
+    }
+
+    /// Fast validators pile up staged steps, so the bound goes by what they stage in a slot.
+    fn steps(&self, calls: u32, bound: u32) -> u32 {
+        let least = self.trusted(|it| it.steps(calls).min(it.rate)) / bound;
+        let heeded = |(index, it): (usize, &Limit<'_>)| {
+            it.steps(calls).max(if index == 0 || it.basis == Basis::ReportedUnstaged { 1 } else { least })
         };
-        let is_aftermath = self.stalled.is_some_and(|stalled| height < stalled + AFTERMATH_BLOCKS);
-        let percent = if is_aftermath { AFTERMATH_PERCENT } else { 100 };
-        self.others.iter().filter_map(capacity).map(|it| it.slowed(percent, percent)).collect()
+        self.validators.iter().enumerate().map(heeded).min().unwrap_or(0)
+    }
+
+    /// The lowest that is left of the reports once the lowest f are set aside.
+    fn trusted(&self, read: impl Fn(&Limit<'_>) -> u32) -> u32 {
+        let mut values =
+            Vec::from_iter(self.validators.iter().filter(|it| it.basis != Basis::Assumed).map(read));
+        let rank = self.faults.min(values.len() - 1);
+        *values.select_nth_unstable(rank).1
     }
 }
 
-impl Heard {
-    fn is_fresh(&self, height: Height) -> bool {
-        self.latest.height.abs_diff(height) <= FRESH_BLOCKS
+impl Limit<'_> {
+    /// A slower machine takes longer over the calls too.
+    fn steps(&self, calls: u32) -> u32 {
+        let calls = (u64::from(calls) * 100 / self.percent.max(1)).try_into().unwrap_or(u32::MAX);
+        let steps = part(self.capacity.steps(calls), self.percent);
+        if self.basis != Basis::Assumed {
+            return steps;
+        }
+        // Payments may wait for the floor, so that is not doubted.
+        let floor = part(self.capacity.floor, self.percent);
+        part(steps, DOUBT_PERCENT).max(floor).min(part(self.rate, DOUBT_PERCENT))
     }
 }
 
-/// Compares silent validators with the present ones, at heights for which both reported.
-struct Comparison<'a> {
-    present: &'a [&'a Heard],
-    read: fn(&Speed) -> Option<u64>,
-    medians: BTreeMap<Height, Option<u64>>,
-}
-
-impl<'a> Comparison<'a> {
-    fn new(present: &'a [&'a Heard], read: fn(&Speed) -> Option<u64>) -> Self {
-        Self { present, read, medians: BTreeMap::new() }
-    }
-
-    /// Its speed in the block at `height`, as a percent of their median. A fresh report is not outvoted by
-    /// older ones, since a validator that has just slowed down is the one that reports late.
-    fn percent(&mut self, silent: &Heard, height: Height) -> Option<u64> {
-        let usual = self.over(silent, COMPARED_REPORTS)?;
-        let latest = self.over(silent, 1).filter(|_| silent.is_fresh(height));
-        Some(usual.min(latest.unwrap_or(usual)))
-    }
-
-    /// The median of that over its last `reports`.
-    fn over(&mut self, silent: &Heard, reports: usize) -> Option<u64> {
-        let Self { present, read, medians } = self;
-        median(silent.speeds.iter().rev().take(reports).filter_map(|(height, speed)| {
-            let theirs = || median(present.iter().filter_map(|it| read(it.speeds.get(height)?)));
-            (100 * read(speed)?).checked_div((*medians.entry(*height).or_insert_with(theirs))?)
-        }))
-    }
-}
-
-impl Capacity {
-    /// That of a silent validator which has these percents of the speed, at calls and at steps. The margin
-    /// leaves its floor alone, since payments may wait for those steps.
-    fn stand_in(&self, calls: u64, steps: u64) -> Self {
-        let floor = (u64::from(self.floor) * steps.min(100)).div_ceil(100) as u32;
-        Self { floor, ..self.slowed(calls * SILENT_CALLS_PERCENT / 100, steps * SILENT_STEPS_PERCENT / 100) }
-    }
-}
-
-fn median_capacity(heard: &[&Heard]) -> Capacity {
-    let middle = |read: &dyn Fn(&Capacity) -> Option<u32>| {
-        median(heard.iter().map(|it| read(&it.latest.capacity))).flatten()
-    };
-    Capacity {
-        transactions: middle(&|it| Some(it.transactions)).unwrap_or(0),
-        floor: middle(&|it| Some(it.floor)).unwrap_or(0),
-        beside_step: (0..).map_while(|step| middle(&|it| it.beside_step.get(step).copied())).collect(),
-    }
-}
-
-fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
-    let mut values: Vec<T> = values.collect();
-    let middle = values.len() / 2;
-    (!values.is_empty()).then(|| *values.select_nth_unstable(middle).1)
+/// That percent of a value, rounded up.
+fn part(value: u32, percent: u64) -> u32 {
+    u64::from(value).saturating_mul(percent).div_ceil(100).try_into().unwrap_or(u32::MAX)
 }

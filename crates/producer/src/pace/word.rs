@@ -1,34 +1,97 @@
 //! What validators tell each other on the pace link.
 
-use super::{MAX_STEPS, Report};
-use stepwise_types::encode;
+use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_types::{Height, encode};
+
+/// The most steps that a node runs ahead, which bounds a report's size.
+pub const MAX_STEPS: usize = 1000;
 
 /// One message. A report has no tag, and the others are shorter than any report, so 0.4.0 drops them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Word {
     /// The sender's wall clock, in Unix milliseconds.
     Clock(u64),
+    /// How far the sender has staged.
+    Staged(Staged),
     /// What the sender can take in a block.
     Report(Report),
 }
 
 const CLOCK: u8 = 0;
+const STAGED: u8 = 1;
+
+/// How far a validator has staged, and how fast it goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Staged {
+    /// The steps beyond the cursor.
+    pub steps: u32,
+    /// The steps that it can stage in a slot: zero while it replays missed blocks, and the highest value if it has timed none.
+    pub rate: u32,
+}
+
+/// What a validator tells the coming leaders once it has run steps ahead. It lapses with its block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// The block that it is for.
+    pub height: Height,
+    /// The sender's clock. The pace does not use it, but 0.4.0 shows and reads clocks only here.
+    pub time_ms: u64,
+    /// What the sender can take.
+    pub capacity: Capacity,
+}
+
+/// What a node can take in the next block.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Capacity {
+    /// The most transactions that fit beside the floor.
+    pub transactions: u32,
+    /// The steps that it takes beside any number of transactions.
+    pub floor: u32,
+    /// For each step that it has run, the transactions that fit beside that step and those before it.
+    pub beside_step: Vec<u32>,
+}
+
+impl Capacity {
+    /// The steps that fit beside this many transactions, and at least the floor.
+    pub fn steps(&self, transactions: u32) -> u32 {
+        self.floor.max(self.beside_step.iter().take_while(|&&room| room >= transactions).count() as u32)
+    }
+
+    /// The transactions that fit beside this many steps. Steps that it has not run are taken to displace none.
+    pub fn beside(&self, steps: u32) -> u32 {
+        let measured =
+            self.beside_step.get(steps.saturating_sub(1) as usize).copied().unwrap_or(self.transactions);
+        if steps <= self.floor.max(1) { measured.max(self.transactions) } else { measured }
+    }
+}
 
 impl Word {
+    /// The sender's clock, if it shows it.
+    pub fn clock(&self) -> Option<u64> {
+        match self {
+            Self::Clock(time_ms) | Self::Report(Report { time_ms, .. }) => Some(*time_ms),
+            Self::Staged(_) => None,
+        }
+    }
+
     /// Its bytes on the link.
     pub fn encode(&self) -> Vec<u8> {
         match self {
             Self::Clock(time_ms) => encode(&(CLOCK, time_ms)),
+            Self::Staged(staged) => encode(&(STAGED, staged)),
             Self::Report(report) => encode(report),
         }
     }
 
     /// Reads a message, unless it is malformed.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        if let Ok((CLOCK, time_ms)) = borsh::from_slice(bytes) {
-            return Some(Self::Clock(time_ms));
+        match (borsh::from_slice(bytes), borsh::from_slice(bytes)) {
+            (Ok((CLOCK, time_ms)), _) => Some(Self::Clock(time_ms)),
+            (_, Ok((STAGED, staged))) => Some(Self::Staged(staged)),
+            _ => borsh::from_slice(bytes)
+                .ok()
+                .filter(|it: &Report| it.capacity.beside_step.len() <= MAX_STEPS)
+                .map(Self::Report),
         }
-        let report = borsh::from_slice::<Report>(bytes).ok()?;
-        (report.capacity.beside_step.len() <= MAX_STEPS).then_some(Self::Report(report))
     }
 }

@@ -1,9 +1,8 @@
 //! What a node measures, for the pace to learn from.
 
 use std::time::Duration;
-use stepwise_engine::{Draft, Fault};
 
-/// What one sweep step cost this node.
+/// What one sweep step cost this node, whether it was adopted or swept.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Step {
     /// Its wall time.
@@ -14,16 +13,6 @@ pub struct Step {
     pub is_awaited: bool,
     /// Whether it is in the first block of new code.
     pub is_enactment: bool,
-}
-
-impl Step {
-    /// Runs a draft's next step, and times it by the clock `now`.
-    pub fn run(draft: &mut Draft, now: impl Fn() -> Duration) -> Result<Self, Fault> {
-        let (is_awaited, written, start) = (draft.is_awaited(), draft.written_bytes(), now());
-        draft.step()?;
-        let (time, bytes) = (now().saturating_sub(start), draft.written_bytes().saturating_sub(written));
-        Ok(Self { time, bytes, is_awaited, is_enactment: draft.enacts() })
-    }
 }
 
 /// What one block cost this node, apart from its sweep's time.
@@ -45,4 +34,13 @@ pub struct Measured {
     pub sweep_bytes: u64,
     /// The durable commit.
     pub commit: Duration,
+}
+
+/// What the parts of a call took in a trial on this machine, before any block.
+#[derive(Clone, Copy, Debug)]
+pub struct Probe {
+    /// Checking one signature among many.
+    pub signature: Duration,
+    /// Reading one account at random, changing it, and its part of the root.
+    pub account: Duration,
 }

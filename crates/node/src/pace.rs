@@ -1,3 +1,0 @@
-//! How blocks are sized.
-
-pub use stepwise_producer::pace::*;

@@ -1,0 +1,195 @@
+//! The one owner of a node's block production.
+
+mod finish;
+mod serve;
+
+use crate::{
+    Answer, Disagreement, Event, Machine, Output, Request, Ticket,
+    forks::Forks,
+    job::Ahead,
+    pace::{Pace, Peers, Word},
+    staging::Staging,
+};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+use stepwise_engine::State;
+use stepwise_types::{Block, Genesis, Hash, Height, Params, PublicKey};
+
+/// One node's forks, drafts, staging and pace.
+pub struct Producer {
+    params: Params,
+    forks: Forks,
+    /// It is here whenever a state is.
+    staging: Option<Staging>,
+    pace: Pace,
+    peers: Peers,
+    held_by: Option<PublicKey>,
+    /// The requests that have no job yet, in order.
+    waiting: VecDeque<(Ticket, Request)>,
+    /// Steps are run on this block when nothing else waits.
+    preparing: Option<Preparing>,
+    /// The job on a block that is out.
+    running: Option<Running>,
+    /// If a staging job is out, whether another job has run beside it.
+    background: Option<bool>,
+    /// Since when the first request has waited for staging, and whether it may look again.
+    held: Option<(Duration, bool)>,
+    is_cold: bool,
+    needs_probe: bool,
+    is_stopped: bool,
+    /// The time of the latest event.
+    now: Duration,
+    /// When the last block was committed, and the time that it took.
+    last_commit: Option<(Duration, Duration)>,
+    outputs: Vec<Output>,
+}
+
+#[derive(Clone, Copy)]
+struct Preparing {
+    ticket: Ticket,
+    parent: Hash,
+    is_last: bool,
+}
+
+/// Whom the job that is out works for.
+enum Running {
+    /// Nobody, or a request that is looked at again afterwards.
+    Aside,
+    /// The first waiting request, which has this block run after waiting so long for staging.
+    Executing(Arc<Block>, Duration),
+    Building(Ticket),
+    Committing(Ticket),
+}
+
+impl Producer {
+    /// A producer that has no state yet. A follower has no identity.
+    pub fn new(genesis: &Genesis, identity: Option<PublicKey>) -> Self {
+        Self {
+            params: genesis.params,
+            forks: Forks::default(),
+            staging: None,
+            pace: Pace::new(&genesis.params),
+            peers: Peers::new(identity, genesis.validators.iter().map(|it| it.identity)),
+            held_by: None,
+            waiting: VecDeque::new(),
+            preparing: None,
+            running: None,
+            background: None,
+            held: None,
+            is_cold: true,
+            needs_probe: false,
+            is_stopped: false,
+            now: Duration::ZERO,
+            last_commit: None,
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Takes in an event at the time `now` of a monotonic clock, and gives what follows from it.
+    #[must_use]
+    pub fn handle(&mut self, now: Duration, event: Event) -> Vec<Output> {
+        self.now = now;
+        match event {
+            Event::Start(state, stager) => {
+                (self.staging, self.needs_probe) = (Some(Staging::new(stager, &state)), true);
+                self.forks.reset(Some(state));
+            }
+            Event::Warmed => self.needs_probe |= mem::take(&mut self.is_cold),
+            Event::Heard(peer, Word::Report(report)) => self.peers.hear(peer, report),
+            Event::Heard(peer, Word::Staged(staged)) => self.peers.hear_staged(peer, staged),
+            Event::Heard(_, Word::Clock(_)) => {}
+            Event::Asked(ticket, Request::Prepare { parent, is_last }) => {
+                self.stop_preparing(Answer::Unknown);
+                self.preparing = Some(Preparing { ticket, parent, is_last });
+            }
+            Event::Asked(ticket, request) => self.waiting.push_back((ticket, request)),
+            Event::Done(done) => self.finish(*done.0),
+        }
+        while self.running.is_none() && self.serve() {}
+        self.stage();
+        mem::take(&mut self.outputs)
+    }
+
+    /// Handles an event, and runs in line every job on a block that follows. It gives the other outputs. A
+    /// background job among them is the caller's to run, when it has time.
+    pub fn settle(&mut self, machine: &dyn Machine, event: Event) -> Vec<Output> {
+        let (mut events, mut outputs) = (VecDeque::from([event]), Vec::new());
+        while let Some(event) = events.pop_front() {
+            for output in self.handle(machine.now(), event) {
+                match output {
+                    Output::Job(job) if !job.is_background() || self.held.is_some() => {
+                        events.push_back(Event::Done(job.run(machine)))
+                    }
+                    output => outputs.push(output),
+                }
+            }
+        }
+        outputs
+    }
+
+    /// The latest durable state.
+    pub fn committed(&self) -> Option<&State> {
+        self.forks.committed()
+    }
+
+    /// The state after the committed block or one of its executed descendants.
+    pub fn state(&self, block: &Hash) -> Option<&State> {
+        self.forks.state(block)
+    }
+
+    /// This node's model of its own speed.
+    pub fn pace(&self) -> &Pace {
+        &self.pace
+    }
+
+    /// Whether a job on a block is out.
+    pub fn is_busy(&self) -> bool {
+        self.running.is_some()
+    }
+
+    /// Whether a block is too large for this node until it has warmed its caches.
+    pub fn needs_warmth(&self, calls: usize) -> bool {
+        self.is_cold && calls > self.pace.capacity(&[]).transactions as usize
+    }
+
+    /// The validator that limited the last block's steps, if one did.
+    pub fn held_by(&self) -> Option<PublicKey> {
+        self.held_by
+    }
+
+    /// The steps that each validator last said it had staged, but for silent ones.
+    pub fn staged(&self) -> Vec<(PublicKey, u32)> {
+        self.peers.staged()
+    }
+
+    /// Forgets the state if it is below `height` and no commit is under way, and says whether it has none now.
+    pub fn give_up_below(&mut self, height: Height) -> bool {
+        let is_kept = self.committed().is_some_and(|state| state.height() >= height)
+            || matches!(self.running, Some(Running::Committing(_)));
+        if !is_kept {
+            self.forks.reset(None);
+            (self.staging, self.held) = (None, None);
+        }
+        !is_kept
+    }
+
+    fn stop_preparing(&mut self, answer: Answer) {
+        if let Some(Preparing { ticket, .. }) = self.preparing.take() {
+            self.answer(ticket, answer);
+        }
+    }
+
+    fn put_back(&mut self, ahead: Ahead) {
+        if let Some(fork) = self.forks.get_mut(&ahead.parent) {
+            fork.ahead = Some(ahead);
+        }
+    }
+
+    fn disagree(&mut self, block: Arc<Block>, disagreement: Disagreement) {
+        self.is_stopped = true;
+        self.outputs.push(Output::Disagrees(block, Box::new(disagreement)));
+    }
+
+    fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        self.outputs.push(Output::Answer(ticket, answer));
+    }
+}

@@ -1,0 +1,170 @@
+//! Decides which job runs next.
+
+use super::{Preparing, Producer, Running};
+use crate::{
+    Answer, Disagreement, Job, Offer, Output, Request, Ticket,
+    job::{Ahead, Storing, Task, Unstaged},
+    pace::{Limits, STALL_BLOCKS},
+};
+use std::{mem, sync::Arc, time::Duration};
+use stepwise_engine::State;
+use stepwise_types::{Block, Hash, Seal};
+
+impl Producer {
+    /// Starts a job or answers a request, and says whether there was anything to do.
+    pub(super) fn serve(&mut self) -> bool {
+        if !self.forks.dropped.is_empty() {
+            let dropped = mem::take(&mut self.forks.dropped);
+            self.start(Running::Aside, Task::Free(dropped));
+        } else if let Some(state) = self.committed().filter(|_| self.needs_probe) {
+            self.start(Running::Aside, Task::Probe(state.clone(), self.now.as_nanos() as u64));
+            self.needs_probe = false;
+        } else if self.held.is_some_and(|(_, may_look)| !may_look) && !self.is_stopped {
+            return false;
+        } else if let Some((ticket, request)) = self.waiting.pop_front() {
+            match request {
+                _ if self.is_stopped => self.answer(ticket, Answer::Unknown),
+                Request::Build(offer) => self.build(ticket, offer),
+                Request::Verify(block) => self.verify(ticket, block),
+                Request::Commit { block, seal, catching_up } => self.commit(ticket, block, seal, catching_up),
+                Request::Prepare { .. } => unreachable!("it has a place of its own"),
+            }
+        } else if let Some(Preparing { parent, is_last, .. }) = self.preparing {
+            match self.take_draft(&parent).filter(|_| !self.is_stopped) {
+                Some(ahead) => self.prepare(ahead, is_last),
+                None if !self.is_stopped && self.open(&parent) => {}
+                None => self.stop_preparing(Answer::Unknown),
+            }
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Has the stager work whenever no block does.
+    pub(super) fn stage(&mut self) {
+        let is_free = self.running.is_none() && self.background.is_none() && !self.is_stopped;
+        if let (Some(staging), Some(state)) = (&self.staging, self.forks.committed())
+            && is_free
+            && !staging.is_idle
+        {
+            self.background = Some(false);
+            self.outputs.push(Output::Job(Job(Box::new(Task::Stage(state.clone(), staging.stager.clone())))));
+        }
+    }
+
+    fn prepare(&mut self, ahead: Ahead, is_last: bool) {
+        let unstaged = match &self.staging {
+            Some(staging) if staging.is_idle => Unstaged::All,
+            _ if is_last => Unstaged::Floor,
+            _ => Unstaged::None,
+        };
+        self.start(Running::Aside, Task::Prepare(ahead, self.pace.clone(), unstaged));
+    }
+
+    /// What each validator can take in the child of `parent`, if this node has reported for it.
+    fn limits(&self, parent: &State) -> Option<Limits<'_>> {
+        let all_stage = parent.rules().chunk_has_own_allowance;
+        (self.peers.own().height == parent.height() + 1).then(|| self.peers.limits(all_stage))
+    }
+
+    fn build(&mut self, ticket: Ticket, offer: Offer) {
+        let Some(ahead) = self.take_draft(&offer.parent) else {
+            return self.open_for(ticket, offer.parent, Request::Build(offer));
+        };
+        let parent = ahead.draft.parent().clone();
+        self.notice_stall();
+        let Some(limits) = self.limits(&parent).filter(|_| ahead.is_ready) else {
+            self.waiting.push_front((ticket, Request::Build(offer)));
+            return self.start(Running::Aside, Task::Prepare(ahead, self.pace.clone(), Unstaged::Floor));
+        };
+        let lag = parent.height() - self.committed().map_or(0, State::height);
+        let plan = limits.plan(offer.transactions.len() as u32, lag);
+        self.held_by = limits.held_by(plan.transactions).filter(|_| !ahead.steps.is_empty());
+        let orders = self.pace.orders(plan, ahead.draft.enacts());
+        self.start(Running::Building(ticket), Task::Build(ahead, offer, orders));
+    }
+
+    fn verify(&mut self, ticket: Ticket, block: Arc<Block>) {
+        match self.state(&block.header.hash()) {
+            Some(state) => self.answer(ticket, Answer::Ran(state.clone())),
+            None => self.execute(ticket, block.clone(), Request::Verify(block)),
+        }
+    }
+
+    /// Has a block run, and keeps the place of the request that needs it.
+    fn execute(&mut self, ticket: Ticket, block: Arc<Block>, request: Request) {
+        let Some(ahead) = self.take_draft(&block.header.parent) else {
+            return self.open_for(ticket, block.header.parent, request);
+        };
+        self.notice_stall();
+        let (header, calls) = (&block.header, block.body.transactions.len() as u32);
+        let limits = self.limits(ahead.draft.parent()).filter(|_| header.sweep_steps > 0);
+        self.held_by = limits.and_then(|limits| limits.held_by(calls));
+        let may_wait = self.staging.as_ref().is_some_and(|it| it.goes_before(header.height));
+        let is_final = matches!(request, Request::Commit { .. });
+        self.waiting.push_front((ticket, request));
+        let waited = self.held.map_or(Duration::ZERO, |(since, _)| self.now.saturating_sub(since));
+        self.start(Running::Executing(block.clone(), waited), Task::Run { ahead, block, is_final, may_wait });
+    }
+
+    fn commit(&mut self, ticket: Ticket, block: Arc<Block>, seal: Option<Seal>, catching_up: bool) {
+        let (height, hash, parent) = (block.header.height, block.header.hash(), block.header.parent);
+        let held = match self.committed() {
+            Some(held) if height <= held.height() => return self.answer(ticket, Answer::Old),
+            Some(held) if height == held.height() + 1 => held.clone(),
+            _ => return self.answer(ticket, Answer::Unknown),
+        };
+        if parent != held.header().hash() {
+            let reason = "it holds another parent".to_owned();
+            self.disagree(block, Disagreement { reason, ours: None, state: None });
+            return self.answer(ticket, Answer::Unknown);
+        }
+        if let Some(staging) = self.staging.as_mut().filter(|_| catching_up) {
+            staging.recover(&held);
+        }
+        let Some(mut executed) = self.forks.get_mut(&hash).and_then(|fork| fork.executed.take()) else {
+            return self.execute(ticket, block.clone(), Request::Commit { block, seal, catching_up });
+        };
+        executed.work.catching_up = catching_up;
+        let calls_per_block =
+            self.limits(&held).map_or_else(|| self.pace.capacity(&[]).transactions, |it| it.most_calls());
+        let storing = Storing { block, seal, executed, calls_per_block, spent: self.take_draft(&parent) };
+        self.start(Running::Committing(ticket), Task::Commit(storing));
+    }
+
+    /// After a stall, this node may have missed blocks, and all have a backlog to take in.
+    fn notice_stall(&mut self) {
+        let is_stall = |(at, _)| self.now > at + self.params.block_time() * STALL_BLOCKS;
+        if let (Some(staging), Some(state)) = (&mut self.staging, self.forks.committed())
+            && self.last_commit.is_some_and(is_stall)
+        {
+            staging.recover(state);
+            self.peers.stall(state.height() + 1);
+        }
+    }
+
+    fn take_draft(&mut self, parent: &Hash) -> Option<Ahead> {
+        self.forks.get_mut(parent)?.ahead.take()
+    }
+
+    /// Starts the draft on a block, and says whether that block is here.
+    fn open(&mut self, parent: &Hash) -> bool {
+        let found = self.state(parent).zip(self.staging.as_ref());
+        let task = found.map(|(state, staging)| Task::Open(state.clone(), staging.stager.clone()));
+        task.map(|task| self.start(Running::Aside, task)).is_some()
+    }
+
+    /// Starts the draft that a request needs, and keeps its place.
+    fn open_for(&mut self, ticket: Ticket, parent: Hash, request: Request) {
+        match self.open(&parent) {
+            true => self.waiting.push_front((ticket, request)),
+            false => self.answer(ticket, Answer::Unknown),
+        }
+    }
+
+    fn start(&mut self, running: Running, task: Task) {
+        (self.running, self.background) = (Some(running), self.background.map(|_| true));
+        self.outputs.push(Output::Job(Job(Box::new(task))));
+    }
+}

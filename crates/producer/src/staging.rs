@@ -1,0 +1,100 @@
+//! When the stager works, and when a block waits for it.
+
+use crate::pace::{RECOVERY_BLOCKS, Rate};
+use std::{mem, time::Duration};
+use stepwise_engine::{Fault, Stager, State, Worked};
+use stepwise_types::Height;
+
+/// The background work of one open store.
+pub struct Staging {
+    pub stager: Stager,
+    /// Whether it has nothing to do before the next commit.
+    pub is_idle: bool,
+    was_migrating: bool,
+    rate: Rate,
+    /// The processor time that it has taken since the last commit.
+    spent: Duration,
+    /// Up to this height the node is making up for a fault.
+    recovering_to: Height,
+}
+
+/// One piece of the stager's work.
+pub(crate) struct Piece {
+    /// The height of the state that it worked on.
+    pub height: Height,
+    pub worked: Result<Worked, Fault>,
+    /// The weight that is staged beyond that state's cursor now.
+    pub staged_weight: u64,
+    pub wall: Duration,
+    pub processor: Duration,
+}
+
+impl Staging {
+    pub fn new(stager: Stager, state: &State) -> Self {
+        let mut staging = Self {
+            stager,
+            is_idle: !is_migrating(state),
+            was_migrating: is_migrating(state),
+            rate: Rate::default(),
+            spent: Duration::ZERO,
+            recovering_to: 0,
+        };
+        staging.recover(state);
+        staging
+    }
+
+    /// Notes that the node has started, stalled or missed blocks, and is at this state. The coming blocks may
+    /// have been sized without it.
+    pub fn recover(&mut self, state: &State) {
+        if state.system().open_migration().is_some() {
+            self.recovering_to = state.height() + RECOVERY_BLOCKS;
+        }
+    }
+
+    /// Whether a block should wait until its steps are staged, in place of sweeping them itself.
+    pub fn goes_before(&self, height: Height) -> bool {
+        height <= self.recovering_to && !self.is_idle
+    }
+
+    /// Takes in a piece, and gives its fault if it had one.
+    pub fn finish(
+        &mut self,
+        piece: Piece,
+        was_interrupted: bool,
+        committed: Height,
+        slot: Duration,
+    ) -> Option<Fault> {
+        self.spent += piece.processor;
+        let Ok(Worked::Piece { weight, .. }) = piece.worked else {
+            self.is_idle = piece.height == committed;
+            return piece.worked.err();
+        };
+        self.rate.observe(weight, (!was_interrupted).then_some(piece.wall));
+        self.rate.keep(piece.staged_weight.max(self.rate.weight_in(slot).unwrap_or(0)));
+        None
+    }
+
+    /// Notes a commit, and gives the processor time that staging took in its slot.
+    pub fn committed(&mut self, state: &State) -> Duration {
+        // After the last block of a migration, the stager has its files to free.
+        let was_migrating = mem::replace(&mut self.was_migrating, is_migrating(state));
+        self.is_idle &= !(was_migrating || self.was_migrating);
+        if !self.was_migrating {
+            self.rate = Rate::default();
+        }
+        mem::take(&mut self.spent)
+    }
+
+    /// The steps that it stages in this much time.
+    pub fn rate(&self, idle: Duration, step_weight: u64) -> u32 {
+        let steps = self.rate.weight_in(idle).and_then(|weight| (weight / step_weight).try_into().ok());
+        steps.unwrap_or(u32::MAX).max(1)
+    }
+}
+
+/// Whether the next block may sweep.
+fn is_migrating(state: &State) -> bool {
+    let system = state.system();
+    system.open_migration().is_some()
+        || system.pending.as_ref().is_some_and(|it| it.upgrade.height == state.height() + 1)
+}

@@ -1,0 +1,182 @@
+//! The pace's cases, as scripts on modelled machines. `cases/README.md` explains the commands.
+
+mod model;
+
+use model::{BUDGET, Block, Network, Role};
+use std::{fs, ops::RangeInclusive, path::Path};
+
+/// Runs a script, and gives it back with the output of each `run`, and of each `expect` that does not hold.
+fn play(script: &str) -> String {
+    let (mut network, mut blocks, mut played) =
+        (Network::new([100; 4].into_iter()), Vec::new(), String::new());
+    for line in script.lines().filter(|line| !line.starts_with('>')) {
+        played += &format!("{line}\n");
+        match line.split('#').next().unwrap().split_whitespace().collect::<Vec<_>>()[..] {
+            [] => {}
+            ["machines", ref slowness @ ..] => {
+                network = Network::new(slowness.iter().flat_map(|it| machines(it)))
+            }
+            ["set", which, ref settings @ ..] => {
+                for (index, setting) in
+                    chosen(which, &network).flat_map(|it| settings.iter().map(move |s| (it, s)))
+                {
+                    set(&mut network.machines[index], setting);
+                }
+            }
+            [command @ ("restart" | "restart-cold"), which] => chosen(which, &network)
+                .for_each(|index| network.machines[index].restart(command == "restart-cold")),
+            ["leader", index] => network.lead(number(index) as usize),
+            ["lag", blocks] => network.lag = number(blocks).into(),
+            ["enact"] => network.is_enactment = true,
+            ["await"] => network.is_awaited = true,
+            ["stall"] => network.stall(),
+            [command @ ("run" | "warm"), count, waiting] => {
+                blocks = Vec::from_iter((0..number(count)).map(|_| network.block(number(waiting))));
+                if command == "run" {
+                    played += &describe(&blocks);
+                }
+            }
+            ["expect", ref bounds @ ..] => {
+                for (name, range) in bounds.iter().map(|bound| bound.split_once('=').unwrap()) {
+                    if !blocks.iter().all(|block| span(range).contains(&measure(block, name))) {
+                        played += &format!("> BROKEN: {name}={range}, in {}", describe(&blocks));
+                    }
+                }
+            }
+            _ => panic!("cannot read: {line}"),
+        }
+    }
+    played
+}
+
+fn set(machine: &mut model::Machine, setting: &str) {
+    let Some((name, value)) = setting.split_once('=') else {
+        machine.role = match setting {
+            "honest" => Role::Honest,
+            "late" => Role::Late,
+            "away" => Role::Away,
+            "replaying" => Role::Replaying,
+            "old" => Role::Old,
+            "lying-low" => Role::LyingLow,
+            "lying-high" => Role::LyingHigh,
+            _ => panic!("no such role: {setting}"),
+        };
+        return;
+    };
+    if let ("hard", [from, ms, mib]) = (name, &Vec::from_iter(value.split(',').map(number))[..]) {
+        return machine.hard = Some((*from, *ms, *mib));
+    }
+    *match name {
+        "slowness" => &mut machine.slowness,
+        "noise" => &mut machine.noise,
+        "call_us" => &mut machine.call_us,
+        "door_us" => &mut machine.door_us,
+        "step_ms" => &mut machine.step_ms,
+        "step_mib" => &mut machine.step_mib,
+        "adopt_us" => &mut machine.adopt_us,
+        "disk_mib_s" => &mut machine.disk_mib_s,
+        "sync_ms" => &mut machine.sync_ms,
+        "pause_ms" => &mut machine.pause_ms,
+        "stall_ms" => &mut machine.stall_ms,
+        _ => panic!("no such setting: {name}"),
+    } = number(value);
+}
+
+fn number(text: &str) -> u32 {
+    text.parse().unwrap_or_else(|_| panic!("not a number: {text}"))
+}
+
+/// `7`, `3..7`, `3..` or `..7`, ends included.
+fn span(text: &str) -> RangeInclusive<u32> {
+    let (least, most) = text.split_once("..").unwrap_or((text, text));
+    let end = |text: &str, open| if text.is_empty() { open } else { number(text) };
+    end(least, 0)..=end(most, u32::MAX)
+}
+
+fn chosen(which: &str, network: &Network) -> impl Iterator<Item = usize> + use<> {
+    let span = span(if which == "all" { ".." } else { which });
+    (0..network.machines.len()).filter(move |&index| span.contains(&(index as u32)))
+}
+
+/// `150` is one machine, and `60x100..200` sixty that are spread evenly.
+fn machines(text: &str) -> impl Iterator<Item = u32> + use<> {
+    let (count, range) =
+        text.split_once('x').map_or_else(|| (1, span(text)), |(count, range)| (number(count), span(range)));
+    (0..count).map(move |index| range.start() + (range.end() - range.start()) * index / (count - 1).max(1))
+}
+
+fn measure(block: &Block, name: &str) -> u32 {
+    match name {
+        "steps" => block.plan.steps,
+        "calls" => block.plan.transactions,
+        "percent" => (block.slowest.as_millis() * 100 / BUDGET.as_millis()) as u32,
+        _ => panic!("no such measure: {name}"),
+    }
+}
+
+fn describe(blocks: &[Block]) -> String {
+    let measures = ["steps", "calls", "percent"].map(|name| {
+        let values = blocks.iter().map(|block| measure(block, name));
+        let (least, most) = (values.clone().min().unwrap(), values.clone().max().unwrap());
+        match blocks.len() {
+            _ if least == most => format!("{name} {least}"),
+            ..=6 => format!("{name} {}", Vec::from_iter(values.map(|it| it.to_string())).join(" ")),
+            _ => format!("{name} {least}..{most}"),
+        }
+    });
+    let held_by = blocks.last().and_then(|block| block.held_by).map(|index| format!(", held by {index}"));
+    format!("> {}{}\n", measures.join(", "), held_by.unwrap_or_default())
+}
+
+fn check(script: &str) {
+    let played = play(script);
+    assert!(!played.contains("BROKEN"), "{played}");
+}
+
+#[test]
+fn every_script_holds_and_gives_its_output() {
+    let mut failed = Vec::new();
+    for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/pace/cases")).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|it| it == "txt") {
+            let script = fs::read_to_string(&path).unwrap();
+            let played = play(&script);
+            if played != script || played.contains("BROKEN") {
+                println!("{path:?} gives:\n{played}");
+                failed.push(path.clone());
+            }
+            if std::env::var_os("REWRITE").is_some() {
+                fs::write(&path, &played).unwrap();
+            }
+        }
+    }
+    assert!(failed.is_empty(), "{failed:?}");
+}
+
+#[test]
+fn block_h_keeps_the_budget_whatever_calls_cost_under_the_new_code() {
+    for (leader, call_us) in (0..4).flat_map(|leader| (10..60).map(move |call_us| (leader, call_us))) {
+        let least = if call_us > 11 { "percent=40.." } else { "calls=18000" };
+        check(&format!(
+            "machines 200 300 400 500 \n leader {leader} \n set all call_us=10 step_ms=10 \n warm 12 18000
+            set all call_us={call_us} \n enact \n warm 1 18000 \n expect percent=..89 {least}"
+        ));
+    }
+}
+
+#[test]
+fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
+    let steps = [
+        "step_ms=10",
+        "step_mib=1",
+        "step_ms=100 step_mib=1",
+        "step_mib=1 \n await",
+        "adopt_us=1500 door_us=20",
+    ];
+    for (step, waiting) in steps.iter().flat_map(|step| (0..72_000).step_by(3000).map(move |it| (step, it))) {
+        check(&format!(
+            "machines 100 100 100 200 \n set all step_ms=1000 \n warm 10 18000 \n set all step_ms=30 {step}
+            warm 10 {waiting} \n expect steps=1.. percent=..92"
+        ));
+    }
+}
