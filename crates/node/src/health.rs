@@ -105,6 +105,9 @@ pub enum Refused {
     /// The pool, or this member's share of it, is full. Retryable.
     #[error("the pool is full")]
     Full,
+    /// The operators hold all calls, or those of this kind. Retryable.
+    #[error("the operators hold such calls")]
+    Held,
     /// Retryable.
     #[error(transparent)]
     Unavailable(#[from] Unavailable),

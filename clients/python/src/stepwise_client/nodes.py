@@ -13,7 +13,7 @@ from .answers import Json, T
 
 PROBLEM = "urn:stepwise:"
 # These concern one item, height or signer. They must not hold up other requests to the node.
-ABOUT_THE_REQUEST = {PROBLEM + name for name in ("parked", "converting", "not-yet", "pool-full")}
+ABOUT_THE_REQUEST = {PROBLEM + name for name in ("parked", "converting", "held", "not-yet", "pool-full")}
 REST_SECONDS = 1.0
 
 

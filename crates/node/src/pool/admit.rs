@@ -2,8 +2,11 @@
 
 use super::{Owner, queue::Admitted};
 use crate::{Node, Refused, Unavailable, condition::may_be_in_reach, give_way_to_blocks};
-use std::sync::{Arc, LazyLock};
-use stepwise_engine::{CALLS_PER_THREAD, Checked, Fault, Rejected, Rejection, State};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, LazyLock},
+};
+use stepwise_engine::{CALLS_PER_THREAD, Checked, Fault, Holds, Rejected, Rejection, State};
 use stepwise_types::{Hash, Height, Transaction};
 
 pub type Verdicts = Vec<Result<Hash, Refused>>;
@@ -46,19 +49,29 @@ impl Owner {
         state: &State,
         checked: Vec<Result<Checked, Rejected>>,
     ) -> Result<Verdicts, Fault> {
-        let (awaited, mut accepted) = (awaited(state, &checked)?, Vec::new());
+        let calls = Vec::from_iter(checked.iter().flatten().map(|checked| &*checked.call));
+        let mut held = match state.holds().is_empty() {
+            true => Vec::new(),
+            false => aside(calls.len(), || state.held(&calls))?,
+        }
+        .into_iter();
+        let (waits, mut accepted) = (must_wait(state, checked.iter().flatten())?, Vec::new());
         let mut place = |checked: Checked| {
             let (id, expires) = (checked.id(), checked.expires);
+            let is_barred = held.next() == Some(true) && !self.queue.contains(&id);
             if state.has_run(&id, expires) {
                 return Ok(id);
             }
-            let is_held = self.queue.insert(Admitted { checked: Arc::new(checked), forwarded: None });
-            accepted.extend(is_held.then_some((id, expires)));
-            is_held.then_some(id).ok_or(Refused::Full)
+            if is_barred {
+                return Err(Refused::Held);
+            }
+            let is_taken = self.queue.insert(Admitted { checked: Arc::new(checked), forwarded: None });
+            accepted.extend(is_taken.then_some((id, expires)));
+            is_taken.then_some(id).ok_or(Refused::Full)
         };
         let verdicts = checked.into_iter().map(|it| it.map_or_else(|it| refuse(node, state, it), &mut place));
         let verdicts = verdicts.collect();
-        self.queue.hold_back(awaited);
+        self.queue.hold_back(waits);
         node.pool.statuses.lock().accepted(accepted);
         Ok(verdicts)
     }
@@ -80,16 +93,34 @@ fn refuse(
     (has_run && transaction.is_signed(&node.chain_id)).then_some(id).ok_or(Refused::Invalid(rejection))
 }
 
-/// The large account, if any, for whose conversion each checked transaction must wait.
-pub(super) fn awaited(
+/// Whether each transaction is held by the operators, or waits for a large account's conversion. It gives nothing
+/// if the state keeps no call out.
+pub(super) fn must_wait<'a>(
     state: &State,
-    checked: &[Result<Checked, Rejected>],
-) -> Result<Vec<(Hash, Option<String>)>, Fault> {
-    let (ids, calls): (Vec<Hash>, Vec<&str>) =
-        checked.iter().flatten().map(|it| (it.id(), &*it.call)).unzip();
-    let is_folding = state.system().open_migration().is_some_and(|it| !it.jobs.demanded().is_empty());
-    let accounts = if is_folding { aside(calls.len(), || state.awaited_by(&calls))? } else { Vec::new() };
-    Ok(ids.into_iter().zip(accounts).collect())
+    transactions: impl Iterator<Item = &'a Checked>,
+) -> Result<Vec<(Hash, bool)>, Fault> {
+    if Obstacles::of(state) == Obstacles::default() {
+        return Ok(Vec::new());
+    }
+    let (ids, calls): (Vec<Hash>, Vec<&str>) = transactions.map(|it| (it.id(), &*it.call)).unzip();
+    let (held, awaited) = aside(calls.len(), || (state.held(&calls), state.awaited_by(&calls)));
+    let verdicts = held?.into_iter().zip(awaited?).map(|(is_held, account)| is_held || account.is_some());
+    Ok(ids.into_iter().zip(verdicts).collect())
+}
+
+/// What keeps calls out of the block after a state.
+#[derive(Default, PartialEq)]
+pub(super) struct Obstacles {
+    holds: Holds,
+    /// The large accounts that somebody waits for.
+    demanded: BTreeSet<String>,
+}
+
+impl Obstacles {
+    pub fn of(state: &State) -> Self {
+        let jobs = state.system().open_migration().into_iter().flat_map(|it| it.jobs.demanded());
+        Self { holds: state.holds().clone(), demanded: jobs.map(|job| job.account.clone()).collect() }
+    }
 }
 
 /// Runs parallel work on a second set of threads, which give way to blocks. On the first it would queue behind a

@@ -4,7 +4,7 @@
 
 use super::{
     Owner,
-    admit::{aside, awaited},
+    admit::{aside, must_wait},
     can_follow,
     queue::{Admitted, FRONT, is_large},
 };
@@ -136,7 +136,10 @@ impl Owner {
         });
         let (origins, transactions): (Vec<Origin>, Vec<Transaction>) = batch.into_iter().unzip();
         let checked = aside(transactions.len(), || head.state.admit_forwarded(transactions));
-        let Ok(awaited) = awaited(&head.state, &checked).map_err(|fault| node.fault(fault)) else { return };
+        let Ok(waits) = must_wait(finalized, checked.iter().flatten()).map_err(|fault| node.fault(fault))
+        else {
+            return;
+        };
         for (origin, checked) in origins.into_iter().zip(checked) {
             match checked {
                 Ok(checked) if can_follow(&checked, finalized) => {
@@ -149,6 +152,6 @@ impl Owner {
                 Err(Rejected { rejection, .. }) => forwarded.blame(origin.0, &rejection),
             }
         }
-        queue.hold_back(awaited);
+        queue.hold_back(waits);
     }
 }

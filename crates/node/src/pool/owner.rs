@@ -2,13 +2,14 @@
 
 use super::{
     Statuses,
+    admit::{Obstacles, must_wait},
     forwarded::Forwarded,
     queue::{BlockSize, Queue},
 };
 use crate::Node;
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 use stepwise_engine::{Checked, State, weight::TYPICAL_TRANSACTION};
-use stepwise_types::{Hash, PublicKey, Receipt, limits::MAX_TRANSACTIONS_BYTES};
+use stepwise_types::{PublicKey, Receipt, limits::MAX_TRANSACTIONS_BYTES};
 
 /// Work for the owner.
 pub type Job = Box<dyn FnOnce(&mut Owner, &Node) + Send>;
@@ -18,8 +19,6 @@ pub struct Owner {
     pub(super) forwarded: Forwarded,
     /// The finalized state that the queue is level with. The queue holds nothing that has run by it.
     pub(super) state: Option<State>,
-    /// The large accounts for which that state holds calls back.
-    demanded: BTreeSet<String>,
 }
 
 /// What the pool holds.
@@ -41,8 +40,7 @@ impl Node {
     pub(super) async fn own_pool(&self) -> Infallible {
         let mut mailbox = self.pool.mailbox.lock().await;
         let queue = Queue::new(self.genesis.validators.len());
-        let mut owner =
-            Owner { queue, forwarded: Forwarded::default(), state: None, demanded: BTreeSet::new() };
+        let mut owner = Owner { queue, forwarded: Forwarded::default(), state: None };
         loop {
             let mut jobs = Vec::new();
             mailbox.recv_many(&mut jobs, usize::MAX).await;
@@ -101,25 +99,24 @@ impl Owner {
         self.follow(state, usize::MAX);
     }
 
-    /// Sizes the room for blocks of so many `calls`, holds back what waits for a large account, and lets go what
+    /// Sizes the room for blocks of so many `calls`, holds back what the state keeps out, and lets go what it
     /// no longer does.
     fn follow(&mut self, state: State, calls: usize) {
         let calls = calls.min((state.system().block_weight / TYPICAL_TRANSACTION) as usize);
         self.queue.expect(BlockSize { calls, max_bytes: MAX_TRANSACTIONS_BYTES });
 
-        let jobs = state.system().open_migration().map(|migration| &migration.jobs);
-        let demanded = jobs.into_iter().flat_map(|jobs| jobs.demanded());
-        let demanded = BTreeSet::from_iter(demanded.map(|job| job.account.clone()));
-        self.queue.release(|account| demanded.contains(account));
-        // Calls on the accounts that were in demand before were held back as they came.
-        if demanded != self.demanded {
-            let (ids, calls): (Vec<Hash>, Vec<&str>) =
-                self.queue.transactions().map(|checked| (checked.id(), &*checked.call)).unzip();
+        let before = self.state.as_ref().map(|it| (Obstacles::of(it), it.header().code_hash));
+        let now = (Obstacles::of(&state), state.header().code_hash);
+        // Otherwise each transaction was judged as it came.
+        if before.as_ref() != Some(&now) {
             // It only saves work. A block would leave these out anyway, and meet any fault itself.
-            let awaited = state.awaited_by(&calls).unwrap_or_default();
-            self.queue.hold_back(ids.into_iter().zip(awaited));
+            let mut waits = must_wait(&state, self.queue.transactions()).unwrap_or_default();
+            if waits.is_empty() {
+                waits.extend(self.queue.transactions().map(|checked| (checked.id(), false)));
+            }
+            self.queue.hold_back(waits);
         }
-        (self.state, self.demanded) = (Some(state), demanded);
+        self.state = Some(state);
     }
 
     /// Up to `most` transactions for the block after `parent`, in order.

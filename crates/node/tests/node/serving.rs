@@ -166,6 +166,34 @@ fn a_transfer_on_a_parked_account_waits_for_the_repair_and_delays_nobody() {
 }
 
 #[test]
+fn held_calls_are_refused_for_now_and_those_taken_before_run_after_the_lift() {
+    simulate(11, async |cluster| {
+        let early = cluster.sign(90, transfer("a0", "a1", 1));
+        // Its node is cut off until the hold is in force.
+        let machines: Vec<_> = cluster.sites.iter().map(|site| site.machine.clone()).collect();
+        cluster.sim.partition(&machines[3..], &machines[..3]);
+        let id = cluster.node(3).submit(vec![early.clone()]).await.remove(0).unwrap();
+        cluster.decide(Action::Hold(Some("transfer".to_owned()))).await;
+        cluster.sim.heal();
+        cluster.settle(ALL).await;
+
+        let late = cluster.sign(90, transfer("a0", "a1", 1));
+        let other = cluster.sign(90, r#"{"open": {"account": "new"}}"#);
+        let verdicts = cluster.node(3).submit(vec![early.clone(), late.clone(), other]).await;
+        assert_eq!(verdicts[..2], [Ok(id), Err(Refused::Held)]);
+        cluster.settle(ALL).await;
+        assert_eq!(cluster.balance(0, "new").await, Some(0));
+        assert_eq!(cluster.node(3).transaction(&id), Ok(TransactionStatus::Pending));
+        assert_eq!(cluster.node(3).calls_held_back(), 1);
+
+        cluster.decide(Action::Lift(None)).await;
+        assert!(cluster.node(0).submit(vec![late.clone()]).await[0].is_ok());
+        cluster.accepted.extend([early, late]);
+        cluster.settle(ALL).await;
+    });
+}
+
+#[test]
 fn a_seed_replays_a_run() {
     let run = || simulate(5, async |cluster| cluster.traffic(3, ALL).await);
     assert_eq!(run(), run());

@@ -142,16 +142,11 @@ impl Queue {
         self.lanes.iter_mut().for_each(Lane::wake);
     }
 
-    /// Holds back each of these that is here and awaits an account, until [`Self::release`] lets it go.
-    pub fn hold_back(&mut self, awaited: impl IntoIterator<Item = (Hash, Option<String>)>) {
-        for (id, account) in awaited.into_iter().filter_map(|(id, account)| Some((id, account?))) {
-            self.lanes.iter_mut().for_each(|lane| lane.hold_back(&id, account.clone()));
+    /// Takes the state's word on whether each of these must wait, and holds it back or lets it go.
+    pub fn hold_back(&mut self, verdicts: impl IntoIterator<Item = (Hash, bool)>) {
+        for (id, must_wait) in verdicts {
+            self.lanes.iter_mut().for_each(|lane| lane.hold_back(&id, must_wait));
         }
-    }
-
-    /// Lets go what waits for any other account than those that are `still_awaited`.
-    pub fn release(&mut self, still_awaited: impl Fn(&str) -> bool) {
-        self.lanes.iter_mut().for_each(|lane| lane.release(&still_awaited));
     }
 
     fn lane_mut(&mut self, transaction: &Transaction) -> &mut Lane {

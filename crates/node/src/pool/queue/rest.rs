@@ -10,8 +10,9 @@ const MAX_REST: Height = 8;
 pub enum Wait {
     /// This finalized height. Blocks left it out, as they do if it needs a parked item.
     Until(Height),
-    /// The conversion of a large account. It then goes on in its old turn, and so before whatever came later.
-    Account(String),
+    /// A change of the state: a large account's conversion, or the end of the operators' hold. It then goes on in
+    /// its old turn, and so before whatever came later.
+    Release,
 }
 
 impl Lane {
@@ -58,23 +59,19 @@ impl Lane {
 
     /// Forgets that blocks left anything out, since new code may have repaired what it was waiting for.
     pub fn wake(&mut self) {
-        let is_left_out = |it: &Entry| it.passed_over > 0 && !matches!(it.wait, Some(Wait::Account(_)));
+        let is_left_out = |it: &Entry| it.passed_over > 0 && !matches!(it.wait, Some(Wait::Release));
         for id in ids(self.entries(), is_left_out) {
             self.renew(&id);
         }
     }
 
-    /// Holds a transaction back, until [`Self::release`] lets it go.
-    pub fn hold_back(&mut self, id: &Hash, account: String) {
-        self.change(id, |entry| entry.wait = Some(Wait::Account(account)));
-    }
-
-    /// Lets go what waits for any other account than those that are `still_awaited`.
-    pub fn release(&mut self, still_awaited: impl Fn(&str) -> bool) {
-        let is_free =
-            |it: &Entry| matches!(&it.wait, Some(Wait::Account(account)) if !still_awaited(account));
-        for id in ids(self.shelf(Shelf::Resting).values(), is_free) {
-            self.renew(&id);
+    /// Holds a transaction back if it `must_wait`, and otherwise lets it go if it was held back.
+    pub fn hold_back(&mut self, id: &Hash, must_wait: bool) {
+        let is_waiting = self.get(id).is_some_and(|entry| matches!(entry.wait, Some(Wait::Release)));
+        match (is_waiting, must_wait) {
+            (false, true) => self.change(id, |entry| entry.wait = Some(Wait::Release)),
+            (true, false) => self.renew(id),
+            _ => {}
         }
     }
 

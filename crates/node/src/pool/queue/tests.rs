@@ -392,16 +392,15 @@ fn what_is_held_back_takes_no_room_and_then_goes_first_in_its_order() {
     let held = 0..10 * CAPACITY as u64;
     for number in held.clone() {
         assert!(queue.pay(number as u8, number));
-        queue.hold_back([(queue.id(number), Some("giant".to_owned()))]);
+        queue.hold_back([(queue.id(number), true)]);
     }
     for number in 5000..5009 {
         assert!(queue.pay(0, number));
         assert_eq!((queue.offered(), queue.sent(1)), (vec![number], vec![number]));
         queue.run([number]);
-        queue.release(|account| account == "giant");
     }
     queue.pay(0, 6000);
-    queue.release(|_| false);
+    queue.hold_back(Vec::from_iter(held.clone().map(|number| (queue.id(number), false))));
     assert_eq!(queue.offered(), Vec::from_iter(held.chain([6000])));
     // The leader was being served already, and has no use for more than two blocks.
     assert_eq!(queue.sent(1), Vec::from_iter(0..2 * CAPACITY as u64 - 9));
