@@ -5,12 +5,12 @@
 
 use crate::{
     Conversion, Converter, Cursor, Fault, Unfolded,
-    fold::{Accounts, Whole},
+    fold::{InOrder, Packed},
     item::Item,
     weight,
 };
 use std::ops::{Add, Sub};
-use stepwise_state::{Change, Decided, Extent, Limit, Range, Rewriter, Tree, Verdict};
+use stepwise_state::{Batch, Decided, Extent, Limit, Range, Rewriter, Tree, Verdict};
 
 /// A worker offers to give way once for about this much weight.
 const GIVE_WAY_WEIGHT: u64 = 1_000_000;
@@ -69,8 +69,8 @@ pub(crate) struct Left {
 
 /// What became of a unit, apart from the item that stands for it.
 pub(crate) enum Note {
-    /// It had this many entries, which these changes replace.
-    Entries(u64, Vec<Change>),
+    /// It had this many entries, which these replace.
+    Entries(u64, Batch),
     Left(Unfolded),
 }
 
@@ -80,7 +80,7 @@ pub(crate) struct Worker<'a> {
     range: Range,
     converter: Converter,
     /// In a fold, the way to the entries.
-    accounts: Option<Accounts<'a>>,
+    accounts: Option<InOrder<'a>>,
     weight_since_giving_way: u64,
     last_weight: u64,
 }
@@ -120,9 +120,9 @@ impl<'a> Units<'a> {
         let mut old_entries_before = |end: Option<&[u8]>| {
             while let Some((key, note)) = notes.next_if(|(key, _)| end.is_none_or(|end| &key[..] < end)) {
                 match note {
-                    Note::Entries(old, changes) => {
+                    Note::Entries(old, new) => {
                         old_entries += old;
-                        entries.extend(changes);
+                        entries.push((key, new));
                     }
                     Note::Left(why) => left.push(Left { key, why }),
                 }
@@ -134,12 +134,12 @@ impl<'a> Units<'a> {
             marks.push((mark.key, Sums { weight: mark.weight, visited: mark.visited, converted }));
         }
         let converted = rewritten.replaced + old_entries_before(None);
-        let sizes = entries.iter().filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()));
+        let sizes = entries.iter().map(|(_, new)| new.totals(0..new.len()).bytes);
         Ok(Pass {
             next: rewritten.next,
             sums: Sums { weight: rewritten.weight, visited: rewritten.visited, converted },
-            bytes: rewritten.bytes + sizes.sum::<usize>() as u64,
-            tree: rewritten.tree.apply_bulk(Range::Entries, entries)?,
+            bytes: rewritten.bytes + sizes.sum::<u64>(),
+            tree: rewritten.tree.replace_under(Range::Entries, &entries)?,
             left,
             marks,
         })
@@ -151,7 +151,7 @@ impl<'a> Units<'a> {
             units: *self,
             range,
             converter: self.conversion.converter()?,
-            accounts: (self.unit() == Unit::Account).then(|| Accounts::new(tree, self.step_weight)),
+            accounts: (self.unit() == Unit::Account).then(|| InOrder::new(tree, self.step_weight)),
             weight_since_giving_way: 0,
             last_weight: 0,
         })
@@ -189,20 +189,14 @@ impl Worker<'_> {
             let flag = |reason| Verdict::Flag(Note::Left(Unfolded::Failed(reason)));
             return Ok((converted.weight, converted.failure.map_or(Verdict::Replace, flag)));
         };
-        let Whole { weight, old_keys, result } = accounts.convert_next(&mut self.converter, item)?;
-        let folded = match result {
+        let (weight, folded) = accounts.convert(&mut self.converter, item)?;
+        let Packed { header, entries, old_entries } = match folded {
             Ok(folded) => folded,
             Err(why) => return Ok((weight, Verdict::Flag(Note::Left(why)))),
         };
-        out.extend(folded.header);
-        let count = old_keys.len() as u64;
-        // The old generation sorts before the new one.
-        let old = old_keys.into_iter().map(|key| (key, None));
-        let new = folded.entries.into_iter().map(|(key, value)| (key, Some(value)));
-        Ok(match Vec::from_iter(old.chain(new)) {
-            changes if changes.is_empty() => (weight, Verdict::Replace),
-            changes => (weight, Verdict::ReplaceAndFlag(Note::Entries(count, changes))),
-        })
+        out.extend_from_slice(&header);
+        let note = (old_entries > 0 || !entries.is_empty()).then_some(Note::Entries(old_entries, entries));
+        Ok((weight, note.map_or(Verdict::Replace, Verdict::ReplaceAndFlag)))
     }
 }
 

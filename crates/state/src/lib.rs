@@ -37,7 +37,7 @@ pub use builder::{Builder, RootBuilder};
 pub use bytes::Bytes;
 pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk};
 pub use fault::{Fault, Result};
-pub use format::{Change, MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root};
+pub use format::{Change, MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root, page::Batch};
 pub use proof::Proof;
 pub use store::{
     Store,
@@ -51,4 +51,6 @@ pub use trie::{
     excerpt::Excerpt,
     rewrite::{Decided, Extent, Limit, Mark, Rewriter, Rewritten, Verdict},
     spans::Spans,
+    splice::Replacement,
+    walk::Scanner,
 };

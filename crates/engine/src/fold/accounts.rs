@@ -1,26 +1,18 @@
 //! Converts small stored accounts at once, and tells them from large ones.
 
-use super::{Folded, OldEntry, Unfolded};
+use super::{Folded, OldEntry, Packed, Unfolded};
 use crate::{Converter, Fault, item::Item, weight};
 use bytes::Bytes;
-use std::iter::Peekable;
-use stepwise_state::{Range, Totals, Tree};
-
-/// Passing more entries than this takes longer than looking for the next account's.
-const MAX_SKIPPED: usize = 256;
+use stepwise_state::{Batch, Range, Scanner, Totals, Tree};
 
 /// From this many entries on, it is worth asking the tree how many there are.
 const MANY_ENTRIES: usize = 64;
-
-type Entries = Peekable<Box<dyn Iterator<Item = stepwise_state::Result<OldEntry>>>>;
 
 /// Reads old accounts' entries from one tree.
 pub(crate) struct Accounts<'a> {
     tree: &'a Tree,
     /// The most that a small account weighs.
     limit: u64,
-    /// The prefix that was read last, and the entries after those read.
-    ahead: Option<(Vec<u8>, Entries)>,
 }
 
 /// How the conversion of one stored account went.
@@ -33,20 +25,10 @@ pub(crate) struct Whole {
 
 impl<'a> Accounts<'a> {
     pub fn new(tree: &'a Tree, step_weight: u64) -> Self {
-        Self { tree, limit: weight::SMALL_ACCOUNT.min(step_weight), ahead: None }
+        Self { tree, limit: small_weight(step_weight) }
     }
 
-    /// Converts the account of an old header, in memory, as one of many in key order.
-    pub fn convert_next(&mut self, converter: &mut Converter, header: &Item<'_>) -> Result<Whole, Fault> {
-        let (prefix, mut read) = (header.entry_prefix(0)?, Read::new(self.limit));
-        let stored = self.seek(prefix.clone());
-        while let Some(entry) = stored.next_if(|it| it.as_ref().map_or(true, |it| it.0.starts_with(&prefix)))
-            && read.add(entry?)
-        {}
-        read.convert(converter, header)
-    }
-
-    /// The same for an account on its own. A giant is refused without reading much, since every query on it
+    /// Converts the account of an old header, in memory. A giant is refused without reading much, since every query on it
     /// comes here.
     pub fn convert(&self, converter: &mut Converter, header: &Item<'_>) -> Result<Whole, Fault> {
         let (prefix, mut read) = (header.entry_prefix(0)?, Read::new(self.limit));
@@ -72,21 +54,8 @@ impl<'a> Accounts<'a> {
         header: &Item<'_>,
         entries: Vec<OldEntry>,
     ) -> Result<Whole, Fault> {
-        let weight = entries.iter().map(Read::weight_of).sum();
+        let weight = entries.iter().map(|(_, value)| size_weight(value)).sum();
         Read { entries, weight, limit: self.limit }.convert(converter, header)
-    }
-
-    fn seek(&mut self, prefix: Vec<u8>) -> &mut Entries {
-        let is_before =
-            |it: &stepwise_state::Result<OldEntry>| it.as_ref().is_ok_and(|(key, _)| *key < prefix);
-        let near = self.ahead.take().filter(|(last, _)| *last < prefix).and_then(|(_, mut entries)| {
-            (0..MAX_SKIPPED).any(|_| entries.next_if(is_before).is_none()).then_some(entries)
-        });
-        let entries = near.unwrap_or_else(|| {
-            let entries: Box<dyn Iterator<Item = _>> = Box::new(self.tree.items(Range::Entries, &prefix));
-            entries.peekable()
-        });
-        &mut self.ahead.insert((prefix, entries)).1
     }
 }
 
@@ -102,13 +71,9 @@ impl Read {
         Self { entries: Vec::new(), weight: 0, limit }
     }
 
-    fn weight_of((_, value): &OldEntry) -> u64 {
-        weight::TYPICAL_ENTRY + 2 * weight::of_bytes(value.len())
-    }
-
     /// Says whether the account may still be small.
     fn add(&mut self, entry: OldEntry) -> bool {
-        self.weight += Self::weight_of(&entry);
+        self.weight += size_weight(&entry.1);
         self.entries.push(entry);
         self.weight <= self.limit
     }
@@ -120,4 +85,50 @@ impl Read {
         let (weight, result) = converter.fold(header, &self.entries, self.limit)?;
         Ok(Whole { weight, old_keys: self.entries.into_iter().map(|(key, _)| key).collect(), result })
     }
+}
+
+/// Converts many accounts in key order. It allocates little, since a sweep passes them all.
+pub(crate) struct InOrder<'a> {
+    scanner: Scanner<'a>,
+    limit: u64,
+    entries: Batch,
+}
+
+impl<'a> InOrder<'a> {
+    pub fn new(tree: &'a Tree, step_weight: u64) -> Self {
+        Self {
+            scanner: tree.scanner(Range::Entries),
+            limit: small_weight(step_weight),
+            entries: Batch::default(),
+        }
+    }
+
+    /// The weight and the result of [`Accounts::convert`].
+    pub fn convert(
+        &mut self,
+        converter: &mut Converter,
+        header: &Item<'_>,
+    ) -> Result<(u64, Result<Packed, Unfolded>), Fault> {
+        let (Self { scanner, limit, entries }, mut weight) = (self, 0);
+        entries.clear();
+        scanner.under(&header.entry_prefix(0)?, |key, value| {
+            weight += size_weight(value);
+            entries.push(key, value);
+            weight <= *limit
+        })?;
+        if weight > *limit {
+            return Ok((*limit, Err(Unfolded::Large)));
+        }
+        converter.fold_packed(header, entries.iter(), *limit)
+    }
+}
+
+/// The most that a small account weighs.
+fn small_weight(step_weight: u64) -> u64 {
+    weight::SMALL_ACCOUNT.min(step_weight)
+}
+
+/// What an entry counts towards that before it is converted.
+fn size_weight(value: &[u8]) -> u64 {
+    weight::TYPICAL_ENTRY + 2 * weight::of_bytes(value.len())
 }

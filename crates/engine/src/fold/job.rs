@@ -3,7 +3,7 @@
 //! The new entries are stored under the account's next generation, which nothing reads. The last turn
 //! writes the header that names that generation, and drops the old one.
 
-use super::{Broken, Fold, OldEntry, Output, call_step};
+use super::{Broken, Fold, OldEntry, Output, call_step, owned};
 use crate::{Converter, Fault, item::Item, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{mem::swap, ops::Range as Span};
@@ -180,7 +180,7 @@ impl<I: Iterator<Item = stepwise_state::Result<OldEntry>>> RunAhead<I> {
             && let Some(entry) = self.entries.next().transpose()?
         {
             let start = made.end();
-            let call = call_step(&mut self.instance, &mut self.accumulator, &entry, made)?;
+            let call = call_step(&mut self.instance, &mut self.accumulator, (&entry.0, &entry.1), made)?;
             let spans = [&entry.0[..], &entry.1, &self.accumulator].map(|part| {
                 bytes.extend_from_slice(part);
                 bytes.len() - part.len()..bytes.len()
@@ -201,15 +201,13 @@ impl Turn {
     /// Charges for each place among the stored entries at which new ones land. Keys that keep their order
     /// land in one, and scattered keys rewrite a page each.
     fn place(&mut self, output: &mut Output) -> Result<(), Fault> {
-        let mut entries = &mut output.entries[self.placed..];
-        self.placed += entries.len();
-        entries.sort_unstable();
-        while let Some((key, _)) = entries.first() {
-            let stored = self.tree.items(Range::Entries, key).next().transpose()?;
-            let landing =
-                entries.partition_point(|(key, _)| stored.as_ref().is_none_or(|next| *key <= next.0));
-            entries = &mut entries[landing..];
-            if !entries.is_empty() {
+        output.entries.sort_from(self.placed);
+        let entries = &output.entries;
+        while self.placed < entries.len() {
+            let stored = self.tree.items(Range::Entries, entries.key(self.placed)).next().transpose()?;
+            let lands = |key: &[u8]| stored.as_ref().is_none_or(|next| key <= &next.0[..]);
+            self.placed = entries.partition_point(self.placed..entries.len(), lands);
+            if self.placed < entries.len() {
                 output.weight += weight::ENTRY_PAGE;
                 self.bytes += weight::ENTRY_PAGE / 2;
             }
@@ -221,7 +219,7 @@ impl Turn {
     /// are stored.
     fn store(&mut self, output: &mut Output, earlier: u64) -> Result<u64, Broken> {
         self.place(output)?;
-        let mut entries = std::mem::take(&mut output.entries);
+        let mut entries = Vec::from_iter(owned(&std::mem::take(&mut output.entries)));
         let made = earlier + entries.len() as u64;
         self.bytes += entries.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum::<u64>();
         entries.sort();

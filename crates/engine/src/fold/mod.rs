@@ -9,7 +9,7 @@ mod job;
 mod jobs;
 
 pub(crate) use access::{Obstacle, Restructured};
-pub(crate) use accounts::{Accounts, Whole};
+pub(crate) use accounts::{Accounts, InOrder, Whole};
 pub(crate) use job::{Bookmark, End, Turn};
 pub use jobs::{Job, Jobs, MAX_DEMANDED};
 
@@ -21,7 +21,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use stepwise_state::Range;
+use stepwise_state::{Batch, Range};
 use stepwise_types::reason::Reason;
 use stepwise_vm::{Holding, Instance, Metered, NewEntries, decode_holdings};
 
@@ -46,7 +46,7 @@ struct Output {
     /// The start of the new entries' keys.
     prefix: Vec<u8>,
     /// The keys and stored values of new entries.
-    entries: Vec<(Vec<u8>, Vec<u8>)>,
+    entries: Batch,
     weight: u64,
 }
 
@@ -63,6 +63,14 @@ pub struct Folded {
     pub header: Vec<u8>,
     /// The entries' keys and stored values, in order.
     pub entries: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+/// The same with its entries in one buffer.
+pub(crate) struct Packed {
+    pub header: Vec<u8>,
+    pub entries: Batch,
+    /// How many entries it had before.
+    pub old_entries: u64,
 }
 
 /// Why an account was not converted.
@@ -82,9 +90,21 @@ impl Converter {
         entries: &[(Vec<u8>, Bytes)],
         limit: u64,
     ) -> Result<(u64, Result<Folded, Unfolded>), Fault> {
+        let (weight, packed) =
+            self.fold_packed(header, entries.iter().map(|(key, value)| (&key[..], &value[..])), limit)?;
+        let unpack = |Packed { header, entries, .. }| Folded { header, entries: owned(&entries).collect() };
+        Ok((weight, packed.map(unpack)))
+    }
+
+    fn fold_packed<'a>(
+        &mut self,
+        header: &Item<'_>,
+        entries: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
+        limit: u64,
+    ) -> Result<(u64, Result<Packed, Unfolded>), Fault> {
         let (mut output, mut reason) = (Output::new(header)?, String::new());
         for converter in 0..self.converters() {
-            match self.fold_with(converter, header, entries, limit, &mut output) {
+            match self.fold_with(converter, header, entries.clone(), limit, &mut output) {
                 Ok(folded) => return Ok((output.weight, folded.ok_or(Unfolded::Large))),
                 Err(Broken::Fault(fault)) => return Err(fault),
                 Err(Broken::Failed(failure)) => reason = failure,
@@ -94,29 +114,31 @@ impl Converter {
         Ok((output.weight, Err(Unfolded::Failed(reason))))
     }
 
-    fn fold_with(
+    fn fold_with<'a>(
         &mut self,
         converter: u32,
         header: &Item<'_>,
-        entries: &[OldEntry],
+        entries: impl Iterator<Item = (&'a [u8], &'a [u8])>,
         limit: u64,
         output: &mut Output,
-    ) -> Result<Option<Folded>, Broken> {
-        let start = output.weight;
+    ) -> Result<Option<Packed>, Broken> {
+        let (start, mut old_entries) = (output.weight, 0);
         let mut fold = self.begin(converter, header, output)?;
         for entry in entries {
             if output.weight - start > limit {
                 return Ok(None);
             }
             self.step(&mut fold, entry, output)?;
+            old_entries += 1;
         }
         let header = self.finish(fold, header, output)?;
-        output.entries.sort_unstable();
-        if let Some(pair) = output.entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            let key = hex::encode(&pair[0].0[ENTRY_PREFIX_BYTES..]);
+        let mut entries = std::mem::take(&mut output.entries);
+        entries.sort_from(0);
+        if let Some(index) = (1..entries.len()).find(|index| entries.key(index - 1) == entries.key(*index)) {
+            let key = hex::encode(&entries.key(index)[ENTRY_PREFIX_BYTES..]);
             return Err(Broken::Failed(Reason::SameKeyAt.with(&[&key])));
         }
-        Ok(Some(Folded { header, entries: std::mem::take(&mut output.entries) }))
+        Ok(Some(Packed { header, entries, old_entries }))
     }
 
     fn converters(&self) -> u32 {
@@ -133,11 +155,11 @@ impl Converter {
         Ok(Fold { converter, accumulator, unsettled: BTreeMap::new() })
     }
 
-    fn step(&mut self, fold: &mut Fold, entry: &OldEntry, output: &mut Output) -> Result<(), Broken> {
+    fn step(&mut self, fold: &mut Fold, entry: (&[u8], &[u8]), output: &mut Output) -> Result<(), Broken> {
         let instance = &mut self.attempts[fold.converter as usize].instance;
         self.made.clear();
         let call = call_step(instance, &mut fold.accumulator, entry, &mut self.made)?;
-        self.after_step(fold, (&entry.0, &entry.1), call, output)
+        self.after_step(fold, entry, call, output)
     }
 
     fn after_step(
@@ -185,9 +207,8 @@ impl Converter {
             output.paid(Reason::InNewHoldings, call)?;
         }
         for (sub_key, body) in self.made.iter() {
-            let (key, value) = ([&output.prefix[..], sub_key].concat(), item::entry_value(self.to, body));
-            output.weight += weight::NEW_ENTRY + weight::of_bytes(key.len() + value.len());
-            output.entries.push((key, value));
+            let bytes = output.entries.push_parts([&output.prefix, sub_key], [&self.to.to_be_bytes(), body]);
+            output.weight += weight::NEW_ENTRY + weight::of_bytes(bytes);
         }
         if self.before != self.after {
             output.weight += weight::UNSETTLED_BYTE * (self.before.len() + self.after.len()) as u64;
@@ -201,10 +222,14 @@ impl Converter {
     }
 }
 
+fn owned(entries: &Batch) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
+    entries.iter().map(|(key, value)| (key.to_vec(), value.to_vec()))
+}
+
 fn call_step(
     instance: &mut Instance,
     accumulator: &mut Vec<u8>,
-    (key, value): &OldEntry,
+    (key, value): (&[u8], &[u8]),
     made: &mut NewEntries,
 ) -> Result<Metered<()>, Fault> {
     let body = Item::parse(Range::Entries, key, value)?.body;
@@ -226,7 +251,7 @@ impl Fold {
 
 impl Output {
     fn new(header: &Item<'_>) -> Result<Self, Fault> {
-        Ok(Self { prefix: header.entry_prefix(1)?, entries: Vec::new(), weight: 0 })
+        Ok(Self { prefix: header.entry_prefix(1)?, entries: Batch::default(), weight: 0 })
     }
 
     /// Forgets what a converter made before it failed.

@@ -138,7 +138,9 @@ impl Stretch {
             let is = theirs.as_ref().map(|value| after.visit(&key, value)).transpose()?.unwrap_or_default();
             let (is @ Sums { converted: 0, .. }, None) = is else { return Ok(None) };
             match note {
-                Some(Note::Entries(_, made)) => entries.extend(made.into_iter().map(|(key, _)| (key, None))),
+                Some(Note::Entries(_, made)) => {
+                    entries.extend(made.iter().map(|(key, _)| (key.to_vec(), None)))
+                }
                 Some(Note::Left(_)) => self.left.retain(|left| left.key != key),
                 None => {}
             }

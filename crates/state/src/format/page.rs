@@ -182,6 +182,40 @@ impl Batch {
         self.bytes.extend_from_slice(value);
     }
 
+    /// Adds an item whose key and value each come in two parts, and gives its size.
+    #[inline]
+    pub fn push_parts(&mut self, key: [&[u8]; 2], value: [&[u8]; 2]) -> usize {
+        let (start, parts) = (self.bytes.len(), [key, value]);
+        let size = parts.as_flattened().iter().map(|part| part.len()).sum();
+        self.bytes.reserve(size);
+        self.starts.push((start, start + key[0].len() + key[1].len()));
+        parts.as_flattened().iter().for_each(|part| self.bytes.extend_from_slice(part));
+        size
+    }
+
+    /// Sorts the items from the `first` on, if they were not added in key order.
+    pub fn sort_from(&mut self, first: usize) {
+        let items = (first..self.len()).map(|index| (self.key(index), self.value(index)));
+        if items.clone().is_sorted() {
+            return;
+        }
+        let mut items = Vec::from_iter(items.map(|(key, value)| (key.to_vec(), value.to_vec())));
+        items.sort_unstable();
+        self.bytes.truncate(self.start(first));
+        self.starts.truncate(first);
+        items.iter().for_each(|(key, value)| self.push(key, value));
+    }
+
+    /// Each key and value.
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> + Clone {
+        (0..self.len()).map(|index| (self.key(index), self.value(index)))
+    }
+
+    /// Whether it has no item.
+    pub fn is_empty(&self) -> bool {
+        self.starts.is_empty()
+    }
+
     /// Adds the items of a page whose keys `keep` accepts.
     pub fn push_page(&mut self, page: &[u8], keep: impl Fn(&[u8]) -> bool) {
         let mut reader = Reader::new(page);

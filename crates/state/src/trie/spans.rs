@@ -103,10 +103,18 @@ impl Trie {
         Ok(pieces)
     }
 
-    fn cut_items(self, batch: &Batch, run: Span<usize>, spans: &Spans, inside: bool, pieces: &mut Vec<Link>) {
+    /// The same for a run of one or more items.
+    pub(super) fn cut_items(
+        self,
+        batch: &Batch,
+        run: Span<usize>,
+        spans: &Spans,
+        inside: bool,
+        pieces: &mut Vec<Link>,
+    ) {
         let (first, last) = (batch.key(run.start), batch.key(run.end - 1));
         if let Some(side) = spans.covers(&Prefix::spanning(first, last)) {
-            return pieces.extend((side == inside).then(|| self.page(batch, run)));
+            return self.paginate(batch, if side == inside { run } else { 0..0 }, pieces);
         }
         let position = first_difference(first, last);
         let middle = batch.partition_point(run.clone(), |key| !bit_at(key, position));

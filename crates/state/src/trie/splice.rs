@@ -1,9 +1,14 @@
-//! Taking out and putting in whole subtrees.
+//! Replacing all items under some prefixes.
 
-use super::{Trie, link::Link};
+use rayon::prelude::*;
+
+use super::{Trie, link::Link, spans::Spans, walk::Walk};
 use crate::{
-    MAX_KEY_BYTES, Range, Result, Tree,
-    format::{Prefix, page::Batch},
+    Fault, MAX_KEY_BYTES, Range, Result, Tree,
+    format::{
+        Prefix, check_item,
+        page::{Batch, Reader},
+    },
 };
 
 /// Replaces everything under a prefix.
@@ -79,5 +84,102 @@ impl Trie {
         let mut batch = Batch::default();
         batch.push_page(&link.page(self.heat)?, |_| true);
         Ok((0..batch.len()).map(|index| self.page(&batch, index..index + 1)).collect())
+    }
+}
+
+/// A thread takes this many subtrees at once.
+const SHARE_SUBTREES: usize = 16;
+
+/// A prefix of whole bytes, and the items that are to be under it, in key order.
+pub type Replacement = (Vec<u8>, Batch);
+
+impl Tree {
+    /// A fork in which the items under each prefix are the given ones. The prefixes must be sorted and disjoint.
+    pub fn replace_under(&self, range: Range, replacements: &[Replacement]) -> Result<Self> {
+        if !replacements.is_sorted_by(|(a, _), (b, _)| a < b && !b.starts_with(a)) {
+            return Err(Fault::Misuse("the prefixes to replace must be sorted and disjoint".into()));
+        }
+        if replacements.is_empty() {
+            return Ok(self.clone());
+        }
+        let (trie, mut walk, mut subtrees) = (Trie::cold(range), self.walk(range, &[]), Vec::new());
+        while let Some(is_touched) = walk.peek().map(|link| touches(replacements, &link.summary.prefix)) {
+            if !(is_touched && walk.descend()?) {
+                subtrees.extend(walk.skip().map(|link| (link, is_touched)));
+            }
+        }
+        let shares = subtrees.len().div_ceil(SHARE_SUBTREES).max(1);
+        let pieces = (0..shares).into_par_iter().map(|share| {
+            let (start, end) = (share * SHARE_SUBTREES, (share + 1) * SHARE_SUBTREES);
+            let edge = |index: usize| subtrees.get(index).map(|(link, _)| link.summary.prefix.lowest());
+            let from = edge(start).filter(|_| share > 0).unwrap_or_default();
+            trie.replace(&subtrees[start..end.min(subtrees.len())], (from, edge(end)), replacements)
+        });
+        self.with_top(range, trie.join(&pieces.collect::<Result<Vec<_>>>()?.concat())?)
+    }
+}
+
+/// The replacements that have keys from `key` on.
+fn from_key<'a>(replacements: &'a [Replacement], key: &[u8]) -> &'a [Replacement] {
+    &replacements[replacements.partition_point(|(prefix, _)| &prefix[..] < key && !key.starts_with(prefix))..]
+}
+
+fn touches(replacements: &[Replacement], keys: &Prefix) -> bool {
+    let first = from_key(replacements, keys.lowest()).first();
+    first.is_some_and(|(prefix, _)| keys.covers(prefix) || keys.lowest().starts_with(prefix))
+}
+
+impl Trie {
+    /// The pieces between two keys, given the subtrees there. Those that are touched are pages.
+    fn replace(
+        self,
+        subtrees: &[(Link, bool)],
+        (from, until): (&[u8], Option<&[u8]>),
+        replacements: &[Replacement],
+    ) -> Result<Vec<Link>> {
+        let side = |side| Vec::from_iter(subtrees.iter().filter(|it| it.1 == side).map(|it| it.0.clone()));
+        let (mut pieces, mut pages, mut batch) =
+            (side(false), Walk::over(self.range, &side(true)), Batch::default());
+        let mut coming = from_key(replacements, from);
+        let new = coming.iter().flat_map(|(prefix, items)| items.iter().map(move |item| (prefix, item)));
+        let mut new = new.skip_while(|(_, (key, _))| *key < from).peekable();
+        let mut add_new = |batch: &mut Batch, end: Option<&[u8]>| {
+            while let Some((prefix, (key, value))) =
+                new.next_if(|(_, (key, _))| end.is_none_or(|end| *key < end))
+            {
+                if !key.starts_with(prefix) {
+                    return Err(Fault::Misuse("a new item is not under its prefix".into()));
+                }
+                check_item(batch.last_key(), key, value)?;
+                batch.push(key, value);
+            }
+            Ok(())
+        };
+        while let Some(page) = pages.next_page()? {
+            let mut reader = Reader::new(page);
+            while let Some((key, value)) = reader.next_item() {
+                while coming.first().is_some_and(|(prefix, _)| &prefix[..] < key && !key.starts_with(prefix))
+                {
+                    coming = &coming[1..];
+                }
+                if !coming.first().is_some_and(|(prefix, _)| key.starts_with(prefix)) {
+                    add_new(&mut batch, Some(key))?;
+                    batch.push(key, value);
+                }
+            }
+        }
+        add_new(&mut batch, until)?;
+        if !batch.is_empty() {
+            let kept = Spans::of(pieces.iter().map(|link| link.summary.prefix.clone()));
+            self.cut_items(
+                &batch,
+                0..batch.len(),
+                &Spans::between(from, until).without(&kept),
+                true,
+                &mut pieces,
+            );
+            pieces.sort_by(|a, b| a.summary.prefix.cmp(&b.summary.prefix));
+        }
+        Ok(pieces)
     }
 }

@@ -253,3 +253,35 @@ fn a_branch_can_gather_pages_that_only_different_commits_can_read() {
     store.commit(&merged, b"").unwrap();
     store.audit().unwrap();
 }
+
+#[test]
+fn replacing_under_prefixes_and_scanning_them_agree_with_the_model() {
+    for seed in 0..60 {
+        let (random, (_, store)) = (&mut random(seed), new_store());
+        let mut version = Version::filled(&store, random, seed as usize * 8);
+        store.commit(&version.tree, &[]).unwrap();
+        for range in Range::ALL {
+            version = version.replace(random, range);
+            let mut prefixes = Vec::from_iter((0..40).map(|_| key(random)));
+            prefixes.iter_mut().for_each(|prefix| prefix.truncate(random.random_range(1..40)));
+            prefixes[..30].sort();
+            let mut scanner = version.tree.scanner(range);
+            for prefix in prefixes {
+                let (most, mut found) = (random.random_range(1..60), Vec::new());
+                let visit = |key: &[u8], value: &[u8]| {
+                    found.push((key.to_vec(), value.to_vec()));
+                    found.len() < most
+                };
+                scanner.under(&prefix, visit).unwrap();
+                let items = version.items[range as usize].clone().into_iter();
+                assert_eq!(
+                    found,
+                    Vec::from_iter(items.filter(|(key, _)| key.starts_with(&prefix)).take(most))
+                );
+            }
+        }
+        version.check();
+        store.commit(&version.tree, &[]).unwrap();
+        store.audit().unwrap();
+    }
+}

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stepwise_state::{
-    Change, Extent, Fault, Limit, MemDisk, Range, Rewriter, RootBuilder, Roots, Store, Tree, Verdict,
+    Batch, Change, Extent, Fault, Limit, MemDisk, Range, Replacement, Rewriter, RootBuilder, Roots, Store,
+    Tree, Verdict,
 };
 
 pub type Random = ChaCha8Rng;
@@ -90,6 +91,28 @@ impl Version {
         let mut items = self.items.clone();
         items[range as usize].retain(|key, _| !key.starts_with(prefix));
         Self { tree: self.tree.without(range, prefix).unwrap(), items }
+    }
+
+    /// Puts a few new items, or none, in place of those under some prefixes.
+    pub fn replace(&self, random: &mut Random, range: Range) -> Self {
+        let (mut items, mut replacements) = (self.items.clone(), Vec::<Replacement>::new());
+        let stored = self.items[range as usize].keys().filter(|_| random.random_bool(0.3));
+        let mut prefixes = Vec::from_iter(stored.cloned());
+        prefixes.extend((0..10).map(|_| key(random)));
+        prefixes.iter_mut().for_each(|prefix| prefix.truncate(random.random_range(2..=126)));
+        prefixes.sort();
+        prefixes.dedup_by(|later, first| later.starts_with(first));
+        for prefix in prefixes {
+            let (mut batch, items) = (Batch::default(), &mut items[range as usize]);
+            items.retain(|key, _| !key.starts_with(&prefix));
+            for last in 0..[0, 1, 3, 20][random.random_range(0..4)] {
+                let (key, value) = ([&prefix[..], &[last * 12]].concat(), value(random, range));
+                batch.push(&key, &value);
+                items.insert(key, value);
+            }
+            replacements.push((prefix, batch));
+        }
+        Self { tree: self.tree.replace_under(range, &replacements).unwrap(), items }
     }
 
     /// Inserts, replaces and deletes. Now and then nearly everything goes, so that pages merge.
