@@ -90,7 +90,7 @@ impl<'t> Checked<'t> {
             }
         }
         let runnable = batch.iter().zip(&fates).filter(|(_, (_, fate))| fate.is_ok());
-        let calls: Vec<_> = runnable.map(|(transaction, _)| transaction.call.as_str()).collect();
+        let calls: Vec<_> = runnable.map(|(transaction, _)| transaction).collect();
         let runnable = preparer.prepare(&calls, parent.params().step_weight.saturating_mul(BATCH_STEPS))?;
         let end = (0..fates.len()).filter(|index| fates[*index].1.is_ok()).nth(runnable.len());
         fates.truncate(end.unwrap_or(batch.len()));
@@ -174,7 +174,7 @@ impl<'a> Execution<'a> {
     /// Adds the block's transactions, whose signatures hold, and gives each one's id and fate. It stops
     /// when `goes_on` says so of a fate, or, past the first batch, once `in_time` does not hold.
     ///
-    /// Calls run one after another, so the other cores prepare the next batch meanwhile.
+    /// Calls are settled one after another, so the other cores prepare the next batch meanwhile.
     pub fn transactions(
         &mut self,
         transactions: &[Transaction],
@@ -206,18 +206,19 @@ impl<'a> Execution<'a> {
         goes_on: impl Fn(&Fate) -> bool,
     ) -> Result<Vec<(Hash, Fate)>, Fault> {
         let Checked { batch, fates: checked, runnable } = checked;
-        let mut prepared = self.calls.load(runnable)?.into_iter();
+        let mut calls = self.calls.load(runnable)?;
         let mut fates = Vec::with_capacity(batch.len());
         for (transaction, (id, mut fate)) in batch.iter().zip(checked) {
             if fate.is_ok() {
-                let call = prepared.next().expect("one for each runnable transaction");
                 let bytes = self.transaction_bytes + transaction.encoded_size();
                 fate = if self.ids.contains(&id) {
+                    self.calls.skip(&mut calls)?;
                     Err(LeftOut::Repeated)
                 } else if bytes > MAX_TRANSACTIONS_BYTES {
+                    self.calls.skip(&mut calls)?;
                     Err(LeftOut::NoRoom)
                 } else {
-                    let ran = self.calls.run(Signer::Member(transaction.signer), &call)?;
+                    let ran = self.calls.run(&mut calls)?;
                     ran.map_err(LeftOut::Deferred).map(|outcome| {
                         self.transaction_bytes = bytes;
                         self.ids.insert(id);
@@ -231,6 +232,7 @@ impl<'a> Execution<'a> {
                 break;
             }
         }
+        calls.free();
         Ok(fates)
     }
 

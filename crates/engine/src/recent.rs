@@ -1,5 +1,6 @@
 //! The ids that have run and have not expired, so that none runs twice.
 
+use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_types::{Hash, Height, Receipt};
 
@@ -16,7 +17,7 @@ impl Recent {
     /// Adds the receipts of block `height`, and forgets what no later block could run.
     pub fn add(&mut self, height: Height, receipts: &[Receipt]) {
         let mut ids: Vec<_> = receipts.iter().map(|receipt| (receipt.expires, receipt.id)).collect();
-        ids.sort_unstable();
+        ids.par_sort_unstable();
         for run in ids.chunk_by(|a, b| a.0 == b.0) {
             self.0.entry(run[0].0).or_default().push(run.iter().map(|(_, id)| *id).collect());
         }

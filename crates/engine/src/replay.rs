@@ -81,9 +81,9 @@ impl Replay {
 
         let mut receipts = Vec::with_capacity(block.body.transactions.len());
         for batch in block.body.transactions.chunks(BATCH) {
-            let texts: Vec<_> = batch.iter().map(|transaction| transaction.call.as_str()).collect();
-            for (transaction, call) in batch.iter().zip(calls.load(preparer.prepare(&texts, u64::MAX)?)?) {
-                let ran = calls.run(Signer::Member(transaction.signer), &call)?;
+            let mut loaded = calls.load(preparer.prepare(&Vec::from_iter(batch), u64::MAX)?)?;
+            for transaction in batch {
+                let ran = calls.run(&mut loaded)?;
                 let (id, expires) = (transaction.id(&self.chain_id), transaction.expires);
                 receipts.push(Receipt { id, expires, outcome: ran.map_err(|deferred| differs(&deferred))? });
             }

@@ -4,25 +4,26 @@
 //! does not depend on how a block is cut into batches.
 
 mod stored;
+mod written;
 
 pub(crate) use stored::{Headers, Stored};
+pub(crate) use written::{Replaced, Written};
 
 use crate::{
     Fault,
     fold::{Obstacle, Restructured},
-    item::{self, ENTRY_PREFIX_BYTES, Generation, Item},
+    item::{self, ENTRY_PREFIX_BYTES, Generation, Item, account_key},
     weight,
 };
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap, hash_map::Entry},
     ops::Bound,
 };
-use stepwise_state::{Range, Tree};
+use stepwise_state::Range;
 use stepwise_types::Hash;
-use stepwise_vm::{Abort, Block, Place};
-use stored::{Slot, in_key_order};
+use stepwise_vm::{Abort, Block, Place, Writes};
 
 /// Why the ledger stopped a call.
 pub(crate) enum Halted {
@@ -34,8 +35,10 @@ pub(crate) enum Halted {
 /// The items that a block has touched.
 pub(crate) struct Ledger<'a> {
     stored: Stored<'a>,
-    block: Block,
-    accounts: HashMap<String, Account, RandomState>,
+    pub block: Block,
+    /// Where each account's header is, by the account's key.
+    headers: HashMap<Hash, Spot, RandomState>,
+    accounts: Vec<Account>,
     slots: Vec<Slot>,
     /// The slots that the current call was the first to touch.
     first_touched: Vec<usize>,
@@ -46,28 +49,51 @@ pub(crate) struct Ledger<'a> {
 
 #[derive(Default)]
 struct Account {
+    id: String,
     key: Hash,
     generation: Generation,
     header: usize,
-    entries: HashMap<Vec<u8>, usize, RandomState>,
-    written_entries: BTreeSet<Vec<u8>>,
+    /// The slots of the entries that are loaded, and of those that are written, by sub-key.
+    entries: BTreeMap<Vec<u8>, usize>,
+    written_entries: BTreeMap<Vec<u8>, usize>,
     /// What a fold has made of it in memory. The slots hold only the entries that calls have named.
-    restructured: Option<Restructured>,
+    restructured: Option<Box<Restructured>>,
     /// Why a fold has not converted it.
     obstacle: Option<Obstacle>,
 }
 
-/// A block's writes.
-pub(crate) struct Written {
-    pub tree: Tree,
-    pub old: Vec<Replaced>,
+/// One item as a block has it.
+#[derive(Default)]
+struct Slot {
+    body: Option<Bytes>,
+    load_weight: u64,
+    /// Why no call can use it.
+    obstacle: Option<Obstacle>,
+    /// Whether the stored item has the old layout.
+    is_old: bool,
+    is_charged: bool,
+    is_written: bool,
 }
 
-/// An old item that a write replaced. In a fold it is a header, and stands for its account.
-pub(crate) struct Replaced {
-    pub key: Vec<u8>,
-    pub items: u64,
-    pub is_deleted: bool,
+/// Where a ledger keeps an item.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Spot {
+    pub slot: usize,
+    account: u32,
+    pub is_entry: bool,
+}
+
+/// A new body for a loaded item, or its deletion.
+pub(crate) struct Write {
+    pub spot: Spot,
+    sub_key: Option<Vec<u8>>,
+    pub body: Option<Bytes>,
+}
+
+impl Write {
+    pub fn new(spot: Spot, place: Place, body: Option<Vec<u8>>) -> Self {
+        Self { spot, sub_key: place.entry, body: body.map(Bytes::from) }
+    }
 }
 
 impl<'a> Ledger<'a> {
@@ -75,7 +101,8 @@ impl<'a> Ledger<'a> {
         Self {
             stored,
             block,
-            accounts: HashMap::default(),
+            headers: HashMap::default(),
+            accounts: Vec::new(),
             slots: Vec::new(),
             first_touched: Vec::new(),
             weight: 0,
@@ -87,37 +114,69 @@ impl<'a> Ledger<'a> {
     pub fn prefetch<'p>(
         &mut self,
         headers: Headers,
-        places: impl Iterator<Item = &'p Place>,
+        places: impl Iterator<Item = &'p (Hash, Place)>,
     ) -> Result<(), Fault> {
         self.add(headers);
-        self.load_entries(places.filter_map(|place| Some((place.account.as_str(), place.entry.as_deref()?))))
+        let entry = |(key, place): &'p (_, Place)| {
+            place.entry.as_deref().map(|sub_key| (self.headers[key].account, sub_key))
+        };
+        self.load_entries(places.filter_map(entry).collect())
     }
 
-    /// Charges the current call for `place`, and gives its slot.
-    pub fn touch(&mut self, place: &Place) -> Result<usize, Fault> {
-        let header = self.touch_header(&place.account)?;
-        match &place.entry {
-            None => Ok(header),
-            Some(sub_key) => self.touch_entry(&place.account, sub_key),
+    /// Where a prefetched place is: its account's header, and then the entry if it is one.
+    pub fn spots(&self, key: &Hash, entry: Option<&[u8]>) -> impl Iterator<Item = Spot> {
+        let header = self.headers[key];
+        let slot = entry.map(|sub_key| self.account(header.account).entries[sub_key]);
+        [header].into_iter().chain(slot.map(|slot| Spot { slot, is_entry: true, ..header }))
+    }
+
+    /// A slot's body, free of charge. That of a blocked one means nothing.
+    pub fn body(&self, slot: usize) -> &Option<Bytes> {
+        &self.slots[slot].body
+    }
+
+    /// Whether a slot has this body. It is usually the very same memory.
+    pub fn has(&self, slot: usize, body: &Option<Bytes>) -> bool {
+        match (self.body(slot), body) {
+            (Some(ours), Some(theirs)) => std::ptr::eq::<[u8]>(&**ours, &**theirs) || ours == theirs,
+            (ours, theirs) => ours == theirs,
         }
     }
 
-    /// Loads the places that the current call writes, since overwriting converts first, and charges
-    /// for the writes.
-    pub fn reserve(&mut self, writes: &[(Place, Option<Vec<u8>>)]) -> Result<Vec<usize>, Halted> {
-        let reserve = |(place, body): &(Place, Option<Vec<u8>>)| {
-            let index = self.touch(place).map_err(Halted::Fault)?;
-            self.read(index, &place.account)?;
-            self.weight += weight::of_bytes(body.as_ref().map_or(0, Vec::len));
-            self.weight += if self.slots[index].is_written { 0 } else { weight::RANDOM_WRITE };
-            Ok(index)
-        };
-        writes.iter().map(reserve).collect()
+    /// Whether a call that uses this slot must wait.
+    pub fn is_blocked(&self, slot: usize) -> bool {
+        self.slots[slot].obstacle.is_some()
     }
 
-    /// The current call's weight so far.
-    pub fn weight(&self) -> u64 {
-        self.weight
+    /// Charges the current call for `place`, whose account has `key`, and says where it is.
+    pub fn touch(&mut self, key: &Hash, place: &Place) -> Result<Spot, Fault> {
+        let header = self.touch_header(key, &place.account)?;
+        place.entry.as_ref().map_or(Ok(header), |sub_key| self.touch_entry(header.account, sub_key))
+    }
+
+    /// Charges the current call for a slot, unless an earlier one has paid.
+    pub fn charge(&mut self, index: usize) {
+        let slot = &mut self.slots[index];
+        if !slot.is_charged {
+            slot.is_charged = true;
+            self.weight += slot.load_weight;
+            self.first_touched.push(index);
+        }
+    }
+
+    /// Loads the places that the current call writes, since overwriting converts first.
+    pub fn locate(&mut self, writes: Writes) -> Result<Vec<Write>, Halted> {
+        let locate = |(place, body): (Place, _)| Ok(Write::new(self.usable(&place)?, place, body));
+        writes.into_iter().map(locate).collect()
+    }
+
+    /// The current call's weight, if it makes these writes.
+    pub fn weight(&self, writes: &[Write]) -> u64 {
+        let of_write = |Write { spot, body, .. }: &Write| {
+            weight::of_bytes(body.as_ref().map_or(0, Bytes::len))
+                + if self.slots[spot.slot].is_written { 0 } else { weight::RANDOM_WRITE }
+        };
+        self.weight + writes.iter().map(of_write).sum::<u64>()
     }
 
     /// Why the current call was aborted.
@@ -125,13 +184,14 @@ impl<'a> Ledger<'a> {
         self.halted.take().expect("only the ledger aborts a call")
     }
 
-    /// Ends the current call, which goes into the block with the writes that it reserved.
-    pub fn keep(&mut self, slots: Vec<usize>, writes: Vec<(Place, Option<Vec<u8>>)>) {
-        for (index, (place, body)) in slots.into_iter().zip(writes) {
-            self.slots[index].body = body.map(Bytes::from);
-            self.slots[index].is_written = true;
-            if let Some(sub_key) = place.entry {
-                self.account_mut(&place.account).written_entries.insert(sub_key);
+    /// Ends the current call, which goes into the block. `writes` are left with the bodies that they replace.
+    pub fn keep(&mut self, writes: &mut [Write]) {
+        for Write { spot, sub_key, body } in writes {
+            let slot = &mut self.slots[spot.slot];
+            std::mem::swap(&mut slot.body, body);
+            slot.is_written = true;
+            if let Some(sub_key) = sub_key.take() {
+                self.accounts[spot.account as usize].written_entries.insert(sub_key, spot.slot);
             }
         }
         self.first_touched.clear();
@@ -146,153 +206,95 @@ impl<'a> Ledger<'a> {
         self.weight = 0;
     }
 
-    /// Stores the writes.
-    pub fn finish(mut self) -> Result<Written, Fault> {
-        let (layout, slots, mut old) = (self.stored.layout, &self.slots, Vec::new());
-        let (mut headers, mut entries) = (Vec::new(), Vec::new());
-        let mut change = |key: Vec<u8>, slot: &Slot, items: usize, value: Option<Vec<u8>>| {
-            if slot.is_old {
-                old.push(Replaced { key: key.clone(), items: items as u64, is_deleted: value.is_none() });
-            }
-            (key, value)
+    fn touch_header(&mut self, key: &Hash, id: &str) -> Result<Spot, Fault> {
+        let Some(&header) = self.headers.get(key) else {
+            self.add(self.stored.headers(vec![(*key, id)])?);
+            return self.touch_header(key, id);
         };
-        let is_written = |it: &Account| slots[it.header].is_written || !it.written_entries.is_empty();
-        #[allow(clippy::disallowed_methods, reason = "they are sorted next")]
-        let mut written = Vec::from_iter(self.accounts.iter_mut().filter(|(_, it)| is_written(it)));
-        written.sort_by_cached_key(|(_, account)| account.key);
-        for (id, account) in written {
-            let (slot, restructured) = (&slots[account.header], account.restructured.take());
-            if slot.is_written || restructured.is_some() {
-                let value =
-                    slot.body.as_ref().map(|body| item::header_value(layout, account.generation, id, body));
-                let items = 1 + restructured.as_ref().map_or(0, |it| it.old_keys.len());
-                headers.push(change(account.key.0.to_vec(), slot, items, value));
-            }
-            let start = entries.len();
-            if let Some(Restructured { folded, old_keys }) = restructured {
-                let is_kept = |key: &[u8]| !account.written_entries.contains(&key[ENTRY_PREFIX_BYTES..]);
-                let kept = folded.entries.into_iter().filter(|(key, _)| is_kept(key));
-                entries.extend(old_keys.into_iter().map(|key| (key, None)));
-                entries.extend(kept.map(|(key, value)| (key, Some(value))));
-            }
-            for sub_key in &account.written_entries {
-                let slot = &slots[account.entries[sub_key]];
-                let key = item::entry_key(&account.key, account.generation, sub_key);
-                let value = slot.body.as_ref().map(|body| item::entry_value(layout, body));
-                entries.push(change(key, slot, 1, value));
-            }
-            entries[start..].sort();
-        }
-        let stored = self.stored.tree;
-        let apply = || stored.apply(Range::Headers, headers)?.apply(Range::Entries, entries);
-        let (tree, ()) = rayon::join(apply, || drop(self));
-        Ok(Written { tree: tree?, old })
+        self.charge(header.slot);
+        Ok(header)
     }
 
-    fn touch_header(&mut self, id: &str) -> Result<usize, Fault> {
-        let Some(account) = self.accounts.get(id) else {
-            self.add(self.stored.headers([(item::account_key(id), id)].into_iter())?);
-            return self.touch_header(id);
+    fn touch_entry(&mut self, account: u32, sub_key: &[u8]) -> Result<Spot, Fault> {
+        let Some(&slot) = self.account(account).entries.get(sub_key) else {
+            self.load_entries(vec![(account, sub_key)])?;
+            return self.touch_entry(account, sub_key);
         };
-        Ok(self.charge(account.header))
-    }
-
-    fn touch_entry(&mut self, id: &str, sub_key: &[u8]) -> Result<usize, Fault> {
-        let Some(index) = self.accounts[id].entries.get(sub_key) else {
-            self.load_entries([(id, sub_key)].into_iter())?;
-            return self.touch_entry(id, sub_key);
-        };
-        Ok(self.charge(*index))
-    }
-
-    fn charge(&mut self, index: usize) -> usize {
-        let slot = &mut self.slots[index];
-        if !slot.is_charged {
-            slot.is_charged = true;
-            self.weight += slot.load_weight;
-            self.first_touched.push(index);
-        }
-        index
+        self.charge(slot);
+        Ok(Spot { slot, account, is_entry: true })
     }
 
     fn add(&mut self, Headers(headers): Headers) {
-        self.accounts.reserve(headers.len());
-        for (key, id, mut slot) in headers {
+        self.headers.reserve(headers.len());
+        for (account, slot) in headers {
             // A call may have loaded, and written, an account that it did not name.
-            if self.accounts.contains_key(&id) {
-                continue;
+            if let Entry::Vacant(vacant) = self.headers.entry(account.key) {
+                let header = self.slots.len();
+                vacant.insert(Spot { slot: header, account: self.accounts.len() as u32, is_entry: false });
+                self.accounts.push(Account { header, ..account });
+                self.slots.push(slot);
             }
-            let mut account =
-                Account { key, generation: slot.generation, header: self.slots.len(), ..Account::default() };
-            match slot.account.take().map(|boxed| *boxed) {
-                Some(Ok(restructured)) => account.restructured = Some(restructured),
-                Some(Err(obstacle)) => account.obstacle = Some(obstacle),
-                None => {}
-            }
-            self.slots.push(slot);
-            self.accounts.insert(id, account);
         }
     }
 
-    /// Their accounts must be loaded.
-    fn load_entries<'p>(&mut self, entries: impl Iterator<Item = (&'p str, &'p [u8])>) -> Result<(), Fault> {
-        let (keys, ids) = in_key_order(entries.filter_map(|(id, sub_key)| {
-            let Account { key, generation, entries, .. } = &self.accounts[id];
-            (!entries.contains_key(sub_key)).then(|| (item::entry_key(key, *generation, sub_key), id))
+    fn load_entries(&mut self, entries: Vec<(u32, &[u8])>) -> Result<(), Fault> {
+        let mut lacking = Vec::from_iter(entries.into_iter().filter_map(|(account, sub_key)| {
+            let Account { key, generation, entries, .. } = self.account(account);
+            (!entries.contains_key(sub_key)).then(|| (item::entry_key(key, *generation, sub_key), account))
         }));
-        for ((key, id), mut slot) in keys.iter().zip(ids).zip(self.stored.load(Range::Entries, &keys)?) {
-            let (index, account) = (self.slots.len(), self.account_mut(id));
-            account.entries.insert(key[ENTRY_PREFIX_BYTES..].to_vec(), index);
+        lacking.sort_unstable();
+        lacking.dedup();
+        let keys = Vec::from_iter(lacking.iter().map(|(key, _)| key));
+        for ((key, account), mut slot) in lacking.iter().zip(self.stored.entries(&keys)?) {
+            let account = &mut self.accounts[*account as usize];
+            account.entries.insert(key[ENTRY_PREFIX_BYTES..].to_vec(), self.slots.len());
             // The fold has paid for those that it made.
             if let Some((_, value)) = account.folded_from(key).filter(|(folded, _)| folded == key) {
                 let body = Bytes::copy_from_slice(Item::parse(Range::Entries, key, value)?.body);
                 slot = Slot { body: Some(body), ..Slot::default() };
             }
+            slot.obstacle = account.obstacle.or(slot.obstacle);
             self.slots.push(slot);
         }
         Ok(())
     }
 
-    fn account_mut(&mut self, id: &str) -> &mut Account {
-        self.accounts.get_mut(id).expect("an account is loaded before its entries")
+    fn account(&self, index: u32) -> &Account {
+        &self.accounts[index as usize]
     }
 
-    fn read(&self, index: usize, account: &str) -> Result<Option<Bytes>, Halted> {
-        let slot = &self.slots[index];
-        let of_account = self.stored.conversion.and_then(|_| self.accounts[account].obstacle);
-        match of_account.or(slot.is_parked.then_some(Obstacle::Parked)) {
-            Some(obstacle) => Err(Halted::Blocked(account.to_owned(), obstacle)),
-            None => Ok(slot.body.clone()),
-        }
+    /// Charges for a place, and stops the call unless it can be used.
+    fn usable(&mut self, place: &Place) -> Result<Spot, Halted> {
+        let spot = self.touch(&account_key(&place.account), place).map_err(Halted::Fault)?;
+        unless_blocked(self.slots[spot.slot].obstacle, &place.account).map(|()| spot)
     }
 
     fn entry_after(&mut self, id: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Halted> {
-        self.touch_header(id).map_err(Halted::Fault)?;
-        if let Some(obstacle) = self.accounts[id].obstacle {
-            return Err(Halted::Blocked(id.to_owned(), obstacle));
-        }
+        let Spot { account, .. } = self.touch_header(&account_key(id), id).map_err(Halted::Fault)?;
+        unless_blocked(self.account(account).obstacle, id)?;
         let mut after = after.to_vec();
         // Each turn passes one entry that this block deleted.
-        while let Some(sub_key) = self.sub_key_after(id, &after).map_err(Halted::Fault)? {
+        while let Some(sub_key) = self.sub_key_after(account, &after).map_err(Halted::Fault)? {
             self.weight += weight::RANDOM_READ;
-            let index = self.touch_entry(id, &sub_key).map_err(Halted::Fault)?;
-            match self.read(index, id)? {
-                Some(body) => return Ok(Some((sub_key, body))),
+            let Spot { slot, .. } = self.touch_entry(account, &sub_key).map_err(Halted::Fault)?;
+            unless_blocked(self.slots[slot].obstacle, id)?;
+            match self.body(slot) {
+                Some(body) => return Ok(Some((sub_key, body.clone()))),
                 None => after = sub_key,
             }
         }
         Ok(None)
     }
 
-    fn sub_key_after(&self, id: &str, after: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
-        let account = &self.accounts[id];
+    fn sub_key_after(&self, account: u32, after: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
+        let account = self.account(account);
         let from = item::entry_key(&account.key, account.generation, &[after, &[0]].concat());
         let stored = self.stored.tree.items(Range::Entries, &from).next().transpose()?;
         let stored = stored.as_ref().and_then(|(key, _)| key.strip_prefix(&from[..ENTRY_PREFIX_BYTES]));
         let folded = account.folded_from(&from).map(|(key, _)| &key[ENTRY_PREFIX_BYTES..]);
         let mut written =
             account.written_entries.range::<[u8], _>((Bound::Excluded(after), Bound::Unbounded));
-        Ok([stored, folded, written.next().map(Vec::as_slice)]
+        Ok([stored, folded, written.next().map(|(sub_key, _)| sub_key.as_slice())]
             .into_iter()
             .flatten()
             .min()
@@ -305,6 +307,15 @@ impl<'a> Ledger<'a> {
     }
 }
 
+/// The first bytes of a key as a number, which sorts nearly all keys without comparing them.
+fn leading(key: &Hash) -> u64 {
+    u64::from_be_bytes(key.0.as_chunks().0[0])
+}
+
+fn unless_blocked(obstacle: Option<Obstacle>, account: &str) -> Result<(), Halted> {
+    obstacle.map_or(Ok(()), |obstacle| Err(Halted::Blocked(account.to_owned(), obstacle)))
+}
+
 impl Account {
     /// The first entry from `key` on among those that a fold has made in memory.
     fn folded_from(&self, key: &[u8]) -> Option<&(Vec<u8>, Vec<u8>)> {
@@ -315,9 +326,8 @@ impl Account {
 
 impl stepwise_vm::Ledger for Ledger<'_> {
     fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort> {
-        let body =
-            self.touch(place).map_err(Halted::Fault).and_then(|index| self.read(index, &place.account));
-        body.map_err(|halted| self.abort(halted))
+        let spot = self.usable(place).map_err(|halted| self.abort(halted))?;
+        Ok(self.body(spot.slot).clone())
     }
 
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {

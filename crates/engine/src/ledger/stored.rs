@@ -1,9 +1,10 @@
 //! Reads stored items, and brings old ones to the current layout.
 
+use super::{Account, Slot, leading};
 use crate::{
     Conversion, Converter, Fault,
-    fold::{Obstacle, OldEntry, Restructured},
-    item::{Generation, Item},
+    fold::{Obstacle, OldEntry},
+    item::Item,
     weight,
 };
 use bytes::Bytes;
@@ -31,25 +32,8 @@ pub(crate) struct Stored<'a> {
     pub step_weight: u64,
 }
 
-/// One item as a block has it.
-#[derive(Default)]
-pub(super) struct Slot {
-    pub body: Option<Bytes>,
-    /// Of a header: which entries are its account's.
-    pub generation: Generation,
-    /// Whether the stored item has the old layout.
-    pub is_old: bool,
-    /// Whether it is old and no conversion succeeds on it.
-    pub is_parked: bool,
-    /// Of an old header in a fold, until its account is set up: what became of that account.
-    pub account: Option<Box<Result<Restructured, Obstacle>>>,
-    pub load_weight: u64,
-    pub is_charged: bool,
-    pub is_written: bool,
-}
-
-/// Headers that are read and converted, each with its account's key and id.
-pub(crate) struct Headers(pub(super) Vec<(Hash, String, Slot)>);
+/// Accounts as they are stored, each with its header read and converted.
+pub(crate) struct Headers(pub(super) Vec<(Account, Slot)>);
 
 impl Headers {
     pub fn len(&self) -> usize {
@@ -58,11 +42,14 @@ impl Headers {
 }
 
 impl Stored<'_> {
-    /// Reads and converts the headers of these accounts, on all cores.
-    pub fn headers<'p>(&self, accounts: impl Iterator<Item = (Hash, &'p str)>) -> Result<Headers, Fault> {
-        let (keys, ids) = in_key_order(accounts.map(|(key, id)| (key.0, id)));
-        let headers = keys.iter().zip(ids).zip(self.load(Range::Headers, &keys)?);
-        Ok(Headers(headers.map(|((key, id), slot)| (Hash(*key), id.to_owned(), slot)).collect()))
+    /// Reads and converts the headers of these distinct accounts, on all cores.
+    pub fn headers(&self, mut accounts: Vec<(Hash, &str)>) -> Result<Headers, Fault> {
+        accounts.sort_unstable_by(|(a, _), (b, _)| leading(a).cmp(&leading(b)).then_with(|| a.cmp(b)));
+        let values =
+            self.tree.get_many(Range::Headers, &Vec::from_iter(accounts.iter().map(|(key, _)| &key.0)))?;
+        let items = accounts.into_par_iter().zip(values).with_min_len(PARALLEL_ITEMS);
+        let load = |converter: &mut _, (account, value)| self.account(account, value, None, converter);
+        Ok(Headers(items.map_init(|| None, load).collect::<Result<_, _>>()?))
     }
 
     /// The same in a fold, for distinct accounts in their order, until those read weigh more than `most`.
@@ -81,21 +68,21 @@ impl Stored<'_> {
                 break;
             }
             let load = |converter: &mut _, (index, (value, entries)): (usize, _)| {
-                let slot = self.slot(Range::Headers, &accounts[index].0.0, value, entries, converter)?;
+                let (account, slot) = self.account(accounts[index], value, entries, converter)?;
                 spent.fetch_add(slot.load_weight, Relaxed);
-                Ok((index, slot))
+                Ok((index, (account, slot)))
             };
             let read = self.read_accounts(accounts)?.into_iter().enumerate();
             let due = read.take_while(|(index, _)| is_due(start + index, spent.load(Relaxed))).fuse();
             let mut slots = due.par_bridge().map_init(|| None, load).collect::<Result<Vec<_>, Fault>>()?;
             slots.sort_by_cached_key(|(index, _)| *index);
             // Threads may have gone further, and the cut must not depend on them.
-            for ((_, slot), (key, id)) in slots.into_iter().zip(accounts) {
+            for (_, (account, slot)) in slots {
                 if !is_due(headers.len(), weight) {
                     break;
                 }
                 weight += slot.load_weight;
-                headers.push((*key, (*id).to_owned(), slot));
+                headers.push((account, slot));
             }
         }
         Ok(Headers(headers))
@@ -122,65 +109,83 @@ impl Stored<'_> {
         Ok(read)
     }
 
-    /// Reads and converts the items under sorted `keys`, on all cores.
-    pub(super) fn load(&self, range: Range, keys: &[impl AsRef<[u8]> + Sync]) -> Result<Vec<Slot>, Fault> {
-        let items = keys.par_iter().zip(self.tree.get_many(range, keys)?).with_min_len(PARALLEL_ITEMS);
-        let load = |converter: &mut _, (key, value): (&_, _)| {
-            self.slot(range, AsRef::as_ref(key), value, None, converter)
+    /// Reads and converts the entries under sorted `keys`, on all cores.
+    pub(super) fn entries(&self, keys: &[&Vec<u8>]) -> Result<Vec<Slot>, Fault> {
+        let items =
+            keys.par_iter().zip(self.tree.get_many(Range::Entries, keys)?).with_min_len(PARALLEL_ITEMS);
+        let load = |converter: &mut _, (key, value): (&&Vec<u8>, _)| {
+            self.slot(Range::Entries, key, value, converter)
         };
         items.map_init(|| None, load).collect()
     }
 
+    /// An account, from its stored header. A fold converts all of an old one.
+    fn account(
+        &self,
+        (key, id): (Hash, &str),
+        value: Option<Bytes>,
+        entries: OldEntries,
+        converter: &mut Option<Converter>,
+    ) -> Result<(Account, Slot), Fault> {
+        let mut account = Account { id: id.to_owned(), key, ..Account::default() };
+        if let Some(value) = &value {
+            let header = Item::parse(Range::Headers, &key.0, value)?;
+            account.generation = header.account()?.1;
+            if header.layout != self.layout && self.conversion.is_some_and(Conversion::folds) {
+                let (weight, folded) = self.restructure(self.converter(converter)?, &header, entries)?;
+                let mut slot =
+                    Slot { is_old: true, load_weight: read_weight(value) + weight, ..Slot::default() };
+                match folded {
+                    Ok(folded) => {
+                        let header = Item::parse(Range::Headers, &key.0, &folded.folded.header)?;
+                        slot.body = Some(Bytes::copy_from_slice(header.body));
+                        account.restructured = Some(Box::new(folded));
+                    }
+                    Err(obstacle) => (account.obstacle, slot.obstacle) = (Some(obstacle), Some(obstacle)),
+                }
+                // No old entry is stored in the next generation, so none is ever loaded on its own.
+                account.generation = account.generation.wrapping_add(1);
+                return Ok((account, slot));
+            }
+        }
+        Ok((account, self.slot(Range::Headers, &key.0, value, converter)?))
+    }
+
+    /// One stored item, converted if it is old.
     fn slot(
         &self,
         range: Range,
         key: &[u8],
         value: Option<Bytes>,
-        entries: OldEntries,
         converter: &mut Option<Converter>,
     ) -> Result<Slot, Fault> {
         let Some(value) = value else {
             return Ok(Slot { load_weight: weight::RANDOM_READ, ..Slot::default() });
         };
-        let item = Item::parse(range, key, &value)?;
-        let load_weight = weight::RANDOM_READ + weight::of_bytes(value.len());
-        let generation = if item.entry.is_none() { item.account()?.1 } else { 0 };
+        let (item, load_weight) = (Item::parse(range, key, &value)?, read_weight(&value));
         if item.layout == self.layout {
-            return Ok(Slot {
-                body: Some(value.slice_ref(item.body)),
-                generation,
-                load_weight,
-                ..Slot::default()
-            });
-        }
-        let converter = match (converter, self.conversion) {
-            (Some(converter), _) => converter,
-            (none, Some(conversion)) => none.insert(conversion.converter()?),
-            (_, None) => return Err(Fault::Inconsistent("an old item outside a migration".into())),
-        };
-        if self.conversion.is_some_and(Conversion::folds) {
-            let (weight, account) = self.restructure(converter, &item, entries)?;
-            let header = account.as_ref().ok().map(|account| Item::parse(range, key, &account.folded.header));
-            let body = header.transpose()?.map(|header| Bytes::copy_from_slice(header.body));
-            // No old entry is stored in the next generation, so none is ever loaded on its own.
-            let (generation, load_weight) = (generation.wrapping_add(1), load_weight + weight);
-            let account = Some(Box::new(account));
-            return Ok(Slot { body, generation, is_old: true, account, load_weight, ..Slot::default() });
+            return Ok(Slot { body: Some(value.slice_ref(item.body)), load_weight, ..Slot::default() });
         }
         let mut new = Vec::new();
-        let converted = converter.convert(&item, &mut new)?;
+        let converted = self.converter(converter)?.convert(&item, &mut new)?;
         let new = Bytes::from(new);
-        let is_parked = converted.failure.is_some();
-        let body = if is_parked { None } else { Some(new.slice_ref(Item::parse(range, key, &new)?.body)) };
+        let obstacle = converted.failure.map(|_| Obstacle::Parked);
+        let body =
+            if obstacle.is_some() { None } else { Some(new.slice_ref(Item::parse(range, key, &new)?.body)) };
         let load_weight = load_weight + converted.weight.min(self.step_weight);
-        Ok(Slot { body, generation, is_old: true, is_parked, load_weight, ..Slot::default() })
+        Ok(Slot { body, is_old: true, obstacle, load_weight, ..Slot::default() })
+    }
+
+    /// A thread's converter, which it makes when it first meets an old item.
+    fn converter<'c>(&self, converter: &'c mut Option<Converter>) -> Result<&'c mut Converter, Fault> {
+        match (converter, self.conversion) {
+            (Some(converter), _) => Ok(converter),
+            (none, Some(conversion)) => Ok(none.insert(conversion.converter()?)),
+            (_, None) => Err(Fault::Inconsistent("an old item outside a migration".into())),
+        }
     }
 }
 
-/// Distinct keys in order, and the account id of each.
-pub(super) fn in_key_order<'p, K: Ord>(items: impl Iterator<Item = (K, &'p str)>) -> (Vec<K>, Vec<&'p str>) {
-    let mut items = Vec::from_iter(items);
-    items.sort_unstable();
-    items.dedup();
-    items.into_iter().unzip()
+fn read_weight(value: &[u8]) -> u64 {
+    weight::RANDOM_READ + weight::of_bytes(value.len())
 }

@@ -7,6 +7,7 @@ mod fold;
 mod golden;
 mod migration;
 mod motions;
+mod parallel;
 mod proof;
 mod repair;
 mod staging;

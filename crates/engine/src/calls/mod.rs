@@ -1,0 +1,243 @@
+//! Runs a block's calls, and weighs them. The result is that of running them one by one, in order.
+
+mod ahead;
+mod prepare;
+
+pub(crate) use prepare::{BATCH, Batch, Preparer};
+
+use crate::{
+    Fault, Holds, State,
+    error::clipped,
+    fold::Obstacle,
+    ledger::{Halted, Ledger, Stored, Write, Written},
+    weight,
+};
+use ahead::{Ahead, Guess};
+use prepare::Prepared;
+use rayon::prelude::*;
+use std::collections::BTreeSet;
+use stepwise_types::{Outcome, Rules};
+use stepwise_vm::{Block, Failure, Instance, Metered, Runtime, Signer, Stop, Writes};
+
+/// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
+pub const CALLS_PER_THREAD: usize = 64;
+
+/// The calls of one block, on top of its stored accounts.
+pub(crate) struct Calls<'a> {
+    logic: Logic<'a>,
+    instance: Instance,
+    ledger: Ledger<'a>,
+    /// The weight of the calls so far.
+    pub weight: u64,
+    /// The most that they may weigh.
+    room: u64,
+    /// The large accounts for which calls were left out.
+    pub awaited: BTreeSet<String>,
+}
+
+/// The code and the rules that a block's calls run under.
+#[derive(Clone, Copy)]
+struct Logic<'a> {
+    runtime: &'a Runtime,
+    rules: &'static Rules,
+}
+
+/// A batch whose items are in the ledger. Each of its calls must be run or skipped, in order.
+pub(crate) struct Loaded<'c> {
+    calls: Vec<Prepared<'c>>,
+    /// Absent if one thread is enough.
+    ahead: Option<Ahead>,
+    next: usize,
+}
+
+/// Why a call stays out of the block. It has no outcome, and may run in a later one.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Deferred {
+    #[error("it needs an item of account {0:?} that waits for a repair")]
+    Parked(String),
+    #[error("it needs account {0:?}, which is being converted")]
+    Converting(String),
+    #[error("the operators hold calls of its kind")]
+    Held,
+    #[error("its weight of {0} does not fit")]
+    TooHeavy(u64),
+}
+
+/// A call's outcome, or why it has none.
+type Ran = Result<Outcome, Deferred>;
+
+impl<'a> Calls<'a> {
+    pub fn new(
+        runtime: &'a Runtime,
+        stored: Stored<'a>,
+        rules: &'static Rules,
+        block: Block,
+        room: u64,
+    ) -> Result<Self, Fault> {
+        Ok(Self {
+            logic: Logic { runtime, rules },
+            instance: runtime.instance()?,
+            ledger: Ledger::new(stored, block),
+            weight: 0,
+            room,
+            awaited: BTreeSet::new(),
+        })
+    }
+
+    /// Takes in the next batch of a [`Preparer`] that serves this block alone.
+    pub fn load<'c>(&mut self, Batch { calls, headers }: Batch<'c>) -> Result<Loaded<'c>, Fault> {
+        self.ledger.prefetch(headers, calls.iter().flat_map(|call| &call.places))?;
+        let is_parallel = calls.len() > CALLS_PER_THREAD && rayon::current_num_threads() > 1;
+        Ok(Loaded { ahead: is_parallel.then(|| Ahead::plan(&calls, &self.ledger)), calls, next: 0 })
+    }
+
+    /// Runs a call that was not prepared.
+    pub fn run_alone(&mut self, signer: Signer, call: &str) -> Result<Ran, Fault> {
+        self.run_now(&Prepared { signer, call, gas: 0, places: Default::default() })
+    }
+
+    /// Runs the batch's next call.
+    pub fn run(&mut self, batch: &mut Loaded<'_>) -> Result<Ran, Fault> {
+        let (call, guess) = batch.advance(self)?;
+        if let Some(Guess { read, ran: Some(Metered { gas, result }) }) = guess
+            && read.iter().all(|(slot, body)| self.ledger.has(*slot, body))
+        {
+            read.iter().for_each(|(slot, _)| self.ledger.charge(*slot));
+            return Ok(self.settle(call, *gas, result.as_deref_mut().map_err(|failure| &*failure)));
+        }
+        self.run_now(call)
+    }
+
+    /// Leaves the batch's next call out.
+    pub fn skip(&self, batch: &mut Loaded<'_>) -> Result<(), Fault> {
+        batch.advance(self).map(drop)
+    }
+
+    pub fn finish(self) -> Result<Written, Fault> {
+        self.ledger.finish()
+    }
+
+    /// Runs a call on the ledger itself.
+    fn run_now(&mut self, call: &Prepared<'_>) -> Result<Ran, Fault> {
+        let deferred = match self.execute(call) {
+            Ok(Metered { gas, mut result }) => {
+                return Ok(self.settle(call, gas, result.as_deref_mut().map_err(|failure| &*failure)));
+            }
+            Err(Halted::Blocked(account, Obstacle::Parked)) => Deferred::Parked(account),
+            Err(Halted::Blocked(account, Obstacle::Converting)) => {
+                self.awaited.insert(account.clone());
+                Deferred::Converting(account)
+            }
+            Err(Halted::Fault(fault)) => return Err(fault),
+        };
+        self.ledger.discard();
+        Ok(Err(deferred))
+    }
+
+    fn execute(&mut self, call: &Prepared<'_>) -> Result<Metered<Vec<Write>>, Halted> {
+        // The prefetch was work too, whether or not the call goes on to use it.
+        for (key, place) in &call.places {
+            self.ledger.touch(key, place).map_err(Halted::Fault)?;
+        }
+        let ran = self.logic.execute(&mut self.instance, call, &mut self.ledger);
+        let Metered { gas, result } = ran.map_err(|stop| halted(stop, &mut self.ledger))?;
+        let result = match result {
+            Ok(writes) => Ok(self.ledger.locate(writes)?),
+            Err(failure) => Err(failure),
+        };
+        Ok(Metered { gas, result })
+    }
+
+    /// Puts a call that has run into the block, if it fits. The ledger has charged it for what it touched.
+    fn settle(&mut self, call: &Prepared<'_>, gas: u64, result: Result<&mut [Write], &Failure>) -> Ran {
+        let rules = self.logic.rules;
+        let (outcome, writes) = match result {
+            Ok(writes) => (Outcome::Succeeded, writes),
+            Err(failure) => (Outcome::Failed(rules.stored(clipped(failure.coded()))), &mut [][..]),
+        };
+        let weight = weight::TRANSACTION
+            + weight::CALL_BYTE * call.call.len() as u64
+            + weight::of_gas(call.gas + gas)
+            + self.ledger.weight(writes);
+        if weight > self.room - self.weight {
+            self.ledger.discard();
+            return Err(Deferred::TooHeavy(weight));
+        }
+        self.ledger.keep(writes);
+        self.weight += weight;
+        Ok(outcome)
+    }
+}
+
+impl<'c> Loaded<'c> {
+    /// Frees the batch, on all cores.
+    pub fn free(self) {
+        self.calls.into_par_iter().with_min_len(256).for_each(drop);
+        self.ahead.into_iter().for_each(Ahead::free);
+    }
+
+    /// The next call, and the guess at it.
+    fn advance(&mut self, block: &Calls<'_>) -> Result<(&Prepared<'c>, Option<&mut Guess>), Fault> {
+        let Self { calls, ahead, next } = self;
+        let index = std::mem::replace(next, *next + 1);
+        let guess = ahead.as_mut().map(|ahead| ahead.guess(index, calls, block.logic, &block.ledger));
+        Ok((&calls[index], guess.transpose()?))
+    }
+}
+
+impl Logic<'_> {
+    fn execute(
+        self,
+        instance: &mut Instance,
+        call: &Prepared<'_>,
+        ledger: &mut dyn stepwise_vm::Ledger,
+    ) -> Result<Metered<Writes>, Stop> {
+        let execute = if self.rules.checks_totals { Instance::execute_balanced } else { Instance::execute };
+        execute(instance, call.signer, call.call, ledger)
+    }
+}
+
+impl State {
+    /// For each call, whether the operators hold it. A pool refuses such a call for now.
+    pub fn held(&self, calls: &[&str]) -> Result<Vec<bool>, Fault> {
+        held(self.holds(), &self.runtime()?, calls)
+    }
+}
+
+/// For each call, whether `holds` keep it out of a block that `runtime` runs. Any hold covers a call of no known kind.
+pub(crate) fn held(holds: &Holds, runtime: &Runtime, calls: &[&str]) -> Result<Vec<bool>, Fault> {
+    if holds.all || holds.is_empty() {
+        return Ok(vec![holds.all; calls.len()]);
+    }
+    for_each_call(runtime, calls, |instance, call| {
+        let kinds = instance.kinds(call)?;
+        Ok(kinds.is_empty() || holds.covers(&kinds))
+    })
+}
+
+/// Why a call on `ledger` stopped without a result.
+pub(crate) fn halted(stop: Stop, ledger: &mut Ledger<'_>) -> Halted {
+    match stop {
+        Stop::Aborted => ledger.halted(),
+        Stop::Fault(fault) => Halted::Fault(fault.into()),
+    }
+}
+
+/// Does stateless work on each call, on all cores.
+pub(crate) fn for_each_call<C: Copy + Sync, T: Send>(
+    runtime: &Runtime,
+    calls: &[C],
+    work: impl Fn(&mut Instance, C) -> Result<T, Fault> + Sync,
+) -> Result<Vec<T>, Fault> {
+    let chunk = |calls: &[C]| {
+        let (mut instance, mut done) = (runtime.instance()?, Vec::with_capacity(calls.len()));
+        for call in calls {
+            done.push(work(&mut instance, *call)?);
+        }
+        Ok(done)
+    };
+    let chunks: Vec<Vec<T>> = calls.par_chunks(CALLS_PER_THREAD).map(chunk).collect::<Result<_, Fault>>()?;
+    let mut all = Vec::with_capacity(calls.len());
+    chunks.into_iter().for_each(|chunk| all.extend(chunk));
+    Ok(all)
+}
