@@ -21,7 +21,7 @@ pub trait App: Send + Sync + 'static {
     /// child of the last one or of the floor. It may be one that the node has applied by itself.
     fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()>;
 
-    /// Says that a view has begun. It must not block.
+    /// Says that a view has begun, as [`crate::Committee::chain_view`] numbers it. It must not block.
     fn entered(&self, view: u64);
 }
 
@@ -34,7 +34,7 @@ impl Ancestors {
         Self(futures::stream::iter(blocks).boxed())
     }
 
-    /// The next older block, or `None` in place of height 0.
+    /// The next older block, or `None` in place of the block that the term follows.
     ///
     /// The parent is at hand. Older blocks may have to be fetched, and one that peers have pruned
     /// never comes, so stop waiting when the node's own state reaches it.

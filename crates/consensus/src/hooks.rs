@@ -4,14 +4,11 @@ use crate::{App, Link, Network};
 use bytes::Bytes;
 use std::sync::Arc;
 
-pub(crate) type Wrap = Box<dyn FnOnce(Arc<dyn App>) -> Arc<dyn App> + Send + Sync>;
+pub(crate) type Wrap = Box<dyn Fn(Arc<dyn App>) -> Arc<dyn App> + Send + Sync>;
 pub(crate) type Rewrite = Arc<dyn Fn(Bytes) -> Bytes + Send + Sync>;
 
 /// Makes consensus call what `wrap` builds around the app that [`Network::vote`] is given.
-pub fn wrap_app(
-    network: &mut Network,
-    wrap: impl FnOnce(Arc<dyn App>) -> Arc<dyn App> + Send + Sync + 'static,
-) {
+pub fn wrap_app(network: &mut Network, wrap: impl Fn(Arc<dyn App>) -> Arc<dyn App> + Send + Sync + 'static) {
     network.wrap = Some(Box::new(wrap));
 }
 

@@ -11,7 +11,7 @@
 //! | `voter`, `app` | What the node calls, and what it must provide |
 //! | `engine` | Wires the library's actors to the app |
 //! | `comeback`, `pacer` | When a validator may sign after a start, and when a view ends. Both act through `shared` |
-//! | `network` | Connections, and bounded queues on them |
+//! | `network` | Connections, addresses, and bounded queues for each term |
 //! | `protocol` | Keys, signatures, blocks and timeouts, on which all validators must agree |
 //! | `hooks` | Lets a simulation watch a node, slow it or make it lie |
 
@@ -31,7 +31,7 @@ pub use app::{Ancestors, App};
 pub use comeback::{Discard, Provenance, Wait};
 pub use network::{Link, Links, Network};
 pub use protocol::{Committee, Keys, Recovery, SignedRecovery, Term};
-pub use voter::{Floor, Status, Voter};
+pub use voter::{Floor, Seat, Status, Voter, Votes};
 
 /// Why a key, a genesis document, an address or a seal was refused.
 #[derive(Debug, thiserror::Error)]

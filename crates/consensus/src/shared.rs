@@ -5,9 +5,10 @@ use crate::{
     comeback::{Attendance, Wait, Witness},
     network::Inbox,
     pacer::Pacer,
-    protocol::{Certificate, Gate, Timeouts},
+    protocol::{Certificate, Commitment, Gate, Timeouts},
 };
 use commonware_codec::Encode;
+use commonware_consensus::simplex::types::Proposal;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
@@ -38,6 +39,11 @@ pub struct Shared {
     /// Whom the muster waits for.
     pub awaited: Mutex<Option<Wait>>,
     pub has_lost_record: AtomicBool,
+    /// The view from which the vote record is complete.
+    pub complete_from: Mutex<Option<u64>>,
+    /// The highest proposal that we have voted to finalize.
+    pub finalize: Mutex<Option<Proposal<Commitment>>>,
+    pub is_retired: AtomicBool,
     /// Whether the muster is complete.
     pub answered: watch::Sender<bool>,
     pub caught_up: AtomicBool,

@@ -1,13 +1,14 @@
 //! A validator's part in consensus, as the node sees it.
 
 use crate::{
-    App, Error, Network,
-    comeback::{self, Attendance, Record, Wait, Witness},
-    engine::{self, Anchor},
+    App, Committee, Error, Network, Provenance,
+    comeback::{self, Attendance, Record, Wait, Witness, term_prefix},
+    engine::{self, Anchor, LastHeight},
     pacer::Pacer,
     protocol::{Certificate, Gate, Marshal, Timeouts},
     shared::Shared,
 };
+use commonware_consensus::Viewable;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
@@ -15,22 +16,64 @@ use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering},
 };
-use stepwise_types::{Header, Height, PublicKey, Seal};
+use stepwise_types::{Block, Hash, Header, Height, PublicKey, Seal};
 use tokio::sync::{Notify, watch};
 
 /// The block that the node has applied, above which delivery starts.
 #[derive(Clone, Debug)]
 pub enum Floor {
-    /// Height 0, for a node that has applied no sealed block.
-    Genesis(Header),
+    /// The block that the term follows, for a node that has applied no sealed block of the term.
+    Anchor(Header),
     /// The node's latest sealed, applied block.
     Sealed(Header, Seal),
+}
+
+/// A validator's place in one term.
+pub struct Seat {
+    /// The term's validators.
+    pub committee: Committee,
+    /// Where this node stands in it.
+    pub floor: Floor,
+    /// The height of the epoch's last block, on the branch that the node follows, once that is known. The app
+    /// must refuse any child of that block.
+    pub last_height: LastHeight,
+    /// After a recovery, the hashes of the term's first headers, each with its block if this node has it.
+    pub kept: Vec<(Hash, Option<Arc<Block>>)>,
+}
+
+impl Seat {
+    /// A seat in a term that has no end, and keeps no blocks.
+    pub fn new(committee: Committee, floor: Floor) -> Self {
+        Self { committee, floor, last_height: Arc::new(|| None), kept: Vec::new() }
+    }
+}
+
+/// What a validator can tell a recovery of its own votes.
+pub struct Votes {
+    /// Whether its record holds every vote that it cast above its last final block.
+    pub is_intact: bool,
+    /// The highest view in which it voted to finalize a block.
+    pub view: u64,
+    /// That block and its ancestors, oldest first, as far as they are not known to be final.
+    pub blocks: Vec<Arc<Block>>,
+}
+
+/// What a process carries from one term to the next.
+#[derive(Default)]
+pub(crate) struct Past {
+    voter: Option<Voter>,
+    /// The last term that was left.
+    left: Option<u64>,
+    /// The key has cast no vote in this term or a later one, but in this process.
+    unused_from: Option<u64>,
+    /// Held by whoever has the vote record open.
+    record: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Where a validator stands.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
-    /// The current view.
+    /// The current view, as [`Committee::chain_view`] numbers it.
     pub view: u64,
     /// The highest final height heard of. `None` until enough validators have answered since the start
     /// to rule out a higher one.
@@ -54,24 +97,67 @@ pub struct Voter {
     shared: Arc<Shared>,
     marshal: Marshal,
     engine: Arc<Handle<()>>,
+    provenance: Provenance,
 }
 
 impl Network {
-    /// Joins consensus. The validator follows the chain at once, and signs after
-    /// [`Voter::caught_up`], as soon as that is safe.
+    /// Ends this validator's part in the last term that it joined.
+    pub fn leave(&self) {
+        let past = &mut *self.past.lock();
+        let Some(Voter { shared, engine, .. }) = past.voter.take() else { return };
+        past.left = Some(shared.committee.term().number());
+        if shared.gate.has_bound() {
+            past.unused_from = Some(shared.committee.term().number() + 1);
+        }
+        shared.gate.lock_shut();
+        engine.abort();
+        shared.is_retired.store(true, Ordering::SeqCst);
+        shared.changed.notify_one();
+    }
+
+    /// Gives a vote record to a node that has no seat in this term, so that it can vote from the start of the
+    /// next. The node must be level with the chain: a later term may not have begun.
+    pub async fn stand_by(&self, committee: &Committee) {
+        let term = committee.term().number();
+        if let Some(record) = self.open_record(term).await {
+            record.mark(Some(comeback::MARGIN + 1)).await;
+            self.past.lock().unused_from = Some(term + 1);
+        }
+    }
+
+    async fn open_record(&self, term: u64) -> Option<Record> {
+        let turn = self.past.lock().record.clone();
+        Record::open(self.context.child("marks"), &self.prefix(), term, turn.lock_owned().await).await
+    }
+
+    /// Joins a term of consensus, and leaves any earlier one. The validator follows the chain at once, and
+    /// signs after [`Voter::caught_up`], as soon as that is safe. `None` means that it has voted in a later
+    /// term, so that the node has yet to catch up.
     ///
     /// Consensus keeps only recent blocks. Whenever [`Status::tip`] stays ahead of the node, the node
     /// must fetch blocks itself and call [`Voter::raise_floor`].
-    pub async fn vote(self, app: Arc<dyn App>, floor: Floor) -> Result<Voter, Error> {
-        let prefix = self.prefix();
-        let Self { host, context, keys, committee, oracle, channels, roll_call, provenance, wrap } = self;
-        let app = wrap.into_iter().fold(app, |app, wrap| wrap(app));
+    pub async fn vote(&self, app: Arc<dyn App>, seat: Seat) -> Result<Option<Voter>, Error> {
+        let Seat { committee, floor, last_height, kept } = seat;
+        let term = committee.term().number();
+        self.leave();
+        self.follow(&committee);
+        let Some(mut record) = self.open_record(term).await else { return Ok(None) };
+        // The actors of a term that has just been left may still be writing.
+        let left = self.past.lock().left;
+        self.forget_before(left.unwrap_or(term)).await?;
+        let Self { host, keys, oracle, .. } = self;
+        let context = self.context.child("term").with_attribute("number", term);
+        let (prefix, (channels, roll_call)) = (term_prefix(&self.prefix(), term), self.open(&committee));
+        let app = self.wrap.iter().fold(app, |app, wrap| wrap(app));
         let identity = keys.identity.public();
         let mut witness = Witness::new(committee.members().len());
-        let record = Record::open(context.child("record"), &prefix, &committee, &mut witness).await;
+        witness.heard_of(committee.base());
+        record.read(context.child("journal"), &prefix, &committee, &mut witness).await;
         let (height, anchor) = match floor {
-            Floor::Genesis(header) if header.height == 0 => (0, Anchor::Genesis(header)),
-            Floor::Genesis(_) => return Err(Error("a floor above height 0 needs a seal".to_owned())),
+            Floor::Anchor(header) if header.height == committee.base() => {
+                (header.height, Anchor::Genesis(header))
+            }
+            Floor::Anchor(_) => return Err(Error("a floor inside a term needs a seal".to_owned())),
             Floor::Sealed(header, seal) => {
                 let finalization = committee.open(&header, &seal).ok_or_else(|| invalid_seal(&header))?;
                 witness.sealed(&header, &seal);
@@ -80,15 +166,18 @@ impl Network {
             }
         };
         let (gate, timeouts) = (Arc::new(Gate::default()), Timeouts::new(&committee));
-        let scheme = committee.signer(&keys, Some(gate.clone()))?;
+        let scheme = committee.signer(keys, Some(gate.clone()))?;
         let index = committee.index(&identity).expect("the keys were checked");
         let shared = Arc::new(Shared {
             pacer: Pacer::new(host.clone(), timeouts, index),
             attendance: Mutex::new(Attendance::new(committee.members().len())),
             awaited: Mutex::default(),
             has_lost_record: AtomicBool::new(false),
+            complete_from: Mutex::new(record.memory.complete_from),
+            finalize: Mutex::new(record.finalize.take()),
+            is_retired: AtomicBool::new(false),
             index,
-            host,
+            host: host.clone(),
             committee,
             timeouts,
             gate,
@@ -101,18 +190,35 @@ impl Network {
             covered: AtomicBool::new(false),
             changed: Notify::new(),
         });
-        let parts = engine::Parts { shared: shared.clone(), app, scheme, oracle, prefix, anchor };
+        let parts = engine::Parts {
+            shared: shared.clone(),
+            app,
+            scheme,
+            oracle: oracle.clone(),
+            prefix,
+            anchor,
+            kept,
+            last_height,
+        };
         let (ready, marshal) = tokio::sync::oneshot::channel();
         let engine = context.child("engine").spawn(|context| parts.run(context, channels, ready));
         // Storage that cannot be opened is a panic, which stops the host and this task with it.
         let Ok(marshal) = marshal.await else { return std::future::pending().await };
-        shared.host.spawn("roll call", comeback::run(shared.clone(), record, provenance));
-        Ok(Voter { shared, marshal, engine: Arc::new(engine) })
+        let past = &mut *self.past.lock();
+        let is_unused = past.unused_from.is_some_and(|from| from <= term);
+        let provenance = match self.provenance {
+            _ if is_unused => Provenance::Original,
+            // Only the first term can be begun a second time from the genesis document.
+            Provenance::Replacement if term > 0 => Provenance::Unmarked,
+            provenance => provenance,
+        };
+        host.spawn("roll call", comeback::run(shared.clone(), record, provenance, is_unused));
+        Ok(Some(past.voter.insert(Voter { shared, marshal, engine: Arc::new(engine), provenance }).clone()))
     }
 }
 
 fn invalid_seal(header: &Header) -> Error {
-    Error(format!("the seal of block {} is not valid on this chain", header.height))
+    Error(format!("the seal of block {} is not valid in this term", header.height))
 }
 
 impl Voter {
@@ -123,7 +229,8 @@ impl Voter {
             return;
         }
         let Some(finalization) = self.shared.committee.open(&header, &seal) else {
-            return tracing::error!("floor not raised: {}", invalid_seal(&header));
+            // The node has gone on to a later term.
+            return tracing::debug!("floor not raised: {}", invalid_seal(&header));
         };
         self.shared.raise_applied(header.height);
         self.marshal.set_floor(finalization.clone());
@@ -148,7 +255,7 @@ impl Voter {
         let (view, _) = shared.pacer.view();
         let answered = *shared.answered.borrow();
         Status {
-            view,
+            view: shared.committee.chain_view(view),
             tip: answered.then(|| shared.witness.lock().height()),
             signing: shared.gate.is_open(view),
             dependable: shared.gate.is_open(view) || shared.covered.load(Ordering::SeqCst),
@@ -163,5 +270,32 @@ impl Voter {
         self.shared.gate.lock_shut();
         self.engine.abort();
         comeback::say_stopped(&self.shared);
+    }
+
+    /// What it knows of its votes in this term.
+    pub async fn votes(&self) -> Votes {
+        let shared = &self.shared;
+        let (finalize, applied) = (shared.finalize.lock().clone(), *shared.applied.borrow());
+        let (mut wanted, mut blocks) =
+            (finalize.as_ref().map(|proposal| proposal.payload.block()), Vec::new());
+        let mut is_whole = true;
+        while let Some(digest) = wanted.take() {
+            match self.marshal.get_block(&digest).await {
+                Some(coded) if coded.inner().block.header.height > applied => {
+                    let envelope = coded.inner();
+                    blocks.insert(0, envelope.block.clone());
+                    wanted = (envelope.block.header.height > applied + 1)
+                        .then(|| envelope.origin.parent.1.block());
+                }
+                Some(_) => {}
+                None => is_whole = false,
+            }
+        }
+        let (view, final_view) =
+            (finalize.map_or(0, |it| it.view().get()), shared.witness.lock().final_view());
+        let is_original = self.provenance != Provenance::Copy || shared.gate.is_open(shared.pacer.view().0);
+        let has_record =
+            shared.complete_from.lock().is_some_and(|from| from <= final_view.max(comeback::MARGIN) + 1);
+        Votes { is_intact: is_original && has_record && (is_whole || view <= final_view), view, blocks }
     }
 }

@@ -169,7 +169,7 @@ impl Site {
         }
         wrap_app(&mut network, move |node| {
             let node = Arc::new(Watched { world: world.clone(), site, node });
-            if lies { Arc::new(Forger { world, node }) } else { node }
+            if lies { Arc::new(Forger { world: world.clone(), node }) } else { node }
         });
         Role::Validator(Box::new(Validator { keys, network, links, failed_runs: self.panics }))
     }

@@ -8,7 +8,8 @@ mod witness;
 
 pub use attendance::{Attendance, Wait};
 pub use muster::Provenance;
-pub use record::{Discard, Record, journal_partition};
+pub use record::{Discard, Record, journal_partition, term_prefix};
+pub use rules::MARGIN;
 pub use witness::Witness;
 
 use crate::{
@@ -66,8 +67,8 @@ struct RollCall {
     permit: Permit,
 }
 
-/// Calls the roll until the validator votes again, and answers the others' calls for ever.
-pub async fn run(shared: Arc<Shared>, mut record: Record, provenance: Provenance) {
+/// Calls the roll until the validator votes again, and answers the others' calls until the term ends.
+pub async fn run(shared: Arc<Shared>, mut record: Record, provenance: Provenance, is_unused: bool) {
     let host = shared.host.clone();
     let memory = std::mem::take(&mut record.memory);
     let waits = Waits { stall: shared.timeouts.view(), muster: shared.timeouts.muster };
@@ -78,6 +79,9 @@ pub async fn run(shared: Arc<Shared>, mut record: Record, provenance: Provenance
         permit: Permit::default(),
         shared: shared.clone(),
     };
+    if is_unused {
+        call.rules.carry_over();
+    }
     let (mut tick, mut pause) = (host.sleep(Duration::ZERO), shared.timeouts.roll_call);
     while !shared.gate.is_settled() {
         tokio::select! {
@@ -97,9 +101,13 @@ pub async fn run(shared: Arc<Shared>, mut record: Record, provenance: Provenance
         record = record.mark(call.rules.complete_from()).await;
         call.apply(permit);
     }
-    loop {
-        let (peer, message) = shared.roll_call.recv().await;
-        call.receive(peer, &message);
+    drop(record);
+    while !shared.is_retired.load(Ordering::SeqCst) {
+        tokio::select! {
+            biased;
+            () = shared.changed.notified() => {}
+            (peer, message) = shared.roll_call.recv() => call.receive(peer, &message),
+        }
     }
 }
 
@@ -156,6 +164,7 @@ impl RollCall {
         self.shared
             .has_lost_record
             .store(self.rules.has_lost_record(self.situation().certified), Ordering::SeqCst);
+        *self.shared.complete_from.lock() = self.rules.complete_from();
         *self.shared.awaited.lock() = self.awaited();
         let answered = self.rules.muster().is_complete();
         self.shared.answered.send_if_modified(|known| std::mem::replace(known, answered) != answered);

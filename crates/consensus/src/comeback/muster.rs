@@ -49,6 +49,11 @@ impl Muster {
         Self { validators, own, peers: BTreeMap::new(), quorum_at: None }
     }
 
+    /// Completes it unheard, for a process that was checked in the term before.
+    pub fn waive(&mut self) {
+        self.own = Standing::Checked;
+    }
+
     pub fn own(&self) -> Standing {
         self.own
     }

@@ -85,6 +85,8 @@ pub struct Rules {
     resumed: bool,
     /// The view that the last permit let us give up.
     given_up: Option<u64>,
+    /// Whether this process knows that its key has cast no vote in this term.
+    is_unused: bool,
 }
 
 impl Rules {
@@ -101,7 +103,14 @@ impl Rules {
             through: None,
             resumed: false,
             given_up: None,
+            is_unused: false,
         }
+    }
+
+    /// Notes that this process has held the key since before the term began, so that no earlier run voted in it.
+    pub fn carry_over(&mut self) {
+        self.muster.waive();
+        (self.is_unused, self.through) = (true, Some(MARGIN));
     }
 
     fn quorum(&self) -> usize {
@@ -162,8 +171,8 @@ impl Rules {
                 "the vote record lacks a vote of ours: this disk is an old copy"
             );
             self.memory.complete_from = None;
-            // A bound from fewer peers than a quorum rested on the record.
-            if std::mem::take(&mut self.resumed) {
+            // A bound from fewer peers than a quorum rested on what was just disproved.
+            if std::mem::take(&mut self.resumed) | std::mem::take(&mut self.is_unused) {
                 self.through = None;
             }
         }
@@ -184,7 +193,8 @@ impl Rules {
             && self.provenance != Provenance::Replacement
             && (self.muster.has_everyone() || waited >= FOUNDING_WAIT);
         // The first certificate would shut out a peer that has yet to find the chain new.
-        let is_too_early = is_new && (!founding || informed < self.replies.len() && waited < RECORD_WAIT);
+        let is_too_early =
+            is_new && !self.is_unused && (!founding || informed < self.replies.len() && waited < RECORD_WAIT);
         self.resumed |= self.memory.complete_from.is_some()
             && informed + 1 >= self.quorum()
             && situation.caught_up

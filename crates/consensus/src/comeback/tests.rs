@@ -1,6 +1,6 @@
 //! How often one validator calls the roll. No peer runs, so a large committee is cheap.
 
-use crate::{Ancestors, App, Floor, Network, protocol::tests::founded};
+use crate::{Ancestors, App, Floor, Network, Seat, protocol::tests::founded};
 use futures::future::{BoxFuture, pending};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -44,7 +44,10 @@ fn pauses_ms(size: usize) -> Vec<u128> {
             seen.lock().push(clock.elapsed());
             call
         });
-        let _voter = network.vote(Arc::new(Idle), Floor::Genesis(first)).await.unwrap();
+        let _voter = network
+            .vote(Arc::new(Idle), Seat::new(network.committee().clone(), Floor::Anchor(first)))
+            .await
+            .unwrap();
 
         host.sleep(Duration::from_secs(10)).await;
         assert_eq!(*calls.lock(), []);

@@ -123,6 +123,12 @@ impl Witness {
         self.height
     }
 
+    /// The highest view that is known to be final.
+    pub fn final_view(&self) -> u64 {
+        let [.., finalization] = &self.highest;
+        finalization.as_ref().map_or(0, |certificate| certificate.view().get())
+    }
+
     /// The highest certificate of each kind.
     pub fn highest(&self) -> impl Iterator<Item = &Certificate> {
         self.highest.iter().flatten()

@@ -10,11 +10,28 @@ use commonware_cryptography::Digested;
 use futures::{StreamExt, stream};
 use std::{future::pending, sync::Arc};
 use stepwise_host::runtime::Context;
+use stepwise_types::{Block, Hash, Height};
 
 #[derive(Clone)]
 pub struct Adapter {
     pub app: Arc<dyn App>,
     pub shared: Arc<Shared>,
+    /// As in [`crate::Seat`].
+    pub kept: Arc<[(Hash, Option<Arc<Block>>)]>,
+}
+
+impl Adapter {
+    fn kept_at(&self, height: Height) -> Option<&(Hash, Option<Arc<Block>>)> {
+        self.kept.get(usize::try_from(height - self.shared.committee.base() - 1).ok()?)
+    }
+
+    fn ancestors(&self, parent: Digested<Envelope>, older: impl Ancestry<Envelope>) -> Ancestors {
+        let base = self.shared.committee.base();
+        let blocks = stream::iter([parent]).chain(older).map(|envelope| envelope.inner().block.clone());
+        // The library ends the stream early only when it is stopping, which is no verdict.
+        let blocks = blocks.chain(stream::pending());
+        Ancestors(blocks.take_while(move |block| std::future::ready(block.header.height > base)).boxed())
+    }
 }
 
 impl Application<Context> for Adapter {
@@ -33,13 +50,20 @@ impl Application<Context> for Adapter {
             return None;
         }
         let parent = ancestry.next().await?;
-        let parent_hash = parent.inner().block.header.hash();
-        let block = self.app.propose(ancestors(parent.clone(), ancestry), parent_hash).await?;
-        let envelope =
-            Envelope::new(origin, block).and_then(|envelope| match envelope.follows(parent.inner()) {
+        let (header, ancestors) = (&parent.inner().block.header, self.ancestors(parent.clone(), ancestry));
+        let block = match self.kept_at(header.height + 1) {
+            Some((_, kept)) => {
+                let block = kept.clone()?;
+                self.app.verify(block.clone(), ancestors).await.then(|| Block::clone(&block))?
+            }
+            None => self.app.propose(ancestors, header.hash()).await?,
+        };
+        let envelope = Envelope::new(origin, block, self.shared.committee.base()).and_then(|envelope| {
+            match envelope.follows(parent.inner()) {
                 true => Ok(envelope),
                 false => Err("the header does not follow its parent"),
-            });
+            }
+        });
         envelope
             .inspect_err(|reason| tracing::error!(reason, "withheld our own proposal"))
             .ok()
@@ -58,14 +82,10 @@ impl Application<Context> for Adapter {
             return false;
         }
         let block = envelope.inner().block.clone();
+        if self.kept_at(block.header.height).is_some_and(|(hash, _)| *hash != block.header.hash()) {
+            return false;
+        }
         self.shared.pacer.stamped(origin.round.view().get(), block.header.time_ms);
-        self.app.verify(block, ancestors(parent, ancestry)).await
+        self.app.verify(block, self.ancestors(parent, ancestry)).await
     }
-}
-
-fn ancestors(parent: Digested<Envelope>, older: impl Ancestry<Envelope>) -> Ancestors {
-    let blocks = stream::iter([parent]).chain(older).map(|envelope| envelope.inner().block.clone());
-    // The library ends the stream early only when it is stopping, which is no verdict.
-    let blocks = blocks.chain(stream::pending());
-    Ancestors(blocks.take_while(|block| std::future::ready(block.header.height > 0)).boxed())
 }

@@ -33,11 +33,16 @@ impl Delivery {
         Self { shared, offered: Arc::default(), arrival: Arc::default() }
     }
 
+    /// The library counts from the block that the term follows.
+    fn in_term(&self, height: u64) -> Height {
+        Height::new(height.saturating_sub(self.shared.committee.base()))
+    }
+
     pub async fn run(self, app: Arc<dyn App>, marshal: Marshal) {
         let block_time_ms = self.shared.committee.params().block_time_ms.max(1);
         let keep = (KEEP_MS / block_time_ms).clamp(KEEP_BLOCKS.0, KEEP_BLOCKS.1);
         let processed = marshal.get_processed().await.map_or(0, |processed| processed.height().get());
-        self.deliver_archived(processed, &*app, &marshal).await;
+        self.deliver_archived(self.shared.committee.base() + processed, &*app, &marshal).await;
         loop {
             self.arrival.notified().await;
             let Some((block, acknowledgement)) = self.offered.lock().take() else { continue };
@@ -51,7 +56,7 @@ impl Delivery {
                 self.deliver(block, &*app, &marshal).await;
             }
             acknowledgement.acknowledge();
-            marshal.prune(Height::new(height.saturating_sub(keep)));
+            marshal.prune(self.in_term(height.saturating_sub(keep)));
         }
     }
 
@@ -63,14 +68,14 @@ impl Delivery {
             if next > last {
                 return true;
             }
-            let Some(coded) = marshal.get_block(Height::new(next)).await else { return false };
+            let Some(coded) = marshal.get_block(self.in_term(next)).await else { return false };
             self.deliver(coded.inner().block.clone(), app, marshal).await;
         }
     }
 
     async fn deliver(&self, block: Arc<Block>, app: &dyn App, marshal: &Marshal) {
         let height = block.header.height;
-        let seal = marshal.get_finalization(Height::new(height)).await.as_ref().map(to_seal);
+        let seal = marshal.get_finalization(self.in_term(height)).await.as_ref().map(to_seal);
         if let Some(seal) = &seal {
             self.shared.witness.lock().sealed(&block.header, seal);
         }
@@ -84,7 +89,9 @@ impl Reporter for Delivery {
 
     fn report(&mut self, update: Update<Envelope>) -> Feedback {
         match update {
-            Update::Tip(_, height, _) => self.shared.witness.lock().heard_of(height.get()),
+            Update::Tip(_, height, _) => {
+                self.shared.witness.lock().heard_of(self.shared.committee.base() + height.get())
+            }
             Update::Block(envelope, acknowledgement) => {
                 *self.offered.lock() = Some((envelope.inner().block.clone(), acknowledgement));
                 self.arrival.notify_one();

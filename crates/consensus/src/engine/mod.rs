@@ -2,6 +2,7 @@
 
 mod adapter;
 mod delivery;
+mod ending;
 mod observer;
 mod outlet;
 mod relay;
@@ -10,9 +11,7 @@ use crate::{
     App,
     comeback::journal_partition,
     network::{Channels, Inbox, Sender},
-    protocol::{
-        Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Peer, Scheme, Variant, to_seal,
-    },
+    protocol::{Code, Commitment, Envelope, Finalization, Marshal, Peer, Scheme, Variant, to_seal},
     shared::Shared,
 };
 use adapter::Adapter;
@@ -30,7 +29,7 @@ use commonware_consensus::{
         config::{Floor, ForwardPolicy, SkipBudget, SkipPolicy},
         elector::RoundRobin,
     },
-    types::{Epoch, FixedEpocher, ViewDelta},
+    types::{Epoch, ViewDelta},
 };
 use commonware_cryptography::{
     Committable, Sha256,
@@ -45,6 +44,8 @@ use commonware_storage::{
 };
 use commonware_utils::{NZDuration, NZU64, NZUsize};
 use delivery::Delivery;
+pub use ending::LastHeight;
+use ending::{ENDLESS, Ending};
 use observer::Observer;
 use outlet::{Inlet, Outlet};
 use relay::Relay;
@@ -54,7 +55,7 @@ use std::{
     time::Duration,
 };
 use stepwise_host::runtime::{BUFFER_BYTES, Context, page_cache};
-use stepwise_types::Header;
+use stepwise_types::{Block, Hash, Header};
 use tokio::sync::oneshot;
 
 const MAILBOX: NonZeroUsize = NZUsize!(256);
@@ -64,7 +65,7 @@ const FETCH_RETRY: Duration = Duration::from_millis(200);
 
 type Schemes = ConstantProvider<Scheme, Epoch>;
 type Shards = shards::Mailbox<Envelope, Code, Sha256, Peer>;
-type Automaton = Marshaled<Context, Adapter, Envelope, Code, Sha256, Schemes, Sequential, FixedEpocher>;
+type Automaton = Marshaled<Context, Adapter, Envelope, Code, Sha256, Schemes, Sequential, Ending>;
 type Origins =
     (Start<Scheme, Commitment, Arc<CodedBlock<Envelope, Code, Sha256>>>, Floor<Scheme, Commitment>);
 
@@ -81,10 +82,8 @@ pub struct Parts {
     /// Starts the name of every partition.
     pub prefix: String,
     pub anchor: Anchor,
-}
-
-fn epocher() -> FixedEpocher {
-    FixedEpocher::new(NZU64!(EPOCH_BLOCKS))
+    pub kept: Vec<(Hash, Option<Arc<Block>>)>,
+    pub last_height: LastHeight,
 }
 
 impl Parts {
@@ -96,12 +95,16 @@ impl Parts {
             self.start_marshal(&context, start, shards.clone(), channels.block_repair).await;
         let _ = ready.send(marshal.clone());
         let config = MarshaledConfig {
-            application: Adapter { app: self.app.clone(), shared: self.shared.clone() },
+            application: Adapter {
+                app: self.app.clone(),
+                shared: self.shared.clone(),
+                kept: self.kept.clone().into(),
+            },
             marshal,
             shards,
             scheme_provider: self.schemes(),
             strategy: Sequential,
-            epocher: epocher(),
+            epocher: Ending { base: self.shared.committee.base(), last_height: self.last_height.clone() },
         };
         let automaton = Marshaled::new(context.child("app"), config);
         let channels = [channels.votes, channels.certificates, channels.certificate_repair];
@@ -145,7 +148,7 @@ impl Parts {
         let config = shards::Config {
             scheme_provider: self.schemes(),
             blocker: self.oracle.clone(),
-            block_codec_config: (),
+            block_codec_config: self.shared.committee.base(),
             strategy: Sequential,
             mailbox_size: MAILBOX,
             peer_buffer_size: NZUsize!(4),
@@ -183,7 +186,7 @@ impl Parts {
         let seals = self.archive("seals", self.scheme.certificate_codec_config());
         let seals =
             prunable::Archive::init(context.child("seals"), seals).await.expect("cannot open the seals");
-        let blocks = self.archive("blocks", ());
+        let blocks = self.archive("blocks", self.shared.committee.base());
         let blocks =
             prunable::Archive::init(context.child("blocks"), blocks).await.expect("cannot open the blocks");
         // The node's own data may have been put back to an earlier height.
@@ -198,7 +201,7 @@ impl Parts {
         }
         let config = marshal::Config {
             provider: self.schemes(),
-            epocher: epocher(),
+            epocher: ENDLESS,
             start,
             partition_prefix: format!("{}-marshal", self.prefix),
             mailbox_size: MAILBOX,
@@ -208,7 +211,7 @@ impl Parts {
             replay_buffer: BUFFER_BYTES,
             key_write_buffer: BUFFER_BYTES,
             value_write_buffer: BUFFER_BYTES,
-            block_codec_config: (),
+            block_codec_config: self.shared.committee.base(),
             max_repair: NZUsize!(4),
             max_pending_acks: NZUsize!(1),
             strategy: Sequential,

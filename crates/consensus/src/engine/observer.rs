@@ -22,7 +22,7 @@ impl Observer {
     pub fn enter(&self, view: u64, after_block: bool) {
         if self.shared.pacer.enter(view, after_block) {
             self.shared.changed.notify_one();
-            self.app.entered(view);
+            self.app.entered(self.shared.committee.chain_view(view));
             self.shared.end_if_hopeless();
             self.shared.end_if_leaderless();
         }
@@ -39,7 +39,15 @@ impl Reporter for Observer {
                 pacer.heard(view, vote.signer().into());
                 witness.lock().saw(Vote::Notarize(vote));
             }
-            Activity::Finalize(vote) => witness.lock().saw(Vote::Finalize(vote)),
+            Activity::Finalize(vote) => {
+                let mut own = self.shared.finalize.lock();
+                if usize::from(vote.signer()) == self.shared.index
+                    && own.as_ref().is_none_or(|it| it.view().get() < view)
+                {
+                    *own = Some(vote.proposal.clone());
+                }
+                witness.lock().saw(Vote::Finalize(vote));
+            }
             Activity::Nullify(vote) => {
                 pacer.heard(view, vote.signer().into());
                 pacer.gave_up(view, vote.signer().into());

@@ -45,7 +45,8 @@ impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
         if let Some(boot) = self.shared.host.context().and_then(Context::boot) {
             let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
             let signer = self.shared.committee.members()[self.shared.index];
-            boot.observe(SignedVote { signer, view: vote.view().get(), choice: choice(&vote) });
+            let view = self.shared.committee.chain_view(vote.view().get());
+            boot.observe(SignedVote { signer, view, choice: choice(&vote) });
         }
         self.inner.map_or(Unreliable::new(Feedback::Ok), |inner| inner.send(message, priority))
     }

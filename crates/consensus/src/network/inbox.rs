@@ -5,7 +5,7 @@
 //! delays and loses only its own messages, and each peer's stay in order.
 
 use crate::protocol::Peer;
-use commonware_p2p::{Message, Receiver, authenticated::lookup};
+use commonware_p2p::{Message, Receiver};
 use commonware_runtime::IoBuf;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, convert::Infallible, num::NonZeroUsize, sync::Arc};
@@ -82,13 +82,6 @@ impl Inbox {
                 return message;
             }
             self.arrival.notified().await;
-        }
-    }
-
-    /// Moves messages here as they arrive, until the network stops.
-    pub async fn fill(self, mut source: lookup::Receiver<Peer>) {
-        while let Ok((peer, message)) = source.recv().await {
-            self.push(peer, message);
         }
     }
 }

@@ -1,16 +1,13 @@
 //! Channels between validators. Delivery is best effort, and every queue is bounded in bytes.
 
-use super::Inbox;
-use crate::{
-    Committee,
-    protocol::{Peer, to_public},
-};
+use super::{Inbox, directory::Directory, terms::tag};
+use crate::protocol::{Peer, to_public};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients, Sender as _, authenticated::lookup};
 use commonware_runtime::{IoBuf, IoBufs};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::SystemTime};
+use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 use stepwise_host::runtime::Context;
 use stepwise_types::PublicKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -32,7 +29,7 @@ pub struct Links {
 pub struct Link {
     pub(crate) sender: Sender,
     pub(crate) inbox: Inbox,
-    pub(crate) committee: Committee,
+    pub(crate) directory: Arc<Mutex<Directory>>,
     pub(crate) connected: Arc<Mutex<Vec<PublicKey>>>,
     /// Only a simulation sets it.
     pub(crate) rewrite: Option<crate::hooks::Rewrite>,
@@ -40,10 +37,10 @@ pub struct Link {
 
 impl Link {
     /// Queues a message. `false` means that it was dropped: it is too large, the quota is spent, too
-    /// much is waiting for `to`, or `to` is no validator. Even after `true` it may be lost.
+    /// much is waiting for `to`, or `to` is no peer. Even after `true` it may be lost.
     pub fn send(&self, to: PublicKey, message: Bytes) -> bool {
-        let peer = self.committee.index(&to).and_then(|index| self.committee.peers().get(index));
-        peer.is_some_and(|peer| self.transmit(Recipients::One(peer.clone()), message) > 0)
+        let peer = self.directory.lock().peer(&to);
+        peer.is_some_and(|peer| self.transmit(Recipients::One(peer), message) > 0)
     }
 
     /// Queues a message for every connected peer whose quota allows it, and says for how many.
@@ -75,7 +72,8 @@ impl Link {
         self.inbox.max_message_bytes
     }
 
-    /// The validators that were connected a moment ago, sorted.
+    /// The validators that were connected a moment ago, sorted. On the sync and governance links, that includes
+    /// peers that are about to be validators or have just been.
     pub fn peers(&self) -> Vec<PublicKey> {
         self.connected.lock().clone()
     }
@@ -86,20 +84,22 @@ impl Link {
     }
 }
 
-type Wire = lookup::Sender<Peer, Context>;
+pub(super) type Wire = lookup::Sender<Peer, Context>;
 
 /// A channel's way out. It bounds the bytes that wait for each peer, so that one who asks for
 /// blocks and reads slowly cannot fill our memory. A broadcast is held once, and is not counted.
 #[derive(Clone)]
 pub(crate) struct Sender {
     wire: Wire,
-    committee: Committee,
-    free_bytes: Arc<[Arc<Semaphore>]>,
+    tag: Option<IoBuf>,
+    bytes_per_peer: usize,
+    free_bytes: Arc<Mutex<BTreeMap<Peer, Arc<Semaphore>>>>,
 }
 
 pub(crate) struct Checked<'a> {
     wire: <Wire as LimitedSender>::Checked<'a>,
-    free_bytes: Option<&'a Arc<Semaphore>>,
+    tag: Option<IoBuf>,
+    free_bytes: Option<Arc<Semaphore>>,
 }
 
 /// A message that gives its room back when the connection is done with it.
@@ -115,10 +115,8 @@ impl AsRef<[u8]> for Waiting {
 }
 
 impl Sender {
-    pub fn new(wire: Wire, committee: Committee, bytes_per_peer: usize) -> Self {
-        let free_bytes =
-            committee.members().iter().map(|_| Arc::new(Semaphore::new(bytes_per_peer))).collect();
-        Self { wire, committee, free_bytes }
+    pub fn new(wire: Wire, term: u64, bytes_per_peer: usize) -> Self {
+        Self { wire, tag: tag(term), bytes_per_peer, free_bytes: Arc::default() }
     }
 }
 
@@ -129,11 +127,12 @@ impl LimitedSender for Sender {
     fn check(&mut self, recipients: Recipients<Peer>) -> Result<Checked<'_>, SystemTime> {
         let free_bytes = match &recipients {
             Recipients::One(peer) => {
-                self.committee.index(&to_public(peer)).map(|index| &self.free_bytes[index])
+                let new = || Arc::new(Semaphore::new(self.bytes_per_peer));
+                Some(self.free_bytes.lock().entry(peer.clone()).or_insert_with(new).clone())
             }
             Recipients::Some(_) | Recipients::All => None,
         };
-        Ok(Checked { wire: self.wire.check(recipients)?, free_bytes })
+        Ok(Checked { wire: self.wire.check(recipients)?, tag: self.tag.clone(), free_bytes })
     }
 }
 
@@ -145,9 +144,10 @@ impl CheckedSender for Checked<'_> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
-        let message = message.into();
+        let mut message = message.into();
+        self.tag.into_iter().for_each(|tag| message.prepend(tag));
         let Some(free_bytes) = self.free_bytes else { return self.wire.send(message, priority) };
-        let Ok(_room) = free_bytes.clone().try_acquire_many_owned(message.len() as u32) else {
+        let Ok(_room) = free_bytes.try_acquire_many_owned(message.len() as u32) else {
             return Unreliable::Rejected;
         };
         self.wire.send(Bytes::from_owner(Waiting { message: message.coalesce(), _room }), priority)

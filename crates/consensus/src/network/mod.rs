@@ -1,7 +1,10 @@
 //! Authenticated, encrypted connections to every other validator.
 
+mod directory;
 mod inbox;
 mod link;
+mod moves;
+mod terms;
 
 pub(crate) use inbox::Inbox;
 pub(crate) use link::Sender;
@@ -9,26 +12,27 @@ pub use link::{Link, Links};
 
 use crate::{
     Committee, Error, Keys, Provenance,
-    protocol::{Peer, Scheme, Timeouts, Variant, to_public},
+    protocol::{Peer, Scheme, Timeouts, Variant, chain_namespace, to_public},
 };
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_consensus::marshal;
 use commonware_cryptography::{ChaCha20Poly1305, ed25519};
-use commonware_p2p::{
-    Address, AddressableManager, AddressableTrackedPeers, CheckedSender, Ingress, LimitedSender, Recipients,
-    authenticated::lookup,
-};
+use commonware_p2p::{CheckedSender, LimitedSender, Recipients, authenticated::lookup};
 use commonware_runtime::{Clock, Network as _, Quota, Spawner, Supervisor};
 use commonware_stream::{
     cups::{self, Cups},
     sake::{self, Sake},
 };
-use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
+use commonware_utils::{NZU32, NZUsize};
+use directory::Directory;
+use link::Wire;
+use moves::{Moves, Notice};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 use stepwise_host::{Host, runtime::Context};
 use stepwise_types::{Genesis, Hash, PublicKey, limits::MAX_BLOCK_BYTES};
+use terms::Sorter;
 
 /// Any clock will do. A handshake is safe against replay without its timestamp, and ours comes from the
 /// steady clock, which stays wrong after the wall clock is set right.
@@ -43,6 +47,12 @@ const LARGE: usize = MAX_BLOCK_BYTES + (64 << 10);
 /// Holds a few certificates.
 const SMALL: usize = 32 << 10;
 
+/// Peers beyond those known at the start, for whom the library's queues have room.
+const SPARE_PEERS: usize = 64;
+
+/// Notices of addresses share the roll call's channel, as a term that never comes.
+const MOVES: u64 = u64::MAX;
+
 type Handshake = Cups<Sake<ed25519::PrivateKey>, ChaCha20Poly1305>;
 
 /// A validator's connections. They are kept up for as long as the host runs.
@@ -50,11 +60,18 @@ pub struct Network {
     pub(crate) host: Host,
     pub(crate) context: Context,
     pub(crate) keys: Keys,
-    pub(crate) committee: Committee,
+    /// The validators of the genesis document.
+    pub(crate) founders: Committee,
     pub(crate) oracle: lookup::Oracle<Peer>,
-    pub(crate) channels: Channels,
+    /// As the validator was started with.
+    addresses: BTreeMap<PublicKey, String>,
+    census: Census,
+    /// For votes, certificates, their repair, shards, blocks' repair and the roll call.
+    channels: [Channel; 6],
+    /// As in the first term.
     pub(crate) roll_call: Link,
     pub(crate) provenance: Provenance,
+    pub(crate) past: Mutex<crate::voter::Past>,
     /// Only a simulation sets it.
     pub(crate) wrap: Option<crate::hooks::Wrap>,
 }
@@ -68,8 +85,38 @@ pub(crate) struct Channels {
     pub block_repair: (Sender, Inbox),
 }
 
+#[derive(Clone)]
+struct Channel {
+    wire: Wire,
+    sorter: Sorter,
+}
+
+impl Channel {
+    fn open(&self, term: u64, max_message_bytes: usize) -> (Sender, Inbox) {
+        let sender = Sender::new(self.wire.clone(), term, (2 * max_message_bytes).max(8 << 20));
+        (sender, self.sorter.open(term, max_message_bytes))
+    }
+}
+
+/// Who is connected, sorted.
+#[derive(Clone)]
+struct Census {
+    all: Arc<Mutex<Vec<PublicKey>>>,
+    /// Those that belong to `committee`.
+    members: Arc<Mutex<Vec<PublicKey>>>,
+    committee: Arc<Mutex<Committee>>,
+}
+
+impl Census {
+    fn count_members(&self) {
+        let committee = self.committee.lock();
+        let members = self.all.lock().iter().copied().filter(|peer| committee.has(peer)).collect();
+        *self.members.lock() = members;
+    }
+}
+
 impl Network {
-    /// Listens, and starts connecting. `peers` gives `host:port` for every other validator.
+    /// Listens, and starts connecting to the founders and to `peers`, which gives each one's `host:port`.
     pub async fn start(
         host: &Host,
         keys: &Keys,
@@ -77,11 +124,30 @@ impl Network {
         listen: SocketAddr,
         peers: &BTreeMap<PublicKey, String>,
     ) -> Result<(Self, Links), Error> {
+        Self::start_at(host, keys, genesis, listen, peers, None).await
+    }
+
+    /// The same for a validator that may have moved, and tells its peers that it is now at `address`.
+    pub async fn start_at(
+        host: &Host,
+        keys: &Keys,
+        genesis: &Genesis,
+        listen: SocketAddr,
+        peers: &BTreeMap<PublicKey, String>,
+        address: Option<&str>,
+    ) -> Result<(Self, Links), Error> {
         let context =
             host.context().ok_or_else(|| Error("a network needs a host from Host::run".to_owned()))?;
-        let committee = Committee::new(genesis)?;
-        committee.signer(keys, None)?;
-        let addresses = addresses(&committee, &keys.identity.public(), peers)?;
+        let (founders, chain_id) = (Committee::new(genesis)?, genesis.chain_id());
+        let notice =
+            address.map(|address| Notice::sign(&chain_id, keys, address, host.now_ms())).transpose()?;
+        let known = founders.members().iter().chain(peers.keys());
+        let known: BTreeMap<_, _> = known.map(|peer| (*peer, peers.get(peer).cloned())).collect();
+        let (timeouts, room) = (Timeouts::new(&founders), known.len() + SPARE_PEERS);
+        let p2p = context.child("p2p").with_silence(timeouts.silence);
+        let (network, oracle) = lookup::Network::new(p2p, config(keys, &founders, room, listen, &timeouts));
+        let mut directory = Directory::new(oracle.clone(), keys.identity.public(), founders.clone(), room);
+        directory.set(&known)?;
         // The library would panic on a port that is taken.
         context.bind(listen).await.map_err(|_| {
             Error(format!(
@@ -89,39 +155,46 @@ impl Network {
             ))
         })?;
 
-        let timeouts = Timeouts::new(&committee);
-        let p2p = context.child("p2p").with_silence(timeouts.silence);
-        let (network, mut oracle) = lookup::Network::new(p2p, config(keys, &committee, listen, &timeouts));
-        oracle.track(0, addresses);
-        let mut builder = Builder {
-            context: context.child("links"),
-            network,
-            committee: committee.clone(),
-            connected: Arc::default(),
+        let committee = Arc::new(Mutex::new(founders.clone()));
+        let census = Census { all: Arc::default(), members: Arc::default(), committee };
+        let mut builder =
+            Builder { context: context.child("links"), network, validators: founders.members().len() };
+        let quotas = [(0, 256), (1, 256), (2, 64), (3, 128), (4, 64), (5, 32)];
+        let channels = quotas.map(|(number, per_second)| builder.channel(number, per_second));
+        let directory = Arc::new(Mutex::new(directory));
+        let link = |(sender, inbox), connected: &Arc<_>| Link {
+            sender,
+            inbox,
+            directory: directory.clone(),
+            connected: Arc::clone(connected),
+            rewrite: None,
         };
-        // The library would buffer a "shard" as large as a whole block from every peer.
-        let shard_bytes = LARGE / (committee.faults() + 1) + SMALL;
-        let channels = Channels {
-            votes: builder.channel(0, 256, SMALL),
-            certificates: builder.channel(1, 256, SMALL),
-            certificate_repair: builder.channel(2, 64, SMALL),
-            shards: builder.channel(3, 128, shard_bytes),
-            block_repair: builder.channel(4, 64, LARGE),
-        };
-        let roll_call = builder.link(5, 32, SMALL);
         let links = Links {
-            transactions: builder.link(7, 64, 4 << 20),
-            governance: builder.link(8, 32, 4 << 20),
-            pace: builder.link(9, 32, 4 << 10),
-            sync: builder.link(10, 512, LARGE),
+            transactions: link(builder.channel(7, 64).open(0, 4 << 20), &census.members),
+            governance: link(builder.channel(8, 32).open(0, 4 << 20), &census.all),
+            pace: link(builder.channel(9, 32).open(0, 4 << 10), &census.members),
+            sync: link(builder.channel(10, 512).open(0, LARGE), &census.all),
         };
-        builder.start(6);
-        let (host, context, keys) = (host.clone(), context.child("consensus"), keys.clone());
-        let provenance = Provenance::default();
-        Ok((
-            Self { host, context, keys, committee, oracle, channels, roll_call, provenance, wrap: None },
-            links,
-        ))
+        let [.., roll_calls] = &channels;
+        let moves = link(roll_calls.open(MOVES, SMALL), &census.all);
+        host.spawn("moves", Moves::run(host.clone(), moves, chain_id, notice));
+        builder.start(6, census.clone());
+        let network = Self {
+            host: host.clone(),
+            context: context.child("consensus"),
+            keys: keys.clone(),
+            addresses: peers.clone(),
+            roll_call: link(roll_calls.open(0, SMALL), &census.members),
+            provenance: Provenance::default(),
+            past: Mutex::default(),
+            wrap: None,
+            founders,
+            oracle,
+            census,
+            channels,
+        };
+        network.expect(&network.founders);
+        Ok((network, links))
     }
 
     /// Says what the validator's home knows about itself. A host's storage counts as original otherwise.
@@ -129,61 +202,93 @@ impl Network {
         Self { provenance, ..self }
     }
 
-    /// The chain's validators.
+    /// The validators of the genesis document.
     pub fn committee(&self) -> &Committee {
-        &self.committee
+        &self.founders
+    }
+
+    /// The addresses that it was started with.
+    pub fn addresses(&self) -> &BTreeMap<PublicKey, String> {
+        &self.addresses
+    }
+
+    /// Connects to these peers and no others. One without an address can only dial us.
+    pub fn connect(&self, peers: &BTreeMap<PublicKey, Option<String>>) -> Result<(), Error> {
+        self.roll_call.directory.lock().set(peers)
+    }
+
+    /// Keeps the messages of a coming term, which others may begin a moment before we do.
+    pub fn expect(&self, committee: &Committee) {
+        self.open(committee);
+    }
+
+    /// Says which term the chain is in. Messages of earlier ones are dropped, and of this one too if we have no seat in it.
+    pub fn follow(&self, committee: &Committee) {
+        let first = committee.term().number() + u64::from(!committee.has(&self.keys.identity.public()));
+        self.channels.iter().for_each(|channel| channel.sorter.close_below(first));
+        *self.census.committee.lock() = committee.clone();
+        self.census.count_members();
+    }
+
+    /// A term's channels, and its link for the roll call.
+    pub(crate) fn open(&self, committee: &Committee) -> (Channels, Link) {
+        let term = committee.term().number();
+        let [votes, certificates, certificate_repair, shards, block_repair, roll_call] = &self.channels;
+        let channels = Channels {
+            votes: votes.open(term, SMALL),
+            certificates: certificates.open(term, SMALL),
+            certificate_repair: certificate_repair.open(term, SMALL),
+            // The library would buffer a "shard" as large as a whole block from every peer.
+            shards: shards.open(term, LARGE / (committee.faults() + 1) + SMALL),
+            block_repair: block_repair.open(term, LARGE),
+        };
+        let (sender, inbox) = roll_call.open(term, SMALL);
+        (channels, Link { sender, inbox, ..self.roll_call.clone() })
     }
 
     /// Starts the name of every partition, so that another chain's or validator's files are never taken for ours.
     pub(crate) fn prefix(&self) -> String {
-        format!("v1-{:.16}", Hash::of_parts(&[&self.committee.namespace(), &self.keys.identity.public().0]))
+        let namespace = chain_namespace(&self.founders.chain_id());
+        format!("v1-{:.16}", Hash::of_parts(&[&namespace, &self.keys.identity.public().0]))
     }
 }
 
 struct Builder {
     context: Context,
     network: lookup::Network<Context, Handshake>,
-    committee: Committee,
-    connected: Arc<Mutex<Vec<PublicKey>>>,
+    /// In the genesis document.
+    validators: usize,
 }
 
 impl Builder {
     /// Channel numbers and quotas are part of the protocol.
-    fn channel(&mut self, number: u64, per_second: u32, max_message_bytes: usize) -> (Sender, Inbox) {
+    fn channel(&mut self, number: u64, per_second: u32) -> Channel {
         // The library allocates a queue slot for each message of each peer's burst.
-        let validators = self.committee.members().len();
-        let burst = (2048 / validators as u32).clamp(8, per_second.min(128));
+        let burst = (2048 / self.validators as u32).clamp(8, per_second.min(128));
         let quota = Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst));
-        let (sender, receiver) = self.network.register(number, quota);
-        let sender = Sender::new(sender, self.committee.clone(), (2 * max_message_bytes).max(8 << 20));
-        let max_messages = NZUsize!(2 * validators * burst as usize);
-        let inbox = Inbox::new(max_message_bytes, (8 * max_message_bytes).max(32 << 20), max_messages);
-        let filler = inbox.clone();
+        let (wire, receiver) = self.network.register(number, quota);
+        let sorter = Sorter::new(NZUsize!(2 * self.validators * burst as usize));
+        let filler = sorter.clone();
         self.context.child("inbox").spawn(|_| filler.fill(receiver));
-        (sender, inbox)
-    }
-
-    fn link(&mut self, number: u64, per_second: u32, max_message_bytes: usize) -> Link {
-        let (sender, inbox) = self.channel(number, per_second, max_message_bytes);
-        let (committee, connected) = (self.committee.clone(), self.connected.clone());
-        Link { sender, inbox, committee, connected, rewrite: None }
+        Channel { wire, sorter }
     }
 
     /// The library lists connected peers only as the recipients of a broadcast, which spends quota.
     /// So the count has a channel of its own, on which nothing is sent.
-    fn start(mut self, census_channel: u64) {
+    fn start(mut self, census_channel: u64, census: Census) {
         let quota = Quota::with_period(CENSUS_PERIOD / 2).expect("the period is not zero");
-        let (mut census, _) = self.network.register(census_channel, quota);
+        let (mut wire, _) = self.network.register(census_channel, quota);
         let network = self.network.start();
         self.context
             .child("watch")
             .spawn(|context| async move { context.watch_over(vec![("network", network)]).await });
         self.context.child("census").spawn(move |context| async move {
             loop {
-                let peers = census.check(Recipients::All).map(|all| all.recipients()).unwrap_or_default();
+                let peers = wire.check(Recipients::All).map(|all| all.recipients()).unwrap_or_default();
                 let mut peers: Vec<_> = peers.iter().map(to_public).collect();
                 peers.sort();
-                *self.connected.lock() = peers;
+                *census.all.lock() = peers;
+                census.count_members();
                 context.sleep(CENSUS_PERIOD).await;
             }
         });
@@ -193,6 +298,7 @@ impl Builder {
 fn config(
     keys: &Keys,
     committee: &Committee,
+    room: usize,
     listen: SocketAddr,
     timeouts: &Timeouts,
 ) -> lookup::Config<Handshake> {
@@ -204,7 +310,7 @@ fn config(
         max_handshake_age: CLOCK_TOLERANCE,
         version: sake::Version::V1,
     };
-    assert!(marshal::max_payload_size::<Variant, Scheme>(validators as u32, &()) <= LARGE);
+    assert!(marshal::max_payload_size::<Variant, Scheme>(room as u32, &0) <= LARGE);
     // Validators may share an address. Half of them dial us, twice a second at most.
     let per_second = (validators as u32).max(64);
     let handshakes = Quota::per_second(NZU32!(per_second));
@@ -225,47 +331,13 @@ fn config(
         block_duration: timeouts.ban,
         ..lookup::Config::recommended(
             Cups::new(handshake, cups::Version::V1),
-            &committee.namespace(),
+            &chain_namespace(&committee.chain_id()),
             listen,
-            NZUsize!(validators),
+            NZUsize!(room + 1),
             LARGE as u32,
             NZUsize!((16_384 / validators).clamp(64, 512)),
         )
     }
-}
-
-/// Splits the peers into those that we dial and those that dial us. A peer that is dialing refuses
-/// the incoming dial, so two distant peers that both dial collide again and again.
-fn addresses(
-    committee: &Committee,
-    me: &PublicKey,
-    given: &BTreeMap<PublicKey, String>,
-) -> Result<AddressableTrackedPeers<Peer>, Error> {
-    if let Some(stranger) = given.keys().find(|key| committee.index(key).is_none()) {
-        return Err(Error(format!("peer {stranger} is not a validator in this genesis")));
-    }
-    let my_index = committee.index(me).expect("the keys were checked");
-    let (mut dialed, mut awaited) = (Vec::new(), Vec::new());
-    for (index, peer) in committee.peers().iter().enumerate().filter(|(index, _)| *index != my_index) {
-        let identity = to_public(peer);
-        let text =
-            given.get(&identity).ok_or_else(|| Error(format!("no address for validator {identity}")))?;
-        let address = parse_address(text)
-            .ok_or_else(|| Error(format!("the address {text:?} of validator {identity} is not host:port")))?;
-        let we_dial = (index < my_index) == (index + my_index).is_multiple_of(2);
-        if we_dial { &mut dialed } else { &mut awaited }.push((peer.clone(), address));
-    }
-    Ok(AddressableTrackedPeers::new(Map::from_iter_dedup(dialed), Map::from_iter_dedup(awaited)))
-}
-
-/// A name is looked up again at every dial.
-fn parse_address(text: &str) -> Option<Address> {
-    if let Ok(socket) = text.parse::<SocketAddr>() {
-        return Some(socket.into());
-    }
-    let (host, port) = text.rsplit_once(':')?;
-    let ingress = Ingress::Dns { host: Hostname::new(host).ok()?, port: port.parse().ok()? };
-    Some(Address::Asymmetric { ingress, egress: SocketAddr::from(([0; 4], 0)) })
 }
 
 #[cfg(test)]

@@ -48,9 +48,10 @@ fn the_channels_numbers_are_pinned() {
                 .unwrap();
 
         let (host, committee) = (machines[1].boot(), network.committee());
-        let config = config(&keys[1], committee, machines[1].address(), &Timeouts::new(committee));
-        let (mut bare, mut oracle) = lookup::Network::new(host.context().unwrap().child("p2p"), config);
-        oracle.track(0, addresses(committee, &keys[1].identity.public(), &peers).unwrap());
+        let config = config(&keys[1], committee, 4, machines[1].address(), &Timeouts::new(committee));
+        let (mut bare, oracle) = lookup::Network::new(host.context().unwrap().child("p2p"), config);
+        let known = peers.into_iter().map(|(peer, address)| (peer, Some(address))).collect();
+        Directory::new(oracle, keys[1].identity.public(), committee.clone(), 4).set(&known).unwrap();
         let mut ends =
             Vec::from_iter((0..=10).map(|number| bare.register(number, Quota::per_second(NZU32!(8)))));
         let _running = bare.start();
@@ -60,7 +61,8 @@ fn the_channels_numbers_are_pinned() {
         }
         sim.host().sleep(Duration::from_secs(1)).await;
 
-        let Channels { votes, certificates, certificate_repair, shards, block_repair } = network.channels;
+        let Channels { votes, certificates, certificate_repair, shards, block_repair } =
+            network.open(committee).0;
         let library = [votes, certificates, certificate_repair, shards, block_repair].map(|(_, inbox)| inbox);
         let own = [network.roll_call, links.transactions, links.governance, links.pace, links.sync];
         let inboxes = library.into_iter().chain(own.map(|link| link.inbox));

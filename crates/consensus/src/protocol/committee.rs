@@ -74,6 +74,10 @@ pub(crate) fn to_public(peer: &Peer) -> PublicKey {
     PublicKey(<[u8; 32]>::try_from(&peer[..]).expect("an Ed25519 key has 32 bytes"))
 }
 
+pub(crate) fn to_peer(identity: &PublicKey) -> Option<Peer> {
+    Peer::decode(Bytes::copy_from_slice(&identity.0)).ok()
+}
+
 pub(crate) fn chain_namespace(chain_id: &Hash) -> Vec<u8> {
     [b"stepwise-consensus-v1".as_slice(), &chain_id.0].concat()
 }
@@ -86,7 +90,7 @@ fn unused_randomness() -> ChaCha20Rng {
 /// Without a proof of possession, a validator could pick a key that cancels the others' in a sum.
 fn admit(validator: &Validator) -> Result<(Peer, G2), Error> {
     let refuse = |what: &str| Error(format!("validator {} has an invalid {what}", validator.identity));
-    let peer = Peer::decode(Bytes::copy_from_slice(&validator.identity.0)).map_err(|_| refuse("identity"))?;
+    let peer = to_peer(&validator.identity).ok_or_else(|| refuse("identity"))?;
     let key = G2::decode(Bytes::copy_from_slice(&validator.vote_key)).map_err(|_| refuse("vote key"))?;
     let namespace = possession_namespace(&validator.identity);
     G1::decode(Bytes::copy_from_slice(&validator.possession))
@@ -171,6 +175,16 @@ impl Committee {
     /// The first height that they may seal.
     pub fn first_height(&self) -> Height {
         self.0.first_height
+    }
+
+    /// The height of the block that the term follows.
+    pub(crate) fn base(&self) -> Height {
+        self.0.first_height.saturating_sub(1)
+    }
+
+    /// Whether `identity` is one of them.
+    pub fn has(&self, identity: &PublicKey) -> bool {
+        self.index(identity).is_some()
     }
 
     /// Views restart in each term. Outside this crate they carry their term too, and so only rise.
@@ -258,10 +272,10 @@ impl Committee {
     pub(crate) fn signer(&self, keys: &Keys, gate: Option<Arc<Gate>>) -> Result<Scheme, Error> {
         let identity = keys.identity.public();
         let listed = self.index(&identity).map(|index| self.0.keys.values()[index]);
-        Multisig::signer(&self.namespace(), self.0.keys.clone(), keys.vote.clone())
+        Multisig::signer(&self.0.namespace, self.0.keys.clone(), keys.vote.clone())
             .filter(|_| listed == Some(ops::compute_public::<MinSig>(&keys.vote)))
             .map(|multisig| Scheme::new(multisig, gate))
-            .ok_or_else(|| Error(format!("the keys of {identity} are not a validator's in this genesis")))
+            .ok_or_else(|| Error(format!("the keys of {identity} are not a validator's in this epoch")))
     }
 
     pub(crate) fn index(&self, identity: &PublicKey) -> Option<usize> {
@@ -273,8 +287,8 @@ impl Committee {
         self.0.keys.keys()
     }
 
-    pub(crate) fn namespace(&self) -> Vec<u8> {
-        self.0.namespace.clone()
+    pub(crate) fn chain_id(&self) -> Hash {
+        self.0.chain_id
     }
 
     pub(crate) fn params(&self) -> &Params {

@@ -31,8 +31,8 @@ pub type Vote = simplex::Vote<Scheme, Commitment>;
 pub type Certificate = simplex::Certificate<Scheme, Commitment>;
 pub type Finalization = simplex::Finalization<Scheme, Commitment>;
 
-/// The validators never change, so there is one epoch. The library accepts an epoch's last block
-/// again without asking the application, so no block may claim a height anywhere near it.
+/// The library sees each term as a chain of its own, with one endless epoch. It accepts an epoch's last
+/// block again without asking the application, so no block may claim a height anywhere near this one.
 pub const EPOCH_BLOCKS: u64 = 1 << 63;
 
 /// Covers an origin and a length.
@@ -44,6 +44,8 @@ pub struct Envelope {
     pub origin: Origin,
     pub block: Arc<Block>,
     encoded: Bytes,
+    /// The height of the block that the term follows, which the library counts as 0.
+    base: u64,
 }
 
 /// The consensus digest. A commitment holds `origin_hash`, so a header and a certificate are enough
@@ -69,36 +71,36 @@ pub fn bare_commitment(header: &Header) -> Commitment {
 
 impl Envelope {
     /// Wraps a block, or says why every peer would refuse it.
-    pub fn new(origin: Origin, block: Block) -> Result<Self, &'static str> {
+    pub fn new(origin: Origin, block: Block, base: u64) -> Result<Self, &'static str> {
         let encoded = stepwise_types::encode(&block).into();
-        Self::checked(origin, block, encoded)
+        Self::checked(origin, block, encoded, base)
     }
 
-    /// The anchor at height 0. Only its header counts.
+    /// The block that a term follows. Only its header counts.
     pub fn genesis(header: Header, leader: Peer) -> Self {
         // The library's empty commitment does not decode, so it cannot stand for "no parent".
         let origin =
             Origin { round: Round::zero(), leader, parent: (View::zero(), bare_commitment(&header)) };
-        let body = Body::default();
-        let block = Block { header, body };
-        Self { origin, encoded: stepwise_types::encode(&block).into(), block: Arc::new(block) }
+        let base = header.height;
+        let block = Block { header, body: Body::default() };
+        Self { origin, encoded: stepwise_types::encode(&block).into(), block: Arc::new(block), base }
     }
 
-    fn checked(origin: Origin, block: Block, encoded: Bytes) -> Result<Self, &'static str> {
+    fn checked(origin: Origin, block: Block, encoded: Bytes, base: u64) -> Result<Self, &'static str> {
         if encoded.len() > MAX_BLOCK_BYTES {
             return Err("the block is over the size limit");
         }
-        if block.header.height >= EPOCH_BLOCKS / 2 {
+        if !(base..EPOCH_BLOCKS / 2).contains(&block.header.height) {
             return Err("the height is out of range");
         }
-        let body_matches = match block.header.height {
+        let body_matches = match block.header.height - base {
             0 => block.body == Body::default(),
             _ => block.body.hash() == block.header.body_hash,
         };
         if !body_matches {
             return Err("the body does not match the header");
         }
-        Ok(Self { origin, block: Arc::new(block), encoded })
+        Ok(Self { origin, block: Arc::new(block), encoded, base })
     }
 
     /// Whether the header names `parent`'s header, and the next height.
@@ -127,13 +129,13 @@ impl EncodeSize for Envelope {
 }
 
 impl Read for Envelope {
-    type Cfg = ();
+    type Cfg = u64;
 
-    fn read_cfg(buffer: &mut impl Buf, (): &()) -> Result<Self, Error> {
+    fn read_cfg(buffer: &mut impl Buf, base: &u64) -> Result<Self, Error> {
         let origin = Origin::read(buffer)?;
         let encoded = Bytes::read_cfg(buffer, &RangeCfg::from(..=MAX_BLOCK_BYTES))?;
         let block = borsh::from_slice(&encoded).map_err(|_| Error::Invalid("Envelope", "not a block"))?;
-        Self::checked(origin, block, encoded).map_err(|reason| Error::Invalid("Envelope", reason))
+        Self::checked(origin, block, encoded, *base).map_err(|reason| Error::Invalid("Envelope", reason))
     }
 }
 
@@ -147,7 +149,7 @@ impl Digestible for Envelope {
 
 impl Heightable for Envelope {
     fn height(&self) -> Height {
-        Height::new(self.block.header.height)
+        Height::new(self.block.header.height - self.base)
     }
 }
 
@@ -166,7 +168,7 @@ impl CertifiableBlock for Envelope {
 }
 
 impl BoundedBlock for Envelope {
-    fn max_encode_size((): &()) -> usize {
+    fn max_encode_size(_: &u64) -> usize {
         MAX_BLOCK_BYTES + OVERHEAD_BYTES
     }
 }
@@ -174,7 +176,7 @@ impl BoundedBlock for Envelope {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use commonware_codec::{DecodeExt, Encode};
+    use commonware_codec::{Decode, Encode};
     use commonware_consensus::marshal::coding::types::CodedBlock;
     use commonware_cryptography::{Committable, Signer, ed25519};
     use commonware_parallel::Sequential;
@@ -192,8 +194,9 @@ mod tests {
             origin: parent.origin.clone(),
             encoded: encode(&block).into(),
             block: Arc::new(block),
+            base: 0,
         };
-        (parent, Envelope::decode(sent.encode()))
+        (parent, Envelope::decode_cfg(sent.encode(), &0))
     }
 
     #[test]

@@ -69,6 +69,11 @@ impl Gate {
         permit.nullify.is_some() && permit.nullify != state.nullified
     }
 
+    /// Whether any permit has come with a bound on what earlier runs signed.
+    pub fn has_bound(&self) -> bool {
+        self.0.lock().permit.from.is_some()
+    }
+
     pub fn lock_shut(&self) {
         self.0.lock().shut = true;
     }

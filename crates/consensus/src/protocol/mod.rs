@@ -9,7 +9,7 @@ mod scheme;
 mod timeouts;
 
 pub use committee::{Committee, Term};
-pub(crate) use committee::{to_public, to_seal};
+pub(crate) use committee::{chain_namespace, to_peer, to_public, to_seal};
 pub use envelope::{
     Certificate, Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Origin, Variant, Vote, kind,
 };

@@ -1,6 +1,6 @@
 //! Toy nodes on simulated machines. Node `i` leads the views that are `i` modulo their count.
 
-use crate::toy::{self, Behaviour, Entry, Ledger, Toy};
+use crate::toy::{self, Behaviour, Entry, Ledger, Term, Toy};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use stepwise_consensus::{Committee, Keys, Status, Voter};
@@ -29,6 +29,7 @@ pub struct Cluster {
     pub sim: Sim,
     pub genesis: Genesis,
     pub nodes: Vec<Node>,
+    pub terms: Arc<Mutex<Vec<Term>>>,
     /// The node that a scenario expects to vote twice.
     pub excused: Option<usize>,
 }
@@ -48,7 +49,7 @@ pub fn run<T>(
         let keys = toy::keys(size);
         let genesis = toy::genesis(&keys, block_time);
         let nodes = keys.into_iter().map(|keys| Node::new(sim.machine(), keys)).collect();
-        let mut cluster = Cluster { sim, genesis, nodes, excused: None };
+        let mut cluster = Cluster { sim, genesis, nodes, terms: Arc::default(), excused: None };
         let output = scenario(&mut cluster).await;
         cluster.check(seed);
         output
@@ -101,8 +102,9 @@ impl Cluster {
                 .iter()
                 .map(|node| (node.keys.identity.public(), node.machine.address().to_string()));
             let host = machine.boot();
+            let (terms, genesis) = (self.terms.clone(), self.genesis.clone());
             let toy =
-                Toy { host: host.clone(), keys, genesis: self.genesis.clone(), ledger, behaviour, voter };
+                Toy { terms, epoch: 0, base: 0, host: host.clone(), keys, genesis, ledger, behaviour, voter };
             host.spawn("toy", toy.run(machine.address(), peers.collect()));
         }
     }
@@ -199,9 +201,15 @@ impl Cluster {
                 assert_eq!(ours.block.header, theirs.block.header, "seed {seed}");
             }
         }
-        let committee = Committee::new(&self.genesis).unwrap();
-        for entry in longest.iter().rev().take(2) {
-            assert!(entry.seal.as_ref().is_none_or(|seal| committee.verify(&entry.block.header, seal)));
+        let (first, terms) = (Committee::new(&self.genesis).unwrap(), self.terms.lock());
+        let committees = Vec::from_iter([&first].into_iter().chain(terms.iter().map(|term| &term.committee)));
+        for (from_end, Entry { block, seal, .. }) in longest.iter().rev().enumerate() {
+            let (header, height) = (&block.header, block.header.height);
+            let is_last = committees.iter().any(|next| next.first_height() == height + 1);
+            let committee = committees.iter().rfind(|committee| committee.first_height() <= height).unwrap();
+            if from_end < 2 || is_last {
+                assert!(seal.as_ref().map_or(!is_last, |seal| committee.verify(header, seal)), "seed {seed}");
+            }
         }
     }
 }

@@ -51,7 +51,6 @@ fn bad_settings_get_a_clear_error() {
     sim::run(2, |sim| async move {
         let keys = toy::keys(4);
         let genesis = toy::genesis(&keys, Duration::from_secs(6));
-        let stranger = Keys::from_seed([99; 32]);
         let machine = sim.machine();
         let host = machine.boot();
         let refusal = async |keys: &Keys, peers: &BTreeMap<_, _>| {
@@ -59,12 +58,39 @@ fn bad_settings_get_a_clear_error() {
         };
         let mut peers: BTreeMap<_, _> =
             keys.iter().map(|keys| (keys.identity.public(), "node.test:1".to_owned())).collect();
-        assert!(refusal(&stranger, &peers).await.contains("are not a validator's"));
         peers.insert(keys[1].identity.public(), "node.test".to_owned());
         assert!(refusal(&keys[0], &peers).await.contains("is not host:port"));
+
         peers.remove(&keys[1].identity.public());
-        assert!(refusal(&keys[0], &peers).await.contains("no address for validator"));
-        peers.insert(stranger.identity.public(), "node.test:1".to_owned());
-        assert!(refusal(&keys[0], &peers).await.contains("is not a validator in this genesis"));
+        let (network, _) =
+            Network::start(&host, &keys[0], &genesis, machine.address(), &peers).await.unwrap();
+        let crowd = toy::keys(100).iter().map(|keys| (keys.identity.public(), None)).collect();
+        assert!(network.connect(&crowd).unwrap_err().to_string().contains("it has room for 68 peers"));
     });
+}
+
+#[test]
+fn a_validator_that_moves_is_found_by_peers_that_never_restart() {
+    for mover in 0..4 {
+        sim::run(3, |sim| async move {
+            let keys = toy::keys(4);
+            let genesis = toy::genesis(&keys, Duration::from_secs(6));
+            let machines = Vec::from_iter((0..5).map(|_| sim.machine()));
+            let peers = keys
+                .iter()
+                .zip(&machines)
+                .map(|(keys, at)| (keys.identity.public(), at.address().to_string()));
+            let peers = peers.collect();
+            let start = async |index: usize, machine: &sim::Machine, moved: Option<&str>| {
+                let (host, listen) = (machine.boot(), machine.address());
+                Network::start_at(&host, &keys[index], &genesis, listen, &peers, moved).await.unwrap().1
+            };
+            let moved = start(mover, &machines[4], Some(&machines[4].address().to_string())).await;
+            for (count, index) in (0..4).filter(|index| *index != mover).enumerate() {
+                start(index, &machines[index], None).await;
+                sim.host().sleep(Duration::from_secs(20)).await;
+                assert_eq!(moved.sync.peers().len(), count + 1, "{mover} and {index}");
+            }
+        });
+    }
 }

@@ -9,4 +9,5 @@ mod random_faults;
 mod restores;
 mod steady;
 mod tcp;
+mod terms;
 mod toy;

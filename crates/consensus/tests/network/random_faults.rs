@@ -8,7 +8,7 @@ use std::{ops::Range, time::Duration};
 
 const BLOCK_TIME: Duration = Duration::from_secs(1);
 
-async fn strike(cluster: &Cluster, random: &mut ChaCha8Rng, backups: &mut Vec<Backup>) {
+pub async fn strike(cluster: &Cluster, random: &mut ChaCha8Rng, backups: &mut Vec<Backup>) {
     let size = cluster.nodes.len();
     let (index, other) = (random.random_range(0..size), random.random_range(0..size));
     let stopped =
@@ -58,7 +58,7 @@ fn attack(seed: u64) {
     });
 }
 
-fn for_seeds(default: Range<u64>, test: fn(u64)) {
+pub fn for_seeds(default: Range<u64>, test: fn(u64)) {
     let seeds = std::env::var("SEEDS").map_or(default, |seeds| {
         let (from, to) = seeds.split_once("..").expect("SEEDS=FROM..TO");
         from.parse().unwrap()..to.parse().unwrap()

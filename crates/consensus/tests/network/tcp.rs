@@ -37,8 +37,17 @@ fn run_to(height: usize, body_bytes: usize, directory: &Path, ledgers: &[Ledger]
                 Host::run(config(&directory.join(index.to_string())), |host| async move {
                     let behaviour = Arc::new(Mutex::new(Behaviour { body_bytes, ..Behaviour::default() }));
                     let (genesis, ledger) = (genesis.clone(), ledgers[index].clone());
-                    let toy =
-                        Toy { host: host.clone(), keys, genesis, ledger, behaviour, voter: Arc::default() };
+                    let toy = Toy {
+                        terms: Arc::default(),
+                        epoch: 0,
+                        base: 0,
+                        host: host.clone(),
+                        keys,
+                        genesis,
+                        ledger,
+                        behaviour,
+                        voter: Arc::default(),
+                    };
                     host.spawn("toy", toy.run(addresses[index], peers(addresses)));
                     let done = async {
                         while ledgers.iter().any(|ledger| ledger.lock().len() < height) {

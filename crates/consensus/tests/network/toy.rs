@@ -8,7 +8,9 @@ use std::{
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
-use stepwise_consensus::{Ancestors, App, Discard, Floor, Keys, Link, Network, Provenance, Voter};
+use stepwise_consensus::{
+    Ancestors, App, Committee, Discard, Floor, Keys, Link, Network, Provenance, Seat, Voter,
+};
 use stepwise_host::Host;
 use stepwise_types::{
     Block, Body, Genesis, Hash, Header, Height, Nonce, Params, Progress, PublicKey, Seal, Signature,
@@ -89,8 +91,19 @@ pub struct Behaviour {
     pub provenance: Provenance,
 }
 
+/// A term after the first. Toys know them all without asking.
+#[derive(Clone)]
+pub struct Term {
+    pub committee: Committee,
+    pub kept: Vec<Arc<Block>>,
+}
+
 #[derive(Clone)]
 pub struct Toy {
+    pub terms: Arc<Mutex<Vec<Term>>>,
+    /// The epoch that this clone votes in, and the height that its term follows.
+    pub epoch: u64,
+    pub base: Height,
     pub host: Host,
     pub keys: Keys,
     pub genesis: Genesis,
@@ -116,31 +129,59 @@ impl Toy {
         if let Some(what) = discard {
             network.discard(what).await.unwrap();
         }
-        let floor = self
-            .ledger
-            .lock()
-            .iter()
-            .rev()
-            .find_map(|entry| Some(Floor::Sealed(entry.block.header.clone(), entry.seal.clone()?)));
-        let floor = floor.unwrap_or(Floor::Genesis(first_header(&self.genesis)));
-        let voter = network.vote(Arc::new(self.clone()), floor).await.unwrap();
-        *self.voter.lock() = Some(voter.clone());
-        self.host.spawn("sync", self.clone().sync(links.sync.clone(), voter.clone()));
-        let mut behind = false;
+        self.host.spawn("sync", self.clone().sync(links.sync.clone()));
+        let first = Term { committee: network.committee().clone(), kept: Vec::new() };
+        let (mut joined, mut behind, block_time) = (None, false, self.genesis.params.block_time());
         loop {
-            let tip = voter.status().tip;
+            let (terms, height) = (self.terms.lock().clone(), self.height());
+            let (begun, coming) =
+                terms.split_at(terms.partition_point(|it| it.committee.first_height() <= height + 1));
+            let term = begun.last().unwrap_or(&first);
+            coming.iter().take(1).for_each(|next| network.expect(&next.committee));
+            if joined.replace(term.committee.term()) != Some(term.committee.term()) {
+                let voter = self.join(&network, term).await;
+                *self.voter.lock() = voter;
+            }
+            let age = Duration::from_millis(self.host.now_ms().saturating_sub(self.header(height).time_ms));
+            let voter = self.voter.lock().clone();
+            if !term.committee.has(&self.keys.identity.public()) && age < block_time {
+                network.stand_by(&term.committee).await;
+            }
+            let tip = voter.as_ref().and_then(|voter| voter.status().tip);
             let was_behind = std::mem::replace(&mut behind, tip > Some(self.height()));
-            if behind && was_behind {
+            // Those who have gone on to a later term answer no roll call of this one.
+            if behind && was_behind || voter.is_none() || !coming.is_empty() && age > 2 * block_time {
                 links.sync.broadcast(encode(&(self.height() + 1, None::<()>)).into());
-            } else if tip.is_some() && !behind && !self.behaviour.lock().lagging {
-                voter.caught_up();
+            }
+            if tip.is_some() && !behind && !self.behaviour.lock().lagging {
+                voter.inspect(Voter::caught_up);
             }
             self.host.sleep(Duration::from_millis(200)).await;
         }
     }
 
+    async fn join(&self, network: &Network, Term { committee, kept }: &Term) -> Option<Voter> {
+        if !committee.has(&self.keys.identity.public()) {
+            network.leave();
+            network.follow(committee);
+            return None;
+        }
+        let base = committee.first_height().saturating_sub(1);
+        let sealed = |entry: &Entry| Some(Floor::Sealed(entry.block.header.clone(), entry.seal.clone()?));
+        let floor = self.ledger.lock()[base as usize..].iter().rev().find_map(sealed);
+        let toy = Arc::new(Self { epoch: committee.term().epoch, base, ..self.clone() });
+        let ending = toy.clone();
+        let seat = Seat {
+            committee: committee.clone(),
+            floor: floor.unwrap_or_else(|| Floor::Anchor(self.header(base))),
+            last_height: Arc::new(move || ending.last_height()),
+            kept: kept.iter().map(|block| (block.header.hash(), Some(block.clone()))).collect(),
+        };
+        network.vote(toy, seat).await.unwrap()
+    }
+
     /// Answers requests for a height, and applies the answers to its own. Toy peers do not lie here.
-    async fn sync(self, link: Link, voter: Voter) {
+    async fn sync(self, link: Link) {
         loop {
             let (peer, message) = link.recv().await;
             match borsh::from_slice::<(Height, Option<(Block, Option<Seal>)>)>(&message).unwrap() {
@@ -151,7 +192,9 @@ impl Toy {
                 }
                 (height, Some((block, seal))) if height == self.height() + 1 => {
                     self.apply(Arc::new(block.clone()), seal.clone());
-                    seal.into_iter().for_each(|seal| voter.raise_floor(block.header.clone(), seal));
+                    if let Some((voter, seal)) = self.voter.lock().as_ref().zip(seal) {
+                        voter.raise_floor(block.header.clone(), seal);
+                    }
                     link.send(peer, encode(&(height + 1, None::<()>)).into());
                 }
                 _ => {}
@@ -176,7 +219,20 @@ impl Toy {
     }
 
     async fn parent(&self, mut ancestors: Ancestors) -> Header {
-        ancestors.next().await.map_or_else(|| first_header(&self.genesis), |block| block.header.clone())
+        ancestors.next().await.map_or_else(|| self.header(self.base), |block| block.header.clone())
+    }
+
+    fn header(&self, height: Height) -> Header {
+        let index = (height as usize).checked_sub(1);
+        index.map_or_else(
+            || first_header(&self.genesis),
+            |index| self.ledger.lock()[index].block.header.clone(),
+        )
+    }
+
+    fn last_height(&self) -> Option<Height> {
+        let terms = self.terms.lock();
+        Some(terms.iter().find(|term| term.committee.term().epoch > self.epoch)?.committee.first_height() - 1)
     }
 
     async fn wait_for(&self, time_ms: u64) {
@@ -195,6 +251,9 @@ impl App for Toy {
         Box::pin(async move {
             let (parent, behaviour) = (self.parent(ancestors).await, self.behaviour.lock().clone());
             assert_eq!(parent.hash(), parent_hash);
+            if self.last_height() == Some(parent.height) {
+                return None;
+            }
             self.host.sleep(behaviour.work).await;
             let transaction = Transaction {
                 signer: self.keys.identity.public(),
@@ -225,6 +284,7 @@ impl App for Toy {
             self.wait_for(block.header.time_ms).await;
             self.host.sleep(behaviour.work + behaviour.checking).await;
             block.header.ledger_root == root(&parent, &block.body)
+                && self.last_height() != Some(parent.height)
         })
     }
 

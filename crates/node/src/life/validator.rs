@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Data, Error, Peers, Result, Sealed};
-use stepwise_consensus::{Floor, Keys, Links, Network, Voter};
+use stepwise_consensus::{Floor, Keys, Links, Network, Seat, Voter};
 
 /// The least time between two lines about whom the validator waits for.
 const LOG_PAUSE: Duration = Duration::from_secs(2);
@@ -68,13 +68,14 @@ impl Node {
         let floor = match data.sealed() {
             Some(Sealed { header, seal }) => Floor::Sealed(header, seal),
             None => {
-                Floor::Genesis(data.history().header(0)?.ok_or(Error::Fault("no block has a seal".into()))?)
+                Floor::Anchor(data.history().header(0)?.ok_or(Error::Fault("no block has a seal".into()))?)
             }
         };
         let started = network
-            .vote(Arc::new(self.clone()), floor)
+            .vote(Arc::new(self.clone()), Seat::new(network.committee().clone(), floor))
             .await
             .map_err(|error| Error::Fault(error.to_string()))?;
+        let started = started.ok_or(Error::Fault("the vote record is of a later epoch".into()))?;
         let voter = voter.get_or_init(|| started);
         let (mut first_tip, mut logged) = (None, (None, self.host.elapsed()));
         loop {

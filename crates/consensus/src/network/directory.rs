@@ -1,0 +1,104 @@
+//! Whom a validator connects to, at which addresses, and which end dials.
+
+use crate::{
+    Committee, Error,
+    protocol::{Peer, to_peer},
+};
+use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers, Ingress, authenticated::lookup};
+use commonware_utils::{Hostname, ordered::Map};
+use std::{collections::BTreeMap, net::SocketAddr};
+use stepwise_types::{Hash, PublicKey};
+
+/// Stands for the address of a peer that can only dial us.
+const NOWHERE: ([u8; 4], u16) = ([0; 4], 0);
+
+pub struct Directory {
+    oracle: lookup::Oracle<Peer>,
+    me: PublicKey,
+    founders: Committee,
+    /// The most peers that the library has room for.
+    pub room: usize,
+    peers: BTreeMap<PublicKey, (Peer, Option<Address>)>,
+    /// Addresses that their owners have announced. They come before any other.
+    moved: BTreeMap<PublicKey, Address>,
+    dials_all: bool,
+    changes: u64,
+}
+
+impl Directory {
+    pub fn new(oracle: lookup::Oracle<Peer>, me: PublicKey, founders: Committee, room: usize) -> Self {
+        let (peers, moved) = Default::default();
+        Self { oracle, me, founders, room, peers, moved, dials_all: false, changes: 0 }
+    }
+
+    pub fn peer(&self, identity: &PublicKey) -> Option<Peer> {
+        self.peers.get(identity).map(|(peer, _)| peer.clone())
+    }
+
+    /// Replaces the peers, or changes nothing if one is malformed or they are too many.
+    pub fn set(&mut self, given: &BTreeMap<PublicKey, Option<String>>) -> Result<(), Error> {
+        let read = |(identity, text): (&PublicKey, &Option<String>)| {
+            let peer = self.peer(identity).or_else(|| to_peer(identity));
+            let peer = peer.ok_or_else(|| Error(format!("peer {identity} is not a usable key")))?;
+            let address = text.as_deref().map(|text| parse_address(identity, text)).transpose()?;
+            Ok((*identity, (peer, address)))
+        };
+        let others = given.iter().filter(|(identity, _)| **identity != self.me);
+        let peers: BTreeMap<_, _> = others.map(read).collect::<Result<_, Error>>()?;
+        if peers.len() > self.room {
+            let advice = "list the newcomers under [peers] in config.toml, and restart it";
+            return Err(Error(format!("it has room for {} peers, not {}: {advice}", self.room, peers.len())));
+        }
+        self.peers = peers;
+        self.track();
+        Ok(())
+    }
+
+    pub fn note_move(&mut self, identity: PublicKey, address: Address) {
+        self.moved.insert(identity, address);
+        self.track();
+    }
+
+    /// A validator whose address nobody knows yet has to dial even those that would dial it.
+    pub fn set_dials_all(&mut self, dials_all: bool) {
+        if std::mem::replace(&mut self.dials_all, dials_all) != dials_all {
+            self.track();
+        }
+    }
+
+    fn track(&mut self) {
+        let (mut dialed, mut awaited) = (Vec::new(), Vec::new());
+        for (identity, (peer, given)) in &self.peers {
+            match self.moved.get(identity).or(given.as_ref()).cloned() {
+                Some(address) if self.dials_all || self.dials(identity) => {
+                    dialed.push((peer.clone(), address))
+                }
+                address => awaited.push((peer.clone(), address.unwrap_or(SocketAddr::from(NOWHERE).into()))),
+            }
+        }
+        let peers = AddressableTrackedPeers::new(Map::from_iter_dedup(dialed), Map::from_iter_dedup(awaited));
+        self.oracle.track(self.changes, peers);
+        self.changes += 1;
+    }
+
+    /// One end of each pair dials. A peer that is dialing refuses the incoming dial, so two distant peers
+    /// that both dial collide again and again. The choice must not depend on who else is a validator now.
+    fn dials(&self, other: &PublicKey) -> bool {
+        let is_even = match (self.founders.index(&self.me), self.founders.index(other)) {
+            (Some(mine), Some(theirs)) => (mine + theirs).is_multiple_of(2),
+            _ => Hash::of_parts(&[&self.me.min(*other).0, &self.me.max(*other).0]).0[0].is_multiple_of(2),
+        };
+        (*other < self.me) == is_even
+    }
+}
+
+/// A name is looked up again at every dial.
+pub fn parse_address(identity: &PublicKey, text: &str) -> Result<Address, Error> {
+    let named = || {
+        let (host, port) = text.rsplit_once(':')?;
+        let ingress = Ingress::Dns { host: Hostname::new(host).ok()?, port: port.parse().ok()? };
+        Some(Address::Asymmetric { ingress, egress: NOWHERE.into() })
+    };
+    let address = text.parse::<SocketAddr>().ok().map(Address::from).or_else(named);
+    address.ok_or_else(|| Error(format!("the address {text:?} of validator {identity} is not host:port")))
+}

@@ -1,0 +1,59 @@
+//! Keeps the messages of different terms apart on one channel.
+//!
+//! A message of a later term than the first starts with a tag. Those of the first term have none, and
+//! are as they were before chains had terms.
+
+use super::Inbox;
+use crate::protocol::Peer;
+use bytes::Bytes;
+use commonware_p2p::{Receiver, authenticated::lookup};
+use commonware_runtime::IoBuf;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
+
+const MARKER: &[u8; 8] = b"\xffterm\xff\x00\xff";
+const TAG_BYTES: usize = MARKER.len() + size_of::<u64>();
+
+pub fn tag(term: u64) -> Option<IoBuf> {
+    (term > 0).then(|| Bytes::from([*MARKER, term.to_be_bytes()].concat()).into())
+}
+
+fn untag(message: IoBuf) -> (u64, IoBuf) {
+    match message.as_ref().strip_prefix(MARKER).and_then(<[u8]>::first_chunk) {
+        Some(term) => (u64::from_be_bytes(*term), message.slice(TAG_BYTES..)),
+        None => (0, message),
+    }
+}
+
+/// An inbox for each term that is open. Any other term's messages are dropped.
+#[derive(Clone)]
+pub struct Sorter {
+    inboxes: Arc<Mutex<BTreeMap<u64, Inbox>>>,
+    max_messages: NonZeroUsize,
+}
+
+impl Sorter {
+    pub fn new(max_messages: NonZeroUsize) -> Self {
+        Self { inboxes: Arc::default(), max_messages }
+    }
+
+    /// The term's inbox, with what has come since it was first opened.
+    pub fn open(&self, term: u64, max_message_bytes: usize) -> Inbox {
+        let new = || Inbox::new(max_message_bytes, (8 * max_message_bytes).max(32 << 20), self.max_messages);
+        self.inboxes.lock().entry(term).or_insert_with(new).clone()
+    }
+
+    pub fn close_below(&self, term: u64) {
+        self.inboxes.lock().retain(|open, _| *open >= term);
+    }
+
+    /// Moves messages here as they arrive, until the network stops.
+    pub async fn fill(self, mut source: lookup::Receiver<Peer>) {
+        while let Ok((peer, message)) = source.recv().await {
+            let (term, message) = untag(message);
+            if let Some(inbox) = self.inboxes.lock().get(&term) {
+                inbox.push(peer, message);
+            }
+        }
+    }
+}
