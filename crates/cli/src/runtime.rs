@@ -107,6 +107,8 @@ fn effect_on_snapshot(code: &[u8], manifest: &Manifest, dir: &Path) -> anyhow::R
     if let Some(obstacle) = pending.trial()? {
         bail!(Exit::CheckFailed(format!("validators would not report ready: {obstacle}")));
     }
+    let effect =
+        overruled.warning().map_or(effect.clone(), |warning| format!("{effect}\nWARNING: {warning}"));
     overruled.problem().map_or(Ok(effect), |problem| Err(Exit::CheckFailed(problem).into()))
 }
 
@@ -120,6 +122,8 @@ struct Module {
     layout: Layout,
     converts_from: Option<Layout>,
     folds: bool,
+    /// Whether the host fails its calls if they change a total, from protocol 2 on.
+    totals_checked: bool,
     /// What enacting it would do to the given chain.
     effect: Option<String>,
     #[serde(skip)]
@@ -131,7 +135,18 @@ impl Module {
         let manifest = stepwise_author::check(code).map_err(Exit::CheckFailed)?;
         let Manifest { name, layout, converts_from, folds, .. } = manifest.clone();
         let (file, code_hash, bytes) = (file.to_owned(), Hash::of(code), code.len());
-        Ok(Self { file, name, code_hash, bytes, layout, converts_from, folds, effect: None, manifest })
+        Ok(Self {
+            file,
+            name,
+            code_hash,
+            bytes,
+            layout,
+            converts_from,
+            folds,
+            totals_checked: manifest.buckets.is_some(),
+            effect: None,
+            manifest,
+        })
     }
 }
 
@@ -147,6 +162,10 @@ impl fmt::Display for Module {
                 if self.folds { "account" } else { "record" }
             )?;
         }
+        f.write_str(match self.totals_checked {
+            true => "\nmoney   from protocol 2 on, a call fails if it changes a total without declaring that",
+            false => "\nmoney   NOT CHECKED: a call can create money. Build it with this release's SDK",
+        })?;
         self.effect.iter().try_for_each(|effect| write!(f, "\neffect  {effect}"))
     }
 }

@@ -190,7 +190,7 @@ async fn send(client: &Client, message: &Message) -> Result<(), Error> {
     }
 }
 
-async fn after_next_block(client: &Client, height: Height, detail: &str) -> Error {
+pub(crate) async fn after_next_block(client: &Client, height: Height, detail: &str) -> Error {
     match client.block(height + 1, POLL).await {
         Err(error) if !error.is(Cause::NotYet) => error,
         _ => not_yet(detail.to_owned()),

@@ -4,6 +4,7 @@
 //! [`governance`] builds the steps of an upgrade on it.
 
 mod client;
+pub mod correction;
 mod error;
 pub mod files;
 pub mod governance;

@@ -3,14 +3,18 @@
 //! They are calls like any other, so they see the converted ledger wherever the sweep is.
 
 use crate::{
+    Fault,
     MessageError::{self, Early, Invalid, Stale},
-    System,
+    State, System,
+    calls::Calls,
 };
 use stepwise_types::{
+    Outcome,
     correction::{Correcting, Correction, CorrectionCall, CorrectionFailure, WINDOW},
     limits::MAX_CALL_BYTES,
     reason::Reason,
 };
+use stepwise_vm::{Block, Signer};
 
 /// The depth of a tree with as many calls as can be counted.
 const MAX_PROOF: usize = u64::BITS as usize;
@@ -19,14 +23,14 @@ impl System {
     /// Starts a correction, or lets the latest go on if it has these calls. So none of them runs twice.
     pub(crate) fn authorize_correction(&mut self, terms: &Correction) -> Result<(), String> {
         if !self.is_about_latest_migration(terms) {
-            return Err(Reason::NoMigration.into());
+            return Err(Reason::OtherMigration.with(&[&terms.enactment_height]));
         }
         if let Some(same) = self.v2.correction.as_mut().filter(|latest| latest.terms.root == terms.root) {
             (same.is_stopped, same.failure) = (false, None);
             return Ok(());
         }
         if terms.code_hash != self.code_hash {
-            return Err(Reason::NoCode.into());
+            return Err(Reason::OtherCode.with(&[&terms.code_hash]));
         }
         let ahead = Default::default();
         self.v2.correction =
@@ -36,7 +40,7 @@ impl System {
 
     pub(crate) fn stop_correction(&mut self) -> Result<(), String> {
         let open = self.v2.correction.as_mut().filter(|latest| !latest.is_finished());
-        open.ok_or(Reason::NothingPending)?.is_stopped = true;
+        open.ok_or(Reason::NoCorrection)?.is_stopped = true;
         Ok(())
     }
 
@@ -77,5 +81,16 @@ impl System {
 
     fn is_about_latest_migration(&self, terms: &Correction) -> bool {
         self.migration.as_ref().is_some_and(|migration| migration.enacted_at == terms.enactment_height)
+    }
+}
+
+impl State {
+    /// How an operators' call would end on this state, which it leaves as it is. Nothing if it would have to wait.
+    pub fn try_operators_call(&self, call: &str) -> Result<Option<Outcome>, Fault> {
+        let (conversion, runtime) = (self.conversion()?, self.runtime()?);
+        let block = Block { height: self.height(), time_ms: self.header().time_ms };
+        let mut calls =
+            Calls::new(&runtime, self.stored(conversion.as_ref()), self.system.rules(), block, u64::MAX)?;
+        Ok(calls.run_alone(Signer::Operators, call)?.ok())
     }
 }

@@ -334,7 +334,7 @@ impl State {
         }
     }
 
-    fn stored<'a>(&'a self, conversion: Option<&'a Conversion>) -> Stored<'a> {
+    pub(crate) fn stored<'a>(&'a self, conversion: Option<&'a Conversion>) -> Stored<'a> {
         Stored {
             tree: &self.tree,
             layout: self.system.layout,

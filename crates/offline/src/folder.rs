@@ -12,6 +12,7 @@ use std::{
 };
 use stepwise_chain::Snapshot;
 use stepwise_state::{Disk, OsDisk};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Marks a folder as taken, so that two runs never share one.
 const MARKER: &str = "unfinished";
@@ -114,8 +115,20 @@ impl Drop for Folder {
     }
 }
 
-/// Removes every unfinished output and scratch folder, and ends the process. For a signal handler.
-pub fn discard_and_exit(code: i32) -> ! {
+/// Has an interruption remove every unfinished output and scratch folder. It needs a tokio runtime's context.
+pub fn discard_on_signals() -> io::Result<()> {
+    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+        let mut signals = signal(kind)?;
+        tokio::spawn(async move {
+            if signals.recv().await.is_some() {
+                discard_and_exit(128 + kind.as_raw_value());
+            }
+        });
+    }
+    Ok(())
+}
+
+fn discard_and_exit(code: i32) -> ! {
     // The lock is held to the end, so that no folder is kept after losing files.
     let unfinished = UNFINISHED.lock();
     unfinished.iter().for_each(|(path, existed)| discard(path, *existed));

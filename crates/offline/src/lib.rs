@@ -3,6 +3,7 @@
 //! Each streams in bounded memory, uses rayon's threads and shows progress on stderr. None links ledger
 //! logic: stored bytes are made and read by a runtime's `import`, `export` and `holdings`.
 
+mod correct;
 mod error;
 mod export;
 #[cfg(test)]
@@ -18,9 +19,10 @@ pub mod report;
 pub mod traffic;
 mod verify;
 
+pub use correct::{CorrectionOptions, Prepared, WrongRecords, prepare_correction};
 pub use error::Error;
 pub use export::{Format, export, sheet::rows_as_csv};
-pub use folder::discard_and_exit;
+pub use folder::discard_on_signals;
 pub use genesis::{
     Cents, Founded, Frozen,
     generate::{Profile, Recipe, generate},
@@ -39,7 +41,7 @@ pub use rehearse::{
     BlockCost, CalibrateOptions, Calibration, Change, DEFAULT_BLOCK_TIME, Reads, Rehearsal, RehearseOptions,
     Speed, Wait, Writes, calibrate, rehearse,
 };
-pub use verify::{Audit, Enactment, EnactmentKind, MigrationAudit, VerifyOptions, verify};
+pub use verify::{Audit, CorrectionAudit, Enactment, EnactmentKind, MigrationAudit, VerifyOptions, verify};
 
 use report::{Finding, Findings};
 use std::sync::LazyLock;

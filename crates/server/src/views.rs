@@ -81,6 +81,13 @@ pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Go
             None => genesis.params.notice_blocks,
         },
         sequence: system.ballots.sequence,
+        correction: system.v2.correction.clone().map(|mut correction| {
+            correction
+                .failure
+                .iter_mut()
+                .for_each(|failure| failure.reason = in_words(failure.reason.clone()));
+            correction
+        }),
         concurrent_from: system.ballots.subjects.as_ref().map(|subjects| subjects.from),
         rules: rules(app, state),
         held_calls: held_calls(state),

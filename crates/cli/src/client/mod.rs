@@ -1,5 +1,6 @@
 //! Commands that talk to a node as a member or an operator.
 
+mod correction;
 mod keys;
 mod motion;
 mod proof;
@@ -30,6 +31,9 @@ pub enum Command {
     /// Propose, approve, watch and brake upgrades
     #[command(subcommand)]
     Upgrade(upgrade::Command),
+    /// Correct the records that an enacted conversion got wrong
+    #[command(subcommand)]
+    Correction(correction::Command),
 }
 
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
@@ -40,6 +44,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Proof(command) => proof::run(command, output).await,
         Command::Feed(feed) => feed.run(output).await,
         Command::Status(status) => status.run(output).await,
+        Command::Correction(command) => correction::run(command, output).await,
         Command::Upgrade(command) => upgrade::run(command, output).await,
     }
 }

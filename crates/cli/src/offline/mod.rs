@@ -5,7 +5,6 @@ mod data;
 mod successor;
 
 use crate::output::Output;
-use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -27,14 +26,7 @@ pub enum Command {
 pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let _entered = runtime.enter();
-    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-        let mut signals = signal(kind)?;
-        runtime.spawn(async move {
-            if signals.recv().await.is_some() {
-                stepwise_offline::discard_and_exit(128 + kind.as_raw_value());
-            }
-        });
-    }
+    stepwise_offline::discard_on_signals()?;
     match command {
         Command::Genesis(command) => data::genesis(command, output),
         Command::Export(command) => data::export(command, output),

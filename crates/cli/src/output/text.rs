@@ -147,6 +147,7 @@ pub fn governance(chain: &Governance) -> String {
     rows.extend(protocol(&chain.rules));
     rows.extend(chain.roster_change.iter().flat_map(|change| scheduled(change, &"a new roster")));
     rows.extend(migration(&chain.migration));
+    rows.extend(chain.correction.as_ref().map(|correction| row("correction", correction)));
     for open in &chain.motions {
         let count = format!("{} of {} approvals", open.approved_by.len(), chain.threshold);
         rows.push(row("open", format!("{}: {count} (motion {})", action(&open.motion.action), open.hash)));

@@ -2,6 +2,7 @@
 
 mod brakes;
 mod bugs;
+mod correction;
 mod disaster;
 #[allow(dead_code, reason = "the devnet's tests use the rest")]
 #[path = "../devnet/harness.rs"]

@@ -8,7 +8,7 @@ use stepwise_engine::{
 };
 use stepwise_state::{Range, Tree};
 use stepwise_types::Layout;
-use stepwise_vm::{Abort, Ledger, Place, Stop};
+use stepwise_vm::{Abort, Block, Ledger, Place, Stop};
 
 /// The answer to a query for one account or hold, or nothing if the runtime gives none.
 ///
@@ -22,7 +22,8 @@ pub fn look_up(state: &State, request: &str) -> Result<Option<String>, Error> {
         Err(QueryError::Parked(_) | QueryError::Converting(_)) => {}
     }
     let Some((old, _)) = Logic::of(state)?.migration else { return Ok(None) };
-    let mut items = OldItems { tree: state.tree(), layout: old.manifest().layout, error: None };
+    let mut items =
+        OldItems { tree: state.tree(), block: block_of(state), layout: old.manifest().layout, error: None };
     match old.instance()?.query(request, &mut items) {
         Ok(answer) => Ok(answer.result.ok()),
         Err(Stop::Aborted) => items.error.map_or(Ok(None), Err),
@@ -30,9 +31,15 @@ pub fn look_up(state: &State, request: &str) -> Result<Option<String>, Error> {
     }
 }
 
+/// The block that a query on `state` sees.
+pub fn block_of(state: &State) -> Block {
+    Block { height: state.height(), time_ms: state.header().time_ms }
+}
+
 /// Stored items, unconverted. It ends a query that meets another layout, or that lists entries.
 struct OldItems<'a> {
     tree: &'a Tree,
+    block: Block,
     layout: Layout,
     error: Option<Error>,
 }
@@ -66,6 +73,10 @@ impl Ledger for OldItems<'_> {
 
     fn next_entry(&mut self, _: &str, _: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
         Err(Abort)
+    }
+
+    fn block(&self) -> Block {
+        self.block
     }
 }
 

@@ -11,7 +11,7 @@ use stepwise_engine::{
 };
 use stepwise_state::{Range, Tree};
 use stepwise_types::Layout;
-use stepwise_vm::{Abort, Instance, Ledger, Manifest, Place, Runtime, Stop};
+use stepwise_vm::{Abort, Block, Instance, Ledger, Manifest, Place, Runtime, Stop};
 
 /// The headers that [`Names`] passes before it looks one up from the root instead.
 const NEAR_HEADERS: usize = 128;
@@ -206,8 +206,8 @@ impl<'a> Opened<'a> {
 
     /// The answer to a query that reads this unit alone, which saves looking it up again. Nothing if the
     /// query needs more.
-    pub fn answer(&mut self, request: &str) -> Result<Option<Result<String, String>>, Error> {
-        match self.instance.query(request, &mut OneUnit { account: self.account, unit: self.unit }) {
+    pub fn answer(&mut self, request: &str, block: Block) -> Result<Option<Result<String, String>>, Error> {
+        match self.instance.query(request, &mut OneUnit { account: self.account, unit: self.unit, block }) {
             Ok(answer) => Ok(Some(answer.result.map_err(|failure| failure.to_string()))),
             Err(Stop::Aborted) => Ok(None),
             Err(Stop::Fault(fault)) => Err(fault.into()),
@@ -218,6 +218,7 @@ impl<'a> Opened<'a> {
 struct OneUnit<'a> {
     account: &'a str,
     unit: &'a Unit,
+    block: Block,
 }
 
 impl OneUnit<'_> {
@@ -247,6 +248,10 @@ impl Ledger for OneUnit<'_> {
 
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
         self.entry(account, |key| key <= after)
+    }
+
+    fn block(&self) -> Block {
+        self.block
     }
 }
 

@@ -58,7 +58,10 @@ pub fn migrate(snapshot: &Path, code: &[u8], out: &Path) -> Result<Migrated, Err
     let writer = Snapshot::create(folder.path())?;
     let (tree, conversion) = one_shot::convert(state.tree(), &logic, writer.store())?;
     let mut problems = conversion.problems();
-    problems.extend(overruled::Overruled::of(state, &logic.current)?.and_then(|found| found.problem()));
+    problems.extend(
+        overruled::Overruled::of(state, &logic.current)?
+            .and_then(|found| found.problem().or(found.warning())),
+    );
     let ledger_root = problems.is_empty().then(|| tree.ledger_root());
     if problems.is_empty() {
         genesis::finish(writer, tree, state.members().to_vec(), code)?;

@@ -5,6 +5,7 @@
 
 use crate::{
     Error, Finding, Findings,
+    correct::takes_corrections,
     ledger::{
         reader::{self, Names},
         scan::{Unit, items_in, ledger_items, scan_units},
@@ -15,10 +16,11 @@ use crate::{
 use serde::Serialize;
 use serde_json::{Value, json};
 use stepwise_engine::{
-    Conversion, Converter, State,
+    Conversion, Converter, Migration, State,
     item::{self, Item},
 };
 use stepwise_state::Range;
+use stepwise_types::correction::Correcting;
 use stepwise_vm::{Instance, Runtime};
 
 /// The converted accounts that are rebuilt in the old layout, and the holds of each.
@@ -34,21 +36,18 @@ pub struct Overruled {
     pub remaining: Findings,
     /// The same for a sample of converted accounts, put back into the old layout from their rows.
     pub converted: Findings,
+    /// Whether it has the call by which operators correct such records.
+    pub takes_corrections: bool,
 }
 
 impl Overruled {
     /// Nothing, unless `next` keeps the state's layout and has a conversion to it.
     pub(crate) fn of(state: &State, next: &Runtime) -> Result<Option<Self>, Error> {
-        let (manifest, tree) = (next.manifest(), state.tree());
-        let latest = state.system().migration.as_ref();
-        let Some(migration) =
-            latest.filter(|it| (Some(it.from), it.to) == (manifest.converts_from, manifest.layout))
-        else {
-            return Ok(None);
-        };
-        let (old, enacted) = (state.compiled(&migration.old_code)?, state.conversion_of(migration)?);
-        let rivals = Rivals::new(&old, enacted, next);
-        let mut found = Self { converted: rebuilt_sample(state, &old, &rivals)?, ..Self::default() };
+        let Some((migration, rivals)) = Rivals::of(state, next)? else { return Ok(None) };
+        let (old, tree) = (state.compiled(&migration.old_code)?, state.tree());
+        let (converted, takes_corrections) =
+            (rebuilt_sample(state, &old, &rivals)?, takes_corrections(next)?);
+        let mut found = Self { converted, takes_corrections, ..Self::default() };
         if !migration.is_open() {
             return Ok(Some(found));
         }
@@ -63,8 +62,8 @@ impl Overruled {
                 }
                 match converters.compare(unit)? {
                     Verdict::Repaired => found.repaired += 1,
-                    Verdict::Differs => found.remaining.push(finding(names.of(&first)?, unit)),
-                    Verdict::Same | Verdict::Fails => {}
+                    Verdict::Differs(_) => found.remaining.push(finding(names.of(&first)?, unit)),
+                    Verdict::Same | Verdict::Fails(_) => {}
                 }
             }
             meter.add(items_in(&units));
@@ -80,14 +79,25 @@ impl Overruled {
 
     /// Why enacting the module would not do what its author expects.
     pub fn problem(&self) -> Option<String> {
-        let remaining = self.remaining.problem("remaining items that it converts differently");
-        let found =
-            remaining.or_else(|| self.converted.problem("sampled accounts that it converts differently"))?;
+        let found = self.differences().filter(|_| !self.takes_corrections)?;
         Some(format!(
             "the module's conversion will NOT be used where an enacted one succeeds, so enacting it corrects no \
              record ({found}). See \"When the answers are wrong\" in the runbook. If only the rules should \
              change, keep the enacted conversion"
         ))
+    }
+
+    /// What is left to do after enacting a module that can correct records.
+    pub fn warning(&self) -> Option<String> {
+        let found = self.differences().filter(|_| self.takes_corrections)?;
+        Some(format!(
+            "enacting the module corrects no record yet ({found}); that takes `stepwise correction`"
+        ))
+    }
+
+    fn differences(&self) -> Option<String> {
+        let remaining = self.remaining.problem("remaining items that it converts differently");
+        remaining.or_else(|| self.converted.problem("sampled accounts that it converts differently"))
     }
 }
 
@@ -117,19 +127,32 @@ pub enum Verdict {
     Same,
     /// Only the later module converts it.
     Repaired,
-    /// The later module fails on it.
-    Fails,
-    Differs,
+    /// The later module fails on it, for this reason.
+    Fails(String),
+    /// The enacted result, and the later module's.
+    Differs([Unit; 2]),
 }
 
 impl Rivals {
-    pub fn new(old: &Runtime, enacted: Conversion, next: &Runtime) -> Self {
-        // A repair that audits the old layout itself does so only behind another converter.
-        let own = Conversion::new(old.clone(), next.clone());
-        Self {
-            enacted,
-            own: if next.manifest().audits_previous { own.repaired_by(next.clone()) } else { own },
-        }
+    /// Nothing, unless `next` converts as the state's latest migration does. After a correction of that, the
+    /// conversion that counts as enacted is the correction's.
+    pub fn of<'a>(state: &'a State, next: &Runtime) -> Result<Option<(&'a Migration, Self)>, Error> {
+        let (system, manifest) = (state.system(), next.manifest());
+        let is_same = |it: &&Migration| (Some(it.from), it.to) == (manifest.converts_from, manifest.layout);
+        let Some(migration) = system.migration.as_ref().filter(is_same) else { return Ok(None) };
+        let old = state.compiled(&migration.old_code)?;
+        let alone = |code: &Runtime| {
+            let conversion = Conversion::new(old.clone(), code.clone());
+            // A module that audits the old layout itself does so only behind another converter.
+            if code.manifest().audits_previous { conversion.repaired_by(code.clone()) } else { conversion }
+        };
+        let is_done =
+            |it: &&Correcting| it.is_finished() && it.terms.enactment_height == migration.enacted_at;
+        let enacted = match system.v2.correction.as_ref().filter(is_done) {
+            Some(correction) => alone(&state.compiled(&correction.terms.code_hash)?),
+            None => state.conversion_of(migration)?,
+        };
+        Ok(Some((migration, Self { enacted, own: alone(next) })))
     }
 
     /// Whether either needs whole accounts.
@@ -146,10 +169,10 @@ impl Converters<'_> {
     pub fn compare(&mut self, unit: &Unit) -> Result<Verdict, Error> {
         let enacted = reader::convert_whole(&mut self.enacted, &self.rivals.enacted, unit)?;
         Ok(match (enacted, reader::convert_whole(&mut self.own, &self.rivals.own, unit)?) {
-            (_, Err(_)) => Verdict::Fails,
+            (_, Err(reason)) => Verdict::Fails(reason),
             (Err(_), Ok(_)) => Verdict::Repaired,
             (Ok(enacted), Ok(own)) if enacted.bodies()? == own.bodies()? => Verdict::Same,
-            (Ok(_), Ok(_)) => Verdict::Differs,
+            (Ok(enacted), Ok(own)) => Verdict::Differs([enacted, own]),
         })
     }
 }
@@ -162,7 +185,7 @@ fn rebuilt_sample(state: &State, old: &Runtime, rivals: &Rivals) -> Result<Findi
         let (key, value) = stored?;
         let account = Item::parse(Range::Headers, &key, &value)?.account()?.0;
         if let Some(unit) = rebuilt(state, &mut importer, account)?
-            && let Verdict::Differs = converters.compare(&unit)?
+            && let Verdict::Differs(_) = converters.compare(&unit)?
         {
             found.push(finding(account, &unit));
         }

@@ -1,5 +1,6 @@
 //! The offline reference, and the scratch stores on which it and the engine run.
 
+use crate::remote::Unusable;
 use crate::{
     Converted, Error,
     folder::Folder,
@@ -37,8 +38,24 @@ impl Spill {
         Self { store, weight: 0 }
     }
 
+    /// Runs a finalized block as a validator does.
+    pub fn run(&mut self, state: &State, block: &Block) -> Result<State, Unusable> {
+        let next = match state.draft()?.apply(block) {
+            Ok(applied) => applied.state,
+            Err(ApplyError::Fault(fault)) => return Err(fault.into()),
+            Err(error) => {
+                return Err(Unusable::False(format!(
+                    "block {} is sealed but wrong: {error}",
+                    block.header.height
+                )));
+            }
+        };
+        self.after(block, next.tree())?;
+        Ok(next)
+    }
+
     /// Notes that `block` led to `tree`.
-    pub fn after(&mut self, block: &Block, tree: &Tree) -> Result<(), Error> {
+    fn after(&mut self, block: &Block, tree: &Tree) -> Result<(), Error> {
         self.weight += block.header.weight.max(EMPTY_BLOCK_WEIGHT);
         if self.weight >= UNCOMMITTED_WEIGHT {
             self.store.commit(tree, &[])?;

@@ -13,6 +13,7 @@ mod validator;
 mod waits;
 
 pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
+pub(crate) use compare::Differences;
 pub use report::{BlockCost, Change, Reads, Rehearsal, Writes};
 pub use waits::Wait;
 
@@ -141,6 +142,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         passed: false,
         problems: Vec::new(),
         warnings: (warnings.into_iter().chain(untried).chain(comparison.warnings()))
+            .chain(overruled.as_ref().and_then(Overruled::warning))
             .chain(inexact.iter().map(ToString::to_string))
             .collect(),
         code_hash: logic.current.hash(),

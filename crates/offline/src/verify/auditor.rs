@@ -1,19 +1,22 @@
 //! Runs finalized blocks through the engine and, during a migration, through the offline reference.
 
-use super::{Audit, Enactment, EnactmentKind, MigrationAudit};
+use super::{Audit, CorrectionAudit, Enactment, EnactmentKind, MigrationAudit};
 use crate::{
     Error, Money, Totals,
+    correct::{calls, state_at, takes_corrections},
     folder::Folder,
     ledger::reader::Logic,
     migrate::{
         one_shot::recount,
+        overruled::Rivals,
         reference::{Reference, Spill},
         totals::{Sums, Supplies},
     },
-    remote::Unusable,
+    remote::{Remote, Unusable},
     report::counters,
 };
-use stepwise_engine::{ApplyError, State};
+use stepwise_chain::Snapshot;
+use stepwise_engine::State;
 use stepwise_state::Store;
 use stepwise_types::{Block, Header, Height, Phase, Seal};
 
@@ -25,18 +28,27 @@ pub struct Auditor<'a> {
     reference: Option<Reference>,
     /// As of H-1 of the last migration.
     supplies: Supplies,
+    /// Where the audit began, and where its blocks come from.
+    origin: (&'a Snapshot, &'a Remote),
     scratch: &'a Folder,
     report: &'a mut Audit,
 }
 
 impl<'a> Auditor<'a> {
     /// Starts after `state`, which is stored in `store`.
-    pub fn new(state: State, store: Store, scratch: &'a Folder, report: &'a mut Audit) -> Self {
+    pub fn new(
+        state: State,
+        store: Store,
+        origin: (&'a Snapshot, &'a Remote),
+        scratch: &'a Folder,
+        report: &'a mut Audit,
+    ) -> Self {
         Self {
             state,
             spill: Spill::new(store),
             reference: None,
             supplies: Supplies::default(),
+            origin,
             scratch,
             report,
         }
@@ -44,16 +56,9 @@ impl<'a> Auditor<'a> {
 
     /// Checks the next block.
     pub fn run(&mut self, (block, seal): &(Block, Option<Seal>)) -> Result<(), Unusable> {
-        let height = block.header.height;
         self.enact()?;
-        let next = match self.state.draft()?.apply(block) {
-            Ok(applied) => applied.state,
-            Err(ApplyError::Fault(fault)) => return Err(fault.into()),
-            Err(error) => {
-                return Err(Unusable::False(format!("block {height} is sealed but wrong: {error}")));
-            }
-        };
-        self.spill.after(block, next.tree())?;
+        let next = self.spill.run(&self.state, block)?;
+        self.follow_correction(&next)?;
         for sequence in self.state.system().ballots.sequence..next.system().ballots.sequence {
             self.report.decisions.extend(next.decision(sequence)?);
         }
@@ -68,6 +73,47 @@ impl<'a> Auditor<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Computes a correction that `next` starts again from the ledger of H-1, and notes how far it has come.
+    fn follow_correction(&mut self, next: &State) -> Result<(), Unusable> {
+        let Some(progress) = &next.system().v2.correction else { return Ok(()) };
+        let (terms, earlier) = (progress.terms, self.state.system().v2.correction.as_ref());
+        if earlier.is_some_and(|earlier| earlier.terms == terms) {
+            self.report.corrections.last_mut().into_iter().for_each(|last| last.progress = progress.clone());
+            return Ok(());
+        }
+        let (snapshot, remote) = self.origin;
+        let (right, mut recomputed_root, mut records) = (next.compiled(&terms.code_hash)?, None, 0);
+        let before = terms.enactment_height - 1;
+        if let Some((_, rivals)) =
+            Rivals::of(&self.state, &right)?.filter(|_| snapshot.state().height() <= before)
+        {
+            let scratch = Folder::scratch(self.scratch.path(), snapshot.store().disk_bytes())?;
+            let before = state_at(before, snapshot, || Ok(remote.clone()), &scratch)?;
+            let (tree, wrong) = calls::compute(before.tree(), &rivals, &right, |_| Ok(()))?;
+            (recomputed_root, records) = (Some(tree.root()), wrong.records.count);
+        }
+        let progress = progress.clone();
+        self.report.corrections.push(CorrectionAudit {
+            height: next.height(),
+            progress,
+            recomputed_root,
+            records,
+        });
+        Ok(())
+    }
+
+    /// Whether a correction may still come: the running code has a conversion that it did not migrate with.
+    pub fn awaits_correction(&self) -> Result<bool, Error> {
+        let (system, runtime) = (self.state.system(), self.state.runtime()?);
+        let is_later = system.migration.as_ref().is_some_and(|it| it.converters[0] != system.code_hash);
+        let is_open = system.v2.correction.as_ref().is_some_and(|it| !it.is_finished());
+        Ok(is_open || is_later && takes_corrections(&runtime)?)
+    }
+
+    pub fn height(&self) -> Height {
+        self.state.height()
     }
 
     /// Records the code that the next block enacts, if any, and has the reference convert with it.
@@ -157,8 +203,8 @@ impl<'a> Auditor<'a> {
         Ok(())
     }
 
-    /// Ends the audit after the last block, and gives its height.
-    pub fn finish(mut self) -> Result<Height, Error> {
+    /// Ends the audit after the last block.
+    pub fn finish(mut self) -> Result<(), Error> {
         let header = self.state.header().clone();
         if self.reference.take().is_some() {
             let (height, phase, items) = (header.height, header.migration.phase, counters(&header.migration));
@@ -174,7 +220,7 @@ impl<'a> Auditor<'a> {
         } else {
             self.report.offline_root_matches = true;
         }
-        Ok(header.height)
+        Ok(())
     }
 
     fn migration(&mut self) -> &mut MigrationAudit {

@@ -9,7 +9,7 @@ mod report;
 #[cfg(test)]
 mod tests;
 
-pub use report::{Audit, Enactment, EnactmentKind, MigrationAudit};
+pub use report::{Audit, CorrectionAudit, Enactment, EnactmentKind, MigrationAudit};
 
 use crate::{
     AssetChange, Error, Money,
@@ -101,6 +101,7 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         ledger_root: None,
         upgrades: Vec::new(),
         migrations: Vec::new(),
+        corrections: Vec::new(),
         decisions: Vec::new(),
         genesis: genesis.clone(),
     };
@@ -117,6 +118,9 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         let list = if *is_exact { &mut report.problems } else { &mut report.warnings };
         list.push(format!("{found}; if that was meant, give --expect-change {asset}={change}"));
     }
+    let latest = report.corrections.len().saturating_sub(1);
+    let judged = report.corrections.iter().enumerate().map(|(index, it)| it.problem(index == latest));
+    report.problems.extend(judged.flatten());
     let agrees = |migration: &MigrationAudit| {
         migration.offline_root.is_some() && migration.offline_root == migration.ledger_root
     };
@@ -150,16 +154,18 @@ fn replay(
         )));
     };
     let meter = Meter::new("replaying", last - state.height(), "blocks");
-    let blocks = remote.blocks(state.header().clone()).take((last - state.height()) as usize);
-    let mut auditor = Auditor::new(state, store, &scratch, report);
-    for block in blocks {
-        auditor.run(&block?)?;
+    let (mut blocks, checked) = (remote.blocks(state.header().clone()), report.checked_height);
+    let mut auditor = Auditor::new(state, store, (snapshot, remote), &scratch, report);
+    // No header shows a correction, so the blocks are read for as long as there may be one.
+    while auditor.height() < last || auditor.height() < checked && auditor.awaits_correction()? {
+        let stopped = format!("the node stopped serving blocks at height {}", auditor.height());
+        match blocks.next().ok_or(Error::Retry(stopped))? {
+            Err(Unusable::Error(Error::Pruned(_))) if auditor.height() >= last => break,
+            block => auditor.run(&block?)?,
+        }
         meter.add(1);
     }
-    let reached = auditor.finish()?;
-    if reached != last {
-        return Err(Error::Retry(format!("the node stopped serving blocks at height {reached}")).into());
-    }
+    auditor.finish()?;
     for migration in &mut report.migrations {
         if let Some(finish) = migration.headers.first() {
             (migration.headers, migration.seal) = remote.finality(finish, migration.seal.take())?;

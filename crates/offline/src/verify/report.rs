@@ -6,6 +6,7 @@ use serde::Serialize;
 use std::fmt;
 use stepwise_types::{
     Genesis, Hash, Header, Height, Layout, Progress, Seal,
+    correction::Correcting,
     governance::{Action, Decision},
 };
 
@@ -46,6 +47,8 @@ pub struct Audit {
     pub upgrades: Vec<Enactment>,
     /// Each change of layout, in order.
     pub migrations: Vec<MigrationAudit>,
+    /// Each correction of a conversion, in order.
+    pub corrections: Vec<CorrectionAudit>,
     /// Every motion that was decided in the replayed blocks, with its signatures.
     pub decisions: Vec<Decision>,
     /// The document that names the validators and operators.
@@ -109,6 +112,40 @@ pub struct MigrationAudit {
     pub seal: Option<Seal>,
 }
 
+/// One correction, held against the ledger of H-1.
+#[derive(Clone, Debug, Serialize)]
+pub struct CorrectionAudit {
+    /// The block that authorized it.
+    pub height: Height,
+    /// Its terms, and how far it came.
+    #[serde(flatten)]
+    pub progress: Correcting,
+    /// The root of the calls that the audit computed. Absent if the snapshot is later than H-1.
+    pub recomputed_root: Option<Hash>,
+    /// The records in those calls.
+    pub records: u64,
+}
+
+impl CorrectionAudit {
+    /// Only the latest must have finished, since it replaces any other.
+    pub(super) fn problem(&self, is_latest: bool) -> Option<String> {
+        let (height, terms, done) = (self.height, self.progress.terms, self.progress.done());
+        let flaw = match self.recomputed_root {
+            None => {
+                format!("cannot be recomputed; use a snapshot from before height {}", terms.enactment_height)
+            }
+            Some(root) if root != terms.root => {
+                format!("has root {}, and the ledger of H-1 gives {root}", terms.root)
+            }
+            _ if is_latest && done < terms.calls => {
+                format!("is unfinished: {done} of {} calls have run", terms.calls)
+            }
+            _ => return None,
+        };
+        Some(format!("the correction of height {height} {flaw}"))
+    }
+}
+
 impl fmt::Display for Audit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (validators, operators) = (self.genesis.validators.len(), self.genesis.operators.len());
@@ -141,6 +178,16 @@ impl fmt::Display for Audit {
             writeln!(f, "at height {height}, by {} operators{effect}: {what}", approvals.len())?;
         }
         self.migrations.iter().try_for_each(|migration| write!(f, "{migration}"))?;
+        for CorrectionAudit { height, progress, recomputed_root, records } in &self.corrections {
+            let (done, calls) = (HumanCount(progress.done()), HumanCount(progress.terms.calls));
+            writeln!(
+                f,
+                "correction at height {height}: {done} of {calls} calls ran, for {} records",
+                HumanCount(*records)
+            )?;
+            writeln!(f, "  authorized root {}", progress.terms.root)?;
+            recomputed_root.iter().try_for_each(|root| writeln!(f, "  root from H-1   {root}"))?;
+        }
         self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
         if self.passed {
             write!(f, "PASSED for chain {} up to height {}", self.chain_id, self.checked_height)

@@ -35,6 +35,9 @@ pub struct Governance {
     /// The calls that the operators keep out of blocks.
     #[serde(default)]
     pub held_calls: Option<HeldCalls>,
+    /// The latest correction of a conversion.
+    #[serde(default)]
+    pub correction: Option<crate::correction::Correcting>,
     /// The number of the epoch, which rises with each change of validators or operators.
     #[serde(default)]
     pub epoch: u64,

@@ -12,11 +12,11 @@ mod lists;
 mod questions;
 mod records;
 
-pub use differences::shortened;
+pub use differences::{Differences, shortened};
 
 use super::Change;
 use crate::{Error, Finding, Findings};
-use differences::{Difference, Differences};
+use differences::Difference;
 use std::collections::BTreeMap;
 use stepwise_engine::{Proposal, QueryError, State};
 use stepwise_types::Transaction;

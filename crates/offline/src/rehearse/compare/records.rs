@@ -8,6 +8,7 @@ use super::{
 use crate::{
     Error, Finding,
     ledger::{
+        lookup::block_of,
         reader::{Logic, Opened, Record},
         scan::{Unit, items_in, ledger_items, scan_units, with_few_entries},
     },
@@ -16,6 +17,7 @@ use crate::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_engine::{State, item::SETTINGS};
+use stepwise_vm::Block;
 
 /// Marrow has no setting for it.
 const ORIGINAL_CURRENCY: &str = "MRW";
@@ -24,11 +26,15 @@ const ORIGINAL_CURRENCY: &str = "MRW";
 pub struct Side<'a> {
     pub opened: Opened<'a>,
     state: &'a State,
+    /// The same on both sides.
+    block: Block,
 }
 
 impl Side<'_> {
     pub fn ask(&mut self, request: &str) -> Result<Answer, Error> {
-        self.opened.answer(request)?.map_or_else(|| answer(self.state, request), |it| Ok(Some(it)))
+        self.opened
+            .answer(request, self.block)?
+            .map_or_else(|| answer(self.state, request), |it| Ok(Some(it)))
     }
 }
 
@@ -53,14 +59,14 @@ impl Comparison<'_> {
             let item = || format!("query of currency {ORIGINAL_CURRENCY}");
             self.judge("currency", SETTINGS, item, answer(old, &original)?, answer(new, &original)?);
         }
-        let (accepted, folds) = (self.accepted, new_logic.folds());
+        let (accepted, folds, block) = (self.accepted, new_logic.folds(), block_of(old));
         let work = |units: Vec<Unit>| {
             let (mut old_reader, mut new_reader) = (old_logic.reader(tree)?, new_logic.reader(tree)?);
             let mut found = Self { accepted, ..Self::default() };
             let widened = if folds { Vec::new() } else { with_few_entries(tree, &units)? };
             for (index, unit) in units.iter().enumerate() {
-                let mut was = Side { opened: old_reader.open(unit)?, state: old };
-                let mut is = Side { opened: new_reader.open(unit)?, state: new };
+                let mut was = Side { opened: old_reader.open(unit)?, state: old, block };
+                let mut is = Side { opened: new_reader.open(unit)?, state: new, block };
                 found.same_unit(&mut was, &mut is, folds, has_currencies)?;
                 if !unit.has_header() || is.opened.is_parked || is.opened.account == SETTINGS {
                     continue;
@@ -72,8 +78,8 @@ impl Comparison<'_> {
                     found.judge("hold_counts", &account, item, was.ask(&request)?, is.ask(&request)?);
                 }
                 if let Some(Some(whole)) = widened.get(index) {
-                    was = Side { opened: old_reader.open(whole)?, state: old };
-                    is = Side { opened: new_reader.open(whole)?, state: new };
+                    was = Side { opened: old_reader.open(whole)?, state: old, block };
+                    is = Side { opened: new_reader.open(whole)?, state: new, block };
                 }
                 // Only a fold changes which entries there are. Otherwise one page tests the listing itself.
                 let pages = if folds { unit.len() } else { 1 };

@@ -1,0 +1,170 @@
+//! The file of a correction, and sending its calls to a chain.
+//!
+//! The file has one call on each line. Its last line holds the terms, so a file that is cut short or changed
+//! does not open.
+
+use crate::{
+    Client, Nodes,
+    files::Lines,
+    governance::{Failure, after_next_block},
+};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{self, BufWriter, Write},
+    path::{Path, PathBuf},
+};
+use stepwise_types::{
+    Height,
+    api::Cause,
+    correction::{CallTree, Correcting, Correction, Leaves, WINDOW},
+    governance::Message,
+    limits::MAX_CALL_BYTES,
+};
+use tempfile::NamedTempFile;
+
+/// A call that has not run after this many blocks is sent again.
+const RESEND_BLOCKS: u64 = 4;
+
+/// Writes the file. It appears only once it is finished.
+pub struct CorrectionWriter {
+    file: BufWriter<NamedTempFile>,
+    path: PathBuf,
+}
+
+impl CorrectionWriter {
+    /// Refuses a path that exists.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        if path.exists() {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        let file = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
+        Ok(Self { file: BufWriter::new(file), path: path.to_owned() })
+    }
+
+    /// Adds the next call.
+    pub fn push(&mut self, call: &str) -> io::Result<()> {
+        writeln!(self.file, "{call}")
+    }
+
+    /// Ends the file with its terms.
+    pub fn finish(mut self, terms: &Correction) -> io::Result<()> {
+        self.push(&serde_json::to_string(terms)?)?;
+        let file = self.file.into_inner()?;
+        file.as_file().sync_all()?;
+        Ok(file.persist_noclobber(&self.path).map(drop)?)
+    }
+}
+
+/// A file whose calls match its terms.
+pub struct CorrectionFile {
+    /// What the operators authorize.
+    pub terms: Correction,
+    tree: CallTree,
+    path: PathBuf,
+}
+
+impl CorrectionFile {
+    /// Reads and checks all of it.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let read = || {
+            let (mut leaves, mut last) = (Leaves::default(), None::<String>);
+            for line in lines(path)? {
+                last.replace(line?).inspect(|call| leaves.push(call));
+            }
+            let (tree, terms) = (leaves.finish(), serde_json::from_str(&last.unwrap_or_default()));
+            let terms: Correction =
+                terms.map_err(|_| io::Error::other("it is no correction, or is cut short"))?;
+            if (terms.root, terms.calls) != (tree.root(), tree.calls()) {
+                return Err(io::Error::other("its calls have changed since it was prepared"));
+            }
+            Ok(Self { terms, tree, path: path.to_owned() })
+        };
+        read().map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))
+    }
+
+    /// Each call in order, as the message that proves it.
+    pub fn messages(&self) -> io::Result<impl Iterator<Item = io::Result<Message>> + Send> {
+        let calls = lines(&self.path)?.zip(0..self.terms.calls);
+        Ok(calls.map(|(call, index)| Ok(Message::Correction(self.tree.prove(index, call?)))))
+    }
+
+    /// Sends every call that has not run, and returns once all have. It is safe to repeat. It takes the nodes from
+    /// `connect` again whenever a call has run, so that their deadline bounds only a standstill.
+    pub async fn send(
+        &self,
+        connect: impl Fn() -> Result<Nodes, crate::Error>,
+        show: impl Fn(&Correcting),
+    ) -> Result<Correcting, Failure> {
+        let unreadable = |error: io::Error| Failure::RuledOut(format!("cannot read the calls: {error}"));
+        let mut rest = self.messages().map_err(unreadable)?.zip(0..);
+        // The calls in reach that have not run, and the height at which each was last sent.
+        let mut window = BTreeMap::<u64, (Message, Option<Height>)>::new();
+        let nodes = &connect()?;
+        let (mut read, mut latest) = (0, nodes.retry(|client| self.standing(nodes, client)).await?.1);
+        loop {
+            let correcting = latest.map_err(Failure::RuledOut)?;
+            show(&correcting);
+            if correcting.is_finished() {
+                return Ok(correcting);
+            }
+            window.retain(|index, _| !correcting.has_run(*index));
+            let reach = correcting.next + WINDOW;
+            for (message, index) in rest.by_ref().take(reach.saturating_sub(read) as usize) {
+                if !correcting.has_run(index) {
+                    window.insert(index, (message.map_err(unreadable)?, None));
+                }
+            }
+            read = read.max(reach);
+            let window = &futures::lock::Mutex::new(&mut window);
+            let (nodes, done) = (&connect()?, correcting.done());
+            let step = |client: Client| async move {
+                let (height, standing) = self.standing(nodes, client.clone()).await?;
+                if !standing.as_ref().is_ok_and(|now| now.done() <= done) {
+                    return Ok(standing);
+                }
+                let is_due = |sent: &Option<Height>| sent.is_none_or(|sent| height >= sent + RESEND_BLOCKS);
+                for (message, sent) in window.lock().await.values_mut().filter(|(_, sent)| is_due(sent)) {
+                    match client.govern(message).await {
+                        // The next look at the chain tells why.
+                        Err(error) if error.is(Cause::Superseded) || error.is(Cause::BadMessage) => {}
+                        other => drop(other?),
+                    }
+                    *sent = Some(height);
+                }
+                let detail = "no further call has run; one may need an account that is parked";
+                Err(after_next_block(&client, height, detail).await)
+            };
+            latest = nodes.retry(step).await?;
+        }
+    }
+
+    /// The node's height, and how far this correction has come or why it cannot go on.
+    async fn standing(
+        &self,
+        nodes: &Nodes,
+        client: Client,
+    ) -> Result<(Height, Result<Correcting, String>), crate::Error> {
+        let chain = nodes.governance(&client).await?;
+        let standing = match chain.correction.filter(|latest| latest.terms.root == self.terms.root) {
+            None => Err("the operators have not authorized this correction".to_owned()),
+            Some(latest) if latest.is_stopped => Err("the operators have stopped the correction".to_owned()),
+            Some(Correcting { failure: Some(failure), .. }) if failure.code_hash == chain.code_hash => {
+                Err(format!(
+                    "call {} fails: {}. Enact a module that handles its records, and send again",
+                    failure.index, failure.reason
+                ))
+            }
+            Some(latest) => Ok(latest),
+        };
+        Ok((chain.height, standing))
+    }
+}
+
+fn lines(path: &Path) -> io::Result<impl Iterator<Item = io::Result<String>> + Send + use<>> {
+    let mut lines = Lines::new(File::open(path)?, MAX_CALL_BYTES).map_err(io::Error::other)?;
+    let texts = std::iter::from_fn(move || lines.next_line().map_err(io::Error::other).transpose());
+    Ok(texts
+        .map(|line| Ok(line?.text))
+        .filter(|text: &io::Result<String>| !text.as_ref().is_ok_and(String::is_empty)))
+}

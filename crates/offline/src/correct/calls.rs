@@ -1,0 +1,170 @@
+//! Turns the ledger of H-1 into the calls of a correction.
+//!
+//! They are a pure function of that ledger and the two conversions. So each operator, and an audit years
+//! later, arrives at the same root.
+
+use crate::{
+    Error, Finding, Findings,
+    ledger::{
+        reader::Names,
+        scan::{Unit, items_in, ledger_items, scan_units},
+    },
+    meter::Meter,
+    migrate::overruled::{Rivals, Verdict},
+    rehearse::Differences,
+};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use stepwise_engine::item::Item;
+use stepwise_state::Tree;
+use stepwise_types::correction::{CallTree, Leaves};
+use stepwise_vm::{Instance, Runtime};
+
+/// What one call holds at most, unless a single record is larger. It leaves a module gas to spare. An audit
+/// of an earlier correction needs these two as they were.
+const CALL_RECORDS: usize = 128;
+const CALL_BYTES: usize = 32 << 10;
+
+/// The records that two conversions disagree on.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct WrongRecords {
+    /// Each, with the first difference in its row.
+    pub records: Findings,
+    /// The differences in their rows, by kind.
+    pub changes: BTreeMap<String, u64>,
+    /// The items, or in a fold the accounts, that the right conversion fails on.
+    pub failing: Findings,
+}
+
+/// A record as the SDK's `Correction` reads it, in hex.
+#[derive(Serialize)]
+struct Record<'a> {
+    account: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    wrong: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    right: Option<String>,
+}
+
+/// The text of a call with these records.
+pub fn call_of(records: &[String]) -> String {
+    format!(r#"{{"correct":{{"records":[{}]}}}}"#, records.join(","))
+}
+
+/// Gives `keep` each call, in order. `before` is the ledger of H-1, and `right` the second of the `rivals`.
+pub fn compute(
+    before: &Tree,
+    rivals: &Rivals,
+    right: &Runtime,
+    keep: impl FnMut(String) -> Result<(), Error>,
+) -> Result<(CallTree, WrongRecords), Error> {
+    let meter = Meter::new("comparing conversions", ledger_items(before), "items");
+    let work = |units: Vec<Unit>| {
+        let (mut converters, mut names, mut exporter) =
+            (rivals.converters()?, Names::new(before), right.instance()?);
+        let (mut groups, mut found) = (Vec::new(), WrongRecords::default());
+        for unit in &units {
+            let first = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
+            match converters.compare(unit)? {
+                Verdict::Same | Verdict::Repaired => {}
+                Verdict::Fails(reason) => {
+                    found.failing.push(Finding {
+                        account: names.of(&first)?.to_owned(),
+                        item: unit.part(),
+                        reason,
+                    });
+                }
+                Verdict::Differs(results) => {
+                    groups.push(found.add(names.of(&first)?, &results, &mut exporter)?)
+                }
+            }
+        }
+        meter.add(items_in(&units));
+        Ok((groups, found))
+    };
+    let mut packer = Packer { records: Vec::new(), bytes: 0, leaves: Leaves::default(), keep };
+    let mut all = WrongRecords::default();
+    scan_units(before, rivals.folds(), work, |(groups, found)| {
+        all.records.merge(found.records);
+        all.failing.merge(found.failing);
+        found.changes.into_iter().for_each(|(kind, count)| *all.changes.entry(kind).or_default() += count);
+        groups.into_iter().try_for_each(|group| packer.add(group))
+    })?;
+    packer.end_call()?;
+    Ok((packer.leaves.finish(), all))
+}
+
+impl WrongRecords {
+    /// Notes each record in which a unit's wrong and right results differ, and gives their texts.
+    fn add(
+        &mut self,
+        account: &str,
+        results: &[Unit; 2],
+        exporter: &mut Instance,
+    ) -> Result<Vec<String>, Error> {
+        let mut by_key = BTreeMap::<_, [Option<&[u8]>; 2]>::new();
+        for (side, unit) in results.iter().enumerate() {
+            unit.bodies()?
+                .into_iter()
+                .for_each(|(key, body)| by_key.entry(key).or_default()[side] = Some(body));
+        }
+        let mut texts = Vec::new();
+        for (key, bodies) in by_key.into_iter().filter(|(_, [wrong, right])| wrong != right) {
+            let mut row = |body| -> Result<String, Error> {
+                let Some(body) = body else { return Ok("null".to_owned()) };
+                Ok(exporter.export(account, key, body)?.result.unwrap_or_default())
+            };
+            let differences = Differences::between(&row(bodies[0])?, &row(bodies[1])?).breaking;
+            let subject = if key.is_some() { "entry" } else { "header" };
+            for difference in &differences {
+                *self.changes.entry(format!("{subject}{}", difference.suffix)).or_default() += 1;
+            }
+            let (key, [wrong, right]) = (key.map(hex::encode), bodies.map(|body| body.map(hex::encode)));
+            self.records.push(Finding {
+                account: account.to_owned(),
+                item: key.as_ref().map_or(subject.to_owned(), |key| format!("entry {key}")),
+                reason: differences.into_iter().next().map_or("no row shows how".to_owned(), |it| it.reason),
+            });
+            texts.push(serde_json::to_string(&Record { account, key, wrong, right }).expect("it is text"));
+        }
+        Ok(texts)
+    }
+}
+
+/// Fills one call after another.
+struct Packer<F> {
+    records: Vec<String>,
+    bytes: usize,
+    leaves: Leaves,
+    keep: F,
+}
+
+impl<F: FnMut(String) -> Result<(), Error>> Packer<F> {
+    /// Keeps a unit's records in one call if they fit, since a fold may have moved money between them.
+    fn add(&mut self, group: Vec<String>) -> Result<(), Error> {
+        self.make_room(group.len(), group.iter().map(String::len).sum())?;
+        for record in group {
+            self.make_room(1, record.len())?;
+            self.bytes += record.len();
+            self.records.push(record);
+        }
+        Ok(())
+    }
+
+    fn make_room(&mut self, records: usize, bytes: usize) -> Result<(), Error> {
+        let fits = self.records.len() + records <= CALL_RECORDS && self.bytes + bytes <= CALL_BYTES;
+        if fits { Ok(()) } else { self.end_call() }
+    }
+
+    fn end_call(&mut self) -> Result<(), Error> {
+        if self.records.is_empty() {
+            return Ok(());
+        }
+        let call = call_of(&std::mem::take(&mut self.records));
+        self.bytes = 0;
+        self.leaves.push(&call);
+        (self.keep)(call)
+    }
+}

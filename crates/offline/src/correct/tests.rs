@@ -1,0 +1,191 @@
+use super::*;
+use crate::{
+    Audit, Format, MARROW_V2, VerifyOptions,
+    fixture::{Chain, exported, faulty, key, module},
+    traffic::account_query,
+};
+use serde_json::{Value, json};
+use stepwise_client::correction::CorrectionFile;
+use stepwise_types::{
+    Hash,
+    correction::{CorrectionCall, Leaves},
+    governance::{Action, Message},
+};
+
+async fn prepared(chain: &Chain, code: &[u8]) -> (Prepared, PathBuf) {
+    let out = chain.ledger.root.path().join(format!("calls-{}", Hash::of(code)));
+    let (before, snapshot) = (chain.ledger.path.clone(), chain.save().await);
+    let options = CorrectionOptions { before, snapshot, out: out.clone(), scratch: None };
+    (tokio::task::block_in_place(|| prepare_correction(code, vec![chain.node()], &options)).unwrap(), out)
+}
+
+/// Enacts `code`, and has the operators authorize its correction. Gives the messages, last first.
+async fn authorized(chain: &mut Chain, code: &[u8]) -> Vec<Message> {
+    let (report, path) = prepared(chain, code).await;
+    assert!(report.passed, "{report}");
+    chain.authorize(code);
+    chain.decide(Action::Correct(report.terms));
+    let mut messages =
+        Vec::from_iter(CorrectionFile::open(&path).unwrap().messages().unwrap().map(Result::unwrap));
+    messages.reverse();
+    messages
+}
+
+async fn audit(chain: &Chain) -> Audit {
+    let options = VerifyOptions { chain_id: Some(*chain.state.chain_id()), ..VerifyOptions::default() };
+    crate::verify(&chain.ledger.path, vec![chain.node()], &options).await.unwrap()
+}
+
+fn rows(chain: &Chain) -> Vec<Value> {
+    exported(&chain.state, Format::JsonLines).lines().map(|row| serde_json::from_str(row).unwrap()).collect()
+}
+
+fn refusal(chain: &Chain, message: &Message) -> String {
+    chain.state.check_message(message).unwrap().unwrap_err().to_string()
+}
+
+fn after_a_wrong_conversion() -> Chain {
+    let mut chain = Chain::new();
+    chain.authorize(&faulty("wrong"));
+    chain
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_correction_is_exact_and_the_same_wherever_the_cursor_is() {
+    let mut results = Vec::new();
+    for pace in [
+        Action::Pause,
+        Action::Pace(Ceiling { steps: None, items: Some(20) }),
+        Action::Pace(Ceiling::default()),
+    ] {
+        let mut chain = after_a_wrong_conversion();
+        chain.decide(pace);
+        (0..3).for_each(|_| chain.block(Vec::new()));
+        let messages = authorized(&mut chain, &module("marrow-v2-correction")).await;
+        let is_wrong = |row: &Value| match row["hold"].as_str().map(|id| id.parse::<u64>().unwrap()) {
+            Some(id) => id < 300 && row["memo"] != format!("m{id}"),
+            None => ![1, 2].iter().any(|owner| row["owner"] == json!(key(*owner).public())),
+        };
+        assert!(rows(&chain).iter().filter(|row| is_wrong(row)).count() > 300 && messages.len() > 2);
+        for message in messages {
+            chain.block(vec![message.clone()]);
+            assert!(refusal(&chain, &message).contains("has run"));
+        }
+        assert_eq!(rows(&chain).into_iter().find(is_wrong), None);
+        results.push((chain.state.header().migration.swept, rows(&chain)));
+
+        if chain.state.header().migration.phase.is_open() {
+            chain.block(Vec::new());
+            assert!(!audit(&chain).await.passed);
+        }
+        if chain.state.system().open_migration().is_some_and(|migration| migration.pause.is_some()) {
+            chain.decide(Action::Resume);
+        }
+        chain.sweep();
+        let audit = audit(&chain).await;
+        assert!(audit.passed && audit.corrections[0].records > 400, "{audit}");
+        let later = crate::overruled(&chain.state, MARROW_V2).unwrap().unwrap();
+        assert_eq!(later.problem(), None, "the right conversion now counts as the enacted one");
+    }
+    assert!(results[0].0 != results[2].0 && results.iter().all(|(_, rows)| *rows == results[0].1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fold_is_corrected_in_its_counts_and_its_entries() {
+    let mut chain = Chain::on_v2();
+    chain.authorize(&module("faulty/marrow-v3-wrong"));
+    chain.sweep();
+    let messages = authorized(&mut chain, &module("marrow-v3-correction")).await;
+    let miscounted = |chain: &Chain| {
+        let rows = rows(chain);
+        let is_miscounted = |id: &&str| {
+            let counts = chain.state.query(&json!({"hold_counts": {"account": id}}).to_string()).unwrap();
+            let counted =
+                serde_json::from_str::<Value>(&counts).unwrap()[0]["count"].as_str().map(str::to_owned);
+            let holds = rows.iter().filter(|row| row["account"] == *id && row["hold"].is_string()).count();
+            counted.map_or(0, |count| count.parse().unwrap()) != holds
+        };
+        let invented = rows.iter().filter(|row| row["amount"] == "0").count();
+        (["a0", "a1", "a6", "a150"].into_iter().filter(is_miscounted).count(), invented)
+    };
+    assert!(miscounted(&chain) >= (3, 202), "{:?}", miscounted(&chain));
+    chain.block(messages);
+    assert_eq!(miscounted(&chain), (0, 0));
+    let audit = audit(&chain).await;
+    assert!(audit.passed && audit.corrections.len() == 1, "{audit}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_fails_is_never_passed_over() {
+    let (mut chain, stubborn) = (after_a_wrong_conversion(), faulty("no-merge"));
+    chain.sweep();
+    let (report, path) = prepared(&chain, &stubborn).await;
+    assert!(!report.passed && !path.exists() && report.problems[0].contains("planted bug"), "{report}");
+
+    // The operators authorize it all the same. Its calls are those of the module that can merge.
+    chain.block(Vec::new());
+    let (merging, path) = prepared(&chain, &module("marrow-v2-correction")).await;
+    assert_eq!(merging.terms.root, report.terms.root);
+    let messages =
+        Vec::from_iter(CorrectionFile::open(&path).unwrap().messages().unwrap().map(Result::unwrap));
+    chain.authorize(&stubborn);
+    assert!(refusal(&chain, &messages[0]).contains("no correction is authorized"));
+    chain.decide(Action::Correct(report.terms));
+    chain.block(messages[..1].to_vec());
+    assert!(refusal(&chain, &messages[1]).contains("fails under the running code"));
+    assert!(audit(&chain).await.problems[0].contains("is unfinished: 0 of"));
+
+    chain.authorize(&module("marrow-v2-correction"));
+    chain.block(messages[..1].to_vec());
+    chain.decide(Action::StopCorrection);
+    assert!(refusal(&chain, &messages[1]).contains("stopped"));
+    chain.decide(Action::Correct(report.terms));
+    assert!(refusal(&chain, &messages[0]).contains("has run"));
+    chain.block(messages[1..].to_vec());
+    assert!(audit(&chain).await.passed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_calls_that_follow_from_the_old_ledger_pass() {
+    let (mut chain, code) = (after_a_wrong_conversion(), module("marrow-v2-correction"));
+    chain.sweep();
+    let messages = authorized(&mut chain, &code).await;
+    let Message::Correction(proven) = messages[0].clone() else { panic!("it is no correction") };
+    let changed = CorrectionCall { call: proven.call.replace("\"right\"", "\"right\" "), ..proven.clone() };
+    assert!(refusal(&chain, &Message::Correction(changed)).contains("not one of the authorized"));
+
+    let before = chain.state.query(&account_query("quiet")).unwrap();
+    let all =
+        CorrectionFile::open(&chain.ledger.root.path().join(format!("calls-{}", Hash::of(&code)))).unwrap();
+    let calls =
+        messages.iter().map(|it| if let Message::Correction(it) = it { it.call.clone() } else { panic!() });
+    chain.waiting.extend(calls);
+    chain.block(Vec::new());
+    assert_eq!(chain.state.query(&account_query("quiet")).unwrap(), before, "a member cannot correct");
+
+    let mut leaves = Leaves::default();
+    leaves.push(&proven.call);
+    let part = leaves.finish();
+    chain.decide(Action::Correct(Correction { root: part.root(), calls: 1, ..all.terms }));
+    chain.block(vec![Message::Correction(part.prove(0, proven.call))]);
+    let audit = audit(&chain).await;
+    assert!(!audit.passed && audit.problems[0].contains("the ledger of H-1 gives"), "{audit}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_cut_or_changed_does_not_open() {
+    let mut chain = after_a_wrong_conversion();
+    chain.block(Vec::new());
+    let (_, path) = prepared(&chain, &module("marrow-v2-correction")).await;
+    let text = std::fs::read_to_string(&path).unwrap();
+    for (text, cause) in [
+        (format!("\u{feff}{}\n", text.replace('\n', "\r\n")), None),
+        (text[..text.len() / 2].to_owned(), Some("cut short")),
+        (text.replacen("a1", "a2", 1), Some("have changed")),
+    ] {
+        std::fs::write(&path, text).unwrap();
+        let refusal = CorrectionFile::open(&path).err().map(|error| error.to_string());
+        assert_eq!(refusal.is_some(), cause.is_some());
+        assert!(refusal.unwrap_or_default().contains(cause.unwrap_or_default()));
+    }
+}
