@@ -9,7 +9,10 @@ use stepwise_types::{
 };
 
 fn ending(chain: &Chain) -> Ending {
-    chain.state.system().ended.clone().unwrap().ending
+    match chain.state.system().ended.clone().unwrap().ending {
+        Ending::Lapsed(reason) => Ending::Lapsed(stepwise_types::reason::in_words(reason)),
+        ending => ending,
+    }
 }
 
 fn assert_still_v1(chain: &mut Chain, terms: Upgrade) {
