@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stepwise_consensus::Wait;
 use stepwise_engine::Rejection;
+pub use stepwise_producer::Work;
 use stepwise_types::{Epoch, Hash, Header, Height, PublicKey};
 
 /// Why a node gives no answer now. Another node may.
@@ -151,32 +152,6 @@ pub enum TransactionStatus {
     Expired,
     /// This node has not seen it, or no longer remembers it.
     Unknown,
-}
-
-/// The wall time that this node spent on one block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Work {
-    /// The sweep steps that the block holds, wherever in the slot they ran.
-    pub sweep: Duration,
-    /// Signature checks. On the leader, those done at admission.
-    pub signatures: Duration,
-    /// Governance, transactions and roots.
-    pub execution: Duration,
-    /// The durable writes.
-    pub commit: Duration,
-    /// Sweep steps run ahead that the block did not take. Not part of the total.
-    pub discarded: Duration,
-    /// Whether this node proposed the block.
-    pub led: bool,
-    /// Whether it ran the block while catching up.
-    pub catching_up: bool,
-}
-
-impl Work {
-    /// What counts against the budget.
-    pub fn total(&self) -> Duration {
-        self.sweep + self.signatures + self.execution + self.commit
-    }
 }
 
 /// A node's condition. It is available in every state.

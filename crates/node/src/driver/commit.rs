@@ -72,12 +72,8 @@ impl Node {
     }
 
     /// Records a block whose state is written, and moves the head on if it was a rival's.
-    pub(super) fn account(&self, state: State, transactions: usize, work: stepwise_producer::Work) {
+    pub(super) fn account(&self, state: State, transactions: usize, work: Work) {
         log(&state, transactions, &work);
-        let stepwise_producer::Work {
-            sweep, signatures, execution, commit, discarded, led, catching_up, ..
-        } = work;
-        let work = Work { sweep, signatures, execution, commit, discarded, led, catching_up };
         let (height, head) = (state.height(), self.head.borrow().as_ref().map(|head| head.hash));
         if head.is_none_or(|head| self.producer(|it| it.state(&head).is_none())) {
             self.head.send_replace(Some(Head::new(state)));
@@ -119,7 +115,7 @@ impl Node {
     }
 }
 
-fn log(state: &State, transactions: usize, work: &stepwise_producer::Work) {
+fn log(state: &State, transactions: usize, work: &Work) {
     tracing::info!(
         height = state.height(),
         transactions,

@@ -102,6 +102,12 @@ impl Peers {
         }
     }
 
+    /// Follows a change of validators, and keeps what it knows of those who stay.
+    pub fn set_validators(&mut self, validators: impl Iterator<Item = PublicKey>) {
+        let others = validators.filter(|key| Some(*key) != self.identity);
+        self.others = others.map(|key| (key, self.others.remove(&key).unwrap_or_default())).collect();
+    }
+
     /// Keeps this node's own report. Plans are for its block.
     pub fn set_own(&mut self, report: Report, staged: Staged) {
         self.first.get_or_insert(report.height);

@@ -101,6 +101,7 @@ impl Producer {
 
     fn stored(&mut self, state: State, mut work: Work, measured: Measured) {
         self.forks.advance(state.header().hash());
+        self.follow_epoch(&state);
         self.pace.observe(measured);
         self.last_commit = Some((self.now, work.total()));
         let staging = self.staging.as_mut().expect("a state is kept during its commit");

@@ -91,6 +91,7 @@ impl Producer {
         match event {
             Event::Start(state, stager) => {
                 (self.staging, self.needs_probe) = (Some(Staging::new(stager, &state)), true);
+                self.follow_epoch(&state);
                 self.forks.reset(Some(state));
             }
             Event::Warmed => self.needs_probe |= mem::take(&mut self.is_cold),
@@ -170,6 +171,11 @@ impl Producer {
             (self.staging, self.held) = (None, None);
         }
         !is_kept
+    }
+
+    /// Sizes blocks for the validators of the one after `state`.
+    fn follow_epoch(&mut self, state: &State) {
+        self.peers.set_validators(state.epoch().validators.iter().map(|it| it.identity));
     }
 
     fn stop_preparing(&mut self, answer: Answer) {
