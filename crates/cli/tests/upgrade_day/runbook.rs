@@ -1,9 +1,10 @@
-//! Runs the commands of `docs/runbook.md`, exactly as they are written, under checked load.
+//! Runs the commands of `docs/drill.md`, exactly as they are written.
 
 use crate::harness::{Network, count};
-use std::{env, fs, os::unix::fs::symlink, path::Path, process::Command};
+use serde_json::Value;
+use std::{env, fs, path::Path, process::Command};
 
-const PAGE: &str = include_str!("../../../../docs/runbook.md");
+const PAGE: &str = include_str!("../../../../docs/drill.md");
 
 /// A busy machine may miss a rehearsal's budget. That alone is forgiven.
 const PRELUDE: &str = r#"
@@ -15,23 +16,43 @@ set -ex
 "#;
 
 #[test]
-fn the_runbook_carries_a_network_through_the_day() {
-    let blocks = blocks(PAGE);
-    let [setup, day @ .., closing] = &blocks[..] else { panic!("the runbook has no commands") };
-    // The harness takes over the devnet that the setup starts, so the two must name one block time.
-    let network = Network::with_genesis(|dir| {
-        symlink(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../runtimes"), dir.join("runtimes")).unwrap();
-        shell(dir, setup);
-    });
+fn a_record_that_does_not_convert_is_repaired_under_checked_load() {
+    let network = set_up();
     let load = network.load();
-    shell(network.path(), &day.concat());
-
-    let report = load.finish();
-    let audit: serde_json::Value =
-        serde_json::from_slice(&fs::read(network.path().join("audit.json")).unwrap()).unwrap();
-    assert_eq!((&audit["passed"], &audit["ledger_root"]), (&true.into(), &report["ledger_root"]));
+    let audit = day(&network, "A record that does not convert");
+    assert_eq!(audit["ledger_root"], load.finish()["ledger_root"]);
     assert_eq!(count(&audit["migrations"][0]["conversions"][0]["failing"]["count"]), 1);
-    shell(network.path(), closing);
+    shell(network.path(), section("After each day")[0]);
+}
+
+#[test]
+fn a_module_that_creates_money_is_stopped_and_replaced_under_checked_load() {
+    let network = set_up();
+    let load = network.load();
+    let audit = day(&network, "A module that creates money");
+    assert_eq!(audit["ledger_root"], load.finish()["ledger_root"]);
+}
+
+#[test]
+fn a_module_that_answers_wrongly_is_stopped_and_corrected() {
+    day(&set_up(), "A module that answers wrongly");
+}
+
+fn section(heading: &str) -> Vec<&'static str> {
+    blocks(PAGE.split("\n## ").find(|section| section.starts_with(heading)).expect("the page has the heading"))
+}
+
+/// The harness takes over the devnet that the page starts, so the two must name one block time.
+fn set_up() -> Network {
+    Network::with_genesis(|dir| shell(dir, section("Before each day")[0]))
+}
+
+/// Runs a day's commands, and gives its audit, which must have passed.
+fn day(network: &Network, heading: &str) -> Value {
+    shell(network.path(), &[&section("Before each day")[1..], &section(heading)].concat().concat());
+    let audit: Value = serde_json::from_slice(&fs::read(network.path().join("audit.json")).unwrap()).unwrap();
+    assert_eq!(audit["passed"], true);
+    audit
 }
 
 /// The blocks of commands on a page.
@@ -44,6 +65,7 @@ pub fn shell(dir: &Path, script: &str) {
     let path = format!("{}:{}", programs.display(), env::var("PATH").unwrap());
     let log = fs::File::create(dir.join("shell.log")).unwrap();
     let mut command = Command::new("bash");
+    command.env("MODULES", concat!(env!("CARGO_MANIFEST_DIR"), "/../../runtimes/dist"));
     command.current_dir(dir).env("PATH", path).args(["-c", &format!("{PRELUDE}{script}")]);
     command.stdin(std::process::Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
     let succeeded = command.status().unwrap().success();
