@@ -5,9 +5,9 @@ from harness import Devnet
 
 
 @pytest.fixture
-def devnet(tmp_path):
-    """Four validators and 2,000 accounts, for one test."""
-    with Devnet(tmp_path) as network:
+def devnet(tmp_path, request):
+    """Four validators and 2,000 accounts, for one test. An indirect parameter gives other settings."""
+    with Devnet(tmp_path, **getattr(request, "param", {})) as network:
         yield network
 
 

@@ -220,15 +220,48 @@ def test_a_full_network_shows_as_slowed_payments(devnet, page):
         look(page, "Payments slowed", "This node refuses")
 
 
-def test_a_node_that_keeps_freezing_is_slow(devnet, page):
-    def stutter():
-        with frozen(devnet.pids[0]):
-            time.sleep(0.11)
-        time.sleep(0.002)
+def stuttering(pid, stopped_seconds, running_seconds):
+    """Lets a process run only for a moment at a time, until the block ends."""
 
+    def stutter():
+        with frozen(pid):
+            time.sleep(stopped_seconds)
+        time.sleep(running_seconds)
+
+    return repeatedly(stutter)
+
+
+def test_a_node_that_keeps_freezing_is_slow(devnet, page):
     look(page, "Serving")
-    with repeatedly(stutter):
+    with stuttering(devnet.pids[0], 0.11, 0.002):
         look(page, "Slow", "longer than the budget")
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 100_000, "block_time": "500ms"}], indirect=True)
+def test_the_validator_that_limits_the_pace_is_named(devnet, page):
+    enact(devnet, "marrow-v2-padded.wasm")
+    with stuttering(devnet.pids[3], 0.04, 0.01):
+        look(page, "Migrating", "node3 limits the pace")
+        expect(page.locator("#staged .limits")).to_contain_text("node3")
+        expect(page.locator("#staged li")).to_have_count(4)
+
+
+def test_a_correction_shows_until_its_last_call(devnet, page):
+    devnet.run("snapshot", "save", "--out=before")
+    devnet.run("devnet", "upgrade", "--dir=net", "--code", RUNTIMES / "faulty/marrow-v2-wrong.wasm")
+    devnet.await_phase("finished")
+    devnet.run("snapshot", "save", "--out=now")
+    code = RUNTIMES / "marrow-v2-correction.wasm"
+    devnet.run("correction", "prepare", "--before=before", "--snapshot=now", "--code", code, "--out=calls")
+    enact(devnet, code)
+    devnet.status_when("the new code", lambda status: not status["upgrade"])
+    devnet.run("correction", "propose", "calls", OPERATORS)
+    look(page, "Correcting", "0 of its")
+    devnet.run("correction", "stop", OPERATORS)
+    look(page, "Correction stopped", "the operators have stopped it")
+    devnet.run("correction", "propose", "calls", OPERATORS)
+    devnet.run("correction", "send", "calls")
+    look(page, "Serving")
 
 
 def test_a_frozen_quorum_shows_before_the_node_is_stale(devnet, page):

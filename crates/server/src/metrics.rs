@@ -35,12 +35,14 @@ struct Answer {
 pub struct Metrics {
     answers: Family<Answer, Counter>,
     block_work: Histogram,
+    staging: Counter<f64, AtomicU64>,
 }
 
 impl Metrics {
     pub fn new() -> Self {
         Self {
             answers: Family::default(),
+            staging: Counter::default(),
             block_work: Histogram::new(exponential_buckets(1.0 / 256.0, 2.0, 12)),
         }
     }
@@ -50,6 +52,7 @@ impl Metrics {
     }
 
     pub fn observe_block(&self, work: &Work) {
+        self.staging.inc_by(work.staging.as_secs_f64());
         if !work.catching_up {
             self.block_work.observe(work.total().as_secs_f64());
         }
@@ -64,6 +67,7 @@ impl Metrics {
             "Wall time per block, apart from catching up",
             self.block_work.clone(),
         );
+        registry.register("staging_seconds", "Processor time of staging", self.staging.clone());
         register_node(&mut registry, node);
         register_voters(&mut registry, node);
         register_usage(&mut registry, traffic);
@@ -184,6 +188,11 @@ fn register_governance(registry: &mut Registry, status: &Status) {
     let change = status.rules.protocol_change.as_ref().filter(|change| change.ending.is_none());
     let gauges = [
         ("protocol", "The version of the node's own rules", Some(status.rules.protocol.into())),
+        (
+            "correction_calls_left",
+            "Calls of a correction that have not run",
+            status.correction.as_ref().map(|it| (it.terms.calls - it.done()) as f64),
+        ),
         ("protocol_change_height", "The pending change's first block", change.map(|it| it.height as f64)),
     ];
     register_gauges(registry, &gauges);

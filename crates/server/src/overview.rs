@@ -40,6 +40,7 @@ pub fn status(app: &App, state: &State) -> api::Status {
         motions: motions(app, state),
         rules: views::rules(app, state),
         roster_change: views::roster_change(app, state),
+        correction: views::correction(state).filter(|it| !it.is_finished()),
         held_calls: views::held_calls(state),
         node,
     };

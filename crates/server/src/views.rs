@@ -7,6 +7,7 @@ use stepwise_node::{Staging, TransactionStatus, Work};
 use stepwise_types::{
     Hash, Height, Outcome, Phase, Protocol, PublicKey, RosterChange, Validator,
     api::{self, Fate, PausedBy, Stage},
+    correction::Correcting,
     governance::Decision,
     limits::MAX_PARKED,
     quorum,
@@ -30,6 +31,7 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
     let pace = app.recent.pace().filter(|_| progress.phase == Phase::Migrating);
     let Staging { held_by, mut staged } =
         if migration.is_open() { app.node.staging() } else { Staging::default() };
+    let held_by = held_by.filter(|_| progress.phase == Phase::Migrating);
     staged.sort_by_key(|&(identity, steps)| (steps, identity));
     let named =
         |(identity, steps)| api::Staged { identity, name: app.names.of(&identity), steps: u64::from(steps) };
@@ -81,13 +83,7 @@ pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Go
             None => genesis.params.notice_blocks,
         },
         sequence: system.ballots.sequence,
-        correction: system.v2.correction.clone().map(|mut correction| {
-            correction
-                .failure
-                .iter_mut()
-                .for_each(|failure| failure.reason = in_words(failure.reason.clone()));
-            correction
-        }),
+        correction: correction(state),
         concurrent_from: system.ballots.subjects.as_ref().map(|subjects| subjects.from),
         rules: rules(app, state),
         held_calls: held_calls(state),
@@ -144,6 +140,13 @@ fn scheduled<T: Clone>(app: &App, change: &Scheduled<T>, validators: &[Validator
         ending,
         reason: reason.flatten(),
     }
+}
+
+pub fn correction(state: &State) -> Option<Correcting> {
+    state.system().v2.correction.clone().map(|mut correction| {
+        correction.failure.iter_mut().for_each(|failure| failure.reason = in_words(failure.reason.clone()));
+        correction
+    })
 }
 
 pub fn held_calls(state: &State) -> Option<api::HeldCalls> {
@@ -215,6 +218,8 @@ pub fn work(work: Work) -> api::Work {
         execution_ms: milliseconds(work.execution),
         commit_ms: milliseconds(work.commit),
         total_ms: milliseconds(work.total()),
+        staging_ms: milliseconds(work.staging),
+        recovery_ms: milliseconds(work.recovery),
         led: work.led,
         catching_up: work.catching_up,
     }

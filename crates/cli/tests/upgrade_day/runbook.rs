@@ -39,7 +39,9 @@ fn a_module_that_answers_wrongly_is_stopped_and_corrected() {
 }
 
 fn section(heading: &str) -> Vec<&'static str> {
-    blocks(PAGE.split("\n## ").find(|section| section.starts_with(heading)).expect("the page has the heading"))
+    blocks(
+        PAGE.split("\n## ").find(|section| section.starts_with(heading)).expect("the page has the heading"),
+    )
 }
 
 /// The harness takes over the devnet that the page starts, so the two must name one block time.

@@ -154,7 +154,7 @@ function showWork(blocks, budget) {
     const column = shape("g", { class: work?.catching_up ? "behind" : "" });
     if (number % every === 0) column.append(shape("text", { x: x + slot * 0.4, y: height - 4, "text-anchor": "middle" }, count(number)));
     if (!work) return column;
-    column.append(shape("title", {}, `Block ${count(number)}: ${work.total_ms.toFixed(1)} ms`));
+    column.append(shape("title", {}, `Block ${count(number)}: ${work.total_ms.toFixed(1)} ms, and ${work.staging_ms.toFixed(1)} ms of staging beside it`));
     let sum = 0;
     for (const part of PARTS) {
       const ms = work[`${part}_ms`];

@@ -21,7 +21,7 @@ pub struct Chain<'a> {
 
 impl Chain<'_> {
     pub fn findings(&self) -> impl Iterator<Item = Finding> + use<> {
-        let payments = [self.held(), self.failing(), self.slowed()];
+        let payments = [self.correction(), self.held(), self.failing(), self.slowed()];
         payments
             .into_iter()
             .chain([self.migration(), self.parked(), self.late(), self.over_budget()])
@@ -49,6 +49,26 @@ impl Chain<'_> {
             self.judged().len()
         );
         (over > 0).then(|| Kind::OverBudget.because(detail))
+    }
+
+    fn correction(&self) -> Option<Finding> {
+        let correction = self.status.correction.as_ref()?;
+        let count = format!(
+            "{} of its {} have run",
+            correction.done(),
+            words::several(correction.terms.calls, "call")
+        );
+        Some(match &correction.failure {
+            Some(failure) => Kind::CorrectionStopped
+                .because(format!("{count}, and call {} failed: {}", failure.index, failure.reason))
+                .then("Enact a module that can run it, and send the calls again (docs/correction.md)."),
+            None if correction.is_stopped => Kind::CorrectionStopped
+                .because(format!("{count}, and the operators have stopped it."))
+                .then("`stepwise correction propose` with the same file lets it go on."),
+            None => Kind::Correcting
+                .because(format!("{count}. A record stays wrong until its call has."))
+                .then("If that count stands still, run `stepwise correction send`."),
+        })
     }
 
     fn held(&self) -> Option<Finding> {

@@ -41,6 +41,8 @@ kinds! {
     NeedsRepair, "needs-repair", Critical, "Needs repair";
     Parked, "parked", Critical, "Items parked";
     Stuck, "stuck", Critical, "Stuck";
+    CorrectionStopped, "correction-stopped", Critical, "Correction stopped";
+    Correcting, "correcting", Warning, "Correcting";
     CallsHeld, "calls-held", Warning, "Calls held";
     Syncing, "syncing", Warning, "Syncing";
     BlocksLate, "blocks-late", Warning, "Blocks late";

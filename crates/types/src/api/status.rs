@@ -4,7 +4,9 @@ use super::{
     HeldCalls, Lapse, MotionSummary, Notice, Payments, PendingUpgrade, ProtocolStatus, Scheduled, Staged,
     Voters,
 };
-use crate::{Hash, Height, Layout, Progress, PublicKey, RosterChange, governance::Ceiling};
+use crate::{
+    Hash, Height, Layout, Progress, PublicKey, RosterChange, correction::Correcting, governance::Ceiling,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -47,6 +49,8 @@ pub struct Status {
     pub rules: ProtocolStatus,
     /// The latest authorized change of validators or operators, pending or ended.
     pub roster_change: Option<Scheduled<RosterChange>>,
+    /// The correction of a conversion, until all its calls have run.
+    pub correction: Option<Correcting>,
     /// The calls that the operators keep out of blocks.
     #[serde(default)]
     pub held_calls: Option<HeldCalls>,
@@ -176,6 +180,12 @@ pub struct Work {
     pub commit_ms: f64,
     /// Everything that counts against the budget.
     pub total_ms: f64,
+    /// The processor time of staging since the block before. It is not part of the total.
+    #[serde(default)]
+    pub staging_ms: f64,
+    /// Waiting for staging while the node made up for a fault. It is not part of the total.
+    #[serde(default)]
+    pub recovery_ms: f64,
     /// The node proposed the block.
     pub led: bool,
     /// The node ran the block while it was behind.
