@@ -1,17 +1,30 @@
 //! Lets a few requests at a time use the blocking threads, which the chain's own work needs too.
 
 use crate::refusal::Refusal;
-use std::sync::Arc;
+use parking_lot::Mutex;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use stepwise_node::{Failure, Node};
 use stepwise_types::api::{Cause, Problem};
 use tokio::sync::Semaphore;
 
+/// A read that takes longer than this is slow, and reads then count as slow for this many times its length. So slow
+/// reads take at most a tenth of the time of the threads that serve connections.
+const QUICK: Duration = Duration::from_millis(1);
+const SLOW_FACTOR: u32 = 10;
+
 /// A fair queue for one kind of work. Its lane bounds its length.
-pub struct Turns(Arc<Semaphore>);
+pub struct Turns {
+    free: Arc<Semaphore>,
+    /// Until when reads count as slow.
+    slow_until: Arc<Mutex<Instant>>,
+}
 
 impl Turns {
     pub fn new(at_once: usize) -> Self {
-        Self(Arc::new(Semaphore::new(at_once)))
+        Self { free: Semaphore::new(at_once).into(), slow_until: Mutex::new(Instant::now()).into() }
     }
 
     /// Waits for a turn. Blocking work runs on if its client hangs up, so it keeps the turn until it ends.
@@ -19,7 +32,7 @@ impl Turns {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let turn = self.0.clone().acquire_owned().await;
+        let turn = self.free.clone().acquire_owned().await;
         let task = tokio::spawn(async move {
             let _turn = turn;
             work.await
@@ -33,12 +46,41 @@ impl Turns {
         node: &Node,
         read: impl FnOnce() -> Result<T, E> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let (turn, node) = (self.0.clone().acquire_owned().await, node.clone());
+        let node = node.clone();
+        Ok(self.blocking(move || read().map_err(|failure| node.fault(failure))).await??)
+    }
+
+    /// Runs a read that is usually over sooner than another thread could wake. It runs on this one, unless
+    /// reads have lately been slow.
+    pub async fn quick_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let slow_until = self.slow_until.clone();
+        let is_quick = *slow_until.lock() <= Instant::now();
+        let timed = move || {
+            let (start, output) = (Instant::now(), read());
+            if let time = start.elapsed()
+                && time > QUICK
+            {
+                let until = &mut *slow_until.lock();
+                *until = (start + time * SLOW_FACTOR).max(*until);
+            }
+            output
+        };
+        if is_quick { Ok(timed()) } else { self.blocking(timed).await }
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let turn = self.free.clone().acquire_owned().await;
         let task = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            read().map_err(|failure| node.fault(failure))
+            work()
         });
-        Ok(task.await.map_err(interrupted)??)
+        task.await.map_err(interrupted)
     }
 }
 
@@ -52,12 +94,20 @@ mod tests {
     use futures::FutureExt;
 
     #[tokio::test]
+    async fn after_a_slow_read_others_leave_the_thread_that_serves() {
+        let (turns, here) = (Turns::new(1), std::thread::current().id());
+        assert_eq!(turns.quick_read(|| std::thread::current().id()).await.unwrap(), here);
+        turns.quick_read(|| std::thread::sleep(Duration::from_secs(1))).await.unwrap();
+        assert_ne!(turns.quick_read(|| std::thread::current().id()).await.unwrap(), here);
+    }
+
+    #[tokio::test]
     async fn hanging_up_does_not_free_a_turn() {
         let turns = Turns::new(1);
         let (finish, finished) = tokio::sync::oneshot::channel::<()>();
         assert!(turns.run(finished).now_or_never().is_none());
         tokio::task::yield_now().await;
-        assert_eq!(turns.0.available_permits(), 0);
+        assert_eq!(turns.free.available_permits(), 0);
         finish.send(()).unwrap();
         assert_eq!(turns.run(async { 7 }).await.unwrap(), 7);
     }

@@ -19,7 +19,6 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use std::time::Duration;
 use stepwise_engine::QueryError;
-use stepwise_node::Failure;
 use stepwise_types::{
     Hash, Height, Transaction,
     api::{Accepted, Answer, Cause, Problem, ProvenAnswer, Submitted, TransactionStatus},
@@ -131,8 +130,7 @@ pub async fn query(
     let request = extract::json::<&RawValue>(&body)?.get().to_owned();
     freshness.reach(&app).await?;
     let node = app.node.clone();
-    let query = move || Ok::<_, Failure>(node.query_here(&request));
-    let (height, result) = app.queries.read(&app.node, query).await??;
+    let (height, result) = app.queries.quick_read(move || node.query_here(&request)).await??;
     refusal::unless_reached(height, freshness.min_height)?;
     Ok(Json(Answer { height, result: raw(result)? }))
 }
@@ -168,7 +166,11 @@ pub async fn proof(
 
 impl Freshness {
     async fn reach(&self, app: &App) -> Result<stepwise_engine::State, Refusal> {
-        let is_next = app.node.serving()?.height() + 1 == self.min_height;
+        let state = app.node.serving()?;
+        if state.height() >= self.min_height {
+            return Ok(state);
+        }
+        let is_next = state.height() + 1 == self.min_height;
         let wait = self.wait.unwrap_or(if is_next { NEXT_BLOCK_WAIT } else { Wait::default() });
         app.await_height(self.min_height, wait.deadline()).await?;
         app.state_from(self.min_height)
