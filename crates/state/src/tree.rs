@@ -9,8 +9,8 @@ use stepwise_types::Hash;
 
 use crate::{
     Fault, MAX_KEY_BYTES, Range, Result, Roots, Totals,
-    format::{self, Prefix, page::Reader},
-    store::{space::Cleaning, stored_top},
+    format::{self, Prefix, Summary, page::Reader},
+    store::{record::USUAL_CHILDREN, space::Cleaning, stored_top},
     trie::{
         Trie,
         link::Link,
@@ -134,6 +134,27 @@ impl Tree {
         }
         let subtree = Trie::cold(range).subtree(self.top(range), &Prefix::of_bytes(prefix))?;
         Ok(subtree.map(|link| link.summary.totals).unwrap_or_default())
+    }
+
+    /// The starts of `length` bytes that at least `items` keys share, with the size of each one's items.
+    pub fn crowded(&self, range: Range, length: usize, items: u64) -> Result<Vec<(Vec<u8>, Totals)>> {
+        let (mut walk, mut found) = (self.walk(range, &[]), Vec::<(Vec<u8>, Totals)>::new());
+        while let Some(Summary { prefix, totals, .. }) = walk.peek().map(|link| link.summary.clone()) {
+            let start =
+                prefix.lowest().get(..length).filter(|start| Prefix::of_bytes(start).contains(&prefix));
+            // A branch record may list those keys as many smaller subtrees.
+            let is_large = totals.items >= items / USUAL_CHILDREN as u64;
+            if let Some(start) =
+                start.filter(|start| is_large && found.last().is_none_or(|last| last.0 != *start))
+            {
+                found.push((start.to_vec(), self.totals_under(range, start)?));
+            }
+            if !(is_large && start.is_none() && walk.descend()?) {
+                walk.skip();
+            }
+        }
+        found.retain(|(_, totals)| totals.items >= items);
+        Ok(found)
     }
 
     /// A fork with no items in `range`.

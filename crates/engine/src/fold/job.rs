@@ -3,7 +3,7 @@
 //! The new entries are stored under the account's next generation, which nothing reads. The last turn
 //! writes the header that names that generation, and drops the old one.
 
-use super::{Broken, Fold, OldEntry, Output, call_step, owned};
+use super::{Broken, Fold, Output, call_step, owned};
 use crate::{Converter, Fault, item::Item, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{mem::swap, ops::Range as Span};
@@ -90,11 +90,12 @@ impl Converter {
             Some(begun) => begun,
             None => (self.begin(bookmark.converter, header, output)?, old_prefix.clone()),
         };
-        let entries = turn.tree.items(Range::Entries, &from);
         let mut ahead = RunAhead {
             instance: self.attempts[fold.converter as usize].instance.runtime().instance()?,
             accumulator: fold.accumulator.clone(),
-            entries: entries.take_while(|it| it.as_ref().map_or(true, |it| it.0.starts_with(&old_prefix))),
+            tree: turn.tree.clone(),
+            prefix: &old_prefix,
+            next: Some(from),
         };
         let (mut next, mut batch, mut later) = (None, Batch::default(), Batch::default());
         ahead.fill(&mut batch, limit)?;
@@ -147,10 +148,13 @@ impl Converter {
 
 /// Calls the fold's steps, which must follow each other, while another core checks the earlier ones. No
 /// result depends on how far it gets.
-struct RunAhead<I> {
+struct RunAhead<'a> {
     instance: Instance,
     accumulator: Vec<u8>,
-    entries: I,
+    tree: Tree,
+    /// The start of the old entries' keys, and the next of them, if one may be left.
+    prefix: &'a [u8],
+    next: Option<Vec<u8>>,
 }
 
 /// The inputs and results of some steps. They lie end to end, since another core fetches scattered memory
@@ -169,26 +173,31 @@ struct Stepped {
     call: Metered<()>,
 }
 
-impl<I: Iterator<Item = stepwise_state::Result<OldEntry>>> RunAhead<I> {
+impl RunAhead<'_> {
     /// Leaves the batch empty only after the last entry.
     fn fill(&mut self, Batch { steps, bytes, made }: &mut Batch, limit: Limit) -> Result<(), Fault> {
         steps.clear();
         bytes.clear();
         made.clear();
-        let mut gas = 0;
-        while weight::of_gas(gas) <= limit.weight / BATCHES
-            && let Some(entry) = self.entries.next().transpose()?
-        {
+        let (Some(from), mut gas) = (self.next.take(), 0) else { return Ok(()) };
+        self.tree.scan(Range::Entries, &from, |key, value| {
+            if !key.starts_with(self.prefix) {
+                return Ok(false);
+            }
+            if weight::of_gas(gas) > limit.weight / BATCHES {
+                self.next = Some(key.to_vec());
+                return Ok(false);
+            }
             let start = made.end();
-            let call = call_step(&mut self.instance, &mut self.accumulator, (&entry.0, &entry.1), made)?;
-            let spans = [&entry.0[..], &entry.1, &self.accumulator].map(|part| {
+            let call = call_step(&mut self.instance, &mut self.accumulator, (key, value), made)?;
+            let spans = [key, value, &self.accumulator].map(|part| {
                 bytes.extend_from_slice(part);
                 bytes.len() - part.len()..bytes.len()
             });
             gas += call.gas;
             steps.push(Stepped { spans, made: start..made.end(), call });
-        }
-        Ok(())
+            Ok(true)
+        })
     }
 }
 
@@ -204,8 +213,12 @@ impl Turn {
         output.entries.sort_from(self.placed);
         let entries = &output.entries;
         while self.placed < entries.len() {
-            let stored = self.tree.items(Range::Entries, entries.key(self.placed)).next().transpose()?;
-            let lands = |key: &[u8]| stored.as_ref().is_none_or(|next| key <= &next.0[..]);
+            let mut stored = None;
+            self.tree.scan::<Fault>(Range::Entries, entries.key(self.placed), |key, _| {
+                stored = Some(key.to_vec());
+                Ok(false)
+            })?;
+            let lands = |key: &[u8]| stored.as_ref().is_none_or(|next| key <= &next[..]);
             self.placed = entries.partition_point(self.placed..entries.len(), lands);
             if self.placed < entries.len() {
                 output.weight += weight::ENTRY_PAGE;

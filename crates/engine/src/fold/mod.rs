@@ -20,7 +20,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem::take};
 use stepwise_state::{Batch, Range};
 use stepwise_types::reason::Reason;
 use stepwise_vm::{Holding, Instance, Metered, NewEntries, decode_holdings};
@@ -132,7 +132,7 @@ impl Converter {
             old_entries += 1;
         }
         let header = self.finish(fold, header, output)?;
-        let mut entries = std::mem::take(&mut output.entries);
+        let mut entries = take(&mut output.entries);
         entries.sort_from(0);
         if let Some(index) = (1..entries.len()).find(|index| entries.key(index - 1) == entries.key(*index)) {
             let key = hex::encode(&entries.key(index)[ENTRY_PREFIX_BYTES..]);
@@ -147,7 +147,8 @@ impl Converter {
 
     fn begin(&mut self, converter: u32, header: &Item<'_>, output: &mut Output) -> Result<Fold, Broken> {
         self.check_layout(header)?;
-        let (instance, mut accumulator) = (&mut self.attempts[converter as usize].instance, Vec::new());
+        let (instance, mut accumulator) =
+            (&mut self.attempts[converter as usize].instance, take(&mut self.spare));
         output.paid(
             Reason::InBegin,
             instance.fold_begin(header.is_settings(), header.body, &mut accumulator)?,
@@ -187,6 +188,7 @@ impl Converter {
         }
         let (account, generation) = header.account()?;
         output.weight += weight::of_bytes(body.len());
+        self.spare = fold.accumulator;
         Ok(item::header_value(self.to, generation.wrapping_add(1), account, &body))
     }
 

@@ -38,6 +38,13 @@ pub(super) enum Gap {
     Stretch(Cursor),
 }
 
+impl Gap {
+    /// The first turn that is not staged of a job at this bookmark, if there is one.
+    pub fn in_job(table: &Table, key: &[u8], bookmark: Bookmark) -> Option<Self> {
+        Outlook::default().take_turns(table, &[(bookmark, key.to_vec())])
+    }
+}
+
 impl Outlook {
     /// Looks ahead of the state that has this tree and migration. It may end at `enough` steps, as at a gap.
     pub fn of(

@@ -7,10 +7,17 @@ use super::{
     stretch::Stretch,
     table::{Table, Terms},
 };
-use crate::{Fault, Migration, State, fold::Bookmark, item::account_key, records, unit::Units, weight};
-use std::{collections::BTreeMap, sync::Arc};
+use crate::{
+    Fault, Migration, State,
+    fold::Bookmark,
+    item::{Item, account_key},
+    records,
+    unit::{Unit, Units, stored},
+    weight,
+};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 use stepwise_state::{Excerpt, Range, Seal, Spool, Store, Tree};
-use stepwise_types::{Height, Phase};
+use stepwise_types::{Hash, Height, Phase};
 
 /// A piece writes about this much. One piece is under way at a time, so a commit never queues behind more.
 const PIECE_BYTES: u64 = 8 << 20;
@@ -32,6 +39,11 @@ const RESERVE_BYTES: u64 = 512 << 20;
 const REDONE_PART: u64 = 16;
 const FEW_REDONE: u64 = 1024;
 
+/// In a fold, an account is a giant if its size alone makes it weigh this many steps. Giants are staged before anyone
+/// waits for them, largest first, in up to this part of the lookahead.
+const GIANT_STEPS: u64 = 4;
+const GIANTS_PART: u64 = 3;
+
 pub(super) struct Work {
     spool: Spool,
     /// With what is not synced yet.
@@ -43,6 +55,8 @@ pub(super) struct Work {
     stale: usize,
     /// The range of the last stretch, and the weight that would have made a piece of it.
     piece_weight: Option<(Range, u64)>,
+    /// The keys of the giants that the base has yet to convert.
+    giants: Vec<Vec<u8>>,
     /// For a job, the base with its staged turns.
     shadows: BTreeMap<Vec<u8>, Tree>,
 }
@@ -56,6 +70,7 @@ impl Work {
             base: None,
             stale: 0,
             piece_weight: None,
+            giants: Vec::new(),
             shadows: BTreeMap::new(),
         })
     }
@@ -70,6 +85,8 @@ impl Work {
         self.spool.check()?;
         if self.base.as_ref().is_none_or(|(height, _)| *height < state.height()) {
             let Some(base) = state.tree().detached() else { return Ok(Worked::Idle) };
+            let has_giants = units.unit() == Unit::Account && migration.progress.phase == Phase::Migrating;
+            self.giants = if has_giants { giants(state, &base, migration)? } else { Vec::new() };
             self.forget_passed(state, migration)?;
             (self.base, self.stale) = (Some((state.height(), base)), self.table.stretches.len());
         }
@@ -92,7 +109,9 @@ impl Work {
         let open = migration.jobs.all().iter().map(|job| account_key(&job.account).0.to_vec());
         let coming = stretches.iter().flat_map(|stretch| &stretch.left).map(|left| left.key.clone());
         let mut jobs = BTreeMap::new();
-        for (key, turns) in open.chain(coming).filter_map(|key| self.table.jobs.remove_entry(&key)) {
+        for (key, turns) in
+            open.chain(coming).chain(self.giants.clone()).filter_map(|key| self.table.jobs.remove_entry(&key))
+        {
             let turns = Turns(turns.from(&records::bookmark(state.tree(), &key)?).to_vec());
             jobs.insert(key, turns);
         }
@@ -140,7 +159,11 @@ impl Piece<'_> {
         while self.weight < most_weight / 2 && self.bytes < PIECE_BYTES / 2 {
             let outlook = Outlook::of(&self.work.table, state.tree(), migration, self.units, u32::MAX)?;
             let has_room = self.has_room(state, migration, &outlook)?;
-            match outlook.gap.filter(|_| has_room) {
+            let gap = match outlook.gap {
+                gap @ Some(Gap::Turn { .. }) => gap,
+                gap => self.gap_in_giants(state)?.or(gap),
+            };
+            match gap.filter(|_| has_room) {
                 None => break,
                 Some(Gap::Stretch(cursor)) => {
                     let (range, from) = cursor.position().expect("a gap lies before the end");
@@ -162,8 +185,14 @@ impl Piece<'_> {
         Ok(is_idle)
     }
 
+    fn gap_in_giants(&self, state: &State) -> Result<Option<Gap>, Fault> {
+        let gap =
+            |key: &Vec<u8>| Ok(Gap::in_job(&self.work.table, key, records::bookmark(state.tree(), key)?));
+        self.work.giants.iter().map(gap).find_map(Result::transpose).transpose()
+    }
+
     fn has_room(&self, state: &State, migration: &Migration, ahead: &Outlook) -> Result<bool, Fault> {
-        let most_bytes = (self.ledger_bytes() / LOOKAHEAD_PART).max(LEAST_LOOKAHEAD_BYTES);
+        let most_bytes = lookahead_bytes(&self.base);
         let most_visited =
             migration.ceiling.items.map_or(u64::MAX, |most| most.saturating_mul(LOOKAHEAD_BLOCKS));
         Ok(u64::from(ahead.steps) < LOOKAHEAD_BLOCKS * u64::from(state.most_steps())
@@ -210,7 +239,7 @@ impl Piece<'_> {
             self.flush()?;
         }
         (self.units.give_way)();
-        let (bytes, seal) = self.work.spool.write(excerpt, self.ledger_bytes())?;
+        let (bytes, seal) = self.work.spool.write(excerpt, ledger_bytes(&self.base))?;
         (self.weight, self.bytes) = (self.weight + weight, self.bytes + bytes);
         self.work.is_published = false;
         Ok((bytes, seal))
@@ -223,8 +252,28 @@ impl Piece<'_> {
         }
         Ok(())
     }
+}
 
-    fn ledger_bytes(&self) -> u64 {
-        self.base.totals(Range::Headers).bytes + self.base.totals(Range::Entries).bytes
+fn giants(state: &State, base: &Tree, migration: &Migration) -> Result<Vec<Vec<u8>>, Fault> {
+    let least_items = GIANT_STEPS * state.params().step_weight / weight::TYPICAL_ENTRY;
+    let mut crowded = base.crowded(Range::Entries, size_of::<Hash>(), least_items.max(1))?;
+    crowded.sort_by_key(|(_, totals)| Reverse(totals.items));
+    let (mut room, mut giants) = (lookahead_bytes(base) / GIANTS_PART, Vec::new());
+    for (key, totals) in crowded {
+        let is_old =
+            Item::parse(Range::Headers, &key, &stored(base, Range::Headers, &key)?)?.layout == migration.from;
+        if is_old && totals.bytes <= room && !records::is_parked(state.tree(), &key)? {
+            room -= totals.bytes;
+            giants.push(key);
+        }
     }
+    Ok(giants)
+}
+
+fn lookahead_bytes(tree: &Tree) -> u64 {
+    (ledger_bytes(tree) / LOOKAHEAD_PART).max(LEAST_LOOKAHEAD_BYTES)
+}
+
+fn ledger_bytes(tree: &Tree) -> u64 {
+    tree.totals(Range::Headers).bytes + tree.totals(Range::Entries).bytes
 }

@@ -324,3 +324,14 @@ fn the_chunk_takes_no_weight_from_calls_under_the_newest_protocol() {
     assert!(block(Protocol::FIRST) <= 10_000_000);
     assert!((20_000_000..=25_000_000).contains(&block(Protocol::newest())));
 }
+
+#[test]
+fn a_giant_is_staged_before_anyone_waits_for_it() {
+    let mut follower = Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::newest());
+    follower.stage(&follower.chain.state, 15);
+    assert!(!follower.stager.staged(&follower.chain.state).is_all);
+    follower.block(0, &[transfer("a1", "a0", 1)], |_| ());
+    let draft = follower.block(20, &[transfer("a1", "a0", 1)], |_| ());
+    assert_eq!(follower.chain.balance("a0"), 1001);
+    assert!(draft.unstaged_weight() < follower.chain.state.params().step_weight);
+}
