@@ -223,10 +223,8 @@ impl Draft {
 
     /// Transactions go first: cuts `steps` until they have the `wanted` weight, but keeps one.
     pub fn leaving_room(&self, steps: u32, wanted: u64) -> u32 {
-        let system = &self.last().system;
-        let wanted = wanted.min(system.block_weight);
-        let fitting =
-            self.stages.partition_point(|stage| system.call_weight(stage.weight) >= wanted) as u32 - 1;
+        let (wanted, conversion) = (wanted.min(self.last().system.block_weight), self.conversion.as_ref());
+        let fitting = self.stages.partition_point(|stage| stage.call_weight(conversion) >= wanted) as u32 - 1;
         fitting.max(1).min(steps).min(self.steps())
     }
 

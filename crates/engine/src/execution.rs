@@ -120,7 +120,7 @@ impl<'a> Execution<'a> {
                 stored,
                 stage.system.rules(),
                 block,
-                stage.system.call_weight(stage.weight),
+                stage.call_weight(stored.conversion),
             )?,
             sweep_weight: stage.weight,
             messages: 0,

@@ -1,7 +1,7 @@
 //! The sweep: moves the cursor in steps of fixed weight, and stores what it passes in the new layout.
 
 use crate::{
-    Fault, Job, Migration, Parked, Pause, State, System, Unfolded,
+    Conversion, Fault, Job, Migration, Parked, Pause, State, System, Unfolded,
     fold::End,
     item::{Item, account_key},
     migration::Count,
@@ -40,14 +40,18 @@ pub(crate) struct Sweep<'a> {
 }
 
 impl System {
-    /// The most that a block's steps may weigh.
-    pub fn chunk_weight(&self) -> u64 {
-        (self.block_weight / 4).saturating_mul(self.rules().chunk_quarters)
+    /// What a block's steps may weigh before they take weight from its calls.
+    pub fn allowance(&self, unit: Unit) -> u64 {
+        let quarters = match unit {
+            Unit::Item => self.rules().allowance_quarters,
+            Unit::Account => self.rules().fold_allowance_quarters,
+        };
+        (self.block_weight / 4).saturating_mul(quarters)
     }
 
-    /// The weight that is open to a block's calls after a chunk.
-    pub fn call_weight(&self, chunk: u64) -> u64 {
-        self.block_weight.saturating_sub(if self.rules().chunk_has_own_allowance { 0 } else { chunk })
+    /// The most that they may weigh. A quarter of the block weight is always open to calls.
+    pub fn chunk_weight(&self, unit: Unit) -> u64 {
+        self.allowance(unit).saturating_add(self.block_weight / 4 * 3)
     }
 }
 
@@ -62,17 +66,23 @@ impl State {
 
     /// The most steps that the next block can have, from this state alone. A header that states more can be
     /// refused before any work is done.
-    pub fn most_steps(&self) -> u32 {
+    pub fn most_steps(&self) -> Result<u32, Fault> {
         let system = self.next_system();
-        system.open_migration().map_or(0, |migration| {
-            // A step weighs less than its share only at the end of a range, or of the items to retry.
-            let by_weight = (system.chunk_weight() / self.params().step_weight).saturating_add(SHORT_STEPS);
-            migration.ceiling.steps.unwrap_or(u32::MAX).min(by_weight.try_into().unwrap_or(u32::MAX))
-        })
+        let Some(migration) = system.open_migration() else { return Ok(0) };
+        let weight = system.chunk_weight(self.conversion_of(migration)?.unit());
+        // A step weighs less than its share only at the end of a range, or of the items to retry.
+        let by_weight = (weight / self.params().step_weight).saturating_add(SHORT_STEPS);
+        Ok(migration.ceiling.steps.unwrap_or(u32::MAX).min(by_weight.try_into().unwrap_or(u32::MAX)))
     }
 }
 
 impl Stage {
+    /// The weight that its steps leave to the block's calls.
+    pub fn call_weight(&self, conversion: Option<&Conversion>) -> u64 {
+        let allowance = conversion.map_or(0, |conversion| self.system.allowance(conversion.unit()));
+        self.system.block_weight.saturating_sub(self.weight.saturating_sub(allowance))
+    }
+
     /// Whether a call or a query waits for the next step.
     pub fn is_awaited(&self) -> bool {
         self.system.open_migration().is_some_and(|migration| !migration.jobs.demanded().is_empty())
@@ -102,7 +112,7 @@ impl Sweep<'_> {
         let ceiling = stage.system.open_migration().and_then(|migration| migration.ceiling.steps);
         stage.has_work()
             && ceiling.is_none_or(|most| steps < most)
-            && stage.weight + self.units.step_weight <= stage.system.chunk_weight()
+            && stage.weight + self.units.step_weight <= stage.system.chunk_weight(self.units.unit())
     }
 
     /// Runs one step. It ends with the item that spends its weight, so it weighs under two steps.

@@ -29,9 +29,11 @@ pub struct Rules {
     pub shows_block: bool,
     /// A block may be stamped before its parent, when a quorum's clocks show the parent's stamp to be in the future.
     pub stamps_return: bool,
-    /// The most that a block's sweep may weigh, in quarters of the block weight.
-    pub chunk_quarters: u64,
-    /// That weight comes on top of the block weight, and takes none of it from calls.
+    /// What a block's sweep may weigh before it takes weight from calls, in quarters of the block weight.
+    pub allowance_quarters: u64,
+    /// The same in a fold, where a unit of weight takes longer.
+    pub fold_allowance_quarters: u64,
+    /// Those are above zero, which relies on every validator staging.
     pub chunk_has_own_allowance: bool,
     /// A large account's turn may weigh a whole step even in the middle of one, so it can be staged.
     pub turns_are_whole: bool,
@@ -58,7 +60,8 @@ static TABLE: [Rules; 2] = [
         checks_totals: false,
         shows_block: false,
         stamps_return: false,
-        chunk_quarters: 3,
+        allowance_quarters: 0,
+        fold_allowance_quarters: 0,
         chunk_has_own_allowance: false,
         turns_are_whole: false,
     },
@@ -74,7 +77,8 @@ static TABLE: [Rules; 2] = [
         checks_totals: true,
         shows_block: true,
         stamps_return: true,
-        chunk_quarters: 6,
+        allowance_quarters: 6,
+        fold_allowance_quarters: 2,
         chunk_has_own_allowance: true,
         turns_are_whole: true,
     },

@@ -195,7 +195,7 @@ impl Piece<'_> {
         let most_bytes = lookahead_bytes(&self.base);
         let most_visited =
             migration.ceiling.items.map_or(u64::MAX, |most| most.saturating_mul(LOOKAHEAD_BLOCKS));
-        Ok(u64::from(ahead.steps) < LOOKAHEAD_BLOCKS * u64::from(state.most_steps())
+        Ok(u64::from(ahead.steps) < LOOKAHEAD_BLOCKS * u64::from(state.most_steps()?)
             && ahead.visited < most_visited
             && ahead.bytes < most_bytes
             // An account in demand goes before work that is staged already.

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, sync::Arc, sync::LazyLock, time::Duration};
-use stepwise_engine::{Conversion, Proposal, Replay, Runtimes, State, item, item::Item};
+use stepwise_engine::{Conversion, Proposal, Replay, Runtimes, State, Unit, item, item::Item};
 use stepwise_state::{MemDisk, Range, Store, Tree};
 use stepwise_types::{
     Block, Genesis, Hash, Nonce, Outcome, Params, Phase, Receipt, SecretKey, Transaction, Validator,
@@ -119,8 +119,7 @@ impl Chain {
         let progress = block.header.migration;
         assert_eq!(progress.total, progress.done() + progress.parked + progress.remaining);
         let (system, chunk) = (self.state.system(), applied.sweep_weight);
-        assert!(chunk < system.chunk_weight() + self.state.params().step_weight);
-        assert!(block.header.weight - chunk <= system.call_weight(chunk));
+        assert!(block.header.weight <= system.block_weight + chunk.min(system.allowance(Unit::Item)));
         self.store.commit(applied.state.tree(), &[]).unwrap();
         let before = std::mem::replace(&mut self.state, applied.state);
         let outcomes = applied.receipts.iter().map(|receipt| receipt.outcome.clone()).collect();

@@ -4,7 +4,7 @@ use crate::chain::*;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use stepwise_engine::{Draft, Staged, Stager, State, Worked};
+use stepwise_engine::{Draft, Proposal, Staged, Stager, State, Worked};
 use stepwise_state::{Disk, Store};
 use stepwise_types::{
     Params, Phase, Protocol, Transaction,
@@ -71,7 +71,7 @@ impl Follower {
     fn block(&mut self, steps: u32, calls: &[Value], meanwhile: impl FnOnce(&mut Self)) -> Draft {
         let transactions: Vec<Transaction> = calls.iter().map(|call| self.chain.sign(call)).collect();
         let block = self.chain.propose(steps, Vec::new(), transactions).block;
-        assert!(block.header.sweep_steps <= self.chain.state.most_steps());
+        assert!(block.header.sweep_steps <= self.chain.state.most_steps().unwrap());
         let mut draft = self.chain.state.draft().unwrap().adopting(&self.stager);
         (0..steps.min(block.header.sweep_steps + 2)).for_each(|_| draft.step().unwrap());
         meanwhile(self);
@@ -312,17 +312,21 @@ fn a_commit_refuses_staged_pages_that_were_changed_after_the_block_ran() {
 }
 
 #[test]
-fn the_chunk_takes_no_weight_from_calls_under_the_newest_protocol() {
-    let block = |protocol| {
-        let mut chain = Follower::before("marrow-v2", &accounts(25_000, 0), 1, protocol).chain;
-        let calls = (0..150).map(|index| chain.sign(&transfer(&format!("a{index}"), "a1", 1))).collect();
-        let (block, most) = (chain.propose(u32::MAX, Vec::new(), calls).block, chain.state.most_steps());
-        assert_eq!(block.body.transactions.len(), 150);
-        assert!(block.header.sweep_steps <= most);
-        block.header.weight
+fn a_chunk_has_its_allowance_and_what_calls_leave_of_the_block_weight() {
+    let weights = |runtime, protocol| {
+        let mut chain = Follower::before(runtime, &accounts(25_000, 0), 1, protocol).chain;
+        [0, 600].map(|calls| {
+            let calls =
+                (0..calls).map(|index| chain.sign(&transfer(&format!("a{index}"), "a1", 1))).collect();
+            let Proposal { block, applied, .. } = chain.propose(u32::MAX, Vec::new(), calls);
+            assert!(block.header.sweep_steps <= chain.state.most_steps().unwrap());
+            [applied.sweep_weight, block.header.weight].map(|weight| (weight + 250_000) / 500_000 * 5)
+        })
     };
-    assert!(block(Protocol::FIRST) <= 10_000_000);
-    assert!((20_000_000..=25_000_000).contains(&block(Protocol::newest())));
+    // In hundredths of the block weight: the chunk and the whole block, without calls and in a flood.
+    assert_eq!(weights("marrow-v2", Protocol::FIRST), [[75, 75], [0, 100]]);
+    assert_eq!(weights("marrow-v2", Protocol::newest()), [[225, 225], [150, 250]]);
+    assert_eq!(weights("marrow-v3", Protocol::newest()), [[125, 125], [50, 150]]);
 }
 
 #[test]
