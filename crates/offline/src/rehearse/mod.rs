@@ -79,7 +79,7 @@ pub struct RehearseOptions {
     /// The time between blocks [default: the chain's, or 6s for a genesis folder]
     #[arg(long, value_parser = humantime::parse_duration)]
     pub block_time: Option<Duration>,
-    /// Wait for each block's slot. It takes as long as the live migration, and loads the disk as that would
+    /// Wait out idle time too. It takes as long as the live migration, and loads the disk as that would
     #[arg(long)]
     pub real_time: bool,
     /// A kind of change that the upgrade is meant to bring, as the report names it. Repeat it for each
@@ -156,7 +156,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         planning_seconds: planning_seconds.max(migration_seconds),
         planning_traffic_percent,
         headroom,
-        work_seconds: costs.iter().map(|cost| cost.total_ms).sum::<f64>().round() / 1000.0,
+        work_seconds: costs.iter().map(|cost| cost.total_ms + cost.staging_ms).sum::<f64>().round() / 1000.0,
         items: last.migration,
         block_ms: Spread::of(costs.iter().map(|cost| cost.total_ms).collect()).unwrap_or_default(),
         over_budget_blocks: costs.iter().filter(|cost| cost.total_ms > budget_ms).count() as u64,

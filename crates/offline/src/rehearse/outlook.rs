@@ -4,6 +4,7 @@
 //! more than twice the time. This scales what the node's own pace reported for each block.
 
 use indicatif::HumanCount;
+use std::time::Duration;
 use stepwise_producer::pace::Capacity;
 use stepwise_types::Params;
 
@@ -25,6 +26,10 @@ pub struct Slot {
     pub steps: u32,
     /// The calls that came for it.
     pub arriving: u32,
+    /// The time of its staging and its steps.
+    pub converting: Duration,
+    /// The rest of its time.
+    pub calls: Duration,
 }
 
 /// The projections of a [`Rehearsal`](super::Rehearsal).
@@ -52,7 +57,7 @@ impl Outlook {
         let queue = queue(slots, 1.0, "like this machine").or_else(slower);
         Self {
             headroom,
-            planning_seconds: (planning_blocks(slots) * params.block_time_ms) as f64 / 1000.0,
+            planning_seconds: (planning_blocks(slots, params) * params.block_time_ms) as f64 / 1000.0,
             planning_traffic_percent: percent,
             warnings: lasting.into_iter().chain(queue).collect(),
         }
@@ -69,8 +74,13 @@ fn headroom(slots: &[Slot]) -> Option<f64> {
 
 /// The blocks that the slow validator needs, beside no more calls than leave a sound headroom. Beside
 /// more, its sweep would get the small difference of two large and noisy times.
-fn planning_blocks(slots: &[Slot]) -> u64 {
-    let stretched = |slot: &Slot| slot.stretch(SLOWDOWN, slot.room(SOUND_HEADROOM).min(slot.arriving.into()));
+fn planning_blocks(slots: &[Slot], params: &Params) -> u64 {
+    let stretched = |slot: &Slot| {
+        let calls = slot.room(SOUND_HEADROOM).min(slot.arriving.into());
+        let busy = slot.calls.min(params.budget().div_f64(SOUND_HEADROOM)).mul_f64(SLOWDOWN);
+        let staging = SLOWDOWN * slot.converting.div_duration_f64(params.block_time().saturating_sub(busy));
+        slot.stretch(SLOWDOWN, calls).max(staging)
+    };
     slots.iter().map(stretched).sum::<f64>().ceil() as u64
 }
 
@@ -120,12 +130,15 @@ impl Slot {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
     use stepwise_producer::pace::{Measured, Pace, Step};
 
     /// Forty blocks of 20,000 calls under a budget of 2 s. Each has as many steps of 20 ms as fit here.
     /// `microseconds` gives the cost of a call in each block.
     fn outlook(microseconds: impl Fn(u32) -> u64) -> Outlook {
+        staged_outlook(Duration::ZERO, microseconds)
+    }
+
+    fn staged_outlook(converting: Duration, microseconds: impl Fn(u32) -> u64) -> Outlook {
         let params = Params::for_devnet(Duration::from_secs(6), 2);
         let (mut pace, mut slots) = (Pace::new(&params), Vec::new());
         let steps = [Step { time: Duration::from_millis(20), ..Step::default() }; 100];
@@ -134,7 +147,13 @@ mod tests {
             let measured = Measured { transactions: 20_000, execution, ..Measured::default() };
             pace.observe(measured);
             let capacity = pace.capacity(&steps);
-            slots.push(Slot { steps: capacity.steps(20_000), capacity, arriving: 20_000 });
+            slots.push(Slot {
+                steps: capacity.steps(20_000),
+                capacity,
+                arriving: 20_000,
+                converting,
+                calls: execution,
+            });
         }
         Outlook::of(&slots, &params)
     }
@@ -145,6 +164,12 @@ mod tests {
         assert!((481.0..720.0).contains(&outlook.planning_seconds), "{outlook:?}");
         assert_eq!((outlook.headroom, outlook.planning_traffic_percent), (Some(4.3), 100));
         assert_eq!(outlook.warnings, [""; 0]);
+    }
+
+    #[test]
+    fn a_migration_that_fills_the_idle_time_follows_the_speed_of_staging() {
+        let seconds = |converting| staged_outlook(Duration::from_millis(converting), |_| 15).planning_seconds;
+        assert!(seconds(11_400) > 1000.0 && seconds(1000) == seconds(0), "{}", seconds(11_400));
     }
 
     /// Half as fast, a validator still carries these calls.

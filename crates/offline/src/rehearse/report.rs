@@ -44,7 +44,7 @@ pub struct Rehearsal {
     pub planning_traffic_percent: u32,
     /// How many times as long as this machine a validator may need, and still carry the traffic, if there was any.
     pub headroom: Option<f64>,
-    /// What they took here, back to back.
+    /// What they and their staging took here, with no idle time.
     pub work_seconds: f64,
     /// The counters after the last block.
     pub items: Progress,
@@ -110,10 +110,12 @@ pub struct Change {
 pub struct BlockCost {
     /// Its height.
     pub height: Height,
-    /// The sum of the four times below.
+    /// What counts against the budget: the times below, but for staging.
     pub total_ms: f64,
-    /// The sweep steps that it ran.
+    /// Adopting its steps, and sweeping those that were not staged.
     pub sweep_ms: f64,
+    /// Staging in the idle time of its slot.
+    pub staging_ms: f64,
     /// Checking as many signatures as it has, as a voter does.
     pub signatures_ms: f64,
     /// Its calls and its roots.

@@ -21,7 +21,7 @@ pub struct Validator {
     staging: Option<Job>,
     /// The last report.
     capacity: Capacity,
-    /// What the last block took.
+    /// What running and committing the last block took.
     busy: Duration,
     pub pool: Pool,
     pub peaks: Peaks,
@@ -43,6 +43,8 @@ struct Made {
     set_aside: Vec<Hash>,
     capacity: Capacity,
     work: Work,
+    /// The wall time of the slot's staging.
+    staging: Duration,
 }
 
 impl Validator {
@@ -79,23 +81,30 @@ impl Validator {
         self.tell(Event::Start(state, Stager::new(self.bench.store.clone()))).map(drop)
     }
 
-    /// Stages until the clock reads `end`, or nothing is left to stage.
-    fn stage_until(&mut self, end: Duration) -> Result<(), Error> {
+    /// Stages until the clock reads `end`, and gives the time that took. Once nothing is left to stage, it idles.
+    fn stage_until(&mut self, end: Duration, is_real_time: bool) -> Result<Duration, Error> {
+        let start = self.bench.reading();
         while let Some(job) = self.staging.take_if(|_| self.bench.reading() < end) {
             let done = self.bench.running(|| job.run(&self.bench));
             self.tell(Event::Done(done))?;
         }
-        Ok(())
+        let stopped = self.bench.reading();
+        if is_real_time {
+            std::thread::sleep(end.saturating_sub(stopped));
+        }
+        self.bench.skip_to(end);
+        Ok(stopped - start)
     }
 
     /// Makes and commits the next block.
     pub fn block(&mut self, arriving: Vec<Transaction>, is_real_time: bool) -> Result<BlockCost, Error> {
         let (parent, arrived) = (self.state.clone(), arriving.len() as u32);
         self.pool.admit(&parent, arriving)?;
-        let Made { block, applied, set_aside, capacity, work } =
+        let Made { block, applied, set_aside, capacity, work, staging } =
             self.make(&parent, self.pool.offer(), is_real_time)?;
         let header = &block.header;
-        self.slots.push(Slot { capacity, steps: header.sweep_steps, arriving: arrived });
+        let (converting, calls) = (staging + work.sweep, work.total() - work.sweep);
+        self.slots.push(Slot { capacity, steps: header.sweep_steps, arriving: arrived, converting, calls });
         self.pool.settle(&block, &applied, set_aside)?;
 
         let bytes = block.body.transactions.iter().map(|it| it.encoded_size() as u64).sum();
@@ -108,6 +117,7 @@ impl Validator {
             height: header.height,
             total_ms: milliseconds(work.total()),
             sweep_ms: milliseconds(work.sweep),
+            staging_ms: milliseconds(staging),
             signatures_ms: milliseconds(work.signatures),
             execution_ms: milliseconds(work.execution),
             commit_ms: milliseconds(work.commit),
@@ -119,27 +129,27 @@ impl Validator {
         })
     }
 
-    /// Takes one slot.
+    /// Takes one slot, with a node's timing: from one commit to the next.
     fn make(
         &mut self,
         parent: &State,
         transactions: Vec<Transaction>,
         is_real_time: bool,
     ) -> Result<Made, Error> {
-        let (hash, block_time) = (parent.header().hash(), self.state.params().block_time());
-        let slot_end = self.bench.reading() + block_time;
+        let (hash, params) = (parent.header().hash(), *self.state.params());
+        // A voter runs the block and commits it after the slot, so it has only the rest to stage in.
+        let slot = self.bench.reading() + params.block_time().saturating_sub(self.busy);
         self.bench.sign_twins(&transactions);
-        self.stage_until(slot_end.saturating_sub(self.busy))?;
+        self.ask(Request::Prepare { parent: hash, is_last: false })?;
+        let mut staging = self.stage_until(slot.saturating_sub(params.budget()), is_real_time)?;
         self.ask(Request::Prepare { parent: hash, is_last: true })?;
+        staging += self.stage_until(slot, is_real_time)?;
 
         let time_ms = parent.header().time_ms + self.state.params().block_time_ms;
         let offer = Offer { parent: hash, time_ms, governance: demands(parent), transactions };
         let Answer::Built(built) = self.ask(Request::Build(offer))?.0 else { return Err(unserved()) };
         let Built { block, set_aside, .. } = *built;
         self.sample_memory();
-        if is_real_time {
-            wait_for_slot(block_time);
-        }
 
         let block = Arc::new(block);
         let committed = self.ask(Request::Commit { block: block.clone(), seal: None, catching_up: false });
@@ -147,14 +157,13 @@ impl Validator {
         noted.error.map_or(Ok(()), Err)?;
         let (work, applied) = committed?.1.zip(noted.applied).ok_or_else(unserved)?;
         self.sample_memory();
-        self.busy = work.total();
-        self.bench.skip_to(slot_end);
+        self.busy = work.execution + work.commit;
         let work = Work {
             signatures: noted.signatures,
             execution: work.execution.saturating_sub(noted.signatures),
             ..work
         };
-        Ok(Made { block, applied, set_aside, capacity: self.capacity.clone(), work })
+        Ok(Made { block, applied, set_aside, capacity: self.capacity.clone(), work, staging })
     }
 
     /// Gives the answer, and the cost of the block that it committed.
@@ -186,12 +195,6 @@ impl Validator {
 
 fn unserved() -> Error {
     Error::Fault("block production has stopped".to_owned())
-}
-
-/// Slots are multiples of the block time, so rehearsals that share a disk commit at once, as validators do.
-fn wait_for_slot(block_time: Duration) {
-    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-    std::thread::sleep(block_time - Duration::from_nanos((now.as_nanos() % block_time.as_nanos()) as u64));
 }
 
 fn account_at_cursor(state: &State) -> Result<Option<String>, Error> {
