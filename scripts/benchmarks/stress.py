@@ -114,7 +114,7 @@ class Run(Network):
 
     def rehearse(self) -> Any:
         """Rehearses on every validator's cores at once, since they will share the disk and the caches too."""
-        line = f"rehearse --real-time --snapshot genesis --rate {self.options.rate} --code"
+        line = f"rehearse --snapshot genesis --rate {self.options.rate} --code"
         started = [self.start(line, self.code, cores=own) for own in self.validator_cores]
         slowest = max(map(self.finish, started), key=lambda report: report["blocks"])
         print("rehearsed  calls steps  sweep+signatures+execution+commit")

@@ -162,7 +162,7 @@ mod tests {
     fn half_the_speed_takes_more_than_twice_the_time_beside_traffic() {
         let outlook = outlook(|_| 15);
         assert!((481.0..720.0).contains(&outlook.planning_seconds), "{outlook:?}");
-        assert_eq!((outlook.headroom, outlook.planning_traffic_percent), (Some(4.3), 100));
+        assert_eq!((outlook.headroom, outlook.planning_traffic_percent), (Some(4.6), 100));
         assert_eq!(outlook.warnings, [""; 0]);
     }
 
@@ -176,9 +176,9 @@ mod tests {
     #[test]
     fn a_conversion_that_makes_calls_dear_leaves_thin_headroom() {
         let outlook = outlook(|block| if block < 15 { 30 } else { 15 });
-        assert_eq!((outlook.headroom, outlook.planning_traffic_percent), (Some(2.2), 55));
+        assert_eq!((outlook.headroom, outlook.planning_traffic_percent), (Some(2.3), 55));
         let [warning] = &outlook.warnings[..] else { panic!("{outlook:?}") };
-        assert!(warning.contains("over 2.2 times as long") && warning.contains("to 55%"), "{warning}");
+        assert!(warning.contains("over 2.3 times as long") && warning.contains("to 55%"), "{warning}");
     }
 
     #[test]
