@@ -12,7 +12,7 @@ use std::{
     sync::{Arc, OnceLock},
     time::Duration,
 };
-use stepwise_chain::{Data, History, Request, Response, Server, Storage};
+use stepwise_chain::{Data, Epochs, History, Request, Response, Server, Storage};
 use stepwise_engine::{QueryError, State};
 use stepwise_host::Host;
 use stepwise_types::{Epoch, Genesis, Hash, Height, PublicKey, Transaction, governance::Message, quorum};
@@ -125,6 +125,11 @@ impl Node {
         self.opened.get().map(|(data, _)| data.history()).ok_or(Unavailable::Syncing)
     }
 
+    /// Who may seal each height, and the evidence for it.
+    pub fn epochs(&self) -> Result<Epochs, Unavailable> {
+        self.opened.get().map(|(data, _)| data.epochs()).ok_or(Unavailable::Syncing)
+    }
+
     /// Takes transactions from a client. The node forwards each until it is final or expired.
     pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<Result<Hash, Refused>> {
         self.pool.door.submit(self, transactions).await
@@ -174,7 +179,7 @@ impl Node {
 
     /// Answers another node, whether or not this one serves clients.
     pub async fn answer(&self, request: Request) -> Response {
-        if let Request::Chunk(..) = request {
+        if request.is_bulk() {
             self.between_blocks(self.short_patience()).await;
         }
         self.blocking(move |node| {

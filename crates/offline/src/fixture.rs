@@ -14,11 +14,11 @@ use std::{
 use stepwise_chain::{
     Data, Disks, Options, Request, Response, Retention, Server, Snapshot, Source, SourceError,
 };
-use stepwise_consensus::{Committee, Keys};
+use stepwise_consensus::Keys;
 use stepwise_engine::{Applied, Proposal, State, item::account_key};
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
-    Genesis, Hash, Height, Nonce, Params, Phase, Protocol, SecretKey, Transaction,
+    Genesis, Hash, Height, Newcomer, Nonce, Params, Phase, Protocol, RosterChange, SecretKey, Transaction,
     governance::{Action, Ceiling, Message, Motion, ProtocolChange, Readiness, Upgrade},
 };
 use tempfile::TempDir;
@@ -134,7 +134,6 @@ pub struct Chain {
     pub state: State,
     data: Data,
     validators: Vec<Keys>,
-    committee: Committee,
     traffic: Traffic,
     sent: u128,
     /// Calls of `key(1)` that go first in the next block.
@@ -189,16 +188,7 @@ impl Chain {
         let data = Data::open(disks, &genesis, crate::runtimes(), options).unwrap();
         let state = data.found(&snapshot).unwrap();
         let traffic = Traffic::new(1, sample(&state, 1000, &|owner| *owner == key(1).public()).unwrap());
-        Self {
-            ledger,
-            state,
-            data,
-            validators,
-            committee: Committee::new(&genesis).unwrap(),
-            traffic,
-            sent: 0,
-            waiting: Vec::new(),
-        }
+        Self { ledger, state, data, validators, traffic, sent: 0, waiting: Vec::new() }
     }
 
     /// The next block, with all the sweep steps allowed and 33 calls.
@@ -229,7 +219,8 @@ impl Chain {
     }
 
     pub fn commit(&mut self, Proposal { block, applied, .. }: Proposal, is_sealed: bool) {
-        let seal = is_sealed.then(|| self.committee.seal(&self.validators, &block.header).unwrap());
+        let committee = self.data.epochs().after(self.state.height()).committee.clone();
+        let seal = is_sealed.then(|| committee.seal(&self.validators, &block.header).unwrap());
         self.data.commit(&block, &applied, seal.as_ref()).unwrap();
         self.data.prune().unwrap();
         self.state = applied.state;
@@ -287,11 +278,32 @@ impl Chain {
         self.get_ready(sequence, height)
     }
 
-    fn get_ready(&mut self, sequence: u64, height: Height) -> Height {
+    /// Replaces every validator, and gives the former ones' keys.
+    pub fn replace_validators(&mut self) -> Vec<Keys> {
+        let (height, sequence) = (self.state.height() + 6, self.state.system().ballots.sequence);
+        let newcomers = Vec::from_iter((0..4).map(|_| Keys::generate()));
+        let newcomer =
+            |keys: &Keys| Newcomer { validator: keys.validator(), address: "bank.example:7701".into() };
+        self.decide(Action::Roster(RosterChange {
+            height,
+            remove_validators: self.validators.iter().map(|keys| keys.identity.public()).collect(),
+            add_validators: newcomers.iter().map(newcomer).collect(),
+            ..RosterChange::default()
+        }));
+        self.block(self.reports(&newcomers, sequence));
+        self.get_ready(sequence, height);
+        std::mem::replace(&mut self.validators, newcomers)
+    }
+
+    fn reports(&self, validators: &[Keys], sequence: u64) -> Vec<Message> {
         let ready = |keys: &Keys| {
             Message::Readiness(Readiness::sign(self.state.chain_id(), &keys.identity, sequence, None))
         };
-        self.block(self.validators.iter().map(ready).collect());
+        validators.iter().map(ready).collect()
+    }
+
+    fn get_ready(&mut self, sequence: u64, height: Height) -> Height {
+        self.block(self.reports(&self.validators, sequence));
         while self.state.height() + 1 < height {
             self.block(Vec::new());
         }

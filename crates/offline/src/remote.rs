@@ -7,7 +7,8 @@ use futures::{
     stream::BoxStream,
 };
 use std::{sync::Arc, thread, time::Duration};
-use stepwise_chain::{Peers, Request, Response, Snapshot, Source, SourceError, fetch_genesis};
+use stepwise_chain::{Epochs, Peers, Request, Response, Snapshot, Source, SourceError, fetch_genesis};
+use stepwise_engine::State;
 use stepwise_host::Host;
 use stepwise_types::{Block, Genesis, Hash, Header, Height, Seal};
 use tokio::runtime::Handle;
@@ -85,6 +86,31 @@ impl Remote {
         } else {
             return Ok(());
         }))
+    }
+
+    /// Trusts the changes of validators that `snapshot` has seen, and learns of later ones from every node.
+    pub fn follow_validators(&self, snapshot: &Snapshot) -> Result<(), Unusable> {
+        self.peers.learn(snapshot.handovers())?;
+        self.patiently(|| self.runtime.block_on(self.peers.learn_terms()))
+    }
+
+    /// The evidence for the changes of validators that are known.
+    pub fn epochs(&self) -> Epochs {
+        self.peers.epochs()
+    }
+
+    /// Checks a block that led to `state` against the validators that the replay itself has found. A node may
+    /// have kept quiet about a change, to pass off the former ones' seals.
+    pub fn check_term(&self, state: &State, seal: Option<&Seal>) -> Result<(), Unusable> {
+        if state.epoch().number > self.epochs().term().epoch {
+            self.patiently(|| self.runtime.block_on(self.peers.learn_terms()))?;
+        }
+        let epochs =
+            self.epochs().through(state, None).map_err(|error| Unusable::False(error.to_string()))?;
+        if epochs.term().epoch > 0 && seal.is_some_and(|seal| !epochs.verify(state.header(), seal)) {
+            return Err(Unusable::False(format!("block {} is sealed by former validators", state.height())));
+        }
+        Ok(())
     }
 
     /// The height of the last sealed block that any node has.

@@ -44,6 +44,10 @@ impl Folders {
         [&self.home, &self.state, &self.history]
     }
 
+    pub fn disks(&self) -> Disks {
+        Disks { state: Arc::new(self.state.clone()), history: Arc::new(self.history.clone()) }
+    }
+
     pub fn copy(&self) -> Self {
         Self { home: self.home.copy(), state: self.state.copy(), history: self.history.copy() }
     }
@@ -136,10 +140,9 @@ impl Site {
         self.may_panic = self.had_damaged_votes || self.may_panic && self.has_failing_disk;
         self.machine.allow_panics(self.may_panic);
         let host = self.machine.boot();
-        let disk = |disk: &MemDisk| Arc::new(disk.clone());
         let storage = Storage {
-            home: disk(&self.folders.home),
-            disks: Disks { state: disk(&self.folders.state), history: disk(&self.folders.history) },
+            home: Arc::new(self.folders.home.clone()),
+            disks: self.folders.disks(),
             options: Options { retention: world.scenario.retention, archive: None },
             runtimes: modules::runtimes(),
         };

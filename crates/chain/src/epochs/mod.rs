@@ -12,11 +12,12 @@ use crate::{
     Error, Result,
     disks::{read_record, write_record},
 };
+use borsh::BorshDeserialize;
 use std::sync::Arc;
 use stepwise_consensus::{Committee, Term};
 use stepwise_engine::State;
 use stepwise_state::Disk;
-use stepwise_types::{Epoch, Genesis, Hash, Header, Height, Params, Seal};
+use stepwise_types::{Epoch, Genesis, Hash, Header, Height, Params, Seal, encode};
 
 /// The file in a history's folder that lists the handovers.
 pub(crate) const FILE: &str = "handovers";
@@ -85,6 +86,21 @@ impl Epochs {
     /// All the evidence, oldest first.
     pub fn handovers(&self) -> impl Iterator<Item = &Handover> {
         self.tenures.iter().filter_map(|tenure| tenure.handover.as_ref())
+    }
+
+    /// The same in Borsh, for a proof or a report. It has no bytes if there are none.
+    pub fn encoded(&self) -> Vec<u8> {
+        self.handovers().flat_map(encode).collect()
+    }
+
+    /// [`Epochs::extended`] by what [`Epochs::encoded`] gave.
+    pub fn extended_by_encoded(&self, mut bytes: &[u8]) -> Result<Self> {
+        let mut known = self.clone();
+        while !bytes.is_empty() {
+            let next = Handover::deserialize(&mut bytes).map_err(|_| refused("a handover is malformed"))?;
+            known = known.extended([&next])?;
+        }
+        Ok(known)
     }
 
     /// Whether the validators of its height finalized `header`. It takes a few milliseconds.

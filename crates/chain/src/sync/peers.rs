@@ -127,8 +127,7 @@ struct Standing {
 impl Peers {
     /// Trusts `genesis`, and none of `sources`.
     pub fn new(host: Host, genesis: &Genesis, sources: Vec<Arc<dyn Source>>) -> Result<Self> {
-        let committee = Committee::new(genesis).map_err(|error| Error::Refused(error.to_string()))?;
-        Ok(Self::with_committee(host, genesis, committee, sources))
+        Ok(Self::knowing(host, genesis, Epochs::new(genesis)?, sources))
     }
 
     /// Like [`Peers::new`], for a caller that has checked the first validators' keys already.
@@ -138,6 +137,11 @@ impl Peers {
         committee: Committee,
         sources: Vec<Arc<dyn Source>>,
     ) -> Self {
+        Self::knowing(host, genesis, Epochs::starting(genesis, committee), sources)
+    }
+
+    /// Like [`Peers::new`], for a caller that has checked some of the chain's handovers already.
+    pub fn knowing(host: Host, genesis: &Genesis, epochs: Epochs, sources: Vec<Arc<dyn Source>>) -> Self {
         let standing = Standing {
             current: (0..sources.len()).collect(),
             strikes: vec![0; sources.len()],
@@ -147,7 +151,7 @@ impl Peers {
             turn: usize::from(u16::from_le_bytes(host.random())),
             sources,
         };
-        let (epochs, standing) = (Epochs::starting(genesis, committee).into(), standing.into());
+        let (epochs, standing) = (epochs.into(), standing.into());
         Self(Arc::new(Shared {
             host,
             genesis: genesis.clone(),

@@ -366,7 +366,7 @@ fn no_request_panics_a_server() {
     lease(&server, None, 0);
     let mut answered = 0;
     for (variant, length, fill) in
-        (0..10u8).flat_map(|a| (0..48).flat_map(move |b| [0, 1, 255].map(|c| (a, b, c))))
+        (0..11u8).flat_map(|a| (0..48).flat_map(move |b| [0, 1, 255].map(|c| (a, b, c))))
     {
         for height in [vec![], 4u64.to_le_bytes().to_vec()] {
             let Ok(request) = Request::decode(&[vec![variant], height, vec![fill; length]].concat()) else {

@@ -44,7 +44,7 @@ fn member() -> SecretKey {
     SecretKey::from_seed([1; 32])
 }
 
-fn operators() -> [SecretKey; 2] {
+pub fn operators() -> [SecretKey; 2] {
     [2, 3].map(|seed| SecretKey::from_seed([seed; 32]))
 }
 

@@ -63,6 +63,8 @@ fn requests() {
         (Request::Window(7), "040700000000000000"),
         (Request::Piece { part: Part::Receipts, height: 7, index: 2 }, "0501070000000000000002000000"),
         (Request::Lease(Some(7)), "06010700000000000000"),
+        (Request::Changes(7, id.clone(), Default::default()), "0807000000000000000000000000000000000000"),
+        (Request::Handovers { epoch: 7, recoveries: 1 }, "09070000000000000001"),
         (Request::Chunk(7, id), "07070000000000000000000000000000"),
     ];
     for (request, expected) in requests {

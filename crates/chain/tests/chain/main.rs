@@ -4,6 +4,7 @@ mod archive;
 mod blocks;
 mod data;
 mod download;
+mod epochs;
 mod fixture;
 mod golden;
 mod history;

@@ -116,6 +116,11 @@ impl<'a> Auditor<'a> {
         self.state.height()
     }
 
+    /// The state after that block.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
     /// Records the code that the next block enacts, if any, and has the reference convert with it.
     fn enact(&mut self) -> Result<(), Error> {
         let (state, height) = (self.state.clone(), self.state.height() + 1);

@@ -104,12 +104,14 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         corrections: Vec::new(),
         decisions: Vec::new(),
         genesis: genesis.clone(),
+        handovers: Vec::new(),
     };
     match replay(snapshot, remote, options, &mut report) {
         Ok(()) => {}
         Err(Unusable::False(problem)) => report.problems.push(problem),
         Err(Unusable::Error(error)) => return Err(error),
     }
+    report.handovers = remote.epochs().encoded();
     let changes = report.migrations.iter().filter_map(|it| it.money.as_ref()).flat_map(Money::unexplained);
     for found in
         changes.filter(|it| !options.expected_changes.contains(&(it.asset.clone(), it.change.clone())))
@@ -143,6 +145,7 @@ fn replay(
         return Err(Unusable::False(format!("the node serves chain {}, not {expected}", report.chain_id)));
     }
     remote.check_origin(snapshot)?;
+    remote.follow_validators(snapshot)?;
     let scratch =
         Folder::beside(snapshot, options.scratch.as_deref(), snapshot.store().disk_bytes() * 5 / 2)?;
     let store = reference::copy(snapshot, &scratch, "chain")?;
@@ -161,7 +164,11 @@ fn replay(
         let stopped = format!("the node stopped serving blocks at height {}", auditor.height());
         match blocks.next().ok_or(Error::Retry(stopped))? {
             Err(Unusable::Error(Error::Pruned(_))) if auditor.height() >= last => break,
-            block => auditor.run(&block?)?,
+            block => {
+                let block = block?;
+                auditor.run(&block)?;
+                remote.check_term(auditor.state(), block.1.as_ref())?;
+            }
         }
         meter.add(1);
     }

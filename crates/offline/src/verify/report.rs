@@ -51,8 +51,11 @@ pub struct Audit {
     pub corrections: Vec<CorrectionAudit>,
     /// Every motion that was decided in the replayed blocks, with its signatures.
     pub decisions: Vec<Decision>,
-    /// The document that names the validators and operators.
+    /// The document that names the first validators and operators.
     pub genesis: Genesis,
+    /// The signed changes of those since, as in a proof.
+    #[serde(with = "hex")]
+    pub handovers: Vec<u8>,
 }
 
 /// New code taking over.
@@ -149,7 +152,7 @@ impl CorrectionAudit {
 impl fmt::Display for Audit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (validators, operators) = (self.genesis.validators.len(), self.genesis.operators.len());
-        writeln!(f, "chain {}, {validators} validators, {operators} operators", self.chain_id)?;
+        writeln!(f, "chain {}, founded by {validators} validators and {operators} operators", self.chain_id)?;
         let [seals, blocks, transactions] =
             [self.seals_checked, self.blocks_replayed, self.transactions_replayed].map(HumanCount);
         writeln!(f, "heights {} to {}: {seals} seals checked", self.snapshot_height, self.checked_height)?;

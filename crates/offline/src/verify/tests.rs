@@ -345,3 +345,31 @@ async fn a_migration_passes_across_a_change_of_protocol() {
     let audit = audit_from_genesis(&chain).await;
     assert!(audit.passed && audit.to_string().contains("protocol 2"), "{audit}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_follows_a_change_of_validators_in_mid_migration_and_refuses_the_former_ones() {
+    let mut chain = Chain::new();
+    chain.authorize(MARROW_V2);
+    chain.decide(Action::Pause);
+    let former = chain.replace_validators();
+    chain.decide(Action::Resume);
+    chain.sweep();
+    let audit = audit_from_genesis(&chain).await;
+    assert!(audit.passed, "{audit}");
+    let epochs = stepwise_chain::Epochs::new(&audit.genesis).unwrap();
+    let (last, seal) =
+        (audit.migrations[0].headers.last().unwrap(), audit.migrations[0].seal.as_ref().unwrap());
+    assert!(
+        !epochs.verify(last, seal)
+            && epochs.extended_by_encoded(&audit.handovers).unwrap().verify(last, seal)
+    );
+
+    let forge = move |header: &Header| epochs.latest().committee.seal(&former, header).unwrap();
+    let usurper = chain.lying_node(move |_, response| match response {
+        Response::Handovers(handovers) => handovers.clear(),
+        Response::Headers(run) => run.iter_mut().for_each(|(header, seal)| *seal = Some(forge(header))),
+        Response::Tip(Some(tip)) => tip.seal = forge(&tip.header),
+        _ => {}
+    });
+    assert_fails(&audit_of(&chain, &chain.ledger.path, usurper).await, "handovers lead to epoch 0");
+}

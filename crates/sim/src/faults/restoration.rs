@@ -3,11 +3,14 @@
 use super::Effect;
 use crate::{
     cluster::{Cluster, TICK},
-    site::Backup,
+    scenario::Character,
+    site::{Backup, Site},
 };
 use rand::seq::SliceRandom;
 use std::time::Duration;
+use stepwise_chain::Data;
 use stepwise_consensus::Provenance;
+use stepwise_state::Disk;
 use stepwise_types::quorum;
 
 /// Longer than validators wait for silent ones when they cannot know that their homes are old.
@@ -41,6 +44,34 @@ impl Cluster {
         self.swap_disks(restored, &mut disks, provenance).await;
         self.pass(time).await;
         self.swap_disks(restored, &mut disks, Provenance::Original).await;
+    }
+
+    /// Every validator but one is put back to height 0, as by `snapshot restore --discard-newer`, with its
+    /// vote record intact. That one holds the last block, and is away for a while.
+    pub(super) async fn discard_newer(&mut self, away: Duration) {
+        let world = self.world.clone();
+        self.heal();
+        let validators = &mut self.sites[..world.scenario.validators];
+        for site in validators.iter_mut() {
+            site.cut_power(&world).await;
+        }
+        let reached = |site: &Site| site.folders.disks().reached().ok().flatten().map(|it| it.header.height);
+        let last = validators.iter().map(|site| reached(site).max(site.folders.disks().last_height())).max();
+        let holds_it = |site: &Site| {
+            let held = site.folders.disks().last_height();
+            site.character == Character::Steady && Some(held) == last && held == reached(site)
+        };
+        let Some(holder) = validators.iter().position(holds_it) else { return };
+        for site in validators.iter_mut().filter(|site| site.number != holder) {
+            Data::reset(&site.folders.disks()).expect("the disks were healed");
+            let first = world.founding.folders.copy();
+            let (old, new) = (&site.folders.history, &first.history);
+            for name in old.list().expect("listing never fails").iter().filter(|name| *name != "installing") {
+                old.read(name).and_then(|bytes| new.replace(name, &bytes)).expect("the disks were healed");
+            }
+            (site.folders, site.height) = (first, site.sealed);
+        }
+        self.impose(Duration::ZERO..away, Effect::Off(holder));
     }
 
     /// The heights that these machines are known to hold stay, so that serving or voting below them is caught.

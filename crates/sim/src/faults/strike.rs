@@ -31,10 +31,11 @@ pub enum Fault {
     Slowness,
     Twins,
     Restoration,
+    Discard,
 }
 
 impl Fault {
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::Overload,
         Self::Pause,
         Self::Outage,
@@ -57,6 +58,7 @@ impl Fault {
         Self::Slowness,
         Self::Twins,
         Self::Restoration,
+        Self::Discard,
     ];
 
     fn name(self) -> &'static str {
@@ -83,6 +85,7 @@ impl Fault {
             Self::Slowness => "slow machines",
             Self::Twins => "twins",
             Self::Restoration => "restored quorums",
+            Self::Discard => "discarded histories",
         }
     }
 
@@ -91,7 +94,7 @@ impl Fault {
         use Character::{Follower, Frail, Liar, Steady, Twin};
         match self {
             Self::Rollback | Self::Wipe | Self::FlippedBytes => &[Frail, Follower],
-            Self::FlippedVoteByte | Self::Restoration => &[Frail],
+            Self::FlippedVoteByte | Self::Restoration | Self::Discard => &[Frail],
             Self::Twins => &[Twin],
             Self::FailedVoteWrites | Self::Isolation | Self::OneWayCut | Self::Slowness => {
                 &[Steady, Frail, Liar]
@@ -211,6 +214,7 @@ impl Cluster {
             }
             Fault::Twins => self.raise_twin(site, &validators).await,
             Fault::Restoration => self.restore_quorum(time).await,
+            Fault::Discard => self.discard_newer(time).await,
         }
     }
 

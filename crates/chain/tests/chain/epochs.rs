@@ -1,0 +1,315 @@
+//! Whoever has only the genesis document follows changes of validators, and recoveries.
+
+use crate::fixture::{
+    CHAIN, Machine, RUNTIMES, garbling, genesis_folder, honest, operators, peer, simulate, validators,
+};
+use futures::TryStreamExt;
+use std::sync::{Arc, LazyLock};
+use stepwise_chain::{Data, Epochs, Error, Handover, Options, Peers, Request, Response, Snapshot, Source};
+use stepwise_consensus::{Committee, Keys, Recovery, SignedRecovery};
+use stepwise_engine::Proposal;
+use stepwise_host::Host;
+use stepwise_state::Disk;
+use stepwise_types::{
+    Genesis, Header, Height, Newcomer, Params, Protocol, RosterChange, Seal, encode,
+    governance::{Action, Message, Motion, Readiness},
+};
+use tempfile::TempDir;
+
+/// The blocks from a motion to the first of the epoch that it starts.
+const NOTICE: Height = 7;
+
+/// The first protocol has no changes of roster.
+static GENESIS: LazyLock<Genesis> = LazyLock::new(|| Genesis {
+    params: Params { protocol: Protocol::newest(), ..CHAIN.genesis.params },
+    ..CHAIN.genesis.clone()
+});
+
+impl Machine {
+    /// Opens it on this file's chain.
+    fn run(&self) -> Result<Data, Error> {
+        Data::open(self.disks(), &GENESIS, RUNTIMES.clone(), Options::default())
+    }
+}
+
+fn founded() -> Machine {
+    static FOUNDED: LazyLock<Machine> = LazyLock::new(|| {
+        let machine = Machine::default();
+        machine.run().unwrap().found(&genesis_folder().1).unwrap();
+        machine
+    });
+    FOUNDED.copy()
+}
+
+fn first_header() -> Header {
+    founded().run().unwrap().state().unwrap().header().clone()
+}
+
+fn peers(host: &Host, sources: impl IntoIterator<Item = Arc<dyn Source>>) -> Peers {
+    Peers::new(host.clone(), &GENESIS, sources.into_iter().collect()).unwrap()
+}
+
+/// No two epochs share a validator.
+fn keys(epoch: u64) -> [Keys; 4] {
+    if epoch == 0 {
+        validators()
+    } else {
+        [0, 1, 2, 3].map(|it| Keys::from_seed([10 * epoch as u8 + it; 32]))
+    }
+}
+
+fn height(data: &Data) -> Height {
+    data.state().unwrap().height()
+}
+
+fn next(data: &Data, governance: Vec<Message>) -> Proposal {
+    let state = data.state().unwrap();
+    state.draft().unwrap().propose(0, state.height(), governance, Vec::new(), &|| true).unwrap()
+}
+
+fn seal(committee: &Committee, header: &Header) -> Seal {
+    committee.seal(&keys(committee.term().epoch), header).unwrap()
+}
+
+fn block(data: &Data, governance: Vec<Message>) -> Result<(), Error> {
+    let Proposal { block, applied, .. } = next(data, governance);
+    data.commit(&block, &applied, Some(&seal(&data.epochs().after(height(data)).committee, &block.header)))
+}
+
+/// Locks in a wholly new set, and stops before the old one's last block.
+fn approach_a_change(data: &Data) {
+    let state = data.state().unwrap();
+    let (epoch, sequence, first) =
+        (state.epoch().number, state.system().ballots.sequence, state.height() + NOTICE);
+    let newcomer = |keys: Keys| Newcomer { validator: keys.validator(), address: "bank.example:7701".into() };
+    let action = Action::Roster(RosterChange {
+        height: first,
+        remove_validators: keys(epoch).map(|keys| keys.identity.public()).into(),
+        add_validators: keys(epoch + 1).map(newcomer).into(),
+        ..RosterChange::default()
+    });
+    let motion = Motion { chain_id: *state.chain_id(), sequence, expires: first, action };
+    block(data, operators().map(|key| Message::Approval(motion.approve(&key))).into()).unwrap();
+    let ready =
+        |keys: Keys| Message::Readiness(Readiness::sign(state.chain_id(), &keys.identity, sequence, None));
+    block(data, keys(epoch).into_iter().chain(keys(epoch + 1)).map(ready).collect()).unwrap();
+    blocks(data, first - 2 - height(data));
+}
+
+fn blocks(data: &Data, count: u64) {
+    (0..count).for_each(|_| block(data, Vec::new()).unwrap());
+}
+
+/// A node whose latest block is the last before the epoch `changes`.
+fn after_changes(changes: u64) -> (Machine, Data) {
+    let machine = founded();
+    let data = machine.run().unwrap();
+    for _ in 0..changes {
+        approach_a_change(&data);
+        blocks(&data, 1);
+    }
+    assert_eq!(data.epochs().term().epoch, changes);
+    (machine, data)
+}
+
+/// Operators' word that the chain goes on from a node's latest block.
+fn recovery(data: &Data, kept: &[&Header]) -> SignedRecovery {
+    let (state, term) = (data.state().unwrap(), data.epochs().term());
+    let recovery = Recovery {
+        chain_id: *state.chain_id(),
+        epoch: term.epoch,
+        number: term.recoveries + 1,
+        last: state.header().clone(),
+        kept: kept.iter().map(|header| header.hash()).collect(),
+        may_lose_payments: false,
+    };
+    let mut signed = SignedRecovery { recovery, approvals: Vec::new() };
+    operators().iter().for_each(|key| signed.approve(key));
+    signed
+}
+
+/// A peer that shows the first validators' seal on every block, and keeps quiet about their removal.
+fn usurper(host: &Host, data: &Data) -> Arc<dyn Source> {
+    let first = Committee::new(&GENESIS).unwrap();
+    peer(host, data, move |_, mut response| {
+        match &mut response {
+            Response::Handovers(handovers) => handovers.clear(),
+            Response::Headers(run) => {
+                run.iter_mut().for_each(|(header, it)| *it = Some(seal(&first, header)))
+            }
+            Response::Tip(Some(tip)) => tip.seal = seal(&first, &tip.header),
+            Response::Offer(offer) => {
+                offer.sealed.iter_mut().for_each(|it| it.seal = seal(&first, &it.header))
+            }
+            _ => {}
+        }
+        Some(response)
+    })
+}
+
+#[test]
+fn blocks_states_and_snapshots_are_checked_through_several_changes() {
+    for later_blocks in [0, 2] {
+        let ((_, source), dir, synced) = (after_changes(3), TempDir::new().unwrap(), Machine::default());
+        blocks(&source, later_blocks);
+        simulate(0, async |host| {
+            let fresh = || peers(host, [honest(host, &source)]);
+            let followed: Vec<_> = fresh().blocks(first_header()).try_collect().await.unwrap();
+            assert_eq!(followed.len() as u64, height(&source));
+            fresh().sync(&synced.run().unwrap(), &|_| {}).await.unwrap();
+            // It has none of the blocks at which the validators changed, and still passes on the evidence.
+            let relay = synced.run().unwrap();
+            peers(host, [honest(host, &relay)]).save(dir.path(), RUNTIMES.clone(), &|_| {}).await.unwrap();
+        });
+        let (snapshot, restored) =
+            (Snapshot::open(dir.path(), RUNTIMES.clone()).unwrap(), Machine::default());
+        restored.run().unwrap().restore(&snapshot, false).unwrap();
+        for machine in [synced, restored] {
+            let data = machine.run().unwrap();
+            assert_eq!(data.epochs().encoded(), source.epochs().encoded());
+            blocks(&data, 1);
+        }
+        std::fs::remove_file(dir.path().join("history/handovers")).unwrap();
+        assert!(matches!(Snapshot::open(dir.path(), RUNTIMES.clone()), Err(Error::Damaged(_))));
+    }
+}
+
+#[test]
+fn each_set_seals_its_own_heights_and_no_others() {
+    let (_, data) = after_changes(2);
+    blocks(&data, 1);
+    let epochs = data.epochs();
+    for height in 1..=height(&data) {
+        let (header, own) = (data.history().header(height).unwrap().unwrap(), (height - 1) / (NOTICE - 1));
+        for epoch in 0..3 {
+            let forged = seal(&epochs.after(epoch * (NOTICE - 1)).committee, &header);
+            assert_eq!(epochs.verify(&header, &forged), epoch == own, "epoch {epoch} at height {height}");
+        }
+    }
+}
+
+#[test]
+fn one_honest_peer_or_a_memory_of_the_change_defeats_a_removed_set() {
+    let (_, source) = after_changes(1);
+    blocks(&source, 2);
+    simulate(0, async |host| {
+        let mixed = peers(host, [usurper(host, &source), usurper(host, &source), honest(host, &source)]);
+        mixed.learn_terms().await.unwrap();
+        mixed.set_sources(vec![usurper(host, &source)]);
+        assert!(mixed.tip(1).await.is_err() && mixed.headers(&first_header()).await.is_err());
+        assert!(mixed.first_lie().unwrap().contains("bad seal"));
+
+        // Even alone, it cannot pass off a state that names the new validators.
+        let (alone, dir) = (peers(host, [usurper(host, &source)]), TempDir::new().unwrap());
+        assert!(alone.save(dir.path(), RUNTIMES.clone(), &|_| {}).await.is_err());
+        let data = Machine::default().run().unwrap();
+        assert!(alone.sync(&data, &|_| {}).await.is_err() && data.state().is_none());
+    });
+}
+
+#[test]
+fn no_evidence_replaces_a_known_change_or_skips_one() {
+    let ((_, real), rival) = (after_changes(2), founded().run().unwrap());
+    blocks(&rival, 1);
+    let old_operators = recovery(&rival, &[]);
+    approach_a_change(&rival);
+    blocks(&rival, 1);
+    let (known, first) = (real.epochs(), Epochs::new(&GENESIS).unwrap());
+    assert!(matches!(known.extended(rival.epochs().handovers()), Err(Error::Refused(_))));
+    assert!(matches!(first.extended(known.handovers().skip(1)), Err(Error::Refused(_))));
+    assert!(matches!(real.adopt(old_operators.clone()), Err(Error::Refused(_))));
+    assert_eq!(known.extended([&Handover::Recovery(old_operators)]).unwrap().encoded(), known.encoded());
+}
+
+#[test]
+fn a_changed_bit_in_a_handover_never_gives_other_validators() {
+    let (_, source) = after_changes(1);
+    for position in (1..=40).map(|step| step * 25) {
+        simulate(0, async |host| {
+            let liar = peers(
+                host,
+                [garbling(host, &source, position, |it| matches!(it, Request::Handovers { .. }))],
+            );
+            liar.learn_terms().await.unwrap();
+            // The proof also has nodes that nothing reads.
+            let learnt = liar.epochs().latest().epoch.clone();
+            assert!(learnt.number == 0 || learnt == source.epochs().latest().epoch, "{position}");
+        });
+    }
+}
+
+#[test]
+fn a_crash_at_any_write_of_an_epochs_last_block_keeps_the_evidence() {
+    let machine = founded();
+    approach_a_change(&machine.run().unwrap());
+    let unsealed = machine.copy().run().unwrap();
+    let Proposal { block: last, applied, .. } = next(&unsealed, Vec::new());
+    assert!(matches!(unsealed.commit(&last, &applied, None), Err(Error::Refused(_))));
+
+    let job = |machine: &Machine| machine.run().and_then(|data| block(&data, Vec::new())).is_ok();
+    machine.crash_at_every_write(job, |machine, _| {
+        let data = machine.run().unwrap();
+        blocks(&data, 2);
+        assert_eq!(data.epochs().after(height(&data)).epoch.number, 1);
+    });
+}
+
+#[test]
+fn the_evidence_outlives_a_reset_unless_it_is_the_damage() {
+    let (machine, data) = after_changes(1);
+    drop(data);
+    Data::reset(&machine.disks()).unwrap();
+    assert_eq!(machine.run().unwrap().epochs().term().epoch, 1);
+    assert!(machine.history.flip("handovers", machine.history.read("handovers").unwrap().len() as u64 / 2));
+    assert!(matches!(machine.run(), Err(Error::Damaged(_))));
+    Data::reset(&machine.disks()).unwrap();
+    assert_eq!(machine.run().unwrap().epochs().term().epoch, 0);
+}
+
+#[test]
+fn a_recovery_fences_off_the_old_term_but_for_the_blocks_that_it_keeps() {
+    let (machine, data) = after_changes(1);
+    blocks(&data, 1);
+    let (ahead, old_term) = (machine.copy().run().unwrap(), data.epochs().latest().committee.clone());
+    blocks(&ahead, 1);
+    let kept = ahead.sealed().unwrap();
+    assert!(matches!(ahead.adopt(recovery(&data, &[])), Err(Error::Conflict { theirs: None, .. })));
+
+    let (signed, mut unsigned) = (recovery(&data, &[&kept.header]), recovery(&data, &[]));
+    unsigned.approvals.pop();
+    assert!(matches!(data.adopt(unsigned), Err(Error::Refused(_))));
+    data.adopt(signed.clone()).unwrap();
+    data.adopt(signed).unwrap();
+    let state = data.state().unwrap();
+    let other = state.draft().unwrap().propose(0, 999, Vec::new(), Vec::new(), &|| true).unwrap();
+    assert!(matches!(data.commit(&other.block, &other.applied, None), Err(Error::Conflict { .. })));
+
+    // It spreads before any block has followed it.
+    simulate(0, async |host| {
+        let peers = peers(host, [honest(host, &data)]);
+        peers.attach(&ahead);
+        peers.learn_terms().await.unwrap();
+    });
+    let (epochs, later) = (ahead.epochs(), next(&ahead, Vec::new()).block.header);
+    assert!(epochs.verify(&kept.header, &kept.seal) && !epochs.verify(&later, &seal(&old_term, &later)));
+
+    blocks(&data, 1);
+    approach_a_change(&data);
+    blocks(&data, 2);
+    let tip = simulate(0, async |host| peers(host, [honest(host, &data)]).tip(1).await.unwrap());
+    assert_eq!(tip.sealed, data.sealed());
+}
+
+#[test]
+fn the_encoding_is_pinned() {
+    let (_, data) = after_changes(1);
+    let Some(handover @ Handover::Epoch { last, proof, ledger, .. }) =
+        &data.epochs().latest().handover.clone()
+    else {
+        panic!("the epoch did not change");
+    };
+    assert_eq!(encode(handover), encode(&(0u8, 1u64, &last.header, &last.seal, proof, ledger)));
+    let signed = recovery(&data, &[]);
+    let response = Response::Handovers(vec![Handover::Recovery(signed.clone())]);
+    assert_eq!(encode(&response), encode(&(9u8, 1u32, 1u8, signed)));
+}
