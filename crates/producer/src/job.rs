@@ -161,7 +161,7 @@ impl Ahead {
             let is_wanted = match unstaged {
                 Unstaged::None => false,
                 Unstaged::Floor => !self.has_adopted && pace.floor_wants_step(&self.steps),
-                Unstaged::All => true,
+                Unstaged::All => !self.has_adopted,
             };
             if !is_staged && !is_wanted {
                 break;

@@ -4,7 +4,7 @@ use super::Head;
 use crate::Node;
 use std::{convert::Infallible, time::Duration};
 use stepwise_producer::Request;
-use stepwise_types::{Hash, Height};
+use stepwise_types::Hash;
 
 impl Node {
     /// Prepares the child of each new head.
@@ -16,13 +16,10 @@ impl Node {
     async fn prepare_heads(&self) -> Infallible {
         let mut heads = self.head.subscribe();
         loop {
-            let head = heads
-                .borrow_and_update()
-                .as_ref()
-                .map(|head| (head.hash, head.state.height(), self.slot(head)));
+            let head = heads.borrow_and_update().as_ref().map(|head| (head.hash, self.slot(head)));
             let sweep = async {
-                if let Some((parent, height, slot)) = head {
-                    self.prepare(parent, height, slot).await;
+                if let Some((parent, slot)) = head {
+                    self.prepare(parent, slot).await;
                 }
                 std::future::pending().await
             };
@@ -34,21 +31,13 @@ impl Node {
         }
     }
 
-    /// It does so twice: once the parent is committed, and a budget before the slot, for what has been staged since.
-    async fn prepare(&self, parent: Hash, height: Height, slot: u64) {
-        let left = || self.until(slot.saturating_sub(self.genesis.params.budget_ms));
-        let mut heights = self.heights();
-        tokio::select! {
-            biased;
-            _ = heights.wait_for(|&committed| committed >= height) => {}
-            () = self.wait_out(left) => {}
-        }
+    /// It waits as long as it can, since all that is staged by then goes into the block, and the stager has made up
+    /// for the parent's calls. A leader starts a budget before the slot at the earliest, and the report must reach it.
+    async fn prepare(&self, parent: Hash, slot: u64) {
+        let budget_ms = self.genesis.params.budget_ms;
+        self.wait_out(|| self.until(slot.saturating_sub(budget_ms + budget_ms / 4))).await;
         while self.condition.lock().caught_up.is_none() {
             self.host.sleep(self.tick().max(Duration::from_millis(50))).await;
-        }
-        if !left().is_zero() {
-            self.ask(Request::Prepare { parent, is_last: false }).await;
-            self.wait_out(left).await;
         }
         self.ask(Request::Prepare { parent, is_last: true }).await;
     }
