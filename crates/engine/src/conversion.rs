@@ -128,8 +128,13 @@ impl Converter {
 
     /// Converts the first of some items of the old layout, for as long as they are light and the first converter
     /// succeeds on them. It appends their new values to `out`, and gives for each what [`Self::convert`] weighs
-    /// and where its value is.
-    pub(crate) fn convert_run(&mut self, items: &[Item<'_>], out: &mut Vec<u8>) -> Vec<(u64, Span<usize>)> {
+    /// and where its value is. It shows `held` the holdings of each.
+    pub fn convert_run(
+        &mut self,
+        items: &[Item<'_>],
+        out: &mut Vec<u8>,
+        mut held: impl FnMut(&[u8]),
+    ) -> Vec<(u64, Span<usize>)> {
         fn record<'a>(item: &Item<'a>, body: &'a [u8]) -> Record<'a> {
             Record { entry: item.entry, settings: item.is_settings(), body }
         }
@@ -147,7 +152,9 @@ impl Converter {
         let mut done = Vec::with_capacity(made.len());
         done.extend(made.iter().zip(audits).map_while(|((gas, value, _), (before, after))| {
             let weight = weight::of_conversion(before.0 + gas + after.0, value.len());
-            same_holdings(before.1, after.1, &mut self.before).then(|| (weight, value.clone()))
+            same_holdings(before.1, after.1, &mut self.before)
+                .then(|| held(after.1))
+                .map(|()| (weight, value.clone()))
         }));
         done
     }

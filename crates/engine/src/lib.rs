@@ -61,4 +61,4 @@ pub use signatures::{all_signed, survives_panic};
 pub use stager::{Staged, Stager, Worked};
 pub use state::State;
 pub use system::{Ended, Ending, Pending, Protocols, SinceV2, System};
-pub use unit::Unit;
+pub use unit::{LIGHT_WEIGHT, RUN_ITEMS, Unit};

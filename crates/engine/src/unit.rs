@@ -16,8 +16,9 @@ use stepwise_state::{Batch, Decided, Extent, Limit, Range, Rewriter, Tree, Verdi
 const GIVE_WAY_WEIGHT: u64 = 1_000_000;
 
 /// Items are converted in runs of up to this many, unless the last one weighed more than a light one.
-const RUN_ITEMS: usize = 128;
-const LIGHT_WEIGHT: u64 = 8_000;
+pub const RUN_ITEMS: usize = 128;
+/// The most that a light item weighs.
+pub const LIGHT_WEIGHT: u64 = 8_000;
 
 /// What converts together. The item under the cursor stands for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -226,7 +227,7 @@ impl Rewriter for Worker<'_> {
             scans.push((weight::of_scan(key, value), item.layout == self.converter.from));
             old.extend((item.layout == self.converter.from).then_some(item));
         }
-        let mut converted = self.converter.convert_run(&old, &mut decided.values).into_iter();
+        let mut converted = self.converter.convert_run(&old, &mut decided.values, |_| ()).into_iter();
         for (scan, is_old) in scans {
             let Some((weight, value)) = (if is_old { converted.next() } else { Some((0, 0..0)) }) else {
                 break;

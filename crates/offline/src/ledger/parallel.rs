@@ -89,16 +89,20 @@ impl Items {
         self.keys.push((range, key.len() as u32));
     }
 
+    /// Each range, key and value.
+    pub fn iter(&self) -> impl Iterator<Item = (Range, &[u8], &[u8])> {
+        self.keys.iter().zip(self.pairs.iter()).map(|(&(range, length), pair)| {
+            let (key, value) = pair.split_at(length as usize);
+            (range, key, value)
+        })
+    }
+
     /// Hands each to a builder.
     pub fn feed(
         &self,
         mut push: impl FnMut(Range, &[u8], &[u8]) -> stepwise_state::Result<()>,
     ) -> Result<(), Error> {
-        for (&(range, length), pair) in self.keys.iter().zip(self.pairs.iter()) {
-            let (key, value) = pair.split_at(length as usize);
-            push(range, key, value)?;
-        }
-        Ok(())
+        Ok(self.iter().try_for_each(|(range, key, value)| push(range, key, value))?)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{
     Error,
-    ledger::parallel::{PART_BYTES, in_order},
+    ledger::parallel::{Items, PART_BYTES, in_order},
 };
 use bytes::Bytes;
 use stepwise_engine::{
@@ -130,21 +130,24 @@ pub fn scan<T: Send>(
     )
 }
 
-/// A run of one range's items, which are read only when they are visited.
+/// A run of one range's items, which are not read yet.
 pub struct Stretch<'a> {
     tree: &'a Tree,
-    pub range: Range,
+    range: Range,
     start: &'a [u8],
     end: Option<&'a [u8]>,
 }
 
 impl Stretch<'_> {
-    /// Shows `visit` each key and value. It allocates nothing for an item.
-    pub fn visit(&self, mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), Error>) -> Result<(), Error> {
-        self.tree.scan(self.range, self.start, |key, value| match self.end.is_none_or(|end| key < end) {
-            true => visit(key, value).map(|()| true),
-            false => Ok(false),
-        })
+    /// Its items in one buffer. It allocates nothing for an item.
+    pub fn read(&self) -> Result<Items, Error> {
+        let mut items = Items::default();
+        self.tree.scan(self.range, self.start, |key, value| {
+            Ok::<_, Error>(
+                self.end.is_none_or(|end| key < end).then(|| items.push(self.range, key, value)).is_some(),
+            )
+        })?;
+        Ok(items)
     }
 }
 

@@ -15,10 +15,10 @@ use crate::{
 };
 use serde::Serialize;
 use std::cmp::Reverse;
-use stepwise_engine::{Conversion, Converter, item::Item};
+use stepwise_engine::{Conversion, Converter, LIGHT_WEIGHT, RUN_ITEMS, item::Item};
 use stepwise_state::{Range, RootBuilder, Store, Tree, ledger_root};
 use stepwise_types::{Hash, Layout};
-use stepwise_vm::{Instance, Runtime};
+use stepwise_vm::{Instance, Record, Runtime};
 
 /// The heaviest items that a report names.
 const HEAVIEST: usize = 5;
@@ -91,11 +91,23 @@ pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Conve
     } else {
         let work = |stretch: Stretch| {
             let mut batch = Batch::new(tree, logic)?;
-            stretch.visit(|key, value| batch.item(stretch.range, key, value)).map(|()| batch.finish())
+            in_runs(&stretch.read()?, |stored| batch.run(stored)).map(|()| batch.finish())
         };
         scan_stretches(tree, work, collect)?;
     }
     Ok((builder.finish()?, report))
+}
+
+type Borrowed<'a> = (Range, &'a [u8], &'a [u8]);
+
+/// Offers `run` the next items until it has taken all.
+fn in_runs(items: &Items, mut run: impl FnMut(&[Borrowed]) -> Result<usize, Error>) -> Result<(), Error> {
+    let items = Vec::from_iter(items.iter());
+    let mut rest = &items[..];
+    while !rest.is_empty() {
+        rest = &rest[run(&rest[..rest.len().min(RUN_ITEMS)])?..];
+    }
+    Ok(())
 }
 
 /// One thread's share of a conversion.
@@ -104,6 +116,8 @@ struct Batch<'a> {
     layout: Layout,
     current: Counter,
     migration: Option<(Counter, Converter)>,
+    /// Whether the last lone item was old and light, since a run gives up on a heavy one.
+    is_light: bool,
     value: Vec<u8>,
     out: Items,
     /// The money in the items that stay as they are.
@@ -121,6 +135,7 @@ impl<'a> Batch<'a> {
             layout: logic.current.manifest().layout,
             current: Counter::new(&logic.current)?,
             migration: logic.migration.as_ref().map(instances).transpose()?,
+            is_light: false,
             value: Vec::new(),
             out: Items::default(),
             kept: Sums::default(),
@@ -128,15 +143,41 @@ impl<'a> Batch<'a> {
         })
     }
 
+    /// Converts the first of some items together, or else the very first alone. Gives how many it took.
+    fn run(&mut self, stored: &[Borrowed]) -> Result<usize, Error> {
+        let layout = self.layout;
+        let parsed = stored.iter().map_while(|(range, key, value)| Item::parse(*range, key, value).ok());
+        let old = Vec::from_iter(parsed.take_while(|item| self.is_light && item.layout != layout));
+        let (mut values, moved) = (std::mem::take(&mut self.value), &mut self.report.moved);
+        values.clear();
+        let converter = self.migration.as_mut().filter(|_| !old.is_empty());
+        let done = converter
+            .map(|(_, it)| it.convert_run(&old, &mut values, |held| moved.add(held)))
+            .unwrap_or_default();
+        for (((range, key, value), item), (weight, span)) in stored.iter().zip(&old).zip(&done) {
+            self.out.push(*range, key, &values[span.clone()]);
+            self.note(item, *weight, None, || (part(item.entry), value.len()))?;
+        }
+        self.value = values;
+        self.report.items += done.len() as u64;
+        self.report.converted += done.len() as u64;
+        if let ([], (range, key, value)) = (&done[..], stored[0]) {
+            self.item(range, key, value)?;
+        }
+        Ok(done.len().max(1))
+    }
+
     fn item(&mut self, range: Range, key: &[u8], value: &[u8]) -> Result<(), Error> {
         let item = Item::parse(range, key, value)?;
         self.report.items += 1;
         let Some((old, converter)) = self.migration.as_mut().filter(|_| item.layout != self.layout) else {
             self.out.push(range, key, value);
+            self.is_light = false;
             return self.current.add(&item, &mut self.kept);
         };
         self.value.clear();
         let converted = converter.convert(&item, &mut self.value)?;
+        self.is_light = converted.weight <= LIGHT_WEIGHT;
         let failure = converted.failure.map(|failure| converter.explain(failure));
         if failure.is_some() {
             old.add(&item, &mut self.kept)?;
@@ -212,6 +253,18 @@ impl Counter {
         Ok(())
     }
 
+    /// Counts the first of some items in its own layout together, or else the very first alone. Gives how many.
+    fn run(&mut self, stored: &[Borrowed], sums: &mut Sums) -> Result<usize, Error> {
+        let parsed = stored.iter().map_while(|(range, key, value)| Item::parse(*range, key, value).ok());
+        let records =
+            parsed.map(|item| Record { entry: item.entry, settings: item.is_settings(), body: item.body });
+        let counted = self.instance.holdings_run(records).map(|(_, held)| sums.add(held)).count();
+        if let (0, (range, key, value)) = (counted, stored[0]) {
+            self.add(&Item::parse(range, key, value)?, sums)?;
+        }
+        Ok(counted.max(1))
+    }
+
     /// Counts a unit's items, and passes them on.
     fn keep(&mut self, unit: &Unit, sums: &mut Sums, out: &mut Items) -> Result<(), Error> {
         unit.stored().for_each(|(range, (key, value))| out.push(range, key, value));
@@ -224,14 +277,9 @@ pub fn recount(tree: &Tree, runtime: &Runtime) -> Result<(Hash, Sums), Error> {
     let meter = Meter::new("recomputing the root", ledger_items(tree), "items");
     let (mut hasher, mut money) = (RootBuilder::new(), Sums::default());
     let work = |stretch: Stretch| {
-        let (mut items, mut sums, mut counter, mut count) =
-            (Items::default(), Sums::default(), Counter::new(runtime)?, 0);
-        stretch.visit(|key, value| {
-            items.push(stretch.range, key, value);
-            count += 1;
-            counter.add(&Item::parse(stretch.range, key, value)?, &mut sums)
-        })?;
-        meter.add(count);
+        let (items, mut sums, mut counter) = (stretch.read()?, Sums::default(), Counter::new(runtime)?);
+        in_runs(&items, |stored| counter.run(stored, &mut sums))?;
+        meter.add(items.iter().count() as u64);
         Ok((items, sums))
     };
     scan_stretches(tree, work, |(items, sums)| {

@@ -24,7 +24,9 @@ impl Sums {
     /// Adds holdings, in the form that a runtime gives them.
     pub fn add(&mut self, mut holdings: &[u8]) {
         while let Some(Holding { asset, bucket, amount }) = Holding::read(&mut holdings) {
-            self.add_to(asset, bucket, amount.into());
+            if amount > 0 {
+                self.add_to(asset, bucket, amount.into());
+            }
         }
     }
 
