@@ -21,6 +21,7 @@ import heavy
 import plot
 import waits
 from network import VALIDATORS
+from traffic import EVENTS, Traffic
 from uneven import PERIOD_MS, Uneven
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -122,6 +123,14 @@ def uneven(options: argparse.Namespace, scratch: Path) -> bool:
     return show_run(options.out / "uneven.json", report, figures, scratch / "logs")
 
 
+def traffic(options: argparse.Namespace, scratch: Path) -> bool:
+    """a new chain under load: a call's processor time, and finality through an --event"""
+    with contextlib.ExitStack() as cleanup:
+        network = Traffic(Path(program(options)), options.cores or 2, scratch, cleanup)
+        report, figures = network.measure(options.accounts, options.rate, options.event)
+    return show_run(options.out / f"traffic-{options.event}.json", report, figures, scratch)
+
+
 def show_run(path: Path, report: object, figures: dict[str, object], logs: Path) -> bool:
     path.write_text(json.dumps(report))
     show(path, path.parent)
@@ -200,7 +209,7 @@ def show_figures(figures: dict[str, object]) -> None:
         print(f"{name:20}{json.dumps(value)}")
 
 
-PARTS = {part.__name__: part for part in (calls, store, tools, nodes, upgrade, marrow, uneven)}
+PARTS = {part.__name__: part for part in (calls, store, tools, nodes, upgrade, marrow, uneven, traffic)}
 
 
 def main() -> int:
@@ -225,6 +234,7 @@ def main() -> int:
         metavar="MS",
         help=f"of every {PERIOD_MS}, in uneven; 0 gives four even validators (%(default)s)",
     )
+    parser.add_argument("--event", choices=EVENTS, default="steady", help="of traffic (%(default)s)")
     parser.add_argument("--cgroup", type=Path, help="a memory cgroup, under which marrow limits each node")
     parser.add_argument("--binary", type=Path, help="another `stepwise` to run, for comparison")
     parser.add_argument("--scratch", type=Path, help="a folder on the disk to measure (the temporary one)")
@@ -251,7 +261,7 @@ def main() -> int:
         show(options.plot, options.out)
         return 0
     held = True
-    for name in options.parts or [name for name in PARTS if name not in ("marrow", "uneven")]:
+    for name in options.parts or [name for name in PARTS if name not in ("marrow", "uneven", "traffic")]:
         print(f"== {name}: {PARTS[name].__doc__}", flush=True)
         with tempfile.TemporaryDirectory(prefix="stepwise-bench-", dir=options.scratch) as scratch:
             held &= PARTS[name](options, Path(scratch).resolve())

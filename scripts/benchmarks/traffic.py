@@ -92,6 +92,7 @@ def latency(report: Any) -> dict[str, Any]:
         "blocks_over_10_s": sum(p99 > SLOW_MS for p99 in p99s),
         "slowest_payment_ms": max(block["finality_ms"]["max"] for block in blocks),
         "peak_memory_gb": round(report["peak_rss_bytes"] / 1e9, 2),
+        "failed_checks": sorted({problem["check"] for problem in report["problems"]}),
     }
 
 
