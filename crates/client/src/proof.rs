@@ -1,7 +1,7 @@
-//! Checking a proven read against the genesis keys, trusting no node.
+//! Checking a proven read from the genesis document, trusting no node.
 
-use std::sync::Arc;
-use stepwise_consensus::Committee;
+use std::sync::{Arc, Mutex, PoisonError};
+use stepwise_chain::Epochs;
 use stepwise_engine::{Runtimes, check_query};
 use stepwise_types::{Genesis, api::ProvenAnswer};
 
@@ -10,28 +10,38 @@ use stepwise_types::{Genesis, api::ProvenAnswer};
 #[error("{0}")]
 pub struct FalseProof(pub String);
 
-/// Checks the proofs of one chain. It keeps the modules that it has compiled.
+/// Checks the proofs of one chain. It keeps the modules that it has compiled, and each change of validators
+/// that it has seen: from then on the former ones prove nothing about later blocks.
 pub struct Verifier {
     genesis: Arc<Genesis>,
-    committee: Committee,
+    epochs: Mutex<Epochs>,
     runtimes: Runtimes,
 }
 
 impl Verifier {
     /// Trusts `genesis`, and nothing else.
-    pub fn new(genesis: Genesis) -> Result<Self, stepwise_consensus::Error> {
-        Ok(Self {
-            committee: Committee::new(&genesis)?,
-            genesis: genesis.into(),
-            runtimes: Runtimes::default(),
-        })
+    pub fn new(genesis: Genesis) -> stepwise_chain::Result<Self> {
+        let epochs = Epochs::new(&genesis)?;
+        Ok(Self::knowing(genesis, epochs))
+    }
+
+    /// The same, for a caller that has checked some of that chain's handovers already.
+    pub fn knowing(genesis: Genesis, epochs: Epochs) -> Self {
+        Self { epochs: epochs.into(), genesis: genesis.into(), runtimes: Runtimes::default() }
+    }
+
+    /// Checks the handovers of a proof and remembers them. It gives all that are known.
+    pub fn learn(&self, handovers: &[u8]) -> Result<Epochs, FalseProof> {
+        let mut epochs = self.epochs.lock().unwrap_or_else(PoisonError::into_inner);
+        *epochs = epochs.extended_by_encoded(handovers).map_err(|error| FalseProof(error.to_string()))?;
+        Ok(epochs.clone())
     }
 
     /// Succeeds only if `result` is the answer to `query` at the finalized block `height`. The caller
     /// must still see that this is the query that it asked, and that the block is recent enough.
     pub fn check(&self, proven: &ProvenAnswer) -> Result<(), FalseProof> {
-        let ProvenAnswer { height, result, query, header, seal, proof } = proven;
-        if *height != header.height || !self.committee.verify(header, seal) {
+        let ProvenAnswer { height, result, query, header, seal, proof, handovers } = proven;
+        if *height != header.height || !self.learn(handovers)?.verify(header, seal) {
             let chain_id = self.genesis.chain_id();
             return Err(FalseProof(format!("the validators of {chain_id} did not seal this block {height}")));
         }

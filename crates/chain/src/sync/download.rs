@@ -38,6 +38,7 @@ impl Peers {
         let least = data.state().map_or(0, |state| state.height() + 1);
         let mut lease = self.lease(interrupted, least).await?;
         lease.is_provisional = true;
+        tracing::info!(height = lease.offer.height(), peers = lease.holders.len(), "leased a state");
         let (beginning, finishing) = (data.clone(), data.clone());
         let store = self.blocking(move |_| beginning.begin_download()).await?;
         self.download(&lease, &store, &data.history(), Depth::Recall, data.runtimes(), progress).await?;

@@ -48,6 +48,10 @@ impl Connection {
         self.nodes.for_reading(self.timeout)
     }
 
+    pub fn sources(&self) -> Vec<Arc<dyn Source>> {
+        self.nodes.sources()
+    }
+
     pub fn for_writing(&self) -> Result<Nodes, Error> {
         Nodes::new(self.nodes.clients.clone(), self.timeout.unwrap_or(WRITE_PATIENCE))
     }

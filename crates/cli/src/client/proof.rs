@@ -6,12 +6,15 @@ use crate::{
     files::{read_genesis, read_json, write_json},
     output::{Exit, Output, text},
 };
+use anyhow::Context;
 use serde_json::value::RawValue;
 use std::{
     path::PathBuf,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
+use stepwise_chain::{Epochs, Peers};
 use stepwise_client::{Client, Verifier};
+use stepwise_host::Host;
 use stepwise_types::{
     Genesis, Hash, Height,
     api::{Cause, Problem, ProvenAnswer},
@@ -30,6 +33,8 @@ pub enum Command {
     Check {
         /// What `proof get --out` or POST /v1/proof gave
         file: PathBuf,
+        #[command(flatten)]
+        since: Since,
         #[command(flatten)]
         trust: Trust,
         #[command(flatten)]
@@ -50,7 +55,28 @@ pub struct Get {
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     #[command(flatten)]
+    since: Since,
+    #[command(flatten)]
     trust: Trust,
+}
+
+#[derive(clap::Args)]
+pub struct Since {
+    /// A proof that you saved earlier. Validators that had been removed by then can forge nothing later
+    #[arg(long, value_name = "FILE")]
+    since: Option<PathBuf>,
+}
+
+impl Since {
+    /// The changes of validators that the earlier proof shows.
+    fn epochs(&self, genesis: &Genesis) -> anyhow::Result<Epochs> {
+        let first = Epochs::new(genesis)?;
+        let Some(path) = &self.since else { return Ok(first) };
+        let earlier: ProvenAnswer = read_json(path, "a proof")?;
+        let epochs = first.extended_by_encoded(&earlier.handovers).ok();
+        let epochs = epochs.filter(|epochs| epochs.verify(&earlier.header, &earlier.seal));
+        epochs.with_context(|| format!("{} is not a proof from this chain", path.display()))
+    }
 }
 
 /// No proof is worth anything without one of the two.
@@ -68,11 +94,14 @@ async fn trusted_genesis(trust: &Trust, connection: &Connection) -> anyhow::Resu
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let (proven, chain_id) = match command {
         Command::Get(get) => get.run().await?,
-        Command::Check { file, trust, connection } => {
+        Command::Check { file, since, trust, connection } => {
             let (proven, genesis) =
                 (read_json(&file, "a proof")?, trusted_genesis(&trust, &connection).await?);
             let chain_id = genesis.chain_id();
-            Verifier::new(genesis)?.check(&proven).map_err(|lie| Exit::CheckFailed(text::plain(&lie.0)))?;
+            let epochs = since.epochs(&genesis)?;
+            Verifier::knowing(genesis, epochs)
+                .check(&proven)
+                .map_err(|lie| Exit::CheckFailed(text::plain(&lie.0)))?;
             (proven, chain_id)
         }
     };
@@ -110,7 +139,14 @@ impl Get {
         let genesis = trusted_genesis(&self.trust, connection).await?;
         let usual_age = Duration::from_secs(120).max(genesis.params.block_time().saturating_mul(10));
         let (chain_id, max_age) = (genesis.chain_id(), self.max_age.unwrap_or(usual_age));
-        let verifier = &Verifier::new(genesis)?;
+        let (mut epochs, sources) = (self.since.epochs(&genesis)?, connection.sources());
+        // One honest node is then enough to show that a former set of validators has been removed.
+        if sources.len() > 1 {
+            let peers = Peers::knowing(Host::current(), &genesis, epochs, sources);
+            peers.learn_terms().await?;
+            epochs = peers.epochs();
+        }
+        let verifier = &Verifier::knowing(genesis, epochs);
         let attempt = |client: Client| async move {
             let proven = client.proof(request, *min_height, verifier).await.inspect_err(|error| {
                 if error.rules_out_node() {

@@ -161,7 +161,8 @@ pub async fn proof(
         app.proofs.run(async move { node.query(query).await }).await??;
         return Err(Problem::new(Cause::NotYet, format!("block {height} could not answer it")).into());
     };
-    Ok(Json(ProvenAnswer { height, result: raw(result)?, query, header, seal, proof }))
+    let handovers = app.node.epochs()?.encoded();
+    Ok(Json(ProvenAnswer { height, result: raw(result)?, query, header, seal, proof, handovers }))
 }
 
 impl Freshness {

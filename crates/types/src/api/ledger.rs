@@ -110,6 +110,10 @@ pub struct ProvenAnswer {
     #[serde(with = "hex")]
     #[schema(value_type = String)]
     pub proof: Vec<u8>,
+    /// The signed changes of validators since the genesis document. Absent if there have been none.
+    #[serde(with = "hex", default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = String, required = false)]
+    pub handovers: Vec<u8>,
 }
 
 /// The answer of `GET /v1/blocks/HEIGHT`.
