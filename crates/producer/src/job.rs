@@ -82,6 +82,7 @@ pub(crate) struct Executed {
     pub applied: Applied,
     pub work: Work,
     is_enactment: bool,
+    adopted_steps: u64,
     sweep_bytes: u64,
     /// The part of the execution that came before the roots, unless this node led.
     running: Option<Duration>,
@@ -192,11 +193,13 @@ impl Ahead {
         let (is_awaited, written, unstaged) =
             (draft.is_awaited(), draft.written_bytes(), draft.unstaged_weight());
         draft.step()?;
-        machine.charge(Effort::Step { unstaged_weight: draft.unstaged_weight().saturating_sub(unstaged) });
+        let unstaged_weight = draft.unstaged_weight().saturating_sub(unstaged);
+        machine.charge(Effort::Step { unstaged_weight });
         let opening = if self.steps.is_empty() { self.opening } else { Duration::ZERO };
         self.steps.push(Step {
             time: machine.now().saturating_sub(start) + opening,
             bytes: draft.written_bytes().saturating_sub(written),
+            is_adopted: unstaged_weight < draft.parent().params().step_weight / 2,
             is_awaited,
             is_enactment: draft.enacts(),
         });
@@ -268,6 +271,7 @@ impl Ahead {
             applied,
             work: Work { sweep: time(taken), execution, discarded: time(discarded), ..work },
             is_enactment: self.draft.enacts(),
+            adopted_steps: taken.iter().filter(|step| step.is_adopted).count() as u64,
             sweep_bytes: taken.iter().map(|step| step.bytes).sum(),
             running,
         }
@@ -277,7 +281,7 @@ impl Ahead {
 impl Storing {
     fn commit(self, machine: &dyn Machine) -> Outcome {
         let Self { block, seal, executed, calls_per_block, spent } = self;
-        let Executed { applied, work, is_enactment, sweep_bytes, running } = executed;
+        let Executed { applied, work, is_enactment, adopted_steps, sweep_bytes, running } = executed;
         drop(spent);
         let calls = applied.receipts.len() as u64;
         let (uncounted, time) = timed(machine, || {
@@ -299,6 +303,7 @@ impl Storing {
             running,
             weight: block.header.weight - applied.sweep_weight,
             is_enactment,
+            adopted_steps,
             sweep_bytes,
             commit: work.commit,
         };

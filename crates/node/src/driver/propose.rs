@@ -29,7 +29,9 @@ impl Node {
     }
 
     async fn offer(&self, parent: State) -> Offer {
-        let checked = self.pool.offer(parent.clone(), usize::MAX).await;
+        // One more than fits shows that the block is full.
+        let most = self.producer(|it| it.pace().capacity(&[]).transactions) as usize + 1;
+        let checked = self.pool.offer(parent.clone(), most).await;
         let gather = move |node: &Node| {
             (node.messages.lock().candidates(), checked.iter().map(|it| Transaction::clone(it)).collect())
         };

@@ -36,6 +36,9 @@ const MIN_CALLS: u32 = 500;
 /// A call adds as much to a commit's time as this much of a sweep. It writes less, but scattered.
 const CALL_BYTES: u64 = 4 << 10;
 
+/// An adopted step writes next to nothing, but the commit must link its pages in. That counts as so many calls.
+const STEP_CALLS: u64 = 128;
+
 /// A sweep may write so many times what the last one did, and so much for each millisecond of the budget.
 const GROWTH: u64 = 4;
 const UNPROVEN_BYTES_PER_MS: u64 = 8 << 10;
@@ -100,7 +103,9 @@ impl Pace {
     /// Learns from a committed block.
     pub fn observe(&mut self, block: Measured) {
         let (calls, telling) = (block.transactions, self.share(FLOOR_PERCENT));
-        let (units, least) = (calls + block.sweep_bytes / CALL_BYTES, u64::from(MIN_CALLS / 2));
+        // Some steps cost the commit nothing, so they may halve what a call seems to cost, and no more.
+        let adopted = block.adopted_steps.min(calls / STEP_CALLS);
+        let (units, least) = (calls + commit_units(adopted, block.sweep_bytes), u64::from(MIN_CALLS / 2));
         (self.calls, self.sweep_bytes) = ([calls, self.calls[0]], block.sweep_bytes);
         if block.is_enactment {
             [&mut self.call, &mut self.running, &mut self.writing].into_iter().for_each(Cost::warm_again);
@@ -123,7 +128,9 @@ impl Pace {
     /// Whether one more step like the last would be within the floor.
     pub fn floor_wants_step(&self, done: &[Step]) -> bool {
         done.len() < MAX_STEPS
-            && done.last().is_none_or(|last| self.floor(done.iter().chain([last])).0 > done.len())
+            && done
+                .last()
+                .is_none_or(|last| self.floor(done.iter().chain([last])).steps as usize > done.len())
     }
 
     /// Whether it would be within the floor, or fit beside the calls of one of the last two blocks.
@@ -138,12 +145,12 @@ impl Pace {
 
     /// What this node can take, given the steps that it has run.
     pub fn capacity(&self, done: &[Step]) -> Capacity {
-        let (steps, floor) = self.floor(done.iter());
+        let floor = self.floor(done.iter());
         // However slow a step is, calls keep a share.
-        let floor = Step { time: floor.time.min(self.share(AWAITED_PERCENT)), ..floor };
+        let floor = Sweep { time: floor.time.min(self.share(AWAITED_PERCENT)), ..floor };
         Capacity {
             transactions: self.room()(floor).unwrap_or(0).max(MIN_CALLS),
-            floor: steps as u32,
+            floor: floor.steps,
             beside_step: self.beside_each(done.iter()),
         }
     }
@@ -169,28 +176,28 @@ impl Pace {
         }
     }
 
-    /// The first steps that fit in the floor's share with their commit, and their sum.
-    fn floor<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> (usize, Step) {
+    /// The first steps that fit in the floor's share with their commit.
+    fn floor<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> Sweep {
         let writing_ns = self.writing.expected();
-        let fits = |sum: &Step| {
-            let percent = if sum.is_awaited { AWAITED_PERCENT } else { FLOOR_PERCENT };
-            cost_ns(sum, writing_ns) <= nanos(self.share(percent)) && sum.bytes <= self.proven_bytes()
+        let fits = |sum: &Sweep| {
+            let percent = if sum.last.is_awaited { AWAITED_PERCENT } else { FLOOR_PERCENT };
+            sum.cost_ns(writing_ns) <= nanos(self.share(percent)) && sum.bytes <= self.proven_bytes()
         };
-        (1..).zip(sums(steps)).take_while(|(count, sum)| *count == 1 || fits(sum)).last().unwrap_or_default()
+        sums(steps).take_while(|sum| sum.steps == 1 || fits(sum)).last().unwrap_or_default()
     }
 
     /// No block shows yet what calls cost under new code, so its first one leaves them all the room.
     fn beside_each<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> Vec<u32> {
-        let is_safe = |sum: &Step| !sum.is_enactment && sum.bytes <= self.proven_bytes();
+        let is_safe = |sum: &Sweep| !sum.last.is_enactment && sum.bytes <= self.proven_bytes();
         sums(steps).take_while(is_safe).map_while(self.room()).collect()
     }
 
     /// Gives the calls that fit beside a sweep, if the sweep itself fits.
-    fn room(&self) -> impl Fn(Step) -> Option<u32> {
+    fn room(&self) -> impl Fn(Sweep) -> Option<u32> {
         let (target, writing_ns) = (nanos(self.share(TARGET_PERCENT)), self.writing.expected());
         let call_ns = self.call.expected() + writing_ns;
         move |sweep| {
-            let calls = target.checked_sub(cost_ns(&sweep, writing_ns))? / call_ns;
+            let calls = target.checked_sub(sweep.cost_ns(writing_ns))? / call_ns;
             Some(u32::try_from(calls).unwrap_or(u32::MAX))
         }
     }
@@ -206,16 +213,39 @@ impl Pace {
 }
 
 /// The first step, the first two together, and so on.
-fn sums<'a>(steps: impl Iterator<Item = &'a Step>) -> impl Iterator<Item = Step> {
-    steps.scan(Step::default(), |sum, step| {
-        *sum = Step { time: sum.time + step.time, bytes: sum.bytes + step.bytes, ..*step };
+fn sums<'a>(steps: impl Iterator<Item = &'a Step>) -> impl Iterator<Item = Sweep> {
+    steps.scan(Sweep::default(), |sum, step| {
+        *sum = Sweep {
+            steps: sum.steps + 1,
+            adopted: sum.adopted + u64::from(step.is_adopted),
+            time: sum.time + step.time,
+            bytes: sum.bytes + step.bytes,
+            last: *step,
+        };
         Some(*sum)
     })
 }
 
-/// A sweep's time with its part of the commit.
-fn cost_ns(sweep: &Step, writing_ns: u64) -> u64 {
-    nanos(sweep.time).saturating_add(writing_ns.saturating_mul(sweep.bytes / CALL_BYTES))
+/// Some first steps of a block.
+#[derive(Clone, Copy, Default)]
+struct Sweep {
+    steps: u32,
+    adopted: u64,
+    time: Duration,
+    bytes: u64,
+    last: Step,
+}
+
+impl Sweep {
+    /// Its time with its part of the commit.
+    fn cost_ns(&self, writing_ns: u64) -> u64 {
+        nanos(self.time).saturating_add(writing_ns.saturating_mul(commit_units(self.adopted, self.bytes)))
+    }
+}
+
+/// The calls that add as much to a commit as a sweep.
+fn commit_units(adopted_steps: u64, bytes: u64) -> u64 {
+    adopted_steps * STEP_CALLS + bytes / CALL_BYTES
 }
 
 fn nanos(time: Duration) -> u64 {

@@ -9,6 +9,8 @@ pub struct Step {
     pub time: Duration,
     /// What it adds to the commit.
     pub bytes: u64,
+    /// Whether most of it was staged.
+    pub is_adopted: bool,
     /// Whether a call or a query waits for it.
     pub is_awaited: bool,
     /// Whether it is in the first block of new code.
@@ -30,6 +32,8 @@ pub struct Measured {
     pub weight: u64,
     /// Whether it was the first to run new code.
     pub is_enactment: bool,
+    /// The steps that it adopted.
+    pub adopted_steps: u64,
     /// What its sweep wrote.
     pub sweep_bytes: u64,
     /// The durable commit.

@@ -74,6 +74,7 @@ fn set(machine: &mut model::Machine, setting: &str) {
         "step_ms" => &mut machine.step_ms,
         "step_mib" => &mut machine.step_mib,
         "adopt_us" => &mut machine.adopt_us,
+        "link_us" => &mut machine.link_us,
         "disk_mib_s" => &mut machine.disk_mib_s,
         "sync_ms" => &mut machine.sync_ms,
         "pause_ms" => &mut machine.pause_ms,

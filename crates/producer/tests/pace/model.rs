@@ -47,6 +47,8 @@ pub struct Machine {
     pub step_mib: u32,
     /// What adopting a staged one takes. With zero, nothing can be staged.
     pub adopt_us: u32,
+    /// What an adopted step adds to the commit.
+    pub link_us: u32,
     /// A block's steps from this one on take these instead.
     pub hard: Option<(u32, u32, u32)>,
     pub disk_mib_s: u32,
@@ -97,6 +99,7 @@ impl Machine {
             step_ms: 30,
             step_mib: 0,
             adopt_us: 0,
+            link_us: 0,
             hard: None,
             disk_mib_s: 400,
             sync_ms: 5,
@@ -146,7 +149,7 @@ impl Machine {
         let (ms, mib) = hard.map_or((self.step_ms, self.step_mib), |(_, ms, mib)| (ms, mib));
         let is_staged = self.stages() && (index < self.staged / 1000 || self.is_absent());
         let (micros, mib) = if is_staged { (self.adopt_us, 0) } else { (1000 * ms, mib) };
-        Step { time: self.time(micros), bytes: u64::from(mib) << 20, ..kind }
+        Step { time: self.time(micros), bytes: u64::from(mib) << 20, is_adopted: is_staged, ..kind }
     }
 
     fn is_absent(&self) -> bool {
@@ -185,10 +188,13 @@ impl Machine {
         let writing = (sweep_bytes + 1500 * transactions) / u64::from(self.disk_mib_s);
         let commit =
             noisy(Duration::from_micros(1000 * u64::from(self.sync_ms) + writing)) + once(&mut self.stall_ms);
+        let adopted_steps = steps.iter().filter(|step| step.is_adopted).count() as u64;
+        let commit = commit + self.time(self.link_us) * adopted_steps as u32;
         self.pace.observe(Measured {
             transactions,
             execution,
             running: Some(execution * 6 / 10),
+            adopted_steps,
             sweep_bytes,
             commit,
             is_enactment: kind.is_enactment,
