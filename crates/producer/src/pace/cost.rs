@@ -11,7 +11,7 @@ const WARMING_BLOCKS: u32 = 6;
 /// What one unit of some work costs.
 #[derive(Clone, Debug)]
 pub struct Cost {
-    /// In nanoseconds. It stands until a block shows more.
+    /// In nanoseconds: what the probe showed, or the last large block.
     assumed: u64,
     /// Each block's units and what one of them cost, newest first.
     blocks: VecDeque<(u64, u64)>,
@@ -27,6 +27,10 @@ impl Cost {
         self.assumed = assumed_ns.max(1);
     }
 
+    pub fn assumed(&self) -> u64 {
+        self.assumed
+    }
+
     /// Forgets all but the next block, for a while.
     pub fn warm_again(&mut self) {
         self.warming = WARMING_BLOCKS;
@@ -37,11 +41,14 @@ impl Cost {
         !self.blocks.is_empty()
     }
 
-    /// Learns from a block. Fixed costs weigh on one that took less than `telling`, so it can only show a fall.
-    pub fn observe(&mut self, units: u64, time: Duration, telling: Duration) {
-        let each = (time.as_nanos() as u64 / units).max(1);
-        if time < telling && each >= self.last() {
-            return;
+    /// Learns from a block. Fixed costs weigh on a small one, so it also counts as if it had held `filling`
+    /// more units at the assumed cost, and the lower figure stands.
+    pub fn observe(&mut self, units: u64, time: Duration, filling: u64) {
+        let time = time.as_nanos() as u64;
+        let filled = time.saturating_add(filling.saturating_mul(self.assumed)) / (units + filling);
+        let each = filled.min(time / units).max(1);
+        if filling == 0 {
+            self.assumed = each;
         }
         self.blocks.truncate(if self.warming > 0 { 0 } else { WINDOW - 1 });
         self.blocks.push_front((units, each));
@@ -58,9 +65,5 @@ impl Cost {
         costs.sort_unstable();
         let (high, half_more) = (costs[costs.len().saturating_sub(2)], |cost: u64| cost + cost / 2);
         high.clamp(last.min(half_more(high)), half_more(last))
-    }
-
-    fn last(&self) -> u64 {
-        self.blocks.front().map_or(self.assumed, |block| block.1)
     }
 }

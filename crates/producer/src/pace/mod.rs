@@ -24,11 +24,13 @@ use stepwise_types::Params;
 const TARGET_PERCENT: u32 = 75;
 
 /// The percent that the sweep gets however busy a block is, so that a migration ends. It always gets one step.
-/// A part of a block that took less than this says little about a large block.
 const FLOOR_PERCENT: u32 = 5;
 
 /// The floor for steps that payments wait for.
 const AWAITED_PERCENT: u32 = 45;
+
+/// A block that took less than this percent says little about a large one.
+const SMALL_PERCENT: u32 = 25;
 
 /// However slow a machine is, a block may hold this many calls. One with under half as many shows no cost.
 const MIN_CALLS: u32 = 500;
@@ -102,7 +104,10 @@ impl Pace {
 
     /// Learns from a committed block.
     pub fn observe(&mut self, block: Measured) {
-        let (calls, telling) = (block.transactions, self.share(FLOOR_PERCENT));
+        let (calls, spent) =
+            (block.transactions, block.signatures.unwrap_or_default() + block.execution + block.commit);
+        let filling = nanos(self.share(SMALL_PERCENT).saturating_sub(spent))
+            / (self.call.assumed() + self.writing.assumed());
         // Some steps cost the commit nothing, so they may halve what a call seems to cost, and no more.
         let adopted = block.adopted_steps.min(calls / STEP_CALLS);
         let (units, least) = (calls + commit_units(adopted, block.sweep_bytes), u64::from(MIN_CALLS / 2));
@@ -111,16 +116,18 @@ impl Pace {
             [&mut self.call, &mut self.running, &mut self.writing].into_iter().for_each(Cost::warm_again);
         }
         if units >= least {
-            self.writing.observe(units, block.commit, telling);
+            // A sweep's long commit is the disk's own speed.
+            let is_bulk = units > 2 * calls && block.commit > self.share(FLOOR_PERCENT);
+            self.writing.observe(units, block.commit, if is_bulk { 0 } else { filling });
         }
         if calls >= least {
             self.signature_ns = block.signatures.map_or(self.signature_ns, |time| nanos(time) / calls);
             self.call.observe(
                 calls,
                 block.execution + Duration::from_nanos(self.signature_ns * calls),
-                telling,
+                filling,
             );
-            self.running.observe(calls, block.running.unwrap_or(block.execution * 3 / 4), telling);
+            self.running.observe(calls, block.running.unwrap_or(block.execution * 3 / 4), filling);
             self.call_weight = block.weight / calls;
         }
     }
