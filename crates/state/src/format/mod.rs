@@ -4,6 +4,8 @@
 //! range's page size. Otherwise it splits in two at the first bit in which its keys differ. No rule
 //! looks at how the set came to be, so equal contents have equal roots.
 
+mod hashes;
+mod levels;
 pub mod page;
 mod prefix;
 mod summary;
@@ -15,8 +17,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_types::Hash;
 
 use crate::{Fault, Result};
+pub use levels::{Levels, Side};
 pub use prefix::{Prefix, bit_at, first_difference, shared_bytes};
-pub use summary::{Summary, halves, join_encoded};
+pub use summary::{Summary, halves};
 
 /// The longest key. The shortest is one byte.
 pub const MAX_KEY_BYTES: usize = 128;

@@ -8,13 +8,18 @@ use std::ops::Range as Span;
 use smallvec::SmallVec;
 use stepwise_types::Hash;
 
-use super::{Change, MAX_KEY_BYTES, Prefix, Range, Summary, Totals, prefix::shared_bytes, varint};
+use super::{Change, MAX_KEY_BYTES, Prefix, Range, Summary, Totals, hashes, prefix::shared_bytes, varint};
 
 const PAGE_TAG: u8 = 0;
 
 /// The hash of an encoded page.
 pub fn hash(page: &[u8]) -> Hash {
     Hash::of_parts(&[&[PAGE_TAG], page])
+}
+
+/// The hash of each of several encoded pages.
+pub fn hash_all(pages: &[&[u8]]) -> Vec<Hash> {
+    hashes::tagged(PAGE_TAG, pages)
 }
 
 /// Reads a page's items in order, without allocating. It stops early at malformed bytes.
@@ -125,8 +130,8 @@ pub fn edited(page: &[u8], changes: &[Change]) -> Vec<u8> {
     edited
 }
 
-/// The summary of encoded items, if they are one page of `range`.
-pub fn summary(range: Range, page: &[u8]) -> Option<Summary> {
+/// The prefix and the size of encoded items, if they are one page of `range`.
+pub fn extent(range: Range, page: &[u8]) -> Option<(Prefix, Totals)> {
     let mut rest = page;
     let (_, first, value) = take_item(&mut rest)?;
     let mut totals = Totals { items: 1, bytes: (first.len() + value.len()) as u64 };
@@ -141,11 +146,7 @@ pub fn summary(range: Range, page: &[u8]) -> Option<Summary> {
     }
     let last =
         SmallVec::<[u8; MAX_KEY_BYTES]>::from_iter(first[..widest.0].iter().chain(widest.1.first()).copied());
-    range.is_page(totals).then(|| Summary {
-        prefix: Prefix::spanning(first, &last),
-        totals,
-        hash: hash(page),
-    })
+    range.is_page(totals).then(|| (Prefix::spanning(first, &last), totals))
 }
 
 #[inline]
@@ -158,7 +159,7 @@ fn put_item(page: &mut Vec<u8>, previous: &[u8], key: &[u8], value: &[u8]) {
 }
 
 /// Takes how many bytes a key shares with the one before, its further bytes, and the value.
-#[inline]
+#[inline(always)]
 fn take_item<'a>(page: &mut &'a [u8]) -> Option<(usize, &'a [u8], &'a [u8])> {
     let [shared, added] = varint::take_array(page)?.map(usize::from);
     let value_bytes = usize::try_from(varint::take(page)?).ok()?;

@@ -22,7 +22,7 @@ pub fn bit_at(key: &[u8], position: u16) -> bool {
 }
 
 /// How many leading bytes two keys share.
-#[inline]
+#[inline(always)]
 pub fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
     let mut shared = 0;
     for (a, b) in a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0) {
@@ -35,7 +35,7 @@ pub fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
 }
 
 /// The position of the first bit in which two keys differ, or `u16::MAX` if there is none.
-#[inline]
+#[inline(always)]
 pub fn first_difference(a: &[u8], b: &[u8]) -> u16 {
     let shared = shared_bytes(a, b);
     let start = shared as u16 * BITS_PER_BYTE;
@@ -130,6 +130,7 @@ impl Prefix {
     }
 
     /// Appends the pinned encoding.
+    #[inline]
     pub fn put(&self, out: &mut impl BufMut) {
         let [low, high] = self.bits.to_le_bytes();
         out.put_slice(&[low, high, self.lowest.len() as u8]);

@@ -3,6 +3,7 @@
 use bytes::BufMut;
 
 /// Appends a number in seven-bit groups, lowest first.
+#[inline]
 pub fn put(out: &mut impl BufMut, mut number: u64) {
     while number >= 0x80 {
         out.put_u8(number as u8 | 0x80);
@@ -12,8 +13,19 @@ pub fn put(out: &mut impl BufMut, mut number: u64) {
 }
 
 /// Takes a number off the front of `input`.
-#[inline]
+#[inline(always)]
 pub fn take(input: &mut &[u8]) -> Option<u64> {
+    match **input {
+        [only @ ..0x80, ref rest @ ..] => {
+            *input = rest;
+            return Some(only.into());
+        }
+        [low, high @ ..0x80, ref rest @ ..] => {
+            *input = rest;
+            return Some(u64::from(low & 0x7f) | u64::from(high) << 7);
+        }
+        _ => {}
+    }
     let mut number = 0;
     for group in 0..10 {
         let byte = *input.split_off_first()?;
@@ -26,6 +38,7 @@ pub fn take(input: &mut &[u8]) -> Option<u64> {
 }
 
 /// Takes a fixed number of bytes off the front of `input`.
+#[inline(always)]
 pub fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
     input.split_off(..N)?.try_into().ok()
 }

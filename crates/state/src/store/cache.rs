@@ -42,14 +42,23 @@ impl Cache {
         let index = find(&ways, location)?;
         ways[..=index].rotate_right(1);
         let record = ways[0].1.as_ref()?;
-        // Waits for all its lines at once. Decoding would wait for each in turn.
-        std::hint::black_box(record.iter().step_by(64).take(32).fold(0, |sum, byte| sum ^ byte));
+        // Decoding would wait for each line in turn.
+        prefetch(&**record);
         Some(record.clone())
     }
 
-    /// Whether the record at `location` could be held, and is not.
+    /// Has the processor start loading the set of `location`, which is about to be used.
+    #[inline]
+    pub fn expect(&self, location: Location) {
+        if let Some((set, _)) = self.place(location) {
+            prefetch(set);
+        }
+    }
+
+    /// Whether the record at `location` could be held, and is not. If it is, the processor starts loading it.
     pub fn lacks(&self, location: Location) -> bool {
-        self.set(location).is_some_and(|(ways, _)| find(&ways, location).is_none())
+        let Some((ways, _)) = self.set(location) else { return false };
+        find(&ways, location).and_then(|index| ways[index].1.as_deref()).map(prefetch).is_none()
     }
 
     /// Holds a record in place of those of its set that were used longest ago, unless it is very long.
@@ -78,6 +87,11 @@ impl Cache {
 
     /// The set for a record, and the most bytes that it may hold.
     fn set(&self, location: Location) -> Option<(MutexGuard<'_, Ways>, usize)> {
+        self.place(location).map(|(set, bytes)| (set.0.lock(), bytes))
+    }
+
+    #[inline]
+    fn place(&self, location: Location) -> Option<(&Set, usize)> {
         if self.is_off {
             return None;
         }
@@ -85,7 +99,20 @@ impl Cache {
             self.tables.iter().zip(&CLASSES).find(|(_, (longest, ..))| location.size <= *longest)?;
         let table = table.get_or_init(|| std::iter::repeat_with(Set::default).take(sets).collect());
         let mixed = key(location).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
-        Some((table[mixed as usize & (sets - 1)].0.lock(), bytes))
+        Some((&table[mixed as usize & (sets - 1)], bytes))
+    }
+}
+
+/// Has the processor start loading the first 2 KiB of a value, and the counts that an `Arc` keeps before it.
+#[inline]
+#[allow(unsafe_code)]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_of_val(value).min(2 << 10) + 80).step_by(64) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        let address = std::ptr::from_ref(value).cast::<i8>().wrapping_sub(16).wrapping_add(offset);
+        // SAFETY: a prefetch is only a hint, and is harmless at any address.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(address) }
     }
 }
 

@@ -71,18 +71,6 @@ impl Files {
         Ok(record)
     }
 
-    /// Caches a record if that needs no wait for the device. Otherwise it returns false, and the device
-    /// starts reading.
-    pub fn fetch(&self, location: Location, check: impl Fn(&[u8]) -> Result<()>) -> Result<bool> {
-        if !self.0.cache.lacks(location) {
-            return Ok(true);
-        }
-        let Some(record) = self.read_at_once(location)? else { return Ok(false) };
-        check(&record)?;
-        self.0.cache.insert(location, record);
-        Ok(true)
-    }
-
     /// The store's checked records.
     pub fn cache(&self) -> &Cache {
         &self.0.cache
@@ -143,6 +131,19 @@ pub fn checked_page<'a>(
     matches(location, patch::fits(patch, base))?;
     let page = patched(location, patch, base)?;
     matches(location, page::hash(&page) == *hash).map(|()| page)
+}
+
+/// Checks several pages as [`checked_page`] does, given each one's location, patch, hash and base.
+pub fn check_pages(pages: &[(Location, &[u8], &Hash, &[u8])]) -> Result<()> {
+    let patched = pages.iter().map(|&(location, patch, _, base)| {
+        matches(location, patch::fits(patch, base)).and_then(|()| patched(location, patch, base))
+    });
+    let patched = patched.collect::<Result<Vec<_>>>()?;
+    let hashes = page::hash_all(&Vec::from_iter(patched.iter().map(|page| &**page)));
+    pages
+        .iter()
+        .zip(hashes)
+        .try_for_each(|((location, _, wanted, _), hash)| matches(*location, **wanted == hash))
 }
 
 /// The page that `patch` makes of a checked base.

@@ -23,6 +23,10 @@ const fn max_bytes(range: Range) -> usize {
 pub fn between(range: Range, base: &[u8], page: &[u8]) -> Option<Vec<u8>> {
     let mut patch = Vec::with_capacity(max_bytes(range));
     patch.extend(crc32fast::hash(base).to_le_bytes());
+    if base.len() == page.len() && overwrite(base, page, max_bytes(range), &mut patch) {
+        return Some(patch);
+    }
+    patch.truncate(4);
     let (mut old, mut new, mut kept) = (Reader::new(base), Reader::new(page), 0);
     loop {
         let equal = shared_bytes(old.rest(), new.rest());
@@ -46,6 +50,33 @@ pub fn between(range: Range, base: &[u8], page: &[u8]) -> Option<Vec<u8>> {
         }
         patch.extend_from_slice(&added[..added.len() - end]);
         kept = end;
+    }
+}
+
+/// Appends the edits for a page whose bytes have all stayed in place, as after a transfer, without decoding
+/// it. Says whether the patch stays within `most`.
+fn overwrite(mut base: &[u8], mut page: &[u8], most: usize, patch: &mut Vec<u8>) -> bool {
+    /// An edit's three numbers take this much, so it is no dearer to repeat as many equal bytes.
+    const GAP: usize = 3;
+    loop {
+        let kept = shared_bytes(base, page);
+        (base, page) = (&base[kept..], &page[kept..]);
+        if page.is_empty() {
+            return true;
+        }
+        let mut length = 1;
+        while let Some(gap) =
+            base[length..].iter().zip(&page[length..]).take(GAP + 1).position(|(a, b)| a != b)
+            && length <= most
+        {
+            length += gap + 1;
+        }
+        [kept, length, length].into_iter().for_each(|number| varint::put(patch, number as u64));
+        patch.extend_from_slice(&page[..length]);
+        if patch.len() > most {
+            return false;
+        }
+        (base, page) = (&base[length..], &page[length..]);
     }
 }
 

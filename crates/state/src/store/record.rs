@@ -8,11 +8,10 @@
 use std::{ops::Range as Span, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use smallvec::SmallVec;
 use stepwise_types::Hash;
 
 use crate::format::{
-    Prefix, Range, Summary, Totals, bit_at, first_difference, join_encoded,
+    Levels, Prefix, Range, Side, Summary, Totals, bit_at, first_difference,
     varint::{self, take_array},
 };
 
@@ -69,6 +68,8 @@ impl Location {
 pub struct Encoded<'a> {
     /// Its summary, location and patch.
     pub bytes: &'a [u8],
+    /// Where those start in the record.
+    pub start: usize,
     /// Where its location ends in the record.
     pub end: usize,
     /// Empty unless it is a patched page.
@@ -84,11 +85,13 @@ pub struct Encoded<'a> {
 
 impl Encoded<'_> {
     /// Whether `key` starts with its prefix.
+    #[inline(always)]
     pub fn covers(&self, key: &[u8]) -> bool {
         first_difference(self.lowest, key) >= self.bits
     }
 
     /// Whether every key that it covers is above `key`.
+    #[inline(always)]
     pub fn is_above(&self, key: &[u8]) -> bool {
         let position = first_difference(self.lowest, key);
         position < self.bits && !bit_at(key, position)
@@ -154,14 +157,25 @@ pub fn is_branch(record: &[u8], hash: &Hash) -> bool {
 
 /// The children in a checked branch record.
 #[inline]
-pub fn children(record: &[u8]) -> impl Iterator<Item = Encoded<'_>> {
-    children_in(&record[..record.len() - CHECKSUM_BYTES])
+pub fn children(record: &[u8]) -> Children<'_> {
+    Children { body: &record[..record.len() - CHECKSUM_BYTES], start: 0 }
 }
 
-#[inline]
-fn children_in(body: &[u8]) -> impl Iterator<Item = Encoded<'_>> {
-    let mut start = 0;
-    std::iter::from_fn(move || child_at(body, start).inspect(|child| start += child.bytes.len()))
+/// Decodes a record's children in order.
+pub struct Children<'a> {
+    body: &'a [u8],
+    start: usize,
+}
+
+impl<'a> Iterator for Children<'a> {
+    type Item = Encoded<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Encoded<'a>> {
+        let child = child_at(self.body, self.start)?;
+        self.start += child.bytes.len();
+        Some(child)
+    }
 }
 
 #[inline(always)]
@@ -176,53 +190,48 @@ fn child_at(body: &[u8], start: usize) -> Option<Encoded<'_>> {
     let patch_bytes = if is_patched { varint::take(&mut rest)? as usize } else { 0 };
     let patch = rest.split_off(..patch_bytes)?;
     let (bytes, summary) = (&body[start..body.len() - rest.len()], &body[start..end - LOCATION_BYTES]);
-    Some(Encoded { bytes, end, patch, totals, lowest, bits, summary, location })
+    Some(Encoded { bytes, start, end, patch, totals, lowest, bits, summary, location })
 }
 
-/// Hashes the levels above the children in `body`, a record without its checksum.
-/// Gives `None` unless they are
-/// all in one tier, with the children below it, as they must be in a record.
-pub fn summarize(range: Range, body: &[u8]) -> Option<Summary> {
-    let children: SmallVec<[_; USUAL_CHILDREN]> = children_in(body).collect();
-    let seams: SmallVec<[_; USUAL_CHILDREN]> =
-        children.windows(2).map(|pair| first_difference(pair[0].lowest, pair[1].lowest)).collect();
-    let totals = children.iter().fold(Totals::default(), |sum, child| sum + child.totals);
-    // The most that a branch of the tier below holds.
-    let floor = range.page_bytes() << (4 * tier(range, totals).checked_sub(1)?);
-    if children.iter().any(|child| child.totals.items > 1 && child.totals.bytes > floor) {
-        return None;
-    }
-    let mut levels = Levels { floor, stack: Vec::with_capacity(USUAL_BYTES), top: None };
-    levels.push(&children, &seams)?;
-    levels.top
-}
-
-struct Levels {
-    floor: u64,
-    /// The encoded summaries of the subtrees that wait for their siblings.
-    stack: Vec<u8>,
-    /// The last branch that was hashed.
-    top: Option<Summary>,
-}
-
-impl Levels {
-    /// Adds the summary of `children` to the stack. `seams` are the bits in which neighbours first differ.
-    fn push(&mut self, children: &[Encoded], seams: &[u16]) -> Option<Totals> {
-        let Some((split, &bits)) = seams.iter().enumerate().min_by_key(|(_, bits)| **bits) else {
-            self.stack.extend_from_slice(children[0].summary);
-            return Some(children[0].totals);
-        };
-        let start = self.stack.len();
-        self.stack.push(0);
-        let left = self.push(&children[..=split], &seams[..split])?;
-        let totals = left + self.push(&children[split + 1..], &seams[split + 1..])?;
-        let prefix = Prefix::new(children[0].lowest, bits);
-        let hash = join_encoded(&mut self.stack, start, &prefix, totals);
-        if start == 0 {
-            self.top = Some(Summary { prefix, totals, hash });
+/// Hashes the levels above the children in each of `bodies`, which are records without their checksums. It gives
+/// `None` unless those levels are all in one tier, with the children below it, as they must be in a record.
+pub fn summarize(range: Range, bodies: &[&[u8]]) -> Vec<Option<Summary>> {
+    let mut levels = Levels::for_records(bodies.iter().map(|body| body.len()).sum());
+    let mut parts = Vec::with_capacity(USUAL_CHILDREN);
+    let tops = Vec::from_iter(bodies.iter().map(|body| {
+        let (mut totals, mut largest, mut previous) = (Totals::default(), 0, &[][..]);
+        parts.clear();
+        for Encoded { summary, lowest, totals: own, .. } in (Children { body, start: 0 }) {
+            parts.push(Part { summary, lowest, totals: own, seam: first_difference(previous, lowest) });
+            largest = largest.max(if own.items > 1 { own.bytes } else { 0 });
+            (totals, previous) = (totals + own, lowest);
         }
-        (totals.bytes > self.floor).then_some(totals)
-    }
+        // The most that a branch of the tier below holds.
+        let floor = range.page_bytes() << (4 * tier(range, totals).checked_sub(1)?);
+        (largest <= floor).then(|| lay(&mut levels, &parts, floor))?
+    }));
+    levels.finish(tops)
+}
+
+/// What hashing needs of a child.
+struct Part<'a> {
+    summary: &'a [u8],
+    lowest: &'a [u8],
+    totals: Totals,
+    /// The bit in which it first differs from the child before.
+    seam: u16,
+}
+
+/// Adds the branches over `parts`, unless one of them holds no more than `floor`.
+fn lay<'a>(levels: &mut Levels, parts: &[Part<'a>], floor: u64) -> Option<Side<'a>> {
+    let split = (1..parts.len()).min_by_key(|at| parts[*at].seam)?;
+    let mut side = |parts: &[Part<'a>]| match parts {
+        [part] => Some(Side::Known(part.summary, part.totals)),
+        _ => lay(levels, parts, floor),
+    };
+    let sides = [side(&parts[..split])?, side(&parts[split..])?];
+    let joined = levels.join(sides, Prefix::new(parts[0].lowest, parts[split].seam));
+    (joined.totals().bytes > floor).then_some(joined)
 }
 
 fn checksum(hash: &Hash, body: &[u8]) -> [u8; CHECKSUM_BYTES] {

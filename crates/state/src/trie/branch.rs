@@ -4,7 +4,7 @@
 //! Most children of a changed branch are on disk and unchanged, so a commit copies their bytes and
 //! looks only at the few others.
 
-use std::{borrow::Borrow, sync::Arc};
+use std::{ops::Range as Span, sync::Arc};
 
 use smallvec::SmallVec;
 use stepwise_types::Hash;
@@ -40,6 +40,25 @@ pub struct Child<'a> {
     files: &'a Option<Arc<Files>>,
 }
 
+/// The children of a [`Branch`], in key order.
+pub struct Children<'a> {
+    encoded: record::Children<'a>,
+    slots: &'a [(usize, Arc<Slot>)],
+    files: &'a Option<Arc<Files>>,
+}
+
+impl<'a> Iterator for Children<'a> {
+    type Item = Child<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Child<'a>> {
+        let encoded = self.encoded.next()?;
+        let has_slot = self.slots.first().is_some_and(|(end, _)| *end == encoded.end);
+        let slot = if has_slot { self.slots.split_off_first().map(|(_, slot)| slot) } else { None };
+        Some(Child { encoded, slot, files: self.files })
+    }
+}
+
 /// Makes a branch from its children in key order.
 pub struct BranchWriter {
     record: Vec<u8>,
@@ -54,12 +73,9 @@ impl Branch {
     }
 
     /// The children in key order.
-    pub fn children(&self) -> impl Iterator<Item = Child<'_>> {
-        let mut slots = self.slots.iter().peekable();
-        record::children(&self.record).map(move |encoded| {
-            let slot = slots.next_if(|(end, _)| *end == encoded.end).map(|(_, slot)| slot);
-            Child { encoded, slot, files: &self.files }
-        })
+    #[inline]
+    pub fn children(&self) -> Children<'_> {
+        Children { encoded: record::children(&self.record), slots: &self.slots, files: &self.files }
     }
 
     /// The children that may still be in memory.
@@ -78,24 +94,27 @@ impl Branch {
         Self { patches: original.filter(|_| self.slots.is_empty()), ..self }
     }
 
-    /// This branch's `children` with some replaced, which are given by ascending position. The others
-    /// are copied undecoded.
-    pub fn replacing<'a, 'b>(
-        &self,
-        children: impl IntoIterator<Item = impl Borrow<Child<'a>>>,
-        replaced: impl Iterator<Item = (usize, &'b Link)>,
-    ) -> BranchWriter {
+    /// This branch's children with some replaced, which are given by their ascending [spans](Child::span).
+    /// The others are copied undecoded.
+    pub fn replacing<'a>(&self, replaced: impl Iterator<Item = (Span<usize>, &'a Link)>) -> BranchWriter {
         let record = Vec::with_capacity(self.record.len() + record::USUAL_BYTES / 4);
         let mut writer = BranchWriter { record, files: self.files.clone(), slots: Slots::new() };
-        let mut replaced = replaced.peekable();
-        for (position, child) in children.into_iter().enumerate() {
-            let child = child.borrow();
-            match replaced.next_if(|(index, _)| *index == position) {
-                Some((_, link)) => writer.push(link),
-                None if child.slot.is_some() => writer.push(&child.link()),
-                None => writer.record.extend_from_slice(child.encoded.bytes),
+        let (mut copied, mut slots) = (0, self.slots.iter().peekable());
+        let mut copy = |writer: &mut BranchWriter, Span { start, end }| {
+            while let Some((at, slot)) = slots.next_if(|(at, _)| *at <= end) {
+                if *at <= start {
+                    writer.slots.push((at - copied + writer.record.len(), slot.clone()));
+                }
             }
+            writer.record.extend_from_slice(&self.record[copied..start]);
+            copied = end;
+        };
+        for (span, link) in replaced {
+            copy(&mut writer, span);
+            writer.push(link);
         }
+        let end = self.record.len() - record::CHECKSUM_BYTES;
+        copy(&mut writer, end..end);
         writer
     }
 
@@ -118,6 +137,11 @@ impl Branch {
 }
 
 impl Child<'_> {
+    /// Which bytes of its parent's record it takes.
+    pub fn span(&self) -> Span<usize> {
+        self.encoded.start..self.encoded.start + self.encoded.bytes.len()
+    }
+
     /// Where it is on disk, if it has been committed.
     pub fn location(&self) -> Option<Location> {
         self.slot.map_or_else(|| Some(self.encoded.location()), |slot| slot.location())
@@ -178,10 +202,12 @@ impl BranchWriter {
         Branch { record: self.record.into(), files: self.files, slots: self.slots, patches: None }
     }
 
-    /// The branch of the children so far, unless they do not belong in one record.
-    pub fn summarize(self, range: Range) -> Option<(Summary, Branch)> {
-        let summary = record::summarize(range, &self.record)?;
-        let branch = self.finish(&summary.hash);
-        Some((summary, branch))
+    /// The branch of each writer's children, unless they do not belong in one record.
+    pub fn summarize(range: Range, writers: Vec<Self>) -> impl Iterator<Item = Option<(Summary, Branch)>> {
+        let summaries = record::summarize(range, &Vec::from_iter(writers.iter().map(|it| &it.record[..])));
+        writers.into_iter().zip(summaries).map(|(writer, summary)| {
+            let branch = writer.finish(&summary.as_ref()?.hash);
+            Some((summary?, branch))
+        })
     }
 }

@@ -52,50 +52,67 @@ impl Tree {
         }
         let mut values = vec![None; keys.len()];
         let search = self.top(range).clone().map(|link| Search { link, keys: &keys, values: &mut values });
-        in_waves(search, |search, later| Trie::hot(range).get(search, later))?;
+        in_waves(search, |search, later| Trie::hot(range).get(vec![search], true, later))?;
         Ok(values)
     }
 }
 
 impl Trie {
-    /// Fills in the values, or leaves searches for them in `later`.
-    fn get<'a>(self, search: Search<'a, Option<Bytes>>, later: &Later<'a, Option<Bytes>>) -> Result<()> {
-        let Search { link, mut keys, mut values } = search;
-        if self.is_page(&link) {
-            let page = link.page(self.heat)?;
-            for (key, value) in keys.iter().zip(values) {
-                *value = page::find(&page, key).map(Bytes::copy_from_slice);
-            }
-            return Ok(());
+    /// Fills in the values, going down a level at a time. Unless it `waits` for this level, it leaves the
+    /// searches that need the device in `later`.
+    fn get<'a>(
+        self,
+        mut searches: Vec<Search<'a, Option<Bytes>>>,
+        waits: bool,
+        later: &Later<'a, Option<Bytes>>,
+    ) -> Result<()> {
+        let keys = searches.iter().map(|search| search.keys.len()).sum::<usize>();
+        if searches.len() > 1 && keys > self.group_keys() {
+            let right = searches.split_off(searches.len() / 2);
+            let (left, right) =
+                rayon::join(|| self.get(searches, waits, later), || self.get(right, waits, later));
+            return left.and(right);
         }
-        let go_on = |search: Search<'a, _>| {
-            if search.link.fetch(self.is_page(&search.link))? {
-                return self.get(search, later);
+        let links = Vec::from_iter(searches.iter().map(|search| &search.link));
+        let is_ready = if waits { vec![true; links.len()] } else { self.fetch(&links)? };
+        let mut below = Vec::new();
+        for (search, is_ready) in searches.into_iter().zip(is_ready) {
+            if !is_ready {
+                later.lock().push(search);
+            } else if self.is_page(&search.link) {
+                search.link.with_page(self.heat, |page| {
+                    for (key, value) in search.keys.iter().zip(search.values) {
+                        *value = page::find(page, key).map(Bytes::copy_from_slice);
+                    }
+                })?;
+            } else {
+                below.reserve(keys.min(self.group_keys()).saturating_sub(below.len()));
+                self.share_out(search, &mut below)?;
             }
-            later.lock().push(search);
-            Ok(())
-        };
-        let is_parallel = keys.len() >= PARALLEL_KEYS;
-        let mut shares = Vec::new();
-        let branch = link.branch(self.heat)?;
-        for child in branch.children() {
+        }
+        if below.is_empty() { Ok(()) } else { self.get(below, false, later) }
+    }
+
+    /// Adds a search for each child of a branch that would hold some of the keys.
+    fn share_out<'a, T>(self, search: Search<'a, T>, below: &mut Vec<Search<'a, T>>) -> Result<()> {
+        let Search { link, mut keys, mut values } = search;
+        for child in link.branch(self.heat)?.children() {
             let absent = keys.iter().take_while(|key| child.encoded.is_above(key)).count();
             let end = absent + keys[absent..].iter().take_while(|key| child.encoded.covers(key)).count();
             let share;
             (share, values) = std::mem::take(&mut values).split_at_mut(end);
             if end > absent {
-                let search =
-                    Search { link: child.link(), keys: &keys[absent..end], values: &mut share[absent..] };
-                if is_parallel { shares.push(search) } else { go_on(search)? }
+                below.push(Search {
+                    link: child.link(),
+                    keys: &keys[absent..end],
+                    values: &mut share[absent..],
+                });
             }
             keys = &keys[end..];
             if keys.is_empty() {
                 break;
             }
         }
-        if shares.is_empty() {
-            return Ok(());
-        }
-        shares.into_par_iter().try_for_each(go_on)
+        Ok(())
     }
 }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A subtree of at most this size is not shared out among threads.
-const ONE_THREAD_BYTES: u64 = 16 << 10;
+const ONE_THREAD_BYTES: u64 = 256 << 10;
 
 /// How soon a record is likely to be used and replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -173,12 +173,6 @@ impl Link {
         )
     }
 
-    /// Whether the node can be read without waiting for the device. If not, the device starts reading.
-    pub fn fetch(&self, is_page: bool) -> Result<bool> {
-        let Place::Stored(stored) = &self.place else { return Ok(true) };
-        stored.files.fetch(stored.location, |record| stored.check(is_page, &self.summary.hash, record))
-    }
-
     /// The bytes of a page.
     pub fn page(&self, heat: Heat) -> Result<Record> {
         let read = |stored: &Stored| {
@@ -188,8 +182,16 @@ impl Link {
         self.open(read, |node| if let Node::Page(page) = node { Some(page) } else { None })
     }
 
+    /// What `read` makes of a page, which is not copied to be kept.
+    pub fn with_page<T>(&self, heat: Heat, read: impl FnOnce(&[u8]) -> T) -> Result<T> {
+        match &self.place {
+            Place::Stored(stored) => Ok(read(&stored.page(&stored.base(&self.summary.hash, heat)?)?)),
+            Place::Shared(_) => Ok(read(&self.page(heat)?)),
+        }
+    }
+
     /// Shows a page to `visit`, which says whether it is worth caching. Unless it `waits`, it returns false
-    /// where [`Self::fetch`] would.
+    /// if the page is only on the device, which starts reading.
     pub fn peek_page(&self, waits: bool, visit: impl FnOnce(&[u8]) -> bool) -> Result<bool> {
         let Place::Stored(stored @ Stored { location, files, .. }) = &self.place else {
             visit(&self.page(Heat::Cold)?);

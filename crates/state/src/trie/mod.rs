@@ -9,6 +9,7 @@ pub mod apply;
 pub mod branch;
 pub mod difference;
 pub mod excerpt;
+mod fetch;
 pub mod get;
 pub mod link;
 pub mod rewrite;
@@ -104,7 +105,8 @@ impl Trie {
         }
         let mut children = BranchWriter::new();
         self.gather(pieces, tier(self.range, totals), &mut children)?;
-        let (summary, branch) = children.summarize(self.range).expect("they were gathered by tier");
+        let branch = BranchWriter::summarize(self.range, vec![children]).next().flatten();
+        let (summary, branch) = branch.expect("they were gathered by tier");
         Ok(Link::of_branch(summary, branch, self.heat))
     }
 

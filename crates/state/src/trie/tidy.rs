@@ -154,17 +154,17 @@ impl<F: Fn(u32) -> bool> Mover<F> {
     fn evacuate_branch(&self, trie: Trie, link: &Link, must_move: bool) -> Result<Option<Branch>> {
         let branch = link.branch(trie.heat)?;
         let mut moved = Vec::new();
-        for (index, child) in branch.children().enumerate() {
+        for child in branch.children() {
             let stays = tier(trie.range, child.encoded.totals) <= self.round.tier()
                 && child.location().is_some_and(|location| !(self.is_leaving)(location.segment));
             if !stays {
-                moved.extend(self.evacuate(trie, &child.link())?.map(|link| (index, link)));
+                moved.extend(self.evacuate(trie, &child.link())?.map(|link| (child.span(), link)));
             }
         }
         if moved.is_empty() {
             return Ok(must_move.then_some(branch));
         }
-        let writer = branch.replacing(branch.children(), moved.iter().map(|(index, link)| (*index, link)));
+        let writer = branch.replacing(moved.iter().map(|(span, link)| (span.clone(), link)));
         Ok(Some(writer.finish(&link.summary.hash)))
     }
 

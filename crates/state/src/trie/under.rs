@@ -76,7 +76,7 @@ impl Trie {
     fn few_under<'a>(self, search: Search<'a, Few>, waits: bool, later: &Later<'a, Few>) -> Result<()> {
         let is_read = match self.is_page(&search.link) {
             true => search.link.peek_page(waits, |page| self.take_few(page, search.keys, search.values))?,
-            false if waits || search.link.fetch(false)? => return self.few_in_branch(search, later),
+            false if waits || self.fetch(&[&search.link])?[0] => return self.few_in_branch(search, later),
             false => false,
         };
         if !is_read {
