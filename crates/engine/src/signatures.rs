@@ -79,11 +79,16 @@ pub(crate) fn all_submitted_signed(chain_id: &Hash, transactions: &[Transaction]
 fn in_batches(transactions: &[Transaction], holds: impl Fn(&[&Transaction]) -> bool + Send + Sync) -> bool {
     // A batch pays once for each distinct key, so one signer's transactions go together.
     let mut by_signer = Vec::from_iter(transactions);
-    by_signer.sort_by_cached_key(|transaction| {
-        transaction.signer.0.first_chunk().map(|start| u64::from_be_bytes(*start))
-    });
-    let share = transactions.len().div_ceil(2 * rayon::current_num_threads());
-    by_signer.par_chunks(share.clamp(*BATCH.start(), *BATCH.end())).all(holds)
+    let key = |transaction: &&Transaction| u64::from_be_bytes(transaction.signer.0.as_chunks().0[0]);
+    // A client's few transactions must wake no other thread.
+    if transactions.len() > *BATCH.end() {
+        by_signer.par_sort_by_cached_key(key);
+    } else {
+        by_signer.sort_by_cached_key(key);
+    }
+    let threads = rayon::current_num_threads();
+    let batches = transactions.len().div_ceil(*BATCH.end()).max(2 * threads).next_multiple_of(threads);
+    by_signer.par_chunks(transactions.len().div_ceil(batches).max(*BATCH.start())).with_max_len(1).all(holds)
 }
 
 /// With these instructions the wide library is four times as fast as the other. Without them it is slower.
