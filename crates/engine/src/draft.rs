@@ -137,7 +137,8 @@ impl Draft {
         in_time: &(dyn Fn() -> bool + Sync),
     ) -> Result<Proposal, Fault> {
         let block_weight = self.last().system.block_weight;
-        let wanted = weight::TYPICAL_TRANSACTION.saturating_mul(candidates.len() as u64);
+        let wanted =
+            weight::of_typical_transaction(self.parent.rules()).saturating_mul(candidates.len() as u64);
         let steps = self.leaving_room(steps, wanted).min(self.intact_steps());
         let mut execution = self.execution(steps, time_ms)?;
         let (mut body, mut set_aside) = (Body::default(), Vec::new());

@@ -17,7 +17,7 @@ use stepwise_state::Range;
 use stepwise_types::{
     Body, Hash, Header, Outcome, Receipt, Transaction, encode,
     governance::Message,
-    limits::{MAX_GOVERNANCE_BYTES, MAX_GOVERNANCE_MESSAGES, MAX_TRANSACTIONS_BYTES},
+    limits::{MAX_GOVERNANCE_BYTES, MAX_GOVERNANCE_MESSAGES},
     receipts_hash,
 };
 use stepwise_vm::{Block, Runtime, Signer};
@@ -33,7 +33,7 @@ pub(crate) enum LeftOut {
     Rejected(Rejection),
     #[error("it has run already")]
     Repeated,
-    #[error("the block's transactions would pass {MAX_TRANSACTIONS_BYTES} bytes")]
+    #[error("the block's transactions would pass its limit of bytes")]
     NoRoom,
     #[error(transparent)]
     Deferred(Deferred),
@@ -206,7 +206,8 @@ impl<'a> Execution<'a> {
         goes_on: impl Fn(&Fate) -> bool,
     ) -> Result<Vec<(Hash, Fate)>, Fault> {
         let Checked { batch, fates: checked, runnable } = checked;
-        let mut calls = self.calls.load(runnable)?;
+        let (mut calls, most_bytes) =
+            (self.calls.load(runnable)?, self.system.rules().max_transactions_bytes);
         let mut fates = Vec::with_capacity(batch.len());
         for (transaction, (id, mut fate)) in batch.iter().zip(checked) {
             if fate.is_ok() {
@@ -214,7 +215,7 @@ impl<'a> Execution<'a> {
                 fate = if self.ids.contains(&id) {
                     self.calls.skip(&mut calls)?;
                     Err(LeftOut::Repeated)
-                } else if bytes > MAX_TRANSACTIONS_BYTES {
+                } else if bytes > most_bytes {
                     self.calls.skip(&mut calls)?;
                     Err(LeftOut::NoRoom)
                 } else {

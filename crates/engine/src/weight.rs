@@ -3,11 +3,10 @@
 //! A unit is about a nanosecond of one current server core. Weight bounds what a leader may ask of
 //! the others; it is the leader's own deadline that keeps an honest block inside the budget.
 
+use stepwise_types::Rules;
+
 /// Gas that weighs one unit.
 pub const GAS_PER_UNIT: u64 = 6;
-
-/// Checking a signature, looking up the id and writing the receipt.
-pub const TRANSACTION: u64 = 20_000;
 
 /// A byte of a call, which is sent, hashed and stored.
 pub const CALL_BYTE: u64 = 20;
@@ -48,8 +47,13 @@ pub const SMALL_ACCOUNT: u64 = 4_000_000;
 /// What an entry counts towards [`SMALL_ACCOUNT`] before it is converted, besides twice its bytes.
 pub const TYPICAL_ENTRY: u64 = 1_000;
 
-/// A plain transfer between two cold accounts. A leader reserves this much for each candidate.
+/// A plain transfer between two cold accounts, under the protocol that weighs it most.
 pub const TYPICAL_TRANSACTION: u64 = 55_000;
+
+/// The same under `rules`. A leader reserves this much for each candidate.
+pub fn of_typical_transaction(rules: &Rules) -> u64 {
+    rules.transaction_weight + 35_000
+}
 
 pub(crate) fn of_gas(gas: u64) -> u64 {
     gas / GAS_PER_UNIT

@@ -27,6 +27,10 @@ pub struct Rules {
     pub checks_totals: bool,
     /// A module may read its block's height and time.
     pub shows_block: bool,
+    /// The most that a block's transactions take when encoded.
+    pub max_transactions_bytes: usize,
+    /// The weight of checking a transaction's signature, looking up its id and writing its receipt.
+    pub transaction_weight: u64,
     /// A block may be stamped before its parent, when a quorum's clocks show the parent's stamp to be in the future.
     pub stamps_return: bool,
     /// What a block's sweep may weigh before it takes weight from calls, in quarters of the block weight.
@@ -59,6 +63,8 @@ static TABLE: [Rules; 2] = [
         corrects_conversions: false,
         checks_totals: false,
         shows_block: false,
+        max_transactions_bytes: 28 << 20,
+        transaction_weight: 20_000,
         stamps_return: false,
         allowance_quarters: 0,
         fold_allowance_quarters: 0,
@@ -76,6 +82,8 @@ static TABLE: [Rules; 2] = [
         corrects_conversions: true,
         checks_totals: true,
         shows_block: true,
+        max_transactions_bytes: crate::limits::MAX_TRANSACTIONS_BYTES,
+        transaction_weight: 6_000,
         stamps_return: true,
         allowance_quarters: 6,
         fold_allowance_quarters: 2,

@@ -155,7 +155,7 @@ impl<'a> Calls<'a> {
             Ok(writes) => (Outcome::Succeeded, writes),
             Err(failure) => (Outcome::Failed(rules.stored(clipped(failure.coded()))), &mut [][..]),
         };
-        let weight = weight::TRANSACTION
+        let weight = rules.transaction_weight
             + weight::CALL_BYTE * call.call.len() as u64
             + weight::of_gas(call.gas + gas)
             + self.ledger.weight(writes);

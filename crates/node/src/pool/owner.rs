@@ -8,8 +8,8 @@ use super::{
 };
 use crate::Node;
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
-use stepwise_engine::{Checked, State, weight::TYPICAL_TRANSACTION};
-use stepwise_types::{PublicKey, Receipt, limits::MAX_TRANSACTIONS_BYTES};
+use stepwise_engine::{Checked, State, weight};
+use stepwise_types::{PublicKey, Receipt};
 
 /// Work for the owner.
 pub type Job = Box<dyn FnOnce(&mut Owner, &Node) + Send>;
@@ -102,8 +102,9 @@ impl Owner {
     /// Sizes the room for blocks of so many `calls`, holds back what the state keeps out, and lets go what it
     /// no longer does.
     fn follow(&mut self, state: State, calls: usize) {
-        let calls = calls.min((state.system().block_weight / TYPICAL_TRANSACTION) as usize);
-        self.queue.expect(BlockSize { calls, max_bytes: MAX_TRANSACTIONS_BYTES });
+        let calls =
+            calls.min((state.system().block_weight / weight::of_typical_transaction(state.rules())) as usize);
+        self.queue.expect(BlockSize { calls, max_bytes: state.rules().max_transactions_bytes });
 
         let before = self.state.as_ref().map(|it| (Obstacles::of(it), it.header().code_hash));
         let now = (Obstacles::of(&state), state.header().code_hash);
@@ -127,7 +128,7 @@ impl Owner {
         let mut bytes = 0;
         let fits = |checked: &&Arc<Checked>| {
             bytes += checked.encoded_size();
-            bytes <= MAX_TRANSACTIONS_BYTES
+            bytes <= parent.rules().max_transactions_bytes
         };
         let order = self.queue.in_block_order(|checked| can_follow(checked, parent));
         order.into_iter().take(most).take_while(fits).cloned().collect()

@@ -4,7 +4,7 @@ use super::{Writes, compare::shortened, waits::Waits};
 use crate::{Error, Finding, Findings};
 use std::collections::{BTreeSet, VecDeque};
 use stepwise_engine::{Applied, State};
-use stepwise_types::{Block, Hash, Outcome, Transaction, limits::MAX_TRANSACTIONS_BYTES, reason::in_words};
+use stepwise_types::{Block, Hash, Outcome, Transaction, reason::in_words};
 use stepwise_vm::Failure;
 
 /// Calls that have waited this many blocks are turned away, as a full pool would.
@@ -30,12 +30,12 @@ impl Pool {
         Ok(())
     }
 
-    /// The oldest calls, as many as a block has bytes for.
-    pub fn offer(&self) -> Vec<Transaction> {
+    /// The oldest calls, up to `most_bytes`.
+    pub fn offer(&self, most_bytes: usize) -> Vec<Transaction> {
         let mut bytes = 0;
         let fits = |call: &&Transaction| {
             bytes += call.encoded_size();
-            bytes <= MAX_TRANSACTIONS_BYTES
+            bytes <= most_bytes
         };
         self.waiting.iter().flatten().take_while(fits).cloned().collect()
     }

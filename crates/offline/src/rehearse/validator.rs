@@ -101,7 +101,7 @@ impl Validator {
         let (parent, arrived) = (self.state.clone(), arriving.len() as u32);
         self.pool.admit(&parent, arriving)?;
         let Made { block, applied, set_aside, capacity, work, staging } =
-            self.make(&parent, self.pool.offer(), is_real_time)?;
+            self.make(&parent, self.pool.offer(parent.rules().max_transactions_bytes), is_real_time)?;
         let header = &block.header;
         let (converting, calls) = (staging + work.sweep, work.total() - work.sweep);
         self.slots.push(Slot { capacity, steps: header.sweep_steps, arriving: arrived, converting, calls });
