@@ -4,7 +4,7 @@ use crate::{Node, priority::on_staging_threads};
 use parking_lot::{Mutex, RwLock};
 use std::{collections::BTreeMap, time::Duration};
 use stepwise_producer::{
-    Answer, Commit, Event, GiveWay, Job, Machine, Output, Producer, Request, Ticket, pace::Word,
+    Answer, Commit, Effort, Event, GiveWay, Job, Machine, Output, Producer, Request, Ticket, pace::Word,
 };
 use stepwise_types::{Genesis, PublicKey};
 use tokio::sync::{broadcast, oneshot};
@@ -19,7 +19,10 @@ pub struct Driver {
     /// A job on a block holds it for writing, and staging waits to read it.
     right_of_way: RwLock<()>,
     pub(super) words: broadcast::Sender<Word>,
+    costs: Mutex<Option<Costs>>,
 }
+
+type Costs = Box<dyn Fn(Effort) -> Duration + Send + Sync>;
 
 struct Owned {
     producer: Producer,
@@ -31,7 +34,12 @@ impl Driver {
     pub fn new(genesis: &Genesis, identity: Option<PublicKey>) -> Self {
         let producer = Producer::new(genesis, identity);
         let owned = Mutex::new(Owned { producer, next_ticket: 0, askers: BTreeMap::new() });
-        Self { owned, right_of_way: RwLock::default(), words: broadcast::Sender::new(UNSENT_WORDS) }
+        Self {
+            owned,
+            costs: Mutex::default(),
+            right_of_way: RwLock::default(),
+            words: broadcast::Sender::new(UNSENT_WORDS),
+        }
     }
 }
 
@@ -86,26 +94,60 @@ impl Node {
     }
 
     fn start(&self, job: Job) {
-        let node = self.clone();
+        let (node, is_background) = (self.clone(), job.is_background());
         drop(self.host.blocking(move || {
-            let right_of_way = (!job.is_background()).then(|| node.driver.right_of_way.write());
-            let done = job.run(&node);
+            let machine = OnNode { node: &node, modelled: Mutex::default() };
+            let right_of_way = (!is_background).then(|| node.driver.right_of_way.write());
+            let done = Event::Done(job.run(&machine));
             drop(right_of_way);
-            node.tell(Event::Done(done));
+            match machine.modelled.into_inner() {
+                Duration::ZERO => node.tell(done),
+                time => {
+                    drop(node.host.spawn("modelled job", node.clone().take_time(time, is_background, done)))
+                }
+            }
         }));
+    }
+
+    /// Has each piece of work on blocks take the time that `cost` gives. It is for simulations, where work takes none.
+    pub fn model_costs(&self, cost: impl Fn(Effort) -> Duration + Send + Sync + 'static) {
+        *self.driver.costs.lock() = Some(Box::new(cost));
+    }
+
+    /// Ends a job after its modelled time, in which staging stands still for blocks.
+    async fn take_time(self, time: Duration, is_background: bool, done: Event) {
+        self.host.sleep(time).await;
+        if is_background {
+            self.between_blocks(self.block_time()).await;
+        }
+        self.tell(done);
     }
 }
 
-impl Machine for Node {
+/// A node, as the machine for one job.
+struct OnNode<'a> {
+    node: &'a Node,
+    /// What the job has cost so far, if costs are modelled.
+    modelled: Mutex<Duration>,
+}
+
+impl Machine for OnNode<'_> {
     fn now(&self) -> Duration {
-        self.host.elapsed()
+        self.node.host.elapsed() + *self.modelled.lock()
+    }
+
+    fn charge(&self, effort: Effort) {
+        if let Some(cost) = &*self.node.driver.costs.lock() {
+            *self.modelled.lock() += cost(effort);
+        }
     }
 
     fn in_background(&self, work: &mut (dyn FnMut(GiveWay<'_>) + Send)) -> Duration {
-        on_staging_threads(|| work(&|| drop(self.driver.right_of_way.read())))
+        let spent = on_staging_threads(|| work(&|| drop(self.node.driver.right_of_way.read())));
+        if self.node.driver.costs.lock().is_some() { *self.modelled.lock() } else { spent }
     }
 
     fn commit(&self, commit: Commit<'_>) -> Option<Duration> {
-        self.store(commit)
+        self.node.store(commit)
     }
 }

@@ -50,11 +50,16 @@ fn keys_of(validator: usize) -> Keys {
 
 /// Accounts "a0" to "a399".
 pub fn genesis_folder() -> (TempDir, Snapshot) {
+    // A block holds about 240 transfers between the same two accounts.
+    genesis_of(ACCOUNTS, 6_000_000, 1_000_000)
+}
+
+pub fn genesis_of(accounts: u64, block_weight: u64, step_weight: u64) -> (TempDir, Snapshot) {
     let dir = TempDir::new().unwrap();
     let writer = Snapshot::create(dir.path()).unwrap();
     let mut instance = RUNTIMES.compile(V1).unwrap().instance().unwrap();
     let mut headers = BTreeMap::new();
-    for id in (0..ACCOUNTS).map(|index| format!("a{index}")) {
+    for id in (0..accounts).map(|index| format!("a{index}")) {
         let row = json!({"account": id, "owner": member().public(), "balance": BALANCE});
         let body = instance.import(None, &row.to_string()).unwrap().result.unwrap().header;
         headers.insert(item::account_key(&id).0.to_vec(), Some(item::header_value(1, 0, &id, &body)));
@@ -66,12 +71,7 @@ pub fn genesis_folder() -> (TempDir, Snapshot) {
         members: vec![member().public()],
         operators: Vec::new(),
         validators: Vec::new(),
-        // A block holds about 240 transfers between the same two accounts.
-        params: Params {
-            block_weight: 6_000_000,
-            step_weight: 1_000_000,
-            ..Params::for_devnet(BLOCK_TIME, 1)
-        },
+        params: Params { block_weight, step_weight, ..Params::for_devnet(BLOCK_TIME, 1) },
     };
     writer.finish(&State::genesis(RUNTIMES.clone(), tree, &genesis, V1).unwrap()).unwrap();
     let snapshot = Snapshot::open(dir.path(), RUNTIMES.clone()).unwrap();
@@ -141,7 +141,16 @@ pub fn simulate_on(
     seed: u64,
     test: impl AsyncFnOnce(&mut Cluster),
 ) -> String {
-    let (_dir, snapshot) = genesis_folder();
+    simulate_from(genesis_folder(), protocol, validators, seed, test)
+}
+
+pub fn simulate_from(
+    (_dir, snapshot): (TempDir, Snapshot),
+    protocol: Protocol,
+    validators: usize,
+    seed: u64,
+    test: impl AsyncFnOnce(&mut Cluster),
+) -> String {
     let genesis = Genesis {
         operators: operators().map(|key| key.public()).into(),
         validators: (0..validators).map(|index| keys_of(index).validator()).collect(),
@@ -310,10 +319,18 @@ impl Cluster {
         self.authorize(V2, false).await
     }
 
+    /// The same with no ceiling on the sweep.
+    pub async fn upgrade_at_full_pace(&self) -> Height {
+        self.authorize_with(V2, false, Ceiling::default()).await
+    }
+
     /// Authorizes and uploads code that sweeps fifty items a block, and gives the enactment height.
     pub async fn authorize(&self, code: &[u8], skip_trial: bool) -> Height {
+        self.authorize_with(code, skip_trial, Ceiling { steps: None, items: Some(50) }).await
+    }
+
+    async fn authorize_with(&self, code: &[u8], skip_trial: bool, ceiling: Ceiling) -> Height {
         let (node, height) = (self.node(0), self.height(0).unwrap() + 9);
-        let ceiling = Ceiling { steps: None, items: Some(50) };
         let action =
             Action::Upgrade(Upgrade { code_hash: Hash::of(code), height, layout: 2, ceiling, skip_trial });
         self.decide(action).await;

@@ -1,7 +1,11 @@
 //! A migration that is staged in the background, and adopted by blocks.
 
-use crate::cluster::{Cluster, simulate};
-use stepwise_types::Phase;
+use crate::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
+use std::{ops::Range, sync::Arc, time::Duration};
+use stepwise_consensus::{Ancestors, App};
+use stepwise_node::Work;
+use stepwise_producer::Effort;
+use stepwise_types::{Height, Phase, Protocol};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
 
@@ -27,5 +31,129 @@ fn validators_stage_from_the_block_before_h_and_a_silent_ones_report_lapses() {
         cluster.until("heard again", || staged(cluster, 0).len() == 4).await;
         cluster.until("finished", || cluster.phase(3) == Some(Phase::Finished)).await;
         cluster.settle(ALL).await;
+    });
+}
+
+const STEP_WEIGHT: u64 = 300_000;
+
+/// Gives a node's work modelled costs, in percent of the usual. A usual machine needs a whole slot for the heaviest
+/// chunk that the rules allow, and a quarter of its budget for all else in a block.
+fn model(cluster: &Cluster, index: usize, percent: u32) {
+    let sweeping = |weight: u64| BLOCK_TIME * weight as u32 / (60 * STEP_WEIGHT as u32);
+    cluster.node(index).model_costs(move |effort| {
+        let time = match effort {
+            Effort::Staging { weight, .. } => sweeping(weight),
+            Effort::Step { unstaged_weight } => sweeping(unstaged_weight + STEP_WEIGHT / 25),
+            Effort::Signatures(calls)
+            | Effort::Calls(calls)
+            | Effort::Roots(calls)
+            | Effort::Probe(calls) => Duration::from_micros(20 * calls),
+            Effort::Commit { .. } => BLOCK_TIME / 12,
+        };
+        time * percent / 100
+    });
+}
+
+/// Runs `test` just after H, on machines with these costs, and then finishes the migration. Gives its blocks.
+fn migrate(percents: [u32; 4], test: impl AsyncFnOnce(&mut Cluster, Height)) -> u64 {
+    let mut blocks = 0;
+    simulate_from(
+        genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
+        Protocol::newest(),
+        4,
+        31,
+        async |cluster| {
+            (0..4).for_each(|index| model(cluster, index, percents[index]));
+            let enactment = cluster.upgrade_at_full_pace().await;
+            cluster.reach(enactment, ALL).await;
+            test(cluster, enactment).await;
+            while cluster.phase(0) != Some(Phase::Finished) {
+                cluster.traffic(1, &[0]).await;
+            }
+            let finish = cluster.height(0).unwrap();
+            cluster.settle(ALL).await;
+            for (index, work) in ALL
+                .iter()
+                .flat_map(|&index| works(cluster, index, enactment..finish + 1).map(move |it| (index, it)))
+            {
+                assert!(work.total() <= cluster.genesis.params.budget(), "node {index}: {work:?}");
+            }
+            blocks = finish + 1 - enactment;
+        },
+    );
+    blocks
+}
+
+fn works(cluster: &Cluster, index: usize, heights: Range<Height>) -> impl Iterator<Item = Work> {
+    heights.filter_map(move |height| cluster.node(index).work(height))
+}
+
+#[test]
+fn a_validator_at_half_speed_keeps_its_budget_is_named_and_costs_under_two_and_a_half_times() {
+    let even = migrate([100; 4], async |cluster, _| {
+        cluster.traffic(3, ALL).await;
+        assert_eq!(cluster.node(0).staging().held_by, None);
+    });
+    let uneven = migrate([100, 100, 100, 200], async |cluster, enactment| {
+        cluster.traffic(4, ALL).await;
+        for &index in ALL {
+            assert_eq!(cluster.node(index).staging().held_by, Some(cluster.genesis.validators[3].identity));
+            assert!(works(cluster, index, enactment..enactment + 4).all(|work| work.recovery.is_zero()));
+        }
+    });
+    assert!(even < uneven && uneven * 2 <= even * 5, "{uneven} blocks against {even}");
+}
+
+#[test]
+fn after_a_power_loss_on_all_at_any_point_of_a_slot_no_block_passes_the_budget() {
+    for eighths in [1, 6, 7] {
+        migrate([100, 100, 130, 200], async |cluster, enactment| {
+            cluster.reach(enactment + 2, ALL).await;
+            cluster.pass(BLOCK_TIME * eighths / 8).await;
+            for &index in ALL {
+                cluster.crash(index).await;
+            }
+            for (index, percent) in [100, 100, 130, 200].into_iter().enumerate() {
+                cluster.start(index).await;
+                model(cluster, index, percent);
+            }
+            cluster.reach(enactment + 3, ALL).await;
+        });
+    }
+}
+
+#[test]
+fn a_returning_validator_is_level_within_its_downtime_and_ten_blocks_while_the_migration_goes_on() {
+    migrate([100, 100, 100, 200], async |cluster, enactment| {
+        cluster.crash(3).await;
+        cluster.traffic(6, &[0, 1, 2]).await;
+        let returned = cluster.height(0).unwrap();
+        cluster.start(3).await;
+        model(cluster, 3, 200);
+        cluster.until("level", || cluster.height(3) >= cluster.height(0)).await;
+        let level = cluster.height(0).unwrap();
+        assert!(
+            level <= returned + 6 + 10 && cluster.phase(0) == Some(Phase::Migrating),
+            "{level} after {returned}"
+        );
+        assert!(works(cluster, 3, enactment..returned).any(|work| work.recovery > BLOCK_TIME / 2));
+    });
+}
+
+/// That is the worst that lying leaders can do. No validator refuses it, since their verdicts would differ.
+#[test]
+fn the_heaviest_chunk_is_accepted_with_nothing_staged_and_takes_about_a_slot() {
+    migrate([100; 4], async |cluster, _| {
+        let (node, parent) = (cluster.node(3), cluster.node(3).serving().unwrap());
+        let mut draft = parent.draft().unwrap();
+        while draft.can_step() {
+            draft.step().unwrap();
+        }
+        let time_ms = parent.header().time_ms + BLOCK_TIME.as_millis() as u64;
+        let block = draft.propose(draft.steps(), time_ms, Vec::new(), Vec::new(), &|| true).unwrap().block;
+        assert!(block.header.sweep_steps >= 55, "{}", block.header.sweep_steps);
+        let start = cluster.host().elapsed();
+        assert!(node.verify(Arc::new(block), Ancestors::from_blocks(Vec::new())).await);
+        assert!(cluster.host().elapsed() - start < BLOCK_TIME * 5 / 4);
     });
 }
