@@ -35,6 +35,9 @@ struct Options {
     /// Stop after this many blocks, if the migration has not finished.
     #[arg(long, default_value_t = 1000)]
     blocks: usize,
+    /// Run this many blocks after the migration has finished.
+    #[arg(long, default_value_t = 0)]
+    after: usize,
     /// The most steps of each block from H on. The last number repeats.
     #[arg(long, value_delimiter = ',', default_value = "1000000")]
     steps: Vec<u32>,
@@ -116,6 +119,10 @@ fn main() -> Result<()> {
         "{blocks} blocks from H. Core-ns an item: stager {stager:.0}, steps {steps:.0}, calls and commits {rest:.0}"
     );
     println!("peak memory {} MB", counter("status", "VmHWM:")? / 1000);
+    for _ in 0..bench.options.after {
+        let calls = runnable_calls(&state, &mut traffic, bench.options.calls)?;
+        state = pool.install(|| bench.slot(&state, 0, calls))?;
+    }
     Ok(())
 }
 

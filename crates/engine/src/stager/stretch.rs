@@ -113,13 +113,12 @@ impl Stretch {
     pub fn part(&self, groups: Span<usize>) -> Self {
         let until = self.edge(groups.end);
         let keys = Spans::between(&self.groups[groups.start].from, until);
-        let spans = self.excerpt.spans.each_ref().map(|spans| spans.and(&keys));
         Self {
             range: self.range,
             until: until.map(<[u8]>::to_vec),
             left: self.left.iter().filter(|left| keys.contains(&left.key)).cloned().collect(),
             base: self.base.clone(),
-            excerpt: Excerpt { tree: self.excerpt.tree.clone(), spans },
+            excerpt: self.excerpt.within(&keys),
             seal: self.seal.clone(),
             bytes: self.bytes * groups.len() as u64 / self.groups.len() as u64,
             groups: self.groups[groups].to_vec(),
@@ -149,7 +148,7 @@ impl Stretch {
             self.groups[group].redone += 1;
             changes.push((key, theirs.map(Vec::from)));
         }
-        let Excerpt { tree: staged, spans } = &mut self.excerpt;
+        let Excerpt { tree: staged, spans, .. } = &mut self.excerpt;
         if units.unit() == Unit::Account {
             let differences = base.differences_in(tree, Range::Entries, &spans[Range::Entries as usize])?;
             entries.extend(differences.into_iter().map(|it| (it.key, it.theirs.map(Vec::from))));

@@ -30,7 +30,7 @@ const LOOKAHEAD_BLOCKS: u64 = 3;
 
 /// Staged work takes at most this part of the ledger's size on disk, unless that is under the least.
 const LOOKAHEAD_PART: u64 = 5;
-const LEAST_LOOKAHEAD_BYTES: u64 = 256 << 20;
+const LEAST_LOOKAHEAD_BYTES: u64 = 512 << 20;
 
 /// It leaves this much of the device to the commits.
 const RESERVE_BYTES: u64 = 512 << 20;

@@ -279,12 +279,17 @@ impl Batch {
     /// Encodes a run of items as a page.
     pub fn encode(&self, span: Span<usize>) -> Vec<u8> {
         let mut page = Vec::with_capacity(self.totals(span.clone()).bytes as usize + 5 * span.len());
+        self.encode_into(span, &mut page);
+        page
+    }
+
+    /// The same at the end of `out`.
+    pub fn encode_into(&self, span: Span<usize>, out: &mut Vec<u8>) {
         let mut previous: &[u8] = &[];
         for index in span {
-            put_item(&mut page, previous, self.key(index), self.value(index));
+            put_item(out, previous, self.key(index), self.value(index));
             previous = self.key(index);
         }
-        page
     }
 
     /// Encodes and hashes a run of one or more items.

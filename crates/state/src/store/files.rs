@@ -104,10 +104,11 @@ impl Files {
         Ok(())
     }
 
-    fn file(&self, location: Location) -> Result<&dyn DiskFile> {
+    /// The file that has a record.
+    pub fn file(&self, location: Location) -> Result<&Arc<dyn DiskFile>> {
         let index = self.0.segments.binary_search_by_key(&location.segment, |(number, _)| *number);
         index
-            .map(|index| &*self.0.segments[index].1)
+            .map(|index| &self.0.segments[index].1)
             .map_err(|_| damaged(location, "is in no file of this commit"))
     }
 }

@@ -8,9 +8,15 @@
 
 use std::{borrow::Cow, cmp::Ordering};
 
-use crate::format::{Range, page::Reader, shared_bytes, varint};
+use crate::format::{Range, Totals, page::Reader, shared_bytes, varint};
 
-/// The longest patch. A parent is written whenever any of its pages changes, so beyond this it is
+/// Items of this size on average are mostly bulk.
+const BULKY_ITEM_BYTES: u64 = 256;
+
+/// A sweep's patch is at most this part of its page.
+const BULK_PART: usize = 8;
+
+/// The longest patch of a call. A parent is written whenever any of its pages changes, so beyond this it is
 /// cheaper to write the page.
 const fn max_bytes(range: Range) -> usize {
     match range {
@@ -78,6 +84,49 @@ fn overwrite(mut base: &[u8], mut page: &[u8], most: usize, patch: &mut Vec<u8>)
         }
         (base, page) = (&base[length..], &page[length..]);
     }
+}
+
+/// Whether a page's items are so long that a sweep tries [`around_bulk`] on it.
+pub fn is_bulky(totals: Totals) -> bool {
+    totals.bytes >= BULKY_ITEM_BYTES * totals.items.max(4)
+}
+
+/// The patch between two pages with the same keys that keeps one long run in the middle of each item, as
+/// a conversion that carries a memo along does. `None` unless it is a small part of the page.
+pub fn around_bulk(base: &[u8], page: &[u8]) -> Option<Vec<u8>> {
+    /// A run is found by this many bytes from its middle, which may have moved by up to `SHIFT`.
+    const PROBE: usize = 16;
+    const SHIFT: usize = 64;
+    let mut patch = Vec::with_capacity(page.len() / BULK_PART);
+    patch.extend(crc32fast::hash(base).to_le_bytes());
+    let mut edit = |kept: usize, dropped: usize, added: &[u8]| {
+        [kept, dropped, added.len()].into_iter().for_each(|number| varint::put(&mut patch, number as u64));
+        patch.extend_from_slice(added);
+    };
+    // Where the last run ends in each page, and its length.
+    let (mut from, mut to, mut kept) = (0, 0, 0);
+    let (mut old, mut new) = (Reader::new(base), Reader::new(page));
+    while let (Some((_, was)), Some((_, is))) = (old.next_item(), new.next_item()) {
+        let (middle, near) = (was.len() / 2, (was.len() / 2).saturating_sub(SHIFT));
+        let find = |probe| is.get(near..)?.windows(PROBE).take(2 * SHIFT).position(|bytes| bytes == probe);
+        let Some(found) = was.get(middle..middle + PROBE).and_then(find) else { continue };
+        let in_base = base.len() - old.rest().len() - was.len() + middle;
+        let in_page = page.len() - new.rest().len() - is.len() + near + found;
+        let Some((before, made)) = base.get(from..in_base).zip(page.get(to..in_page)) else { continue };
+        let back = shared_end(before, made);
+        edit(kept, before.len() - back, &made[..made.len() - back]);
+        let forward = shared_bytes(&base[in_base..], &page[in_page..]);
+        (from, to, kept) = (in_base + forward, in_page + forward, back + forward);
+    }
+    edit(kept, base.len() - from, &page[to..]);
+    (patch.len() <= page.len() / BULK_PART).then_some(patch)
+}
+
+/// How many trailing bytes two runs share.
+fn shared_end(a: &[u8], b: &[u8]) -> usize {
+    let chunks = a.as_rchunks::<16>().1.iter().rev().zip(b.as_rchunks::<16>().1.iter().rev());
+    let whole = 16 * chunks.take_while(|(a, b)| a == b).count();
+    whole + a.iter().rev().zip(b.iter().rev()).skip(whole).take_while(|(a, b)| a == b).count()
 }
 
 /// Moves `reader` on to `past`, and gives the bytes in between.

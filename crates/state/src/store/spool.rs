@@ -3,7 +3,7 @@
 //! A spool appends to segments of its own, beside the commits and without their lock. Such a segment enters
 //! the manifest with the first commit that uses a record of it. Until then a crash removes it like any other
 //! file that the manifest does not name. While anything outside the store holds it, it is *pinned*: the store
-//! neither removes nor cleans it.
+//! neither removes nor cleans it. So is a segment of the store's own whose pages a spooled record has patches for.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,11 +31,16 @@ const BEING_WRITTEN: u64 = u64::MAX;
 /// Stands for the version of a segment that is known to be damaged.
 const SPOILED: u64 = u64::MAX - 1;
 
-/// One segment that a spool has made.
+/// The kernel may keep all pages of a store up to this size in memory.
+const CACHED_STORE_BYTES: u64 = 6 << 30;
+
+/// One segment that a spool has made or borrowed.
 struct Spooled {
     number: u32,
     file: Arc<dyn DiskFile>,
     has_only_branches: bool,
+    /// Whether it is the store's, which may go on appending to it.
+    is_borrowed: bool,
     synced: AtomicU32,
     /// The file's version after the spool's last write.
     version: AtomicU64,
@@ -89,7 +94,7 @@ impl Spool {
         let (plan, bulk) = placed?;
         let runs = plan.chunk_by(|(a, _), (b, _)| a.segment == b.segment);
         let numbers = BTreeSet::from_iter(runs.map(|run| run[0].0.segment));
-        let seal = Seal(numbers.iter().map(|number| self.pins[number].clone()).collect());
+        let mut seal = Seal(numbers.iter().map(|number| self.pins[number].clone()).collect());
         seal.check()?;
         seal.0.iter().for_each(|spooled| spooled.set_version(BEING_WRITTEN));
         let written = self.open.write(&plan, &[], |slot, buffer| self.store.encode(slot, buffer));
@@ -97,7 +102,13 @@ impl Spool {
             spooled.set_version(spooled.file.version().unwrap_or(SPOILED));
         }
         written?;
-        self.bulk.extend(bulk.into_iter().map(|number| (number, self.open.all[&number].synced)));
+        if store_bytes > CACHED_STORE_BYTES {
+            self.bulk.extend(bulk.into_iter().map(|number| (number, self.open.all[&number].synced)));
+        }
+        seal.include(&Seal(
+            excerpt.borrowed.iter().map(|(&number, file)| self.borrow(number, file)).collect(),
+        ));
+        seal.0.sort_by_key(|spooled| spooled.number);
         let segments = seal.0.iter().map(|spooled| (spooled.number, spooled.file.clone())).collect();
         settle_all(plan, &Files::pinning(segments, Cache::off(), seal.clone()));
         Ok((self.open.size() - before, seal))
@@ -133,20 +144,35 @@ impl Spool {
 
     /// Tells the store of new files, so that it removes them whatever happens here.
     fn register(&mut self) {
-        for (&number, Segment { file, has_only_branches, .. }) in &self.open.all {
-            self.pins.entry(number).or_insert_with(|| {
-                let spooled = Arc::new(Spooled {
-                    number,
-                    file: file.clone(),
-                    has_only_branches: *has_only_branches,
-                    synced: AtomicU32::new(0),
-                    version: AtomicU64::new(BEING_WRITTEN),
-                });
-                self.made.push(Arc::downgrade(&spooled));
-                self.store.shared.spooled.sender.send(spooled.clone()).expect("the store has the receiver");
-                spooled
-            });
+        for (number, Segment { file, has_only_branches, .. }) in self.open.all.clone() {
+            if !self.pins.contains_key(&number) {
+                let spooled = self.pin(number, file, has_only_branches, false);
+                self.pins.insert(number, spooled);
+            }
         }
+    }
+
+    fn borrow(&mut self, number: u32, file: &Arc<dyn DiskFile>) -> Arc<Spooled> {
+        // One that only the store holds is about to be let go.
+        let mut held =
+            self.made.iter().rev().filter(|spooled| spooled.strong_count() > 1).filter_map(Weak::upgrade);
+        held.find(|spooled| spooled.number == number)
+            .unwrap_or_else(|| self.pin(number, file.clone(), false, true))
+    }
+
+    fn pin(
+        &mut self,
+        number: u32,
+        file: Arc<dyn DiskFile>,
+        has_only_branches: bool,
+        is_borrowed: bool,
+    ) -> Arc<Spooled> {
+        let (synced, version) = (AtomicU32::new(0), AtomicU64::new(0));
+        let spooled = Arc::new(Spooled { number, file, has_only_branches, is_borrowed, synced, version });
+        spooled.set_version(if is_borrowed { 0 } else { BEING_WRITTEN });
+        self.made.push(Arc::downgrade(&spooled));
+        self.store.shared.spooled.sender.send(spooled.clone()).expect("the store has the receiver");
+        spooled
     }
 }
 
@@ -179,7 +205,8 @@ impl Spooled {
 
     fn check(&self) -> Result<()> {
         let before = self.version.load(SeqCst);
-        let is_same = self.file.version().is_ok_and(|now| now == before);
+        let is_same =
+            self.file.version().is_ok_and(|now| now == before || self.is_borrowed && before != SPOILED);
         // The spool may have written meanwhile.
         if is_same || before == BEING_WRITTEN || self.version.load(SeqCst) != before {
             return Ok(());
@@ -204,7 +231,14 @@ impl Register {
         known.retain(|spooled| {
             // In this order: once it is no longer pinned, it does not grow.
             let (is_pinned, size) = (Arc::strong_count(spooled) > 1, spooled.synced.load(SeqCst));
-            let Spooled { file, has_only_branches, .. } = &**spooled;
+            let Spooled { number, file, has_only_branches, is_borrowed, .. } = &**spooled;
+            // A borrowed one is missing while no commit uses it, or if it was removed before it was pinned.
+            if *is_borrowed && (size == 0 || segments.all.contains_key(number)) {
+                spooled
+                    .synced
+                    .store(segments.all.get(number).map_or(0, |segment| segment.usage.size), SeqCst);
+                return is_pinned;
+            }
             let segment = segments.all.entry(spooled.number).or_insert_with(|| Segment {
                 file: file.clone(),
                 usage: Usage::default(),

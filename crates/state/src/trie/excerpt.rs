@@ -1,23 +1,34 @@
 //! Taking the new part out of one fork, to lay it over another.
 
+use std::{collections::BTreeMap, sync::Arc};
+
 use super::{
     Trie,
     link::{Heat, Link, Node},
     spans::Spans,
 };
-use crate::{Range, Result, Tree};
+use crate::{DiskFile, Range, Result, Totals, Tree, store::patch::is_bulky};
 
 /// A stored page up to this size is copied into an excerpt. Leaving a hole for it would cost more.
 const COPIED_BYTES: u64 = 2 << 10;
 
-/// What a fork holds in some spans of keys. It uses no record of the tree that the fork came from, so it
-/// keeps none of that tree's files open, and the cleaner may move what it likes.
+/// What a fork holds in some spans of keys. Of the tree that the fork came from it uses only the pages under
+/// its patches of bulk. So that tree's other files can go, and the cleaner may move what it likes.
 #[derive(Clone)]
 pub struct Excerpt {
     /// The items. Any outside the spans mean nothing.
     pub tree: Tree,
     /// For each range, the keys for which it speaks. One of them that `tree` lacks is absent.
     pub spans: [Spans; 3],
+    /// The segments that have those pages.
+    pub(crate) borrowed: BTreeMap<u32, Arc<dyn DiskFile>>,
+}
+
+impl Excerpt {
+    /// The part that is in `keys`.
+    pub fn within(&self, keys: &Spans) -> Self {
+        Self { spans: self.spans.each_ref().map(|spans| spans.and(keys)), ..self.clone() }
+    }
 }
 
 impl Tree {
@@ -32,7 +43,19 @@ impl Tree {
             *spans = spans.without(&Spans::of(stored.into_iter().map(|link| link.summary.prefix)));
             tree = tree.with_top(range, trie.join(&own)?)?;
         }
-        Ok(Excerpt { tree, spans })
+        let mut borrowed = BTreeMap::new();
+        let (trie, mut ahead) =
+            (Trie::cold(Range::Entries), Vec::from_iter(tree.top(Range::Entries).clone()));
+        while let Some(link) = ahead.pop() {
+            match link.stored() {
+                Some(page) => {
+                    drop(borrowed.insert(page.location.segment, page.files.file(page.location)?.clone()))
+                }
+                None if trie.is_page(&link) => {}
+                None => ahead.extend(link.children(trie.heat)?),
+            }
+        }
+        Ok(Excerpt { tree, spans, borrowed })
     }
 
     /// A fork whose items in the excerpt's spans are the excerpt's. It reads only along their edges.
@@ -50,17 +73,18 @@ impl Tree {
 }
 
 impl Trie {
-    /// Takes a subtree apart into the largest that are wholly in memory, and those that are on disk.
+    /// Takes a subtree apart into the largest that an excerpt takes as they are, and those that are on disk.
     fn sift(self, link: Link, own: &mut Vec<Link>, stored: &mut Vec<Link>) -> Result<()> {
         let is_small = self.is_page(&link) && link.summary.totals.bytes <= COPIED_BYTES;
         match link.stored() {
+            Some(record) if self.borrows(record.patch(), link.summary.totals) => own.push(link),
             // A patch may be the fork's own.
             Some(record) if is_small || record.patch.is_some() => {
                 let page = Node::Page(link.page(self.heat)?);
                 own.push(Link::shared(link.summary, page, Heat::Cold));
             }
             Some(_) => stored.push(link),
-            None if link.slot().is_some_and(|slot| is_in_memory(&slot.node())) => own.push(link),
+            None if link.slot().is_some_and(|slot| self.is_own(&slot.node())) => own.push(link),
             None => {
                 for child in link.children(self.heat)? {
                     self.sift(child, own, stored)?;
@@ -69,15 +93,21 @@ impl Trie {
         }
         Ok(())
     }
-}
 
-fn is_in_memory(node: &Node) -> bool {
-    match node {
-        Node::Page(_) => true,
-        Node::Branch(_, branch) => {
-            branch.children().count() == branch.slots().len()
-                && branch.slots().all(|slot| is_in_memory(&slot.node()))
+    fn is_own(self, node: &Node) -> bool {
+        match node {
+            Node::Page(_) => true,
+            Node::Branch(_, branch) => {
+                let stored = branch
+                    .children()
+                    .filter(|child| !self.borrows(child.encoded.patch, child.encoded.totals));
+                stored.count() == branch.slots().len() && branch.slots().all(|slot| self.is_own(&slot.node()))
+            }
+            Node::Stored(_) | Node::Exhibit(_) => false,
         }
-        Node::Stored(_) | Node::Exhibit(_) => false,
+    }
+
+    fn borrows(self, patch: &[u8], totals: Totals) -> bool {
+        self.range == Range::Entries && !patch.is_empty() && is_bulky(totals)
     }
 }

@@ -12,6 +12,7 @@ pub mod excerpt;
 mod fetch;
 pub mod get;
 pub mod link;
+pub mod pages;
 pub mod rewrite;
 pub mod spans;
 pub mod splice;
@@ -23,14 +24,14 @@ use std::ops::Range as Span;
 
 use crate::{
     Result,
-    format::{Range, Summary, Totals, bit_at, first_difference, halves, page::Batch},
+    format::{Range, Summary, Totals, halves, page::Batch},
     store::record::tier,
 };
 use branch::BranchWriter;
 use link::{Heat, Link, Node};
 
 /// Less than this is not worth handing to another thread.
-const PARALLEL_BYTES: u64 = 128 << 10;
+const PARALLEL_BYTES: u64 = 256 << 10;
 
 /// The range that an edit works in, and the heat of what it reads and makes.
 #[derive(Clone, Copy)]
@@ -66,24 +67,14 @@ impl Trie {
 
     /// Adds the pages of a run of items to `pieces`.
     pub fn paginate(self, batch: &Batch, span: Span<usize>, pieces: &mut Vec<Link>) {
-        let totals = batch.totals(span.clone());
-        if self.range.is_page(totals) {
-            pieces.extend((!span.is_empty()).then(|| self.page(batch, span)));
-            return;
+        if span.len() < 2 || batch.totals(span.clone()).bytes < PARALLEL_BYTES {
+            let mut spans = Vec::new();
+            self.split(batch, span, &mut spans);
+            return pieces.extend(self.pages(batch, &spans, |_, _| None));
         }
-        let position = first_difference(batch.key(span.start), batch.key(span.end - 1));
-        let middle = batch.partition_point(span.clone(), |key| !bit_at(key, position));
-        if totals.bytes < PARALLEL_BYTES {
-            self.paginate(batch, span.start..middle, pieces);
-            self.paginate(batch, middle..span.end, pieces);
-        } else {
-            let mut right = Vec::new();
-            rayon::join(
-                || self.paginate(batch, span.start..middle, pieces),
-                || self.paginate(batch, middle..span.end, &mut right),
-            );
-            pieces.append(&mut right);
-        }
+        let ([left, right], mut later) = (pages::halves(batch, span), Vec::new());
+        rayon::join(|| self.paginate(batch, left, pieces), || self.paginate(batch, right, &mut later));
+        pieces.append(&mut later);
     }
 
     /// The trie of all items in `pieces`.

@@ -13,20 +13,22 @@ use rayon::prelude::*;
 
 use super::{
     Trie,
-    link::{Link, Place},
+    link::{Link, Stored},
+    pages::on_disk,
     splice::Graft,
     walk::Walk,
 };
 use crate::{
     Fault, Range, Result, Tree,
     format::{check_item, page::Batch},
+    store::patch,
 };
 
 /// The most that a worker takes at once, unless one page is larger.
 const PART_BYTES: u64 = 256 << 10;
 
-/// A worker reads pages in a row up to this size before it decides on their items.
-const COMING_BYTES: u64 = 16 << 10;
+/// A worker reads, decides on and hashes up to this many pages in a row together.
+const RUN_PAGES: usize = 32;
 
 /// Less than this is not worth another thread.
 const THREAD_BYTES: u64 = 32 << 10;
@@ -190,8 +192,8 @@ struct Worker<'a, R: Rewriter> {
     trie: Trie,
     extent: Extent<'a>,
     rewriter: R,
-    /// The items of some pages in a row, and the first of them that no page has taken.
-    coming: (Batch, usize),
+    /// The items of some pages in a row, what becomes of the next few, and those so far as they should be.
+    coming: Batch,
     decided: Decided<R::Note>,
     batch: Batch,
 }
@@ -324,7 +326,6 @@ impl<R: Rewriter> Worker<'_, R> {
             flagged: Vec::new(),
             marks: Vec::new(),
         };
-        self.forget_coming();
         part.subtree = self.rewrite(subtree, limit, &mut part)?;
         Ok(part)
     }
@@ -340,57 +341,76 @@ impl<R: Rewriter> Worker<'_, R> {
         let mut walk = Walk::new(self.trie.range, Some(subtree.clone()), &[]);
         walk.descend()?;
         while let Some(child) = walk.skip() {
-            let replaced = part.replaced;
             if part.next.is_some() || child.summary.prefix.is_below(self.extent.from) {
                 pieces.push(child);
             } else if !self.trie.is_page(&child) {
                 pieces.extend(self.rewrite(&child, limit, part)?);
             } else {
-                if self.coming.1 == self.coming.0.len() {
-                    self.read_from(&child, &mut walk)?;
+                let (mut run, until) = (vec![child], self.extent.until);
+                let is_due = |link: &&Link| {
+                    self.trie.is_page(link) && until.is_none_or(|end| link.summary.prefix.lowest() < end)
+                };
+                while run.len() < RUN_PAGES && walk.peek().filter(is_due).is_some() {
+                    run.extend(walk.skip());
                 }
-                self.visit(child.summary.totals.items as usize, limit, part)?;
-                if let (Range::Entries, Place::Stored(stored)) = (self.trie.range, &child.place) {
-                    stored.files.sweep_past(stored.location)?;
-                }
-                // One patched page would keep a whole file of the old layout on the disk.
-                if part.replaced == replaced && child.stored().is_none_or(|stored| stored.patch.is_none()) {
-                    pieces.push(child);
-                } else {
-                    part.pages += 1;
-                    self.trie.paginate(&self.batch, 0..self.batch.len(), &mut pieces);
-                }
+                self.rewrite_pages(&run, limit, part, &mut pieces)?;
             }
         }
         Ok(if part.pages == before { Some(subtree.clone()) } else { self.trie.join(&pieces)? })
     }
 
-    fn forget_coming(&mut self) {
-        self.coming.0.clear();
-        self.coming.1 = 0;
+    /// Adds to `pieces` what some pages in a row become.
+    fn rewrite_pages(
+        &mut self,
+        run: &[Link],
+        limit: Limit,
+        part: &mut Part<R::Note>,
+        pieces: &mut Vec<Link>,
+    ) -> Result<(), R::Error> {
+        let (trie, read) = (self.trie, self.trie.read_pages(run)?);
+        self.coming.clear();
         self.decided.items.clear();
-    }
-
-    /// Reads a page, and those right after it in the walk that are small enough and not past the extent.
-    fn read_from(&mut self, first: &Link, walk: &mut Walk) -> Result<()> {
-        self.forget_coming();
-        self.coming.0.push_page(walk.read(first)?, |_| true);
-        let (mut bytes, until) = (first.summary.totals.bytes, self.extent.until);
-        let is_due = |link: &Link| {
-            bytes += link.summary.totals.bytes;
-            self.trie.is_page(link)
-                && bytes <= COMING_BYTES
-                && until.is_none_or(|end| link.summary.prefix.lowest() < end)
-        };
-        walk.read_ahead(is_due, |page| self.coming.0.push_page(page, |_| true))
-    }
-
-    /// Visits the next `count` items, which are one page, and leaves all of them in the batch as they should be.
-    fn visit(&mut self, count: usize, limit: Limit, part: &mut Part<R::Note>) -> Result<(), R::Error> {
-        let Self { extent: Extent { from, until, mark_every, .. }, coming: (coming, next), decided, .. } =
-            self;
         self.batch.clear();
-        for index in *next..*next + count {
+        for page in read.contents() {
+            self.coming.push_page(&page?, |_| true);
+        }
+        // For each new page, the record that it can be a patch of.
+        let (mut spans, mut bases, mut kept) = (Vec::new(), Vec::new(), Vec::new());
+        for (link, record) in read.iter() {
+            let (start, replaced) = (self.batch.len(), part.replaced);
+            if part.next.is_some() {
+                kept.push(link.clone());
+                continue;
+            }
+            self.visit(start..start + link.summary.totals.items as usize, limit, part)?;
+            let stored = on_disk(link).filter(|_| trie.range == Range::Entries);
+            stored.map_or(Ok(()), |stored| stored.files.sweep_past(stored.location))?;
+            // One patched page would keep a whole file of the old layout on the disk.
+            if part.replaced == replaced && link.stored().is_none_or(|stored| stored.patch.is_none()) {
+                kept.push(link.clone());
+                continue;
+            }
+            part.pages += 1;
+            trie.split(&self.batch, start..self.batch.len(), &mut spans);
+            let is_patched = spans.len() == bases.len() + 1 && patch::is_bulky(link.summary.totals);
+            bases.resize(spans.len(), stored.filter(|_| is_patched).map(|stored| (stored, record)));
+        }
+        let made = trie.pages(&self.batch, &spans, |index, page| {
+            let (stored, base) = bases[index]?;
+            Some(Stored { patch: Some(patch::around_bulk(base, page)?.into()), ..stored.clone() })
+        });
+        let (start, is_mixed) = (pieces.len(), !kept.is_empty());
+        pieces.extend(made.into_iter().chain(kept));
+        if is_mixed {
+            pieces[start..].sort_by(|a, b| a.summary.prefix.cmp(&b.summary.prefix));
+        }
+        Ok(())
+    }
+
+    /// Visits the coming items of one page, and adds all of them to the batch as they should be.
+    fn visit(&mut self, page: Span<usize>, limit: Limit, part: &mut Part<R::Note>) -> Result<(), R::Error> {
+        let Self { extent: Extent { from, until, mark_every, .. }, coming, decided, .. } = self;
+        for index in page {
             let (key, mut value) = (coming.key(index), coming.value(index));
             let is_due = part.next.is_none() && (part.visited > 0 || key >= *from);
             let is_past = |key| until.is_some_and(|until| key >= until);
@@ -430,7 +450,6 @@ impl<R: Rewriter> Worker<'_, R> {
             }
             self.batch.push(key, value);
         }
-        *next += count;
         Ok(())
     }
 }

@@ -2,10 +2,10 @@
 
 use std::ops::Range as Span;
 
-use super::{Trie, link::Link};
+use super::{Trie, link::Link, pages::halves};
 use crate::{
     MAX_KEY_BYTES, Result,
-    format::{Prefix, bit_at, first_difference, page::Batch},
+    format::{Prefix, page::Batch},
 };
 
 /// Sorts after every key.
@@ -116,9 +116,6 @@ impl Trie {
         if let Some(side) = spans.covers(&Prefix::spanning(first, last)) {
             return self.paginate(batch, if side == inside { run } else { 0..0 }, pieces);
         }
-        let position = first_difference(first, last);
-        let middle = batch.partition_point(run.clone(), |key| !bit_at(key, position));
-        self.cut_items(batch, run.start..middle, spans, inside, pieces);
-        self.cut_items(batch, middle..run.end, spans, inside, pieces);
+        halves(batch, run).into_iter().for_each(|half| self.cut_items(batch, half, spans, inside, pieces));
     }
 }

@@ -104,21 +104,6 @@ impl Walk {
         Ok(&self.page)
     }
 
-    /// Shows `visit` the coming pages for as long as they are due, and passes none of them.
-    pub fn read_ahead(
-        &mut self,
-        mut is_due: impl FnMut(&Link) -> bool,
-        mut visit: impl FnMut(&[u8]),
-    ) -> Result<()> {
-        let mut read = Vec::with_capacity(STRETCH_LINKS);
-        while let Some(page) = self.ahead.pop_if(|link| is_due(link)) {
-            visit(self.read(&page)?);
-            read.push(page);
-        }
-        self.ahead.extend(read.into_iter().rev());
-        Ok(())
-    }
-
     /// The bytes from `first` to the end of the furthest coming record that is near it, if any is.
     fn stretch_from(&self, first: Location) -> Option<Location> {
         let near = Location { size: STRETCH_BYTES, ..first };

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use stepwise_state::{Disk, Extent, Fault, Limit, MemDisk, Range, Rewriter, Store, Verdict};
+use stepwise_state::{Disk, Extent, Fault, Limit, MemDisk, Range, Rewriter, Spans, Store, Verdict};
 
-use crate::model::{Version, new_store, random};
+use crate::model::{Version, bytes, new_store, random};
 
 /// 256 headers of 100 bytes, committed: 32 pages under three branch records.
 fn committed(store: &Store) -> Version {
@@ -129,4 +129,77 @@ fn a_page_that_a_patch_has_converted_keeps_no_old_file_after_a_sweep() {
     store.commit(&swept.tree, b"").unwrap();
     assert!(!disk.list().unwrap().contains(&old_file));
     store.audit().unwrap();
+}
+
+/// Changes both ends of each value, and keeps its middle.
+struct Rewrap;
+
+impl Rewriter for Rewrap {
+    type Note = ();
+    type Error = Fault;
+
+    fn item(&mut self, _: &[u8], value: &[u8], out: &mut Vec<u8>) -> Result<(u64, Verdict<()>), Fault> {
+        out.extend(rewrapped(value));
+        Ok((1, Verdict::Replace))
+    }
+}
+
+fn rewrapped(value: &[u8]) -> Vec<u8> {
+    [b"new", &value[2.min(value.len())..], b"!"].concat()
+}
+
+fn bulky(store: &Store, seed: u64) -> Version {
+    let random = &mut random(seed);
+    let item = |index: usize| (bytes(random, 32), Some(bytes(random, [0, 20, 700, 1500, 3000][index % 5])));
+    let changes = std::collections::BTreeMap::from_iter((0..2000).map(item));
+    let version = Version::empty(store).apply(Range::Entries, changes.into_iter().collect());
+    store.commit(&version.tree, &[]).unwrap();
+    Version { tree: store.latest().0, ..version }
+}
+
+fn rewrap(mut version: Version) -> Version {
+    let (all, everything) = (Extent::from(Range::Entries, &[]), Limit { weight: u64::MAX, items: u64::MAX });
+    version.tree = version.tree.rewrite(all, everything, || Ok(Rewrap)).unwrap().tree;
+    version.items[Range::Entries as usize].values_mut().for_each(|value| *value = rewrapped(value));
+    version
+}
+
+#[test]
+fn a_sweep_that_keeps_the_bulk_of_its_items_writes_little() {
+    let (disk, store) = new_store();
+    let mut version = bulky(&store, 1);
+    let first = disk.used_bytes();
+    for _ in 0..2 {
+        version = rewrap(version);
+        store.commit(&version.tree, &[]).unwrap();
+        store.audit().unwrap();
+        version.check_tree(&store.latest().0);
+    }
+    assert!(disk.list().unwrap().contains(&"0000000003.segment".to_owned()));
+    assert!(disk.used_bytes() < first + first / 4);
+    version = version.nudge(&mut random(2), Range::Entries);
+    store.commit(&version.tree, &[]).unwrap();
+    version.check_tree(&Store::open(Arc::new(disk.copy())).unwrap().latest().0);
+}
+
+#[test]
+fn spooled_patches_keep_their_pages_though_the_commits_meanwhile_use_none() {
+    let (disk, store) = new_store();
+    let swept = rewrap(bulky(&store, 1));
+    let excerpt = swept.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
+    let (mut spool, first) = (store.spool().unwrap(), disk.used_bytes());
+    let (bytes, seal) = spool.write(&excerpt, 0).unwrap();
+    spool.sync().unwrap();
+    assert!(bytes < first / 8);
+    for _ in 0..2 {
+        store.commit(&store.empty(), &[]).unwrap();
+    }
+    seal.check().unwrap();
+    let before = disk.used_bytes();
+    store.commit(&store.empty().overlaid(&excerpt).unwrap(), &[]).unwrap();
+    assert!(disk.used_bytes() < before + first / 50);
+    disk.crash(1);
+    let store = Store::open(Arc::new(disk)).unwrap();
+    store.audit().unwrap();
+    swept.check_tree(&store.latest().0);
 }
