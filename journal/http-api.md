@@ -56,7 +56,24 @@ one run, so the figures are rough.
 At 3,000 a second, single submissions take 0.6 of a core where arrays take 0.2. The node already checks
 overlapping submissions together. In a profile of the queries half the time was in the kernel, most of it
 switching and waking threads, and under 2% in the runtime's code. So the next gain is in fewer hand-offs:
-batch queries as submissions are batched. That is not built.
+see below.
+
+## What a read costs
+
+Reads are 93% of requests in standard traffic. Each row is one run of `scripts/bench traffic` with 500,000 accounts, on two cores each of a busy machine. The three ran side by side.
+
+| Queries run on | Threads for clients | Their core µs for each call in the chain |
+|---|---|---|
+| A blocking thread, as in 0.4.0 | 2 | 23.9 |
+| The connection's thread, unless one has lately taken over 1 ms | 2 | 20.9 |
+| **The same** | **1** | 18.9 |
+
+A read on the connection's thread stalls that thread's other clients. So after a slow one, reads go to the blocking threads for ten times as long.
+Batching queries was not built: at 250 a second for each node there is rarely a second one to batch. Of what is left, over a third is the kernel, which on loopback also delivers to the client.
+
+Signatures at the door take 24 µs each, in batches of about 33. That is 6 µs for each call in the chain with four validators, and would be 0.4 with 60. The wide library would
+save most of it, and stays away from strangers' input for [the reasons given before](dependencies-runtime.md#should-a-ledger-trust-the-alpha-signature-library).
+curve25519-dalek's AVX-512 backend was not tried: it needs a compiler flag that fails the build on other processors.
 
 ## Separate operators, one motion
 

@@ -97,10 +97,67 @@ We left the order in a block alone. It already gives half to the oldest across n
 A wrong guess: across a wide area a node turns to the next leader before it commits the block that ends a rest, so we expected a rested transaction
 never to be sent again. It was only a block late, since the leader after that is served before the next rest begins. Going back fixes that too.
 
+## A quiet member in a flood
+
+Others sent 16 KiB memos to all four validators, 3,000 a second at most, with 2 s blocks that hold 1,767 of them. One member sent 100 small payments
+a second to one node. Each row is one run of 40 s with real processes, on a shared machine.
+
+| Flooding members | Version | Payments refused | Blocks waited: median, longest |
+|---|---|---|---|
+| 3 | 0.4.0 | 350 of 3,660 | 6, 8 |
+| 200 | 0.4.0 | 2,458 of 3,800 | 7, 10 |
+| 3 | Two lanes | 0 of 3,540 | 2, 3 |
+| 200 | Two lanes | 0 of 3,540 | 2, 3 |
+
+There were three causes. Room was counted in transactions, and measured by how many blocks took, which was few. A member counted as modest by the
+average holding, which 200 flooders keep low. And what got in was forwarded and ordered behind every older memo. The ration of 7 MiB for each member helped only against one flooder.
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | Fault |
+|---|---|
+| One queue, counted in bytes | Small payments get in, and still wait 8 blocks |
+| The leader takes members in turn | Exactly fair. But a node learns that a transaction is parked from the leader's keeping its order, and could no longer |
+| The same, and the leader says what it set aside | A new message, which followers and 0.4.0 leaders never send |
+| Large ones count as 8 blocks younger | A first burst that takes over 8 blocks stops small ones for the rest |
+| **A lane for each size, and the sender moves modest members to the front** | Thousands of members that flood with small calls look like ordinary overload |
+
+The front is only a `since` of zero, so nothing changes on the wire, and a 0.4.0 leader honours it. It is limited to half of a node's rate. Without
+that, members with nothing waiting would always be modest, and could starve all that was accepted before.
+
+## One owner
+
+A commit held the pool's lock over four passes through it, and threads that carry votes took that lock ten times a second. Finer locks would have
+kept those threads waiting, only for less. Now one task runs jobs from a mailbox. A commit's work follows the block and not the pool: sums by expiry and
+by arrival say whether any pass is needed.
+
+The owner is a block behind for some milliseconds, and a client must never see a state without its outcomes. Waiting for the owner would put its queue into
+the budget. So a commit leaves its receipts where the next reader files them, and a status is computed for the served height.
+
+## A smaller rule for the room
+
+The drain had 11 constants, and three states: idle, busy and overloaded. The room has 4, and two states. Two simpler rules failed the tests of
+`node/tests/node/overload.rs`, which allow no refusal in a burst and a wait of 12 blocks:
+
+| Tried | Refused in bursts | Longest wait in an overload |
+|---|---|---|
+| A node's share of the size that the pace expected, with leaders taking those of one age in order of arrival | 53 | 14 blocks |
+| Its share of what blocks really held, with the same order | 42 | 17 blocks |
+| **The same, with those of one age taken from the nodes in turn** | 0 | Within 12 |
+
+We blamed the room first, and the order was at fault: a leader receives each node's transactions in a lump. So the first rule was not tried with the right order.
+
+## Oldest first
+
+After an outage, what was signed during it all has one expiry, since no block moved the height. So no node can tell which payment is oldest, and
+the client must send that first. The load generator backed off for up to 12 s, and its oldest batches, with the longest rests, came back last. It now
+keeps what no node can answer for in one line. Expiry does tell age in an overload, so a near one gains room at the door, and up to 8 blocks in the order.
+More would let a member pass everyone by signing near expiries.
+
 ## Outcomes by id
 
-A hash map of full ids and outcomes would take over 60 bytes a transaction. We keep sorted runs of 20-byte records: 96 bits of a salted hash
-of the id, a height, and an index into the run's error texts. Four million take 80 MiB. The salt is secret and differs at each start, so nobody
+A hash map of full ids and outcomes would take over 60 bytes a transaction. We keep sorted runs of 16-byte records: 96 bits of a salted hash
+of the id, and an index into the run's statuses. Five million take 80 MiB, and the last 100 blocks at 45,000 transfers a second 480 MB, by arithmetic. The salt is secret and differs at each start, so nobody
 can make two ids share a record. By chance a lookup matches a wrong one about once in 2^74.
 
 `expired` needs the transaction's expiry, which its id does not reveal. So only a node that held it says so. After a state sync it

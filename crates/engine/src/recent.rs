@@ -7,11 +7,40 @@ use stepwise_types::{Hash, Height, Receipt};
 /// Sorted ids by expiry, one list for each block that ran some. An id covers its expiry, so a lookup
 /// needs only those lists, and a fork shares them all with its parent.
 #[derive(Clone, Default)]
-pub(crate) struct Recent(BTreeMap<Height, Vec<Arc<[Hash]>>>);
+pub(crate) struct Recent(BTreeMap<Height, Vec<Arc<List>>>);
+
+/// Ids are spread evenly, so their first bytes lead to a bucket of a few. A search of the whole list would wait
+/// for memory a dozen times, and each transaction is looked up several times on its way to a block.
+struct List {
+    ids: Box<[Hash]>,
+    /// Where each bucket starts, and where the last one ends.
+    starts: Box<[u32]>,
+}
+
+const IDS_PER_BUCKET: usize = 4;
+
+impl List {
+    fn new(ids: Box<[Hash]>) -> Self {
+        let buckets = ids.len().div_ceil(IDS_PER_BUCKET);
+        let mut starts = vec![0; buckets + 1];
+        ids.iter().for_each(|id| starts[bucket(id, buckets) + 1] += 1);
+        (0..buckets).for_each(|index| starts[index + 1] += starts[index]);
+        Self { ids, starts: starts.into() }
+    }
+
+    fn contains(&self, id: &Hash) -> bool {
+        let index = bucket(id, self.starts.len() - 1);
+        self.ids[self.starts[index] as usize..self.starts[index + 1] as usize].binary_search(id).is_ok()
+    }
+}
+
+fn bucket(Hash([a, b, c, d, ..]): &Hash, buckets: usize) -> usize {
+    ((u64::from(u32::from_be_bytes([*a, *b, *c, *d])) * buckets as u64) >> 32) as usize
+}
 
 impl Recent {
     pub fn contains(&self, id: &Hash, expires: Height) -> bool {
-        self.0.get(&expires).is_some_and(|lists| lists.iter().any(|ids| ids.binary_search(id).is_ok()))
+        self.0.get(&expires).is_some_and(|lists| lists.iter().any(|list| list.contains(id)))
     }
 
     /// Adds the receipts of block `height`, and forgets what no later block could run.
@@ -19,8 +48,30 @@ impl Recent {
         let mut ids: Vec<_> = receipts.iter().map(|receipt| (receipt.expires, receipt.id)).collect();
         ids.par_sort_unstable();
         for run in ids.chunk_by(|a, b| a.0 == b.0) {
-            self.0.entry(run[0].0).or_default().push(run.iter().map(|(_, id)| *id).collect());
+            self.0
+                .entry(run[0].0)
+                .or_default()
+                .push(List::new(run.iter().map(|(_, id)| *id).collect()).into());
         }
         self.0.retain(|expires, _| *expires > height);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_finds_its_own_ids_however_they_are_spread() {
+        let even = (0..1000u32).map(|number| Hash::of(&number.to_le_bytes()));
+        let lumped = (0..=255).flat_map(|last| {
+            [0, 255].map(|first| Hash(std::array::from_fn(|at| if at < 31 { first } else { last })))
+        });
+        let mut all = Vec::from_iter(even.chain(lumped));
+        all.sort_unstable();
+        for step in [1, 2, 7, all.len()] {
+            let list = List::new(all.iter().copied().step_by(step).collect());
+            assert!(all.iter().enumerate().all(|(index, id)| list.contains(id) == (index % step == 0)));
+        }
     }
 }

@@ -89,11 +89,9 @@ impl Node {
                 break;
             };
             count += receipts.len();
-            blocks.push((height, outcomes.digest(&receipts, &[])));
+            blocks.push(outcomes.digest(height, &receipts, &[]));
         }
-        for (height, block) in blocks.into_iter().rev() {
-            outcomes.add(height, block);
-        }
+        blocks.into_iter().rev().for_each(|block| outcomes.add(block));
         Ok(outcomes)
     }
 }

@@ -1,18 +1,15 @@
-//! The outcomes of recent transactions, at 20 bytes each.
+//! The outcomes of recent transactions, at 16 bytes each.
 
 use crate::TransactionStatus;
 use std::collections::{BTreeMap, VecDeque};
 use stepwise_types::{Hash, Height, Outcome, Receipt, limits::EXPIRY_WINDOW};
 
-/// The memory for outcomes, enough for four million. The last expiry window is kept whatever it takes.
+/// The memory for outcomes, enough for five million. The last expiry window is kept whatever it takes.
 pub const OUTCOME_BYTES: usize = 80 << 20;
 pub const OUTCOME_COUNT: usize = OUTCOME_BYTES / size_of::<Record>();
 
 /// The size at which a run is closed. The oldest run is forgotten whole.
 const RUN_BYTES: usize = 2 << 20;
-
-const SUCCEEDED: u32 = u32::MAX;
-const EXPIRED: u32 = u32::MAX - 1;
 
 /// 96 bits of a salted hash of the id. Without the salt, nobody can make two ids share a key.
 type Key = [u32; 3];
@@ -20,27 +17,17 @@ type Key = [u32; 3];
 #[derive(Clone, Copy)]
 struct Record {
     key: Key,
-    /// Counted from the run's first height.
-    height: u32,
-    /// `SUCCEEDED`, `EXPIRED`, or an index into the run's errors.
-    outcome: u32,
+    /// An index into the run's statuses. Most of a block's transactions share one.
+    status: u32,
 }
 
-/// The outcomes of consecutive blocks, sorted by key.
+/// The outcomes of one block or of consecutive ones, sorted by key.
 #[derive(Default)]
-struct Run {
-    first: Height,
+pub struct Run {
     last: Height,
     records: Vec<Record>,
-    errors: Vec<Box<str>>,
+    statuses: Vec<TransactionStatus>,
     bytes: usize,
-}
-
-/// The outcomes of one block.
-#[derive(Default)]
-pub struct Digest {
-    records: Vec<Record>,
-    errors: Vec<Box<str>>,
 }
 
 /// Finds an outcome by id.
@@ -55,48 +42,45 @@ impl Outcomes {
         Self { salt, max_bytes, runs: VecDeque::new() }
     }
 
-    /// Reduces a block's receipts, and the ids that can never run after it, to what is kept.
-    pub fn digest(&self, receipts: &[Receipt], expired: &[Hash]) -> Digest {
-        let record = |id, outcome| Record { key: key(&self.salt, id), height: 0, outcome };
-        let (mut digest, mut seen) = (Digest::default(), BTreeMap::new());
+    /// Reduces the receipts of the block at `height`, and the ids that can never run after it, to what is kept.
+    pub fn digest(&self, height: Height, receipts: &[Receipt], expired: &[Hash]) -> Run {
+        let statuses = vec![TransactionStatus::Expired, TransactionStatus::Succeeded { height }];
+        let (mut run, mut errors) = (Run { last: height, statuses, ..Run::default() }, BTreeMap::new());
+        run.records.reserve_exact(expired.len() + receipts.len());
+        run.records.extend(expired.iter().map(|id| Record { key: key(&self.salt, id), status: 0 }));
         for receipt in receipts {
-            let outcome = match &receipt.outcome {
-                Outcome::Succeeded => SUCCEEDED,
-                Outcome::Failed(error) => *seen.entry(error).or_insert_with(|| {
-                    digest.errors.push(error.as_str().into());
-                    digest.errors.len() as u32 - 1
+            let status = match &receipt.outcome {
+                Outcome::Succeeded => 1,
+                Outcome::Failed(error) => *errors.entry(error).or_insert_with(|| {
+                    run.bytes += error.len();
+                    run.statuses.push(TransactionStatus::Failed { height, error: error.clone() });
+                    run.statuses.len() as u32 - 1
                 }),
             };
-            digest.records.push(record(&receipt.id, outcome));
+            run.records.push(Record { key: key(&self.salt, &receipt.id), status });
         }
-        digest.records.extend(expired.iter().map(|id| record(id, EXPIRED)));
-        digest.records.sort_unstable_by_key(|record| record.key);
-        digest
+        run.records.sort_unstable_by_key(|record| record.key);
+        run.bytes += size_of_val(&*run.records) + size_of_val(&*run.statuses);
+        run
     }
 
     /// Adds the next block.
-    pub fn add(&mut self, height: Height, Digest { records, errors }: Digest) {
-        if records.is_empty() {
-            return;
+    pub fn add(&mut self, block: Run) {
+        let height = block.last;
+        match self.runs.back_mut().filter(|run| run.bytes < RUN_BYTES) {
+            _ if block.records.is_empty() => return,
+            None => self.runs.push_back(block),
+            Some(run) => {
+                let earlier = run.statuses.len() as u32;
+                (run.last, run.bytes) = (height, run.bytes + block.bytes);
+                run.statuses.extend(block.statuses);
+                run.records.reserve_exact(block.records.len());
+                run.records
+                    .extend(block.records.iter().map(|it| Record { status: earlier + it.status, ..*it }));
+                // The stable sort merges the two parts that are already in order.
+                run.records.sort_by_key(|record| record.key);
+            }
         }
-        let is_open = |run: &mut Run| run.bytes < RUN_BYTES && height - run.first < u64::from(u32::MAX);
-        let mut run =
-            self.runs.pop_back_if(is_open).unwrap_or_else(|| Run { first: height, ..Run::default() });
-        run.last = height;
-        run.bytes += size_of_val(&*records) + size_of_val(&*errors);
-        run.bytes += errors.iter().map(|error| error.len()).sum::<usize>();
-        let (offset, earlier_errors) = ((height - run.first) as u32, run.errors.len() as u32);
-        run.errors.extend(errors);
-        run.records.reserve_exact(records.len());
-        run.records.extend(records.into_iter().map(|Record { key, outcome, .. }| Record {
-            key,
-            height: offset,
-            outcome: if outcome < EXPIRED { earlier_errors + outcome } else { outcome },
-        }));
-        // The stable sort merges the two parts that are already in order.
-        run.records.sort_by_key(|record| record.key);
-        self.runs.push_back(run);
-
         while self.runs.iter().map(|run| run.bytes).sum::<usize>() > self.max_bytes
             && self.runs.pop_front_if(|run| run.last + EXPIRY_WINDOW < height).is_some()
         {}
@@ -106,12 +90,7 @@ impl Outcomes {
         let key = key(&self.salt, id);
         self.runs.iter().rev().find_map(|run| {
             let record = run.records[run.records.binary_search_by_key(&key, |record| record.key).ok()?];
-            let height = run.first + u64::from(record.height);
-            Some(match record.outcome {
-                SUCCEEDED => TransactionStatus::Succeeded { height },
-                EXPIRED => TransactionStatus::Expired,
-                error => TransactionStatus::Failed { height, error: run.errors[error as usize].to_string() },
-            })
+            Some(run.statuses[record.status as usize].clone())
         })
     }
 }
@@ -139,7 +118,7 @@ mod tests {
             let receipts: Vec<Receipt> = (0..1000)
                 .map(|index| Receipt { id: id(height, index), expires: height, outcome: outcome(index) })
                 .collect();
-            outcomes.add(height, outcomes.digest(&receipts, &[id(height, 1000)]));
+            outcomes.add(outcomes.digest(height, &receipts, &[id(height, 1000)]));
         }
         for height in 400 - EXPIRY_WINDOW..=400 {
             let error = format!("no {height}");

@@ -88,8 +88,8 @@ impl Filed {
     }
 
     fn add(&mut self, receipts: &[Receipt], expired: &[Hash]) {
-        let digest = self.outcomes.digest(receipts, expired);
-        self.outcomes.add(self.height, digest);
+        let digest = self.outcomes.digest(self.height, receipts, expired);
+        self.outcomes.add(digest);
     }
 }
 

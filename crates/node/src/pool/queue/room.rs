@@ -37,11 +37,13 @@ pub struct Room {
     recent: VecDeque<Drained>,
     /// For how many more blocks the chain counts as overloaded.
     overloaded: usize,
+    /// What recent blocks take of this node's transactions.
+    share: usize,
 }
 
 impl Room {
     pub fn new(validators: usize) -> Self {
-        Self { validators, block: 1, recent: VecDeque::new(), overloaded: 0 }
+        Self { validators, block: 1, recent: VecDeque::new(), overloaded: 0, share: 1 }
     }
 
     /// Takes the size of the coming blocks.
@@ -58,6 +60,7 @@ impl Room {
             }
             self.recent.push_front(block);
             self.recent.truncate(MEMORY_BLOCKS);
+            self.share = self.measure_share();
         }
     }
 
@@ -72,9 +75,10 @@ impl Room {
 
     /// What this node can count on in each block. Until blocks are full, it may have half of one.
     pub fn rate(&self) -> usize {
-        if self.overloaded == 0 {
-            return self.block.div_ceil(2);
-        }
+        if self.overloaded == 0 { self.block.div_ceil(2) } else { self.share }
+    }
+
+    fn measure_share(&self) -> usize {
         let sum = |part: fn(&Drained) -> usize| self.recent.iter().map(part).sum::<usize>();
         let latest = self.recent.iter().take(2).map(|block| block.calls).max().unwrap_or(0);
         // Waits that pass the memory show that the share is too high, and all nodes see the same waits.
