@@ -5,6 +5,7 @@ use bytes::Bytes;
 use reqwest::{RequestBuilder, Response, Url, header, redirect};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{borrow::Borrow, net::IpAddr, str::FromStr, sync::Arc, time::Duration};
+use stepwise_consensus::{RecoveryFile, Testimony};
 use stepwise_types::{
     Genesis, Hash, Height, Transaction,
     api::{
@@ -188,6 +189,16 @@ impl Client {
     /// The items whose conversion failed.
     pub async fn parked(&self) -> Result<ParkedItems, Error> {
         self.json(self.get("/v1/parked")).await
+    }
+
+    /// What the node knows of the end of a stopped chain.
+    pub async fn testimony(&self) -> Result<Testimony, Error> {
+        self.json(self.get("/v1/recovery")).await
+    }
+
+    /// Gives the node a recovery that the operators have signed.
+    pub async fn recover(&self, file: &RecoveryFile) -> Result<(), Error> {
+        self.send(self.post("/v1/recovery", file)).await.map(drop)
     }
 
     fn get(&self, path: &str) -> RequestBuilder {

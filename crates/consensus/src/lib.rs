@@ -30,7 +30,7 @@ mod voter;
 pub use app::{Ancestors, App};
 pub use comeback::{Discard, Provenance, Wait};
 pub use network::{Link, Links, Network};
-pub use protocol::{Committee, Keys, Recovery, SignedRecovery, Term};
+pub use protocol::{Committee, Keys, Recovery, RecoveryFile, SignedRecovery, Term, Testimony};
 pub use voter::{Floor, Seat, Status, Voter, Votes};
 
 /// Why a key, a genesis document, an address or a seal was refused.

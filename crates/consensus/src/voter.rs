@@ -206,8 +206,12 @@ impl Network {
         let Ok(marshal) = marshal.await else { return std::future::pending().await };
         let past = &mut *self.past.lock();
         let is_unused = past.unused_from.is_some_and(|from| from <= term);
+        // Operators have just ruled on what came before, and the term has no block yet.
+        let is_recovered = shared.committee.term().recoveries > 0
+            && past.left.is_some()
+            && height == shared.committee.base();
         let provenance = match self.provenance {
-            _ if is_unused => Provenance::Original,
+            _ if is_unused || is_recovered => Provenance::Original,
             // Only the first term can be begun a second time from the genesis document.
             Provenance::Replacement if term > 0 => Provenance::Unmarked,
             provenance => provenance,

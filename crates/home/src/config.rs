@@ -16,6 +16,9 @@ pub struct Config {
     pub api_hosts: Vec<String>,
     /// Where a validator listens for its peers.
     pub listen: SocketAddr,
+    /// The `host:port` of a validator that has moved, which it tells its peers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
     /// The URLs of the nodes that a follower reads from and relays to.
     pub upstream: Vec<String>,
     /// Whether to keep the state before each migration, and its blocks, for an audit.
@@ -37,7 +40,7 @@ impl Config {
     pub const REQUESTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(30_000).expect("it is above zero");
 
     /// Reads `config.toml`. A line added at its end lands in the table of peers, so the error explains that.
-    pub(super) fn parse(text: &str) -> Result<Self, String> {
+    pub fn parse(text: &str) -> Result<Self, String> {
         toml::from_str(text).map_err(|error: toml::de::Error| {
             let above = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             let hint = "Every line under [peers] is IDENTITY = \"host:port\". Put other settings above it";
@@ -52,6 +55,7 @@ impl Default for Config {
             api: ([127, 0, 0, 1], 7700).into(),
             api_hosts: Vec::new(),
             listen: ([127, 0, 0, 1], 7701).into(),
+            address: None,
             upstream: Vec::new(),
             archive: false,
             history_gib: Retention::default().max_bytes >> 30,

@@ -185,17 +185,16 @@ impl Home {
     fn check(&self) -> Result<(), HomeError> {
         self.genesis.check().map_err(at(&self.dir.join(GENESIS)))?;
         let refuse = |file: &str, reason: String| Err(HomeError::new(&self.dir.join(file), reason));
-        let is_validator = |key| self.genesis.validators.iter().any(|validator| validator.identity == key);
-        if let Some(stranger) = self.config.peers.keys().find(|&&key| !is_validator(key)) {
-            return refuse(CONFIG, format!("peer {stranger} is not a validator of this chain"));
-        }
         let Some(keys) = &self.keys else {
             if self.config.upstream.is_empty() {
                 return refuse(CONFIG, format!("a home without {KEYS} is a follower, and needs `upstream`"));
             }
             return Ok(());
         };
-        if !self.genesis.validators.contains(&keys.validator()) {
+        // Whether a newcomer has a seat shows only in the state.
+        let own = keys.validator();
+        let founder = self.genesis.validators.iter().find(|validator| validator.identity == own.identity);
+        if founder.map_or(!self.config.peers.contains_key(&own.identity), |founder| *founder != own) {
             return refuse(KEYS, "these keys are not a validator's of this chain".to_owned());
         }
         if self.config.archive || !self.config.upstream.is_empty() {

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
-use stepwise_consensus::Wait;
+use stepwise_consensus::{Committee, Voter, Wait};
 use stepwise_engine::State;
 use stepwise_types::{Height, PublicKey, limits::PROMISED_EXPIRY};
 
@@ -61,6 +61,9 @@ pub struct Condition {
     /// Whether this is a validator that has yet to reach the highest block that its roll call shows.
     pub is_coming_back: bool,
     pub wait: Option<Wait>,
+    /// The validators of the present term, and this one's part in it.
+    pub committee: Option<Committee>,
+    pub voter: Option<Voter>,
     /// Whether the latest block is durable in the history only, and its state is still being written.
     pub is_storing: bool,
     pub work: BTreeMap<Height, Work>,

@@ -27,5 +27,5 @@ pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences, recorded_h
 pub use node::Node;
 pub use priority::give_way_to_blocks;
 pub use stepwise_chain::Storage;
-pub use stepwise_consensus::Wait;
+pub use stepwise_consensus::{RecoveryFile, Testimony, Wait};
 pub use stepwise_host::Traffic;

@@ -94,6 +94,7 @@ impl Node {
         let pool = self.pool.gauges();
         let disk_bytes = self.opened.get().map_or(0, |(data, _)| data.disk_bytes());
         let (free_bytes, now) = (self.free_bytes(), self.host.elapsed());
+        let validators = self.validators();
         let condition = self.condition.lock();
         Health {
             unavailable: condition.serving(now, self.block_time()).err(),
@@ -101,7 +102,7 @@ impl Node {
             header: condition.state.as_ref().map(|state| state.header().clone()),
             network_height: condition.network_height.max(condition.height()),
             since_last_block: condition.anchor.map(|anchor| now.saturating_sub(anchor.seen)),
-            voting: condition.is_voting(now, self.block_time(), quorum(self.genesis.validators.len())),
+            voting: condition.is_voting(now, self.block_time(), quorum(validators)),
             view: condition.view,
             epoch: (condition.state.as_ref())
                 .map_or_else(|| Epoch::first(&self.genesis).into(), |state| state.epoch().clone()),

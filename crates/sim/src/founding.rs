@@ -28,6 +28,7 @@ pub const MARKED_HOLD: u64 = 70;
 pub struct Founding {
     pub genesis: Genesis,
     pub validators: Vec<Keys>,
+    /// The last is not an operator at first.
     pub operators: Vec<SecretKey>,
     pub members: Vec<SecretKey>,
     pub books: Books,
@@ -44,7 +45,7 @@ impl Founding {
     pub fn new(scenario: &Scenario, random: &mut ChaCha8Rng) -> anyhow::Result<Self> {
         let validators: Vec<_> = (0..scenario.validators).map(|_| Keys::from_seed(random.random())).collect();
         let mut keys = |count| (0..count).map(|_| SecretKey::from_seed(random.random())).collect::<Vec<_>>();
-        let (operators, members) = (keys(4), keys(3));
+        let (mut operators, members) = (keys(4), keys(3));
         let books = draw_accounts(scenario, &members, random);
 
         let folders = Folders::default();
@@ -58,6 +59,7 @@ impl Founding {
             validators: validators.iter().map(Keys::validator).collect(),
             params: scenario.params,
         };
+        operators.push(SecretKey::from_seed(genesis.chain_id().0));
         let state = State::genesis(runtimes(), tree, &genesis, V1)?;
         store.commit(state.tree(), &encode(state.header()))?;
         let history = History::open(Arc::new(folders.history.clone()), scenario.retention)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stepwise_engine::State;
 use stepwise_node::Node;
 use stepwise_types::{
-    Hash, Layout, Phase,
+    Hash, Layout, Phase, RosterChange, SecretKey,
     governance::{Action, Ceiling, Message, Motion, Upgrade},
 };
 
@@ -16,6 +16,7 @@ const VOTING_BLOCKS: u64 = 3;
 pub async fn operate(world: Arc<World>) {
     let scenario = &world.scenario;
     wait(&world, |state| state.height() >= scenario.upgrade_from).await;
+    change_epoch(&world).await;
     if scenario.folds {
         enact(&world, modules::V2.sound, modules::V2.layout, Ceiling::default()).await;
         wait(&world, |state| state.header().migration.phase == Phase::Finished).await;
@@ -23,6 +24,7 @@ pub async fn operate(world: Arc<World>) {
     }
     let release = scenario.release();
     enact(&world, scenario.enacted(), release.layout, scenario.ceiling).await;
+    change_epoch(&world).await;
     if scenario.pauses {
         for action in [Action::Pause, Action::Resume] {
             while !decide(&world, action.clone()).await {}
@@ -36,6 +38,27 @@ pub async fn operate(world: Arc<World>) {
         world.count("repairs");
     }
     wait(&world, |state| state.header().migration.phase == Phase::Finished).await;
+}
+
+/// Now and then gives one operator's place to the spare key. To consensus, that is a new term like any other.
+async fn change_epoch(world: &World) {
+    let epoch = world.latest().epoch().clone();
+    let mut keys = world.founding.operators.iter().map(SecretKey::public);
+    let change = RosterChange {
+        remove_operators: vec![epoch.operators[0]],
+        add_operators: keys.find(|key| !epoch.operators.contains(key)).into_iter().collect(),
+        ..RosterChange::default()
+    };
+    if world.one_in(2) {
+        let height = world.latest().height() + VOTING_BLOCKS + world.scenario.params.notice_blocks;
+        decide(world, Action::Roster(RosterChange { height, ..change })).await;
+        wait(world, |state| state.system().pending_roster().is_none()).await;
+        world.count(if world.latest().epoch().number > epoch.number {
+            "new epochs"
+        } else {
+            "epochs that lapsed"
+        });
+    }
 }
 
 async fn wait(world: &World, holds: impl FnMut(&State) -> bool) {

@@ -52,6 +52,8 @@ async fn play(sim: Sim, seed: u64) -> Record {
     };
     let stall = healing::recover(&mut cluster, operators, settled).await.err();
 
+    // A liar's node holds the world.
+    world.processes.lock().fill(None);
     let mut record = world.record.lock().clone();
     record.is_past_bound = stall.is_some() && cluster.is_past_bound();
     (record.stall, record.double_votes, record.fingerprint) = (stall, sim.double_votes(), sim.fingerprint());

@@ -5,6 +5,7 @@ mod keys;
 mod motion;
 mod proof;
 mod read;
+mod recover;
 mod roster;
 mod transaction;
 mod upgrade;
@@ -31,6 +32,9 @@ pub enum Command {
     /// Propose, approve, watch and brake upgrades
     #[command(subcommand)]
     Upgrade(upgrade::Command),
+    /// Let a chain whose vote records are lost go on under its own id
+    #[command(subcommand)]
+    Recover(recover::Command),
     /// Correct the records that an enacted conversion got wrong
     #[command(subcommand)]
     Correction(correction::Command),
@@ -45,6 +49,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Feed(feed) => feed.run(output).await,
         Command::Status(status) => status.run(output).await,
         Command::Correction(command) => correction::run(command, output).await,
+        Command::Recover(command) => recover::run(command, output).await,
         Command::Upgrade(command) => upgrade::run(command, output).await,
     }
 }

@@ -35,6 +35,16 @@ pub enum Command {
         #[arg(long)]
         skip_trial: bool,
     },
+    /// Replace a validator, by a motion, with one that has new keys, a new address and an empty disk
+    Replace {
+        #[command(flatten)]
+        folder: Folder,
+        /// Its place in devnet.json, from 0
+        #[arg(long, value_name = "I")]
+        node: usize,
+    },
+    /// Let a chain that has lost more than a third of its disks go on under its own id
+    Recover(Folder),
     /// Run a call with the operators' authority, such as adding a currency
     Call {
         #[command(flatten)]
@@ -76,6 +86,22 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let text =
                 format!("Authorized and uploaded {}. It starts at height {}.", terms.code_hash, terms.height);
             return output.print(&terms, text);
+        }
+        Command::Replace { folder, node } => {
+            let mut devnet = Devnet::open(&folder.dir)?;
+            let height = devnet.replace(node, &env::current_exe()?).await?;
+            let new = &devnet.nodes[node];
+            let text = format!("Node {node} is at {} since height {height}.", new.api);
+            return output.print(&json!({ "height": height, "node": new }), text);
+        }
+        Command::Recover(folder) => {
+            let recovery = Devnet::open(&folder.dir)?.recover(&env::current_exe()?).await?;
+            let text = recovery.as_ref().map_or("The chain needed no recovery.".to_owned(), |recovery| {
+                let loss = "\nToo few vote records were intact, so the operators signed that later payments may be lost.";
+                let loss = if recovery.may_lose_payments { loss } else { "" };
+                format!("The chain goes on from block {}.{loss}", recovery.last.height)
+            });
+            return output.print(&json!({ "recovery": recovery }), text);
         }
         Command::Call { folder, call } => {
             serde_json::from_str::<serde_json::Value>(&call).context("the call is not JSON")?;

@@ -18,7 +18,7 @@ use stepwise_devnet::network::{open_genesis, seed};
 use stepwise_home::{self as home, Card, Charter, Config, Home};
 use stepwise_types::{Genesis, Hash};
 
-const CARD: &str = "card.json";
+pub const CARD: &str = "card.json";
 const OPERATOR: &str = "operator";
 
 #[derive(clap::Subcommand)]

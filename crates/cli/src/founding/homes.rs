@@ -1,4 +1,4 @@
-//! `node init`, `node seed`, `node vouch` and `node follow`.
+//! The subcommands of `node` that write a home.
 
 use super::terms::Founding;
 use crate::{
@@ -6,12 +6,16 @@ use crate::{
     files::read_json,
     output::Output,
 };
+use anyhow::Context;
 use serde_json::json;
 use std::{net::SocketAddr, path::PathBuf};
 use stepwise_chain::Snapshot;
-use stepwise_client::Client;
+use stepwise_client::{
+    Client,
+    files::{MAX_FILE_BYTES, read_text},
+};
 use stepwise_engine::Runtimes;
-use stepwise_home::{Card, Charter, Config, Home};
+use stepwise_home::{Card, Charter, Config, Home, read_keys, split_address};
 use stepwise_types::Hash;
 
 #[derive(clap::Subcommand)]
@@ -35,6 +39,8 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         home: PathBuf,
     },
+    /// Write the home of a validator that a motion adds, or has added, to a running chain
+    Join(Join),
     /// Write the home of a follower, which serves clients and does not vote
     Follow(Follow),
     /// Give a home the names on a charter's cards, which it shows from its next start
@@ -79,10 +85,32 @@ pub struct Follow {
     archive: bool,
 }
 
+#[derive(clap::Args)]
+pub struct Join {
+    /// The folder to write
+    #[arg(long, value_name = "DIR")]
+    home: PathBuf,
+    /// The folder that `ceremony card` wrote
+    #[arg(long, value_name = "DIR")]
+    keys: PathBuf,
+    /// The validators' addresses: a file with a [peers] table, such as any validator's config.toml
+    #[arg(long, value_name = "FILE")]
+    peers: PathBuf,
+    /// The chain to join, from a source that you trust
+    #[arg(long)]
+    chain_id: Hash,
+    #[command(flatten)]
+    nodes: NodeUrls,
+    /// Where the HTTP API listens
+    #[arg(long, default_value_t = Config::default().api, value_name = "IP:PORT")]
+    api: SocketAddr,
+}
+
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let homes = match command {
         Command::Init(arguments) => init(arguments)?,
         Command::Follow(arguments) => vec![follow(arguments).await?],
+        Command::Join(arguments) => vec![join(arguments).await?],
         Command::Vouch { home } => {
             let home = Home::open(&home)?;
             let _lock = home.lock()?;
@@ -116,6 +144,20 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
 fn init(Init { hosts, out, founding }: Init) -> anyhow::Result<Vec<Home>> {
     let sites = founding.sites(&hosts, |index, _| out.join(format!("node{index}")))?;
     founding.found(&sites, &Config::default())
+}
+
+async fn join(Join { home, keys, peers, chain_id, nodes, api }: Join) -> anyhow::Result<Home> {
+    let card: Card = read_json(&keys.join(super::ceremony::CARD), "a card")?;
+    let listed = Config::parse(&read_text(&peers, MAX_FILE_BYTES)?).map_err(anyhow::Error::msg);
+    let mut listed = listed.with_context(|| peers.display().to_string())?.peers;
+    anyhow::ensure!(!listed.is_empty(), "{} has no [peers]", peers.display());
+    let (_, listen) = split_address(&card.address).map_err(anyhow::Error::msg)?;
+    listed.insert(card.validator.identity, card.address);
+    let genesis = served_genesis(&nodes.for_reading(None)?, Some(chain_id)).await?;
+    let config = Config { api, listen, peers: listed, ..Config::default() };
+    let home = Home::create(&home, &config, &genesis, Some(&read_keys(&keys)?))?;
+    home.inherit_from(&keys)?;
+    Ok(home)
 }
 
 async fn follow(arguments: Follow) -> anyhow::Result<Home> {

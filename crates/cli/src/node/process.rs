@@ -37,7 +37,7 @@ fn serve(home: &Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<(
     let threads = rayon::current_num_threads().min(ASYNC_THREADS);
     // Clients have threads of their own, so that a flood of requests delays no block or vote.
     let api_threads = runtime::Builder::new_multi_thread()
-        .worker_threads(threads)
+        .worker_threads(threads.div_ceil(2))
         .thread_name("api")
         .on_thread_start(give_way_to_blocks)
         .enable_all()
@@ -124,7 +124,15 @@ async fn role(host: &Host, home: &Home, provenance: Provenance) -> anyhow::Resul
         let connect = |url: &String| Ok(Arc::new(Http(Client::new(url)?)) as Arc<dyn Upstream>);
         return Ok(Role::Follower(config.upstream.iter().map(connect).collect::<anyhow::Result<_>>()?));
     };
-    let (network, links) = Network::start(host, &keys, home.genesis(), config.listen, &config.peers).await?;
+    let (network, links) = Network::start_at(
+        host,
+        &keys,
+        home.genesis(),
+        config.listen,
+        &config.peers,
+        config.address.as_deref(),
+    )
+    .await?;
     let network = network.with_provenance(provenance);
     Ok(Role::Validator(Box::new(Validator { keys, network, links, failed_runs: restart::panics() })))
 }

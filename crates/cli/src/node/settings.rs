@@ -15,6 +15,9 @@ pub struct Settings {
     /// Where a validator listens for its peers
     #[arg(long, env = "STEPWISE_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// The new address of a validator that has moved, which it tells its peers
+    #[arg(long, env = "STEPWISE_ADDRESS", value_name = "HOST:PORT")]
+    address: Option<String>,
     /// The nodes that a follower reads from and relays to
     #[arg(long, env = "STEPWISE_UPSTREAM", value_delimiter = ',', value_name = "URL")]
     upstream: Option<Vec<String>>,
@@ -42,6 +45,7 @@ impl Settings {
             api: self.api.unwrap_or(file.api),
             api_hosts: self.api_hosts.unwrap_or(file.api_hosts),
             listen: self.listen.unwrap_or(file.listen),
+            address: self.address.or(file.address),
             upstream: self.upstream.unwrap_or(file.upstream),
             archive: self.archive.unwrap_or(file.archive),
             history_gib: self.history_gib.unwrap_or(file.history_gib),

@@ -8,4 +8,5 @@ mod harness;
 mod load;
 mod network;
 mod restores;
+mod roster;
 mod upgrades;

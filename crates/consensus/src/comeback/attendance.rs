@@ -13,35 +13,46 @@ pub enum Wait {
     Silent(BTreeSet<PublicKey>),
     /// The vote records of these validators, who are more than f, are lost or old.
     LostRecords(BTreeSet<PublicKey>),
+    /// It is not a validator of the present epoch.
+    NoSeat,
 }
 
 /// The most validators that a message names.
 const NAMED: usize = 20;
 
+fn names(validators: &BTreeSet<PublicKey>) -> String {
+    let names = Vec::from_iter(validators.iter().take(NAMED).map(PublicKey::to_string)).join(", ");
+    match validators.len().saturating_sub(NAMED) {
+        0 => names,
+        more => format!("{names} and {more} more"),
+    }
+}
+
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (Self::Briefly(validators) | Self::Silent(validators) | Self::LostRecords(validators)) = self;
-        let mut names = Vec::from_iter(validators.iter().take(NAMED).map(PublicKey::to_string)).join(", ");
-        if validators.len() > NAMED {
-            names += &format!(" and {} more", validators.len() - NAMED);
-        }
         match self {
-            Self::Briefly(_) => {
+            Self::Briefly(silent) => {
                 write!(
                     f,
-                    "most validators have just restarted, so it waits a moment for the silent ones: {names}"
+                    "most validators have just restarted, so it waits a moment for the silent ones: {}",
+                    names(silent)
                 )
             }
-            Self::Silent(_) => write!(
+            Self::Silent(silent) => write!(
                 f,
                 "too many homes are copies or new to tell how far the chain got, so it waits for validators \
-                 that may hold later blocks: {names}. Start them. If they are gone for good, see docs/disaster-recovery.md"
+                 that may hold later blocks: {}. Start them. If they are gone for good, see docs/disaster-recovery.md",
+                names(silent)
             ),
-            Self::LostRecords(_) => write!(
+            Self::LostRecords(lost) => write!(
                 f,
                 "the chain has stopped, because the vote records of a third of the validators or more are lost \
-                 or old: {names}. It cannot resume without a recovery: see docs/disaster-recovery.md"
+                 or old: {}. It cannot resume without a recovery: see docs/disaster-recovery.md",
+                names(lost)
             ),
+            Self::NoSeat => {
+                write!(f, "its key is not a validator's in the present epoch, so it only keeps up")
+            }
         }
     }
 }

@@ -141,7 +141,6 @@ fn found(
     eprintln!("Copying the state to {validators} validators");
     seed(&Vec::from_iter(&homes), &snapshot)?;
 
-    let node = |site: Site| Validator { home: site.home, api: format!("http://{}", site.api), pid: None };
     let devnet = Devnet {
         format: FORMAT,
         chain_id: homes[0].genesis().chain_id(),
@@ -149,7 +148,7 @@ fn found(
         genesis: genesis.canonicalize()?,
         keys: dir.join(KEYS),
         operators: dir.join(OPERATORS),
-        nodes: sites.into_iter().map(node).collect(),
+        nodes: homes.iter().map(Validator::new).collect(),
         dir: dir.to_owned(),
         _claims: claims,
     };

@@ -33,9 +33,7 @@ impl Machine {
         paths.sort_by_key(|path| (path.as_os_str().len(), path.clone()));
         ensure!(!paths.is_empty(), "{} holds no homes: `stepwise deploy init` writes them", dir.display());
         let homes = paths.par_iter().map(|path| Home::open(path)).collect::<Result<Vec<_>, _>>()?;
-        let node = |home: &Home| {
-            Ok(Validator { home: home.dir().into(), api: local_url(home), pid: running_pid(home.dir())? })
-        };
+        let node = |home: &Home| Ok(Validator { pid: running_pid(home.dir())?, ..Validator::new(home) });
         Ok(Self { nodes: homes.iter().map(node).collect::<Result<_>>()?, homes, dir })
     }
 

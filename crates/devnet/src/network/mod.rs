@@ -5,6 +5,8 @@ mod machine;
 mod operators;
 mod ports;
 mod processes;
+mod recovery;
+mod replacement;
 
 pub use founding::{Plan, open_genesis, seed};
 pub use machine::{Machine, local_url};
@@ -20,7 +22,8 @@ use std::{
     time::Duration,
 };
 use stepwise_client::{Client, Nodes, keys};
-use stepwise_types::{Hash, Params, SecretKey};
+use stepwise_home::Home;
+use stepwise_types::{Hash, Params, PublicKey, SecretKey};
 
 const MANIFEST: &str = "devnet.json";
 const OPERATORS: &str = "operators";
@@ -59,6 +62,15 @@ pub struct Validator {
     pub api: String,
     /// Its process when the devnet was last brought up.
     pub pid: Option<u32>,
+    /// The key by which the chain knows it.
+    #[serde(default)]
+    pub identity: Option<PublicKey>,
+}
+
+impl Validator {
+    fn new(home: &Home) -> Self {
+        Self { home: home.dir().into(), api: local_url(home), pid: None, identity: home.identity() }
+    }
 }
 
 impl Devnet {
@@ -76,8 +88,9 @@ impl Devnet {
             .with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(devnet.format == FORMAT, "{} has format {}, not {FORMAT}", path.display(), devnet.format);
         // The folder may have been moved or copied, and a copy must never stop the original's nodes.
-        for (index, node) in devnet.nodes.iter_mut().enumerate() {
-            node.home = home(&dir, index);
+        for node in &mut devnet.nodes {
+            node.home = dir.join(node.home.file_name().context("a node in devnet.json has no home")?);
+            node.identity = node.identity.or_else(|| Home::open(&node.home).ok()?.identity());
         }
         Ok(Self { keys: dir.join(KEYS), operators: dir.join(OPERATORS), dir, ..devnet })
     }

@@ -135,7 +135,7 @@ impl Validator {
         let mut command = Command::new(program);
         command.args(["node", "--home"]).arg(&self.home);
         // These are meant for a node of the user's own.
-        for setting in ["API", "LISTEN", "UPSTREAM", "ARCHIVE"] {
+        for setting in ["API", "LISTEN", "ADDRESS", "UPSTREAM", "ARCHIVE"] {
             command.env_remove(format!("STEPWISE_{setting}"));
         }
         match lifetime {
@@ -151,6 +151,7 @@ impl Validator {
 impl Devnet {
     /// Runs `program node` for each validator that is not running, and returns when all are ready.
     pub async fn start(&mut self, program: &Path, lifetime: Lifetime) -> Result<Processes> {
+        self.back_up_keys()?;
         let mut started = Processes::start(&mut self.nodes, program, lifetime)?;
         self.save()?;
         let is_ready = async |_, client: &Client| {

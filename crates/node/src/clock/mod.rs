@@ -8,7 +8,7 @@ mod rules;
 use crate::{Node, condition::Anchor};
 use parking_lot::Mutex;
 use rules::{Clocks, Reading, Trouble};
-use std::{collections::BTreeMap, convert::Infallible, mem::discriminant, sync::OnceLock, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, mem::discriminant, time::Duration};
 use stepwise_consensus::{Committee, Link};
 use stepwise_producer::pace::Word;
 use stepwise_types::{Genesis, Header, PublicKey, faults};
@@ -25,13 +25,19 @@ pub struct Clock {
     /// The stamp that a vote last waited for, and until when that is worth saying.
     wait: Mutex<Option<(Trouble, Duration)>>,
     /// A view that can be given up ends within this time. Only a validator has it.
-    longest_view: OnceLock<Duration>,
+    longest_view: Mutex<Option<Duration>>,
 }
 
 impl Clock {
     pub fn new(genesis: &Genesis) -> Self {
         let clocks = Clocks::new(genesis.validators.len(), genesis.params.block_time());
-        Self { clocks: Mutex::new(clocks), wait: Mutex::default(), longest_view: OnceLock::new() }
+        Self { clocks: Mutex::new(clocks), wait: Mutex::default(), longest_view: Mutex::default() }
+    }
+
+    /// Counts only the clocks of these validators from now on.
+    pub fn set_committee(&self, committee: &Committee) {
+        *self.longest_view.lock() = Some(committee.longest_view());
+        self.clocks.lock().set_validators(committee.members());
     }
 }
 
@@ -87,12 +93,9 @@ impl Node {
                 (view, entered) = (current, now);
             }
             let is_open = height < header.height;
-            let since = if view - first_view > faults(self.genesis.validators.len()) as u64 + 1 {
-                start
-            } else {
-                entered
-            };
-            if is_open && self.clock.longest_view.get().is_some_and(|&longest| now - since > longest) {
+            let since =
+                if view - first_view > faults(self.validators()) as u64 + 1 { start } else { entered };
+            if is_open && self.clock.longest_view.lock().is_some_and(|longest| now - since > longest) {
                 tracing::warn!(
                     height = header.height,
                     "accepted a wrong stamp, since the chain waits for it"
@@ -113,8 +116,7 @@ impl Node {
 
     /// Shows this machine's clock to each peer: when it connects, when the clock is set, and once a period.
     /// It also logs each new kind of trouble.
-    pub(crate) async fn show_clock(&self, committee: &Committee, link: &Link) -> Infallible {
-        self.clock.longest_view.get_or_init(|| committee.longest_view());
+    pub(crate) async fn show_clock(&self, link: &Link) -> Infallible {
         let period = self.clock.clocks.lock().period();
         let (mut shown, mut logged) = (BTreeMap::<PublicKey, Anchor>::new(), None);
         loop {

@@ -50,6 +50,12 @@ impl Clocks {
         Self { quorum: quorum(validators), block_time, peers: BTreeMap::new(), parents: VecDeque::new() }
     }
 
+    /// `validators` is sorted.
+    pub fn set_validators(&mut self, validators: &[PublicKey]) {
+        self.quorum = quorum(validators.len());
+        self.peers.retain(|peer, _| validators.binary_search(peer).is_ok());
+    }
+
     /// How often a validator shows its clock.
     pub fn period(&self) -> Duration {
         self.block_time.max(SHORTEST_PERIOD)

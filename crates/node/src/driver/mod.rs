@@ -15,7 +15,7 @@ use std::{future::pending, sync::Arc};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_engine::State;
 use stepwise_producer::{Answer, Request};
-use stepwise_types::{Block, Hash, Seal};
+use stepwise_types::{Block, Hash, Height, Seal};
 
 /// The ancestors that a node fetches to reach one that it has run. Past this it waits to catch up.
 const MAX_MISSING: usize = 64;
@@ -42,21 +42,11 @@ enum NoResult {
 
 impl App for Node {
     fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
-        async move { self.lead(self.state_after(Vec::new(), parent, ancestors).await.ok()?.0).await }.boxed()
+        self.propose_in(None, ancestors, parent).boxed()
     }
 
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
-        async move {
-            match self.judge(block.clone(), ancestors).await {
-                Ok(()) => true,
-                Err(NoResult::Invalid(reason)) => {
-                    tracing::warn!(height = block.header.height, reason, "refused a proposal");
-                    false
-                }
-                Err(NoResult::Unknown) => pending().await,
-            }
-        }
-        .boxed()
+        self.verify_in(None, block, ancestors).boxed()
     }
 
     fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
@@ -76,11 +66,75 @@ impl App for Node {
     }
 }
 
+/// The node as one epoch's consensus sees it: it builds and accepts no block of another.
+#[derive(Clone)]
+pub struct InEpoch {
+    pub node: Node,
+    pub epoch: u64,
+}
+
+impl InEpoch {
+    /// The height of the epoch's last block, if that is settled on the branch that the node follows.
+    pub fn last_height(&self) -> Option<Height> {
+        let head = self.node.head.borrow();
+        let system = head.as_ref()?.state.system();
+        let next = system.next_epoch.iter().chain([&system.epoch]).find(|it| it.number == self.epoch + 1);
+        Some(next?.first_height - 1)
+    }
+}
+
+impl App for InEpoch {
+    fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
+        self.node.propose_in(Some(self.epoch), ancestors, parent).boxed()
+    }
+
+    fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
+        self.node.verify_in(Some(self.epoch), block, ancestors).boxed()
+    }
+
+    fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
+        self.node.finalized(block, seal)
+    }
+
+    fn entered(&self, view: u64) {
+        self.node.entered(view);
+    }
+}
+
 impl Node {
-    async fn judge(&self, block: Arc<Block>, ancestors: Ancestors) -> Result<(), NoResult> {
+    async fn propose_in(&self, epoch: Option<u64>, ancestors: Ancestors, parent: Hash) -> Option<Block> {
+        let (parent, _) = self.state_after(Vec::new(), parent, ancestors).await.ok()?;
+        if epoch.is_some_and(|epoch| epoch != parent.epoch().number) {
+            // Consensus learns from the head that it has to propose this block again.
+            self.follow(Head::new(parent));
+            return None;
+        }
+        self.lead(parent).await
+    }
+
+    async fn verify_in(&self, epoch: Option<u64>, block: Arc<Block>, ancestors: Ancestors) -> bool {
+        match self.judge(epoch, block.clone(), ancestors).await {
+            Ok(()) => true,
+            Err(NoResult::Invalid(reason)) => {
+                tracing::warn!(height = block.header.height, reason, "refused a proposal");
+                false
+            }
+            Err(NoResult::Unknown) => pending().await,
+        }
+    }
+
+    async fn judge(
+        &self,
+        epoch: Option<u64>,
+        block: Arc<Block>,
+        ancestors: Ancestors,
+    ) -> Result<(), NoResult> {
         let (hash, header) = (block.header.hash(), &block.header);
         let result = async {
             let (state, parent_ms) = self.state_after(vec![block.clone()], header.parent, ancestors).await?;
+            if epoch.is_some_and(|epoch| epoch != state.system().epoch.number) {
+                return Err(NoResult::Invalid("it belongs to another epoch".to_owned()));
+            }
             if let Some(parent_ms) = parent_ms {
                 self.await_stamp(header, parent_ms).await;
             }

@@ -2,7 +2,7 @@
 
 use crate::Node;
 use std::convert::Infallible;
-use stepwise_consensus::{Committee, Link};
+use stepwise_consensus::Link;
 use stepwise_producer::{
     Event,
     pace::{MEMORY_BLOCKS, Word},
@@ -26,7 +26,8 @@ impl Node {
 
     /// Passes on what the producer says. It goes to all who would have to size a block for this node if it now
     /// fell silent, and to as many again, for their status pages.
-    pub(crate) fn report(&self, committee: &Committee, link: &Link, mut word: Word, (): ()) {
+    pub(crate) fn report(&self, link: &Link, mut word: Word, (): ()) {
+        let Some(committee) = self.committee() else { return };
         if let Word::Report(report) = &mut word {
             report.time_ms = self.host.now_ms();
         }
@@ -40,6 +41,9 @@ impl Node {
     pub(crate) async fn receive_reports(&self, link: &Link) -> Infallible {
         loop {
             let (peer, bytes) = link.recv().await;
+            if self.committee().is_some_and(|committee| !committee.has(&peer)) {
+                continue;
+            }
             let Some(word) = Word::decode(&bytes) else {
                 tracing::debug!(%peer, "dropped a malformed message");
                 continue;

@@ -8,7 +8,7 @@ use crate::{
 };
 use borsh::BorshDeserialize;
 use std::{collections::BTreeMap, convert::Infallible, io, iter};
-use stepwise_consensus::{Committee, Link};
+use stepwise_consensus::Link;
 use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
 
 /// The most messages that one blocking call takes from a link.
@@ -19,18 +19,14 @@ const LATE_DIVISOR: u64 = 8;
 
 impl Node {
     /// Sends everything that is not in the head to this view's leader, and again in every view.
-    pub(crate) async fn forward(
-        &self,
-        committee: &Committee,
-        transactions: &Link,
-        governance: &Link,
-    ) -> Infallible {
+    pub(crate) async fn forward(&self, transactions: &Link, governance: &Link) -> Infallible {
         // For each view, the arrival number of the first governance message that its leader lacks.
         let mut sent_messages: BTreeMap<u64, u64> = BTreeMap::new();
         loop {
             self.host.sleep(self.tick()).await;
             let current = self.condition.lock().view;
-            let Some(head) = self.head.borrow().clone() else { continue };
+            let head = self.head.borrow().clone();
+            let Some((head, committee)) = head.zip(self.committee()) else { continue };
             let late_at = self.slot(&head).saturating_add(self.genesis.params.block_time_ms / LATE_DIVISOR);
             sent_messages = sent_messages.split_off(&current);
             for view in current..=current + u64::from(self.until(late_at).is_zero()) {
@@ -56,7 +52,7 @@ impl Node {
 
     pub(crate) async fn receive_transactions(&self, link: &Link) -> Infallible {
         loop {
-            let waiting = waiting(link).await;
+            let waiting = waiting(link).await.filter_map(decode);
             let receive = |owner: &mut Owner, node: &Node| {
                 waiting.for_each(|(peer, Batch(batch)): (_, Transactions)| owner.receive(node, peer, batch));
             };
@@ -68,7 +64,10 @@ impl Node {
         loop {
             let waiting = waiting(link).await;
             let receive = |node: &Node| {
-                waiting.for_each(|(_, Batch(batch)): (_, Messages)| node.admit_forwarded_messages(batch));
+                let batches = waiting
+                    .filter(|(peer, bytes)| !node.hear_advert(*peer, bytes.as_ref()))
+                    .filter_map(decode);
+                batches.for_each(|(_, Batch(batch)): (_, Messages)| node.admit_forwarded_messages(batch));
             };
             self.blocking(receive).await;
         }
@@ -89,11 +88,11 @@ fn send(queue: &mut Queue, head: &Head, view: u64, leader: PublicKey, link: &Lin
     }
 }
 
-/// Waits for a message. The iterator decodes it, and takes those behind it too: a leader of many gets thousands
+/// Waits for a message. The iterator takes those behind it too: a leader of many gets thousands
 /// a second, and on a busy machine each change of thread takes milliseconds.
-async fn waiting<T: BorshDeserialize>(link: &Link) -> impl Iterator<Item = (PublicKey, T)> + use<T> {
+async fn waiting(link: &Link) -> impl Iterator<Item = (PublicKey, impl AsRef<[u8]> + use<>)> + use<> {
     let (first, link) = (link.recv().await, link.clone());
-    iter::once(first).chain(iter::from_fn(move || link.try_recv())).take(TAKEN_AT_ONCE).filter_map(decode)
+    iter::once(first).chain(iter::from_fn(move || link.try_recv())).take(TAKEN_AT_ONCE)
 }
 
 type Transactions = Batch<(Height, Transaction), BATCH_COUNT>;

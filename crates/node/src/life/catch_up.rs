@@ -16,14 +16,14 @@ const LOG_PAUSE: Duration = Duration::from_secs(5);
 
 impl Node {
     pub(super) fn retry_pause(&self) -> Duration {
-        RETRY_PAUSE.max(RETRY_PAUSE_PER_VALIDATOR * self.genesis.validators.len() as u32)
+        RETRY_PAUSE.max(RETRY_PAUSE_PER_VALIDATOR * self.validators() as u32)
     }
 
     /// The highest sealed height that enough peers show now. For a validator that is a quorum with
     /// itself. A follower has to trust an upstream node that says it is up to date. It comes with the time
     /// at which they were asked.
     pub(super) async fn fresh_tip(&self, peers: &Peers) -> (Height, Duration) {
-        let enough = if self.identity.is_some() { quorum(self.genesis.validators.len()) - 1 } else { 1 };
+        let enough = if self.identity.is_some() { quorum(self.validators()) - 1 } else { 1 };
         loop {
             let asked = self.host.elapsed();
             if let Ok(tip) = peers.tip(enough).await {

@@ -17,6 +17,9 @@ mod catch_up;
 mod cure;
 mod halt;
 mod open;
+mod recovery;
+mod roster;
+mod seat;
 mod validator;
 mod warm;
 
@@ -27,11 +30,8 @@ use crate::{
     Halt, Node, Unavailable, Upstream,
     gossip::{Exchange, Vouching},
 };
-use std::{
-    convert::Infallible,
-    future::pending,
-    sync::{Arc, OnceLock},
-};
+use roster::Contacts;
+use std::{convert::Infallible, future::pending, sync::Arc};
 use stepwise_chain::{Data, Peers, Result, Source};
 use stepwise_consensus::Voter;
 use stepwise_types::Height;
@@ -70,14 +70,12 @@ impl Node {
             Role::Validator(validator) => {
                 let exchange = Exchange::new(validator.links.sync.clone(), self.host.random());
                 let committee = validator.network.committee().clone();
-                // Neighbours in the genesis document often share a site, and would fail together.
-                let others = committee.members().iter().filter(|other| Some(**other) != self.identity);
-                let sources = others.map(|other| exchange.source(*other)).collect();
-                let peers = Peers::with_committee(self.host.clone(), &self.genesis, committee, sources);
-                let voter = OnceLock::new();
-                let work = |data, peers| self.validate(*validator, data, peers, &voter);
-                let stop = || voter.get().into_iter().for_each(Voter::stop);
-                together!(self.live(Ok(peers), work, stop), self.keep_pool(), exchange.serve(self))
+                let peers = Peers::with_committee(self.host.clone(), &self.genesis, committee, Vec::new());
+                let contacts = Contacts { network: &validator.network, exchange: &exchange, peers: &peers };
+                self.recall_peers(&contacts);
+                let work = |data, _| self.validate(&validator, &contacts, data);
+                let stop = || self.condition.lock().voter.iter().for_each(Voter::stop);
+                together!(self.live(Ok(peers.clone()), work, stop), self.keep_pool(), exchange.serve(self))
             }
         }
     }

@@ -1,16 +1,11 @@
 //! What a validator does beyond following the chain.
 
+use super::roster::Contacts;
 use crate::Node;
-use std::{
-    convert::Infallible,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
-use stepwise_chain::{Data, Error, Peers, Result, Sealed};
-use stepwise_consensus::{Floor, Keys, Links, Network, Seat, Voter};
-
-/// The least time between two lines about whom the validator waits for.
-const LOG_PAUSE: Duration = Duration::from_secs(2);
+use std::{convert::Infallible, time::Duration};
+use stepwise_chain::{Data, Result};
+use stepwise_consensus::{Committee, Keys, Links, Network};
+use tokio::sync::watch;
 
 /// A validator's keys and connections.
 pub struct Validator {
@@ -25,91 +20,63 @@ pub struct Validator {
 }
 
 impl Node {
+    /// The validators of the term that this one has joined or follows.
+    pub(crate) fn committee(&self) -> Option<Committee> {
+        self.condition.lock().committee.clone()
+    }
+
+    /// How many validators the next block has, as far as this node knows.
+    pub fn validators(&self) -> usize {
+        let condition = self.condition.lock();
+        condition.state.as_ref().map_or(&self.genesis.validators, |state| &state.epoch().validators).len()
+    }
+
     pub(super) async fn validate(
         &self,
-        validator: Validator,
+        validator: &Validator,
+        contacts: &Contacts<'_>,
         data: Data,
-        peers: Peers,
-        voter: &OnceLock<Voter>,
     ) -> Result<Infallible> {
         let Validator { keys, network, links, failed_runs } = validator;
-        let committee = network.committee().clone();
-        let patience = 2 * self.block_time() + Duration::from_secs(1);
+        let is_seated = watch::Sender::new(true);
         self.condition.lock().is_coming_back = true;
         let voting = async {
-            self.cure(&network, failed_runs).await?;
-            self.vote(network, &data, voter).await
+            self.cure(network, *failed_runs).await?;
+            self.vote(network, &data, &is_seated).await
+        };
+        let keeping_up = async {
+            let mut is_seated = is_seated.subscribe();
+            loop {
+                let patience = match *is_seated.borrow_and_update() {
+                    true => 2 * self.block_time() + Duration::from_secs(1),
+                    false => self.tick(),
+                };
+                tokio::select! {
+                    biased;
+                    _ = is_seated.changed() => {}
+                    result = self.keep_up(&data, contacts.peers, patience) => break result,
+                }
+            }
         };
         let leading = async {
             tokio::select! {
                 biased;
                 result = voting => result,
-                result = self.keep_up(&data, &peers, patience) => result,
+                result = keeping_up => result,
+                result = self.follow_roster(contacts, keys, links) => result,
             }
         };
         together!(
             leading,
-            self.sweep_ahead(|height, capacity| self.report(&committee, &links.pace, height, capacity)),
-            self.show_clock(&committee, &links.pace),
+            self.sweep_ahead(|height, capacity| self.report(&links.pace, height, capacity)),
+            self.show_clock(&links.pace),
             self.receive_reports(&links.pace),
+            self.advertise(&links.governance),
             self.receive_messages(&links.governance),
             self.receive_transactions(&links.transactions),
             self.admit_due(),
-            self.forward(&committee, &links.transactions, &links.governance),
+            self.forward(&links.transactions, &links.governance),
             self.prepare_upgrades(Some(&keys.identity)),
         )
-    }
-
-    /// Joins consensus as soon as there is a state, and lets it sign once the node has caught up.
-    async fn vote(&self, network: Network, data: &Data, voter: &OnceLock<Voter>) -> Result<Infallible> {
-        while self.condition.lock().state.is_none() {
-            self.host.sleep(self.tick()).await;
-        }
-        let floor = match data.sealed() {
-            Some(Sealed { header, seal }) => Floor::Sealed(header, seal),
-            None => {
-                Floor::Anchor(data.history().header(0)?.ok_or(Error::Fault("no block has a seal".into()))?)
-            }
-        };
-        let started = network
-            .vote(Arc::new(self.clone()), Seat::new(network.committee().clone(), floor))
-            .await
-            .map_err(|error| Error::Fault(error.to_string()))?;
-        let started = started.ok_or(Error::Fault("the vote record is of a later epoch".into()))?;
-        let voter = voter.get_or_init(|| started);
-        let (mut first_tip, mut logged) = (None, (None, self.host.elapsed()));
-        loop {
-            let status = voter.status();
-            first_tip = first_tip.or(status.tip);
-            self.hear(status.tip.unwrap_or(0));
-            let (is_level, has_fetched, has_changed) = {
-                let mut condition = self.condition.lock();
-                (condition.voting, condition.peers) = (status.signing, status.connected.len());
-                (condition.connected, condition.voters) = (status.connected, status.voters);
-                condition.dependable = status.dependable;
-                condition.view = condition.view.max(status.view);
-                let is_level =
-                    condition.caught_up.is_some() && first_tip.is_some_and(|tip| condition.height() >= tip);
-                let has_changed = condition.wait != status.wait || condition.is_coming_back && is_level;
-                condition.is_coming_back &= !is_level;
-                condition.wait = status.wait.clone();
-                (is_level, std::mem::take(&mut condition.has_fetched), has_changed)
-            };
-            if has_changed {
-                self.heights.send_modify(|_| ());
-            }
-            // A wait that is over within a moment is part of any start.
-            if status.wait != logged.0 && self.host.elapsed() >= logged.1 + LOG_PAUSE {
-                status.wait.iter().for_each(|wait| tracing::warn!("{wait}"));
-                logged = (status.wait, self.host.elapsed());
-            }
-            if has_fetched && let Some(Sealed { header, seal }) = data.sealed() {
-                voter.raise_floor(header, seal);
-            }
-            if is_level {
-                voter.caught_up();
-            }
-            self.host.sleep(self.tick()).await;
-        }
     }
 }

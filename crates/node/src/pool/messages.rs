@@ -140,7 +140,7 @@ impl Node {
         };
         match lacking.first() {
             None => Ok(1),
-            Some(_) if terms.leave_behind => Ok(quorum(self.genesis.operators.len())),
+            Some(_) if terms.leave_behind => Ok(quorum(state.epoch().operators.len())),
             Some(first) => Err(Refused::Early(format!(
                 "{} of the validators, such as {first}, have not said that they have {}; install it there, or draft \
                  the motion with --leave-behind",
@@ -152,11 +152,12 @@ impl Node {
 
     /// The validators that have not said that they have `protocol`. A follower cannot tell.
     pub fn lacking(&self, protocol: Protocol) -> Option<Vec<PublicKey>> {
+        let committee = self.committee()?;
         let (own, messages) = (self.identity?, self.messages.lock());
         let has = |key: &PublicKey| {
             if *key == own { protocol.rules().is_ok() } else { messages.adverts.has(key, protocol) }
         };
-        Some(self.genesis.validators.iter().map(|it| it.identity).filter(|key| !has(key)).collect())
+        Some(committee.members().iter().copied().filter(|key| !has(key)).collect())
     }
 
     /// Takes a message from the governance link if it is an advert.

@@ -5,6 +5,7 @@ mod feed;
 mod governance;
 mod health;
 mod ledger;
+mod recovery;
 
 use crate::{
     App,
@@ -42,6 +43,9 @@ const PROVING: Limits = Limits { requests: 64, ..QUERYING };
 const FEEDING: Limits = Limits { requests: 1024, ..FOLLOWING };
 const COPYING: Limits = Limits { requests: 128, body_bytes: stepwise_chain::MAX_REQUEST_BYTES, ..FOLLOWING };
 const GOVERNING: Limits = Limits { requests: 256, memory_bytes: 32 << 20, reserved: true, ..SUBMITTING };
+/// A recovery holds a few whole blocks, in hex.
+const RECOVERING: Limits =
+    Limits { requests: 4, body_bytes: 60 << 20, memory_bytes: 128 << 20, reserved: true };
 const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
 
 pub fn router(app: Arc<App>, requests_per_second: NonZeroU32, hosts: Hosts) -> Router {
@@ -82,6 +86,7 @@ fn routes(requests_per_second: NonZeroU32) -> Routes {
         .merge(lane(FEEDING, vec![routes!(feed::feed)]))
         .merge(lane(COPYING, vec![routes!(blocks::sync)]))
         .merge(lane(GOVERNING, vec![routes!(governance::govern)]))
+        .merge(lane(RECOVERING, vec![routes!(recovery::testify, recovery::recover)]))
         .merge(lane(WATCHING, watching))
         // These take no memory and never wait, so nothing may refuse them.
         .routes(routes!(health::live))

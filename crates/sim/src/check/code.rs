@@ -12,6 +12,8 @@ use stepwise_types::{
 };
 
 struct Authorized {
+    /// The number of its decision, which reports name.
+    number: u64,
     upgrade: Upgrade,
     is_uploaded: bool,
     ready: BTreeSet<PublicKey>,
@@ -21,6 +23,7 @@ pub fn check(record: &Record) -> Result<()> {
     let genesis = record.first.genesis_document();
     let (mut code, mut pending) = (genesis.code_hash, None::<Authorized>);
     let mut approvals: BTreeMap<Hash, BTreeSet<PublicKey>> = BTreeMap::new();
+    let mut decisions = 0..;
     for (height, entry) in (1..).zip(&record.chain) {
         if let Some(due) = pending.take_if(|pending| pending.upgrade.height == height) {
             code = due.upgrade.code_hash;
@@ -34,15 +37,19 @@ pub fn check(record: &Record) -> Result<()> {
                     let approvers = approvals.entry(approval.motion.hash()).or_default();
                     if approvers.insert(approval.operator)
                         && approvers.len() == quorum(genesis.operators.len())
+                        && let Some(number) = decisions.next()
                         && let Action::Upgrade(upgrade) = approval.motion.action
                     {
-                        pending = Some(Authorized { upgrade, is_uploaded: false, ready: BTreeSet::new() });
+                        pending =
+                            Some(Authorized { number, upgrade, is_uploaded: false, ready: BTreeSet::new() });
                     }
                 }
                 (Message::Upload(module), Some(pending)) => {
                     pending.is_uploaded |= Hash::of(module) == pending.upgrade.code_hash;
                 }
-                (Message::Readiness(report), Some(pending)) if report.obstacle.is_none() => {
+                (Message::Readiness(report), Some(pending))
+                    if report.obstacle.is_none() && report.sequence == pending.number =>
+                {
                     pending.ready.insert(report.validator);
                 }
                 _ => {}

@@ -13,6 +13,9 @@ pub fn moment(state: &State) -> Option<&'static str> {
     if let Some(pending) = system.pending.as_ref().filter(|pending| height >= pending.deadline) {
         return (height + 1 == pending.upgrade.height).then_some("aimed at H-1");
     }
+    if system.next_epoch.as_ref().is_some_and(|epoch| epoch.first_height <= height + 2) {
+        return Some("aimed at an epoch's end");
+    }
     let migration = system.migration.as_ref()?;
     let giant = account_key(&account_id(GIANT));
     match (&migration.cursor, migration.progress.phase) {

@@ -1,0 +1,114 @@
+//! Validators that are replaced or move, and a chain that is recovered under its own id.
+
+use crate::harness::{Network, count, eventually, signal};
+use std::{fs, net::TcpListener};
+use stepwise_types::Phase;
+
+fn reread(network: &mut Network) {
+    network.manifest =
+        serde_json::from_slice(&fs::read(network.path().join("net/devnet.json")).unwrap()).unwrap();
+}
+
+fn all_nodes(network: &Network) -> String {
+    Vec::from_iter((0..4).map(|node| network.api(node))).join(",")
+}
+
+#[test]
+fn every_validator_is_replaced_in_mid_migration_and_the_chain_id_still_proves_everything() {
+    let mut network = Network::up(2000);
+    let (first, chain) =
+        (network.manifest.clone(), network.manifest["chain_id"].as_str().unwrap().to_owned());
+    network.run("devnet upgrade --dir net --items-per-block 1");
+    network.status_when(0, "the migration", |status| status.migration.progress.phase == Phase::Migrating);
+    for node in 0..4 {
+        let load = network.load();
+        network.run(&format!("devnet replace --dir net --node {node}"));
+        load.finish();
+        reread(&mut network);
+        for field in ["home", "api", "pid", "identity"] {
+            assert_ne!(network.manifest["nodes"][node][field], first["nodes"][node][field]);
+        }
+    }
+    assert_eq!(network.status_when(3, "a status", |_| true).migration.progress.phase, Phase::Migrating);
+
+    // A newcomer that loses its data finds the others without any founder.
+    network.run("devnet down --dir net");
+    for folder in ["state", "history", "consensus"] {
+        fs::remove_dir_all(network.path().join("net/node0-2").join(folder)).unwrap();
+    }
+    network.run("devnet up --dir net");
+    network.run("devnet pace --dir net");
+    network.status_when(0, "the finish", |status| status.migration.progress.phase == Phase::Finished);
+    let trust = format!("--node {} --chain-id {chain}", all_nodes(&network));
+    network.run(&format!(r#"proof get {{"account":{{"account":"nobody"}}}} {trust}"#));
+    network.run(&format!("snapshot save --out after {trust}"));
+}
+
+#[test]
+fn a_validator_moves_to_a_new_address_and_no_other_restarts() {
+    let network = Network::up(50);
+    network.status_when(3, "a vote", |status| status.node.voting);
+    signal(network.pid(3), "KILL");
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let _moved = network.start(&format!("node --home net/node3 --listen {address} --address {address}"));
+    network.status_when(3, "all its peers", |status| status.node.voting && status.node.peers == 3);
+}
+
+#[test]
+fn a_chain_that_lost_most_disks_goes_on_under_its_id_with_every_final_block() {
+    let network = Network::up(200);
+    let chain = network.manifest["chain_id"].as_str().unwrap();
+    let mut height = 0;
+    for lost in [1..4, 0..2] {
+        let before = network.status_when(3, "some blocks", |status| status.height > height + 3);
+        network.run("devnet down --dir net");
+        let may_lose_payments = lost.len() == 3;
+        lost.for_each(|node| fs::remove_dir_all(network.path().join(format!("net/node{node}"))).unwrap());
+        let recovery = &network.run("devnet recover --dir net")["recovery"];
+        height = count(&recovery["last"]["height"]);
+        assert!(height + recovery["kept"].as_array().unwrap().len() as u64 >= before.height);
+        assert_eq!(recovery["may_lose_payments"], may_lose_payments);
+    }
+    network.run(&format!(
+        r#"proof get {{"account":{{"account":"nobody"}}}} --node {} --chain-id {chain}"#,
+        network.api(0)
+    ));
+    assert!(network.run("devnet recover --dir net")["recovery"].is_null());
+}
+
+#[test]
+fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes() {
+    let network = Network::up(50);
+    let (chain, nodes) = (network.manifest["chain_id"].as_str().unwrap(), all_nodes(&network));
+    let refusal = |line: &str| {
+        let ended = network.start(line).wait();
+        assert_eq!(ended.code, Some(3), "{}", ended.stderr);
+        ended.stderr
+    };
+    let draft = format!("recover draft --node {nodes} --chain-id {chain} --out draft.json");
+    let height = network.status_when(0, "some blocks", |status| status.height > 3).height;
+    refusal(&draft);
+    network.run("devnet down --dir net");
+    (1..4).for_each(|node| {
+        fs::remove_dir_all(network.path().join(format!("net/node{node}/consensus"))).unwrap()
+    });
+    let _running = Vec::from_iter((0..4).map(|node| network.start(&format!("node --home net/node{node}"))));
+    eventually("the draft", || network.start(&draft).wait().stderr.contains("--accept-loss").then_some(()));
+    eventually("a draft", || {
+        (network.start(&format!("{draft} --accept-loss")).wait().code == Some(0)).then_some(())
+    });
+
+    for operator in 0..3 {
+        let sign =
+            format!("recover sign draft.json --key net/operators/{operator}.key --out {operator}.json");
+        assert!(refusal(&sign).contains("payments may be lost"));
+        network.run(&format!("{sign} --accept-loss"));
+    }
+    assert!(
+        refusal(&format!("recover apply 0.json 1.json 1.json --node {nodes}")).contains("1 more operators")
+    );
+    // The others learn it from this one.
+    network.run(&format!("recover apply 0.json 1.json 2.json --node {}", network.api(1)));
+    (0..4)
+        .for_each(|node| drop(network.status_when(node, "more blocks", |status| status.height > height + 6)));
+}

@@ -1,0 +1,85 @@
+//! Recovers a devnet that has lost more than f disks, as its operators would.
+
+use super::{Devnet, Lifetime, Processes, Validator};
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+use stepwise_client::Client;
+use stepwise_consensus::{Recovery, RecoveryFile};
+use stepwise_home::Home;
+use stepwise_types::api::Condition;
+
+impl Devnet {
+    pub(super) fn key_backups(&self) -> PathBuf {
+        self.dir.join("key-backups")
+    }
+
+    /// A home with no data, from which a lost one can be made again.
+    pub(super) fn key_backup(&self, node: &Validator) -> PathBuf {
+        self.key_backups().join(node.home.file_name().unwrap_or_default())
+    }
+
+    pub(super) fn back_up_keys(&self) -> Result<()> {
+        for node in self.nodes.iter().filter(|node| !self.key_backup(node).exists()) {
+            copy_settings(&node.home, &self.key_backup(node))?;
+        }
+        Ok(())
+    }
+
+    /// Makes lost homes again, starts every node, and has the operators sign where the chain ended. It returns once
+    /// blocks are final again, with no recovery if the chain needed none.
+    pub async fn recover(&mut self, program: &Path) -> Result<Option<Recovery>> {
+        for node in self.nodes.iter().filter(|node| !node.home.join("config.toml").exists()) {
+            eprintln!("Making {} again from the backup of its keys", node.home.display());
+            // An emptied home may have been given a log since.
+            let _ = fs::remove_file(node.log());
+            copy_settings(&self.key_backup(node), &node.home)?.mark_served()?;
+        }
+        let mut started = Processes::start(&mut self.nodes, program, Lifetime::Detached)?;
+        self.save()?;
+        let (clients, patience) = (self.clients()?, self.params.block_time() * 20);
+        let draft = async || {
+            let testimonies = try_join_all(clients.iter().map(Client::testimony)).await?;
+            anyhow::Ok(RecoveryFile::draft(&testimonies)?)
+        };
+        let heights = futures::future::join_all(clients.iter().map(Client::node)).await;
+        let height = heights.iter().flatten().map(|node| node.applied_height).max();
+        let has_settled = async |_, client: &Client| {
+            let node = client.node().await?;
+            let moves = node.voting && height.is_none_or(|height| node.applied_height > height);
+            ensure!(
+                moves || node.condition == Condition::Stale,
+                node.reason.unwrap_or("it has no new block".into())
+            );
+            if moves { Ok(()) } else { draft().await.map(drop) }
+        };
+        started.await_each(&self.nodes, patience, has_settled).await?;
+
+        let mut recovery = None;
+        if clients[0].node().await?.condition != Condition::Serving {
+            let mut file = draft().await?;
+            self.operator_keys()?.iter().for_each(|key| file.signed.approve(key));
+            try_join_all(clients.iter().map(|client| client.recover(&file))).await?;
+            recovery = Some(file.signed.recovery);
+        }
+        let end = recovery.as_ref().map_or(0, |it| it.last.height + it.kept.len() as u64);
+        let is_final_again = async |_, client: &Client| {
+            client.ready().await?;
+            ensure!(client.status().await?.height > end, "it has no new block");
+            Ok(())
+        };
+        started.await_each(&self.nodes, patience, is_final_again).await?;
+        started.release();
+        Ok(recovery)
+    }
+}
+
+fn copy_settings(from: &Path, to: &Path) -> Result<Home> {
+    let home = Home::open(from)?;
+    let copy = Home::create(to, home.config(), home.genesis(), home.keys())?;
+    copy.add_names(&home.names()?)?;
+    Ok(copy)
+}

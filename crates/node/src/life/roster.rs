@@ -1,0 +1,189 @@
+//! Keeps a validator connected to those who vote, will vote or have just stopped, and tells the chain
+//! whether it is ready for a change of them.
+
+use crate::{Node, gossip::Exchange};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+use stepwise_chain::{Peers, Result};
+use stepwise_consensus::{Committee, Keys, Links, Network};
+use stepwise_engine::State;
+use stepwise_types::{
+    Epoch, Height, PublicKey, encode,
+    governance::{Message, Readiness},
+    quorum,
+};
+
+/// For this many blocks, those who have left still get and give blocks.
+const PARTING_BLOCKS: Height = 16;
+
+/// The file in a home that lists the last peers, for a start without any state.
+const FILE: &str = "peers";
+
+/// Peers, each with its address if one is known.
+type Addresses = BTreeMap<PublicKey, Option<String>>;
+
+/// A validator's ways to reach its peers.
+pub(super) struct Contacts<'a> {
+    pub network: &'a Network,
+    pub exchange: &'a Arc<Exchange>,
+    pub peers: &'a Peers,
+}
+
+impl Node {
+    /// Connects to the configured peers, and to those of the last run or else the founders.
+    pub(super) fn recall_peers(&self, contacts: &Contacts) {
+        let last = self.storage.home.read(FILE).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
+        let founders = || contacts.network.committee().members().iter().map(|peer| (*peer, None)).collect();
+        let mut addresses: Addresses = last.unwrap_or_else(founders);
+        addresses.extend(contacts.network.addresses().iter().map(|(peer, at)| (*peer, Some(at.clone()))));
+        self.connect(contacts, &addresses);
+    }
+
+    /// Gives the obstacle, if there is one.
+    fn connect(&self, contacts: &Contacts, addresses: &Addresses) -> Option<String> {
+        let others = addresses.keys().filter(|peer| Some(**peer) != self.identity);
+        contacts.peers.set_sources(others.map(|peer| contacts.exchange.source(*peer)).collect());
+        let obstacle = contacts.network.connect(addresses).err()?.to_string();
+        tracing::warn!("cannot connect to the validators: {obstacle}");
+        Some(obstacle)
+    }
+
+    pub(super) async fn follow_roster(
+        &self,
+        contacts: &Contacts<'_>,
+        keys: &Keys,
+        links: &Links,
+    ) -> Result<Infallible> {
+        let (mut heights, mut seen, mut obstacle) = (self.heights(), None, None);
+        loop {
+            let (state, latest) =
+                (self.condition.lock().state.clone(), contacts.peers.epochs().latest().epoch.clone());
+            if latest.number > state.as_ref().map_or(0, |state| state.epoch().number) {
+                // Only the handovers say who votes now, and so who has the blocks.
+                if seen.replace((latest.number, None, None)) != seen {
+                    let configured = contacts.network.addresses();
+                    let known = latest.validators.iter().map(|it| &it.identity).chain(configured.keys());
+                    let address = |peer| configured.get(peer).or(latest.addresses.get(peer)).cloned();
+                    self.connect(contacts, &known.map(|peer| (*peer, address(peer))).collect());
+                }
+            } else if let Some(state) = state {
+                let (epoch, change) = (state.epoch(), state.system().pending_roster());
+                let change =
+                    change.filter(|change| change.height > state.height() + 1).map(|change| change.sequence);
+                let is_parting = epoch.number > 0 && state.height() < epoch.first_height + PARTING_BLOCKS;
+                let next = change.and_then(|_| state.system().proposed_epoch());
+                if seen.replace((epoch.number, change, Some(is_parting))) != seen {
+                    obstacle = self.prepare_roster(contacts, &state, next.clone(), is_parting).await?;
+                }
+                if let Some((sequence, next)) = change.zip(next).filter(|_| self.level().is_ok()) {
+                    self.report_on_roster(
+                        contacts.network,
+                        keys,
+                        links,
+                        (&state, &next),
+                        sequence,
+                        &obstacle,
+                    )
+                    .await;
+                }
+            }
+            // A peer may connect between two blocks.
+            self.host.timeout(self.block_time() / 4, heights.changed()).await;
+        }
+    }
+
+    /// Connects to the right peers, and gives the obstacle to the `next` epoch if there is one.
+    async fn prepare_roster(
+        &self,
+        contacts: &Contacts<'_>,
+        state: &State,
+        next: Option<Epoch>,
+        is_parting: bool,
+    ) -> Result<Option<String>> {
+        let (state, configured) = (state.clone(), contacts.network.addresses().clone());
+        let (addresses, committee) = self
+            .blocking(move |node| {
+                let committee = next.as_ref().map(|Epoch { number, first_height, validators, .. }| {
+                    Committee::of_epoch(
+                        node.chain_id,
+                        node.genesis.params,
+                        *number,
+                        *first_height,
+                        validators,
+                    )
+                });
+                let addresses = addresses(&state, next, is_parting, &configured)?;
+                // A chain that has never changed needs no file.
+                if state.system().v2.roster_change.is_some() {
+                    node.storage.home.replace(FILE, &encode(&addresses))?;
+                }
+                Result::Ok((addresses, committee.transpose()))
+            })
+            .await?;
+        let unlisted = addresses.iter().filter(|(peer, at)| at.is_none() && Some(**peer) != self.identity);
+        for (validator, _) in unlisted {
+            tracing::warn!(%validator, "no address for a validator: add it under [peers] in config.toml");
+        }
+        let obstacle = self.connect(contacts, &addresses);
+        Ok(match committee {
+            Ok(committee) => {
+                committee.iter().for_each(|committee| contacts.network.expect(committee));
+                obstacle
+            }
+            Err(error) => Some(error.to_string()),
+        })
+    }
+
+    /// One that stays or joins is ready once it hears a quorum of the next epoch.
+    async fn report_on_roster(
+        &self,
+        network: &Network,
+        keys: &Keys,
+        links: &Links,
+        (state, next): (&State, &Epoch),
+        sequence: u64,
+        obstacle: &Option<String>,
+    ) {
+        let identity = keys.identity.public();
+        let heard = next.validators.iter().filter(|it| links.sync.is_connected(&it.identity)).count();
+        if obstacle.is_none() && next.has_validator(&identity) && heard + 1 < quorum(next.validators.len()) {
+            return;
+        }
+        let report =
+            Message::Readiness(Readiness::sign(&self.chain_id, &keys.identity, sequence, obstacle.clone()));
+        if state.epoch().has_validator(&identity) {
+            // The engine refuses a report that adds nothing to what is on chain.
+            let state = state.clone();
+            self.blocking(move |node| drop(node.admit_message(&state, report, true))).await;
+        } else if let Some(committee) = self.committee().filter(|it| it.term().epoch == state.epoch().number)
+            && matches!(state.check_message(&report), Ok(Ok(())))
+        {
+            network.stand_by(&committee).await;
+            // Without a seat, it does not know who leads.
+            links.governance.broadcast(encode(&vec![report]).into());
+        }
+    }
+}
+
+/// A configured address comes before the chain's. A configured peer that no epoch has listed stays, since it may be
+/// a validator of an epoch that this node has yet to reach.
+fn addresses(
+    state: &State,
+    next: Option<Epoch>,
+    is_parting: bool,
+    configured: &BTreeMap<PublicKey, String>,
+) -> Result<Addresses> {
+    let (mut strangers, mut addresses) = (configured.clone(), Addresses::new());
+    let current = state.epoch().number;
+    let epochs = (0..=current).filter_map(|number| state.epoch_numbered(number).transpose());
+    for epoch in epochs.chain(next.map(Ok)) {
+        let epoch = epoch?;
+        for peer in epoch.validators.iter().map(|validator| validator.identity) {
+            strangers.remove(&peer);
+            if epoch.number + u64::from(is_parting) >= current {
+                addresses.insert(peer, configured.get(&peer).or(epoch.addresses.get(&peer)).cloned());
+            }
+        }
+    }
+    addresses.extend(strangers.into_iter().map(|(peer, address)| (peer, Some(address))));
+    Ok(addresses)
+}

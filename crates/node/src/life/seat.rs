@@ -1,0 +1,128 @@
+//! Keeps a validator in the term that its state has reached, and says what consensus reports.
+
+use crate::{Node, driver::InEpoch};
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use stepwise_chain::{Data, Error, Handover, Result, Sealed, Tenure};
+use stepwise_consensus::{Floor, Network, Seat, Status, Voter, Wait};
+use stepwise_types::Height;
+use tokio::sync::watch;
+
+/// The least time between two lines about whom the validator waits for.
+const LOG_PAUSE: Duration = Duration::from_secs(2);
+
+impl Node {
+    /// Joins each term as soon as the state has reached it, and lets the validator sign once the node has
+    /// caught up. `is_seated` says whether blocks come through consensus.
+    pub(super) async fn vote(
+        &self,
+        network: &Network,
+        data: &Data,
+        is_seated: &watch::Sender<bool>,
+    ) -> Result<Infallible> {
+        let (mut heights, mut joined, mut first_tip) = (self.heights(), None, None);
+        let mut logged = (None, self.host.elapsed());
+        loop {
+            let height = self.condition.lock().state.as_ref().map(|state| state.height());
+            let tenure = height.map(|height| data.epochs().after(height).clone());
+            if let Some(tenure) = tenure.filter(|tenure| Some(tenure.committee.term()) > joined) {
+                (joined, first_tip) = (Some(tenure.committee.term()), None);
+                let voter = self.join(network, data, &tenure).await?;
+                is_seated.send_if_modified(|was| std::mem::replace(was, voter.is_some()) != *was);
+            }
+            let voter = self.condition.lock().voter.clone();
+            if let Some(voter) = voter {
+                let status = voter.status();
+                first_tip = first_tip.or(status.tip);
+                self.heed(&voter, status, first_tip, data);
+            }
+            // A wait that is over within a moment is part of any start.
+            let wait = self.condition.lock().wait.clone();
+            if wait != logged.0 && self.host.elapsed() >= logged.1 + LOG_PAUSE {
+                wait.iter().for_each(|wait| tracing::warn!("{wait}"));
+                logged = (wait, self.host.elapsed());
+            }
+            self.host.timeout(self.tick(), heights.changed()).await;
+        }
+    }
+
+    async fn join(&self, network: &Network, data: &Data, tenure: &Tenure) -> Result<Option<Voter>> {
+        let (committee, epoch) = (&tenure.committee, tenure.epoch.number);
+        let has_seat = self.identity.is_some_and(|identity| committee.has(&identity));
+        if tenure.handover.is_some() {
+            let (validators, from) = (committee.members().len(), committee.first_height());
+            tracing::info!(
+                epoch,
+                recoveries = committee.term().recoveries,
+                from,
+                validators,
+                has_seat,
+                "in a new term"
+            );
+        }
+        self.clock.set_committee(committee);
+        {
+            let mut condition = self.condition.lock();
+            condition.committee = Some(committee.clone());
+            condition.view = condition.view.max(committee.chain_view(0));
+        }
+        let voter = if has_seat {
+            let app = InEpoch { node: self.clone(), epoch };
+            let last_height = app.clone();
+            let seat = Seat {
+                committee: committee.clone(),
+                floor: floor(data, tenure)?,
+                last_height: Arc::new(move || last_height.last_height()),
+                kept: self.kept_blocks(tenure),
+            };
+            network.vote(Arc::new(app), seat).await.map_err(|error| Error::Fault(error.to_string()))?
+        } else {
+            network.leave();
+            network.follow(committee);
+            None
+        };
+        let mut condition = self.condition.lock();
+        condition.voter = voter.clone();
+        if voter.is_none() {
+            (condition.voting, condition.dependable, condition.is_coming_back) = (false, false, true);
+            (condition.peers, condition.connected, condition.voters) = Default::default();
+            condition.wait = (!has_seat).then_some(Wait::NoSeat);
+            self.heights.send_modify(|_| ());
+        }
+        Ok(voter)
+    }
+
+    fn heed(&self, voter: &Voter, status: Status, first_tip: Option<Height>, data: &Data) {
+        self.hear(status.tip.unwrap_or(0));
+        let mut condition = self.condition.lock();
+        (condition.voting, condition.peers) = (status.signing, status.connected.len());
+        (condition.connected, condition.voters) = (status.connected, status.voters);
+        condition.dependable = status.dependable;
+        condition.view = condition.view.max(status.view);
+        let is_level =
+            condition.caught_up.is_some() && first_tip.is_some_and(|tip| condition.height() >= tip);
+        let has_changed = condition.wait != status.wait || condition.is_coming_back && is_level;
+        condition.is_coming_back &= !is_level;
+        condition.wait = status.wait;
+        let has_fetched = std::mem::take(&mut condition.has_fetched);
+        drop(condition);
+        if has_changed {
+            self.heights.send_modify(|_| ());
+        }
+        if has_fetched && let Some(Sealed { header, seal }) = data.sealed() {
+            voter.raise_floor(header, seal);
+        }
+        if is_level {
+            voter.caught_up();
+        }
+    }
+}
+
+fn floor(data: &Data, tenure: &Tenure) -> Result<Floor> {
+    match data.sealed().filter(|sealed| tenure.committee.verify(&sealed.header, &sealed.seal)) {
+        Some(Sealed { header, seal }) => Ok(Floor::Sealed(header, seal)),
+        None => Ok(Floor::Anchor(match tenure.handover.as_ref().map(Handover::last) {
+            Some(last) => last.clone(),
+            None => data.history().header(0)?.ok_or(Error::Fault("no block has a seal".into()))?,
+        })),
+    }
+}
