@@ -99,8 +99,8 @@ impl State {
     }
 
     /// This state, changed so that the next block enacts `code` under `params`, as if the operators
-    /// had authorized it and lifted any pause, and the validators were ready. No network has agreed to the result, so it
-    /// is for a rehearsal on a copy. The inner error says why the code could not be enacted.
+    /// had authorized it and lifted any pause or hold, and the validators were ready. No network has agreed to the
+    /// result, so it is for a rehearsal on a copy. The inner error says why the code could not be enacted.
     pub fn rehearsal(
         &self,
         code: &[u8],
@@ -122,6 +122,7 @@ impl State {
         if let Some(migration) = system.open_migration_mut() {
             migration.pause = None;
         }
+        system.v2.holds = Default::default();
         system.block_weight = params.block_weight;
         if params.protocol.version > system.protocols.current.version {
             system.adopt(params.protocol)?;

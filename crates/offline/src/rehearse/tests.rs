@@ -170,6 +170,7 @@ async fn a_half_migrated_snapshot_exports_migrates_and_rehearses_a_repair() {
     chain.authorize(&faulty("trap-one"));
     chain.block(Vec::new());
     chain.decide(stepwise_types::governance::Action::Pause);
+    chain.decide(stepwise_types::governance::Action::Hold(None));
     let (snapshot, out) = (chain.save().await, chain.ledger.root.path().join("v2"));
     assert!(!migrate(&snapshot, &faulty("trap-one"), &out).unwrap().passed);
     assert!(migrate(&snapshot, MARROW_V2, &out).unwrap().passed);
@@ -180,6 +181,7 @@ async fn a_half_migrated_snapshot_exports_migrates_and_rehearses_a_repair() {
 
     let report = rehearse(&snapshot, MARROW_V2, &options()).unwrap();
     assert!(report.passed && report.items.phase == Phase::Finished, "{report}");
+    assert_eq!(report.writes.refused, 0, "the hold is lifted, so that the calls are tried");
 }
 
 #[test]
