@@ -1,6 +1,6 @@
 //! Runs the commands of `docs/drill.md`, exactly as they are written.
 
-use crate::harness::{Network, count};
+use crate::harness::{Network, count, signal};
 use serde_json::Value;
 use std::{env, fs, path::Path, process::Command};
 
@@ -30,7 +30,19 @@ fn a_module_that_creates_money_is_stopped_and_replaced_under_checked_load() {
     let network = set_up();
     let load = network.load();
     let audit = day(&network, "A module that creates money");
-    assert_eq!(audit["ledger_root"], load.finish()["ledger_root"]);
+    signal(load.0.id().into(), "INT");
+    let report = load.wait().json;
+    assert_eq!((&audit["ledger_root"], &report["roots_agree"]), (&report["ledger_root"], &true.into()));
+    assert_eq!([&report["reads"]["wrong"], &report["reads"]["unchecked"]], [0, 0]);
+
+    // The books know of neither the bug nor the hold: the planted call should have run, and held ones expire.
+    let problems = report["problems"].as_array().unwrap().iter().filter(|it| it["check"] != "budget");
+    let details = problems.map(|problem| problem["detail"].as_str().unwrap());
+    let others = Vec::from_iter(details.filter(|detail| !detail.ends_with("was accepted and never ran")));
+    assert!(
+        !others.is_empty() && others.iter().all(|it| it.contains("a transfer of 4242 from")),
+        "{others:?}"
+    );
 }
 
 #[test]

@@ -177,7 +177,8 @@ async fn record_block(
         results.iter().filter_map(|result| Some(open.remove(&result.id)?.signed)).collect();
     open.retain(|_, open| open.signed.transaction.expires > height);
     drop(open);
-    let results = results.into_iter().map(|result| (result.id, result.error)).collect();
+    let results =
+        results.into_iter().map(|result| (result.id, result.coded_error.or(result.error))).collect();
     session.recorder.add(Event::Order { node, header: Box::new(header), results, foreign });
     if !ours.is_empty() {
         session.requests.spawn(probe(session.clone(), ours[rand::random_range(0..ours.len())].clone()));

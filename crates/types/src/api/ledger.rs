@@ -57,21 +57,26 @@ pub struct TransactionStatus {
     pub height: Option<Height>,
     /// Why it failed.
     pub error: Option<String>,
+    /// The code that its receipt holds in place of those words, if so. The header's `receipts_hash` covers this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub coded_error: Option<String>,
 }
 
 impl TransactionStatus {
     /// The status of a transaction that ran at `height`.
     pub fn ran(id: Hash, height: Height, outcome: Outcome) -> Self {
-        let (status, error) = match outcome {
+        let (status, stored) = match outcome {
             Outcome::Succeeded => (Fate::Succeeded, None),
-            Outcome::Failed(error) => (Fate::Failed, Some(crate::reason::in_words(error))),
+            Outcome::Failed(error) => (Fate::Failed, Some(error)),
         };
-        Self { id, status, height: Some(height), error }
+        let error = stored.clone().map(crate::reason::in_words);
+        let coded_error = stored.filter(|stored| Some(stored) != error.as_ref());
+        Self { id, status, height: Some(height), error, coded_error }
     }
 
     /// The status of a transaction that no known block has run.
     pub fn not_run(id: Hash, status: Fate) -> Self {
-        Self { id, status, height: None, error: None }
+        Self { id, status, height: None, error: None, coded_error: None }
     }
 }
 
