@@ -2,8 +2,10 @@
 
 import fcntl
 import os
+import shutil
 import subprocess
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 from harness import HANG_SECONDS, PROGRAM, eventually, fetch, stop
 
@@ -45,3 +47,21 @@ def test_a_node_that_cannot_start_exits_though_nobody_reads_why(devnet):
     stop(devnet.homes[1])
     with unread(devnet.homes[1], "--api", devnet.apis[0].removeprefix("http://")) as (node, _):
         assert node.wait(HANG_SECONDS) == 1
+
+
+def test_a_panic_whose_report_nobody_reads_still_starts_the_node_again(devnet):
+    stop(devnet.homes[1])
+    # Consensus panics on storage that it cannot open.
+    for folder in list((devnet.homes[1] / "consensus").glob("*-metadata")):
+        shutil.rmtree(folder)
+        folder.touch()
+    with unread(devnet.homes[1]) as (node, log):
+
+        def has_started_again():
+            assert node.poll() is None
+            # The file cannot be read at the very moment of the restart.
+            with suppress(ProcessLookupError):
+                return b"STEPWISE_CONSENSUS_PANICS" in Path(f"/proc/{node.pid}/environ").read_bytes()
+
+        eventually("another run", has_started_again)
+        assert any("panicked at" in line for line in log)
