@@ -146,6 +146,25 @@ impl<'a> Units<'a> {
         })
     }
 
+    /// The sums of the same pass and the first key that it would not reach, on this thread and with no new tree.
+    pub fn weigh(
+        &self,
+        tree: &Tree,
+        extent: Extent<'_>,
+        limit: Limit,
+    ) -> Result<(Sums, Option<Vec<u8>>), Fault> {
+        let (mut worker, mut sums, mut next) = (self.worker(tree, extent.range)?, Sums::default(), None);
+        tree.scan::<Fault>(extent.range, extent.from, |key, value| {
+            if sums.leave(limit).is_spent() || extent.until.is_some_and(|until| key >= until) {
+                next = Some(key.to_vec());
+            } else {
+                sums = sums + worker.visit(key, value)?.0;
+            }
+            Ok(next.is_none())
+        })?;
+        Ok((sums, next))
+    }
+
     /// A worker on the units that the items of `range` in `tree` stand for.
     pub fn worker(&self, tree: &'a Tree, range: Range) -> Result<Worker<'a>, Fault> {
         Ok(Worker {

@@ -68,6 +68,8 @@ struct Bench {
     options: Options,
     store: Store,
     stager: Stager,
+    /// Steps have threads of their own, so that a profile shows them apart.
+    steps: rayon::ThreadPool,
     /// What the last block took after its steps.
     tail: Duration,
     /// Processor seconds since H: of the stager, of steps, and of the rest of the blocks.
@@ -84,10 +86,15 @@ fn main() -> Result<()> {
     let mut state = snapshot.state_in(&store, snapshot.genesis())?;
     let traffic = Traffic::over(snapshot.state(), 0, SAMPLE_ACCOUNTS, Box::new(|_| true))?;
     let mut traffic = traffic.ok_or("the snapshot has no accounts")?;
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads);
-    let pool = pool.thread_name(|_| "block".to_owned()).build()?;
+    let named = |name: &'static str| {
+        rayon::ThreadPoolBuilder::new()
+            .num_threads(options.threads)
+            .thread_name(move |_| name.to_owned())
+            .build()
+    };
+    let (pool, steps) = (named("block")?, named("steps")?);
     let stager = Stager::new(store.clone());
-    let mut bench = Bench { options, store, stager, tail: Duration::ZERO, spent: [0.0; 3] };
+    let mut bench = Bench { options, store, stager, steps, tail: Duration::ZERO, spent: [0.0; 3] };
 
     println!(
         "height  calls jobs steps    swept | ms: clean  steps  calls commit  stage | MB: written   disk | header"
@@ -158,7 +165,7 @@ impl Bench {
                 Mode::Fixed => true,
             }
         {
-            draft.step()?;
+            self.steps.install(|| draft.step())?;
         }
         let (sweep, after_steps) = (lap(), processor_seconds()?);
         let applied = draft.propose(draft.steps(), 0, Vec::new(), calls, &|| true)?.applied;

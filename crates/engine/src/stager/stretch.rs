@@ -7,11 +7,13 @@ use crate::{
 use std::{collections::BTreeMap, ops::Range as Span};
 use stepwise_state::{Difference, Excerpt, Extent, Limit, Range, Seal, Spans, Tree};
 
-/// A step has about this many groups. The one that its edge cuts is converted in the block.
+/// A step has about this many groups. The one that its edge cuts is weighed in the block.
 const GROUPS_PER_STEP: u64 = 256;
 
 /// About what a unit that changed after it was staged adds to the commit: a branch record with a patch.
 const REDONE_BYTES: u64 = 1 << 10;
+
+const UNLIMITED: Limit = Limit { weight: u64::MAX, items: u64::MAX };
 
 /// What a pass over some keys makes of one version of the ledger.
 #[derive(Clone)]
@@ -50,7 +52,7 @@ impl Stretch {
     ) -> Result<Self, Fault> {
         let extent =
             Extent { mark_every: Some(units.step_weight / GROUPS_PER_STEP), ..Extent::from(range, from) };
-        let pass = units.pass(base, extent, Limit { weight, items: u64::MAX })?;
+        let pass = units.pass(base, extent, Limit { weight, ..UNLIMITED })?;
         let (mut groups, mut start) =
             (Vec::with_capacity(pass.marks.len()), (from.to_vec(), Sums::default()));
         for end in pass.marks.into_iter().skip(1).chain([(Vec::new(), pass.sums)]) {
@@ -82,7 +84,7 @@ impl Stretch {
     }
 
     /// The key at which a group starts. Past the last, where the stretch ends.
-    pub fn edge(&self, group: usize) -> Option<&[u8]> {
+    fn edge(&self, group: usize) -> Option<&[u8]> {
         self.groups.get(group).map(|group| &group.from[..]).or(self.until.as_deref())
     }
 
@@ -92,21 +94,63 @@ impl Stretch {
     }
 
     pub fn sums(&self) -> Sums {
-        self.groups.iter().fold(Sums::default(), |sums, group| sums + group.sums)
+        sum(&self.groups)
     }
 
     pub fn redone(&self) -> u64 {
         self.groups.iter().map(|group| group.redone).sum()
     }
 
-    /// The groups from `start` on that leave some of `limit`, so that a pass would visit all their units.
-    pub fn fitting(&self, start: usize, mut limit: Limit) -> Option<Self> {
+    /// What a pass over `tree` from `from` gives, up to `limit` or an edge of a group before that. `None` if
+    /// `tree` is no successor of the base.
+    pub fn pass(
+        &self,
+        units: Units<'_>,
+        tree: &Tree,
+        from: &[u8],
+        limit: Limit,
+    ) -> Result<Option<Pass>, Fault> {
+        // The limit falls in the group after those that fit, or in the next if calls have made them lighter.
+        let start = self.group_of(from);
+        let end = (start + 3 + self.fitting(start + 1, limit)).min(self.groups.len());
+        let mut part = self.part(start..end);
+        if from != part.from() {
+            let (sums, _) = units.weigh(
+                &self.base,
+                Extent { until: part.edge(1), ..Extent::from(self.range, from) },
+                UNLIMITED,
+            )?;
+            part.groups[0] = Group { from: from.to_vec(), sums, ..part.groups[0] };
+            part = part.part(0..end - start);
+        }
+        let Some(part) = part.rebased(units, tree)? else { return Ok(None) };
+
+        let whole = part.fitting(0, limit);
+        let (mut sums, mut next) = (sum(&part.groups[..whole]), part.until.clone());
+        if let Some(group) = part.groups.get(whole) {
+            let extent = Extent { until: part.edge(whole + 1), ..Extent::from(self.range, &group.from) };
+            let cut;
+            (cut, next) = units.weigh(tree, extent, sums.leave(limit))?;
+            sums = sums + cut;
+        }
+        let keys = Spans::between(from, next.as_deref());
+        Ok(Some(Pass {
+            tree: tree.overlaid(&part.excerpt.within(&keys))?,
+            left: part.left.iter().filter(|left| keys.contains(&left.key)).cloned().collect(),
+            bytes: part.redone() * REDONE_BYTES,
+            marks: Vec::new(),
+            sums,
+            next,
+        }))
+    }
+
+    /// How many groups from `start` on leave some of `limit`, so that a pass would visit all their units.
+    fn fitting(&self, start: usize, mut limit: Limit) -> usize {
         let fits = |group: &&Group| {
             limit = group.sums.leave(limit);
             !limit.is_spent()
         };
-        let count = self.groups[start..].iter().take_while(fits).count();
-        (count > 0).then(|| self.part(start..start + count))
+        self.groups[start..].iter().take_while(fits).count()
     }
 
     /// Some of the groups.
@@ -156,16 +200,8 @@ impl Stretch {
         *staged = staged.apply(range, changes)?.apply(Range::Entries, entries.into_iter().collect())?;
         Ok(Some(self))
     }
+}
 
-    /// The pass over its base.
-    pub fn into_pass(self) -> Result<Pass, Fault> {
-        Ok(Pass {
-            tree: self.base.overlaid(&self.excerpt)?,
-            sums: self.sums(),
-            bytes: self.redone() * REDONE_BYTES,
-            next: self.until,
-            left: self.left,
-            marks: Vec::new(),
-        })
-    }
+fn sum(groups: &[Group]) -> Sums {
+    groups.iter().fold(Sums::default(), |sums, group| sums + group.sums)
 }

@@ -71,19 +71,12 @@ impl Table {
             let pass = match self.stretch_at(range, &from) {
                 None => convert(None)?,
                 Some(stretch) => {
-                    let group = stretch.group_of(&from);
-                    let is_at_edge = stretch.edge(group) == Some(&from);
-                    match is_at_edge.then(|| stretch.fitting(group, limit)).flatten() {
-                        None => convert(stretch.edge(group + 1))?,
-                        Some(part) => {
-                            match adopted.from(&stretch.seal, || adopt(part, units, &all.tree, limit)) {
-                                Some(pass) => {
-                                    adopted.weight += pass.sums.weight;
-                                    pass
-                                }
-                                None => convert(stretch.until.as_deref())?,
-                            }
+                    match adopted.from(&stretch.seal, || stretch.pass(units, &all.tree, &from, limit)) {
+                        Some(pass) => {
+                            adopted.weight += pass.sums.weight;
+                            pass
                         }
+                        None => convert(stretch.until.as_deref())?,
                     }
                 }
             };
@@ -147,9 +140,4 @@ impl Adopted {
         seal.check().ok()?;
         take().inspect_err(|_| seal.spoil()).ok()?.inspect(|_| self.seal.include(seal))
     }
-}
-
-fn adopt(part: Stretch, units: Units<'_>, tree: &Tree, limit: Limit) -> Result<Option<Pass>, Fault> {
-    // Calls may have added items, and so weight.
-    part.rebased(units, tree)?.and_then(|part| part.fitting(0, limit)).map(Stretch::into_pass).transpose()
 }

@@ -39,22 +39,27 @@ impl Tree {
     /// The differences from `other` among the keys in `spans`. It is the faster way for two versions of
     /// one tree, whose shapes are nearly equal.
     pub fn differences_in(&self, other: &Self, range: Range, spans: &Spans) -> Result<Vec<Difference>> {
-        let (trie, mut found) = (Trie::cold(range), Vec::new());
-        let [ours, theirs] = [self, other].map(|tree| trie.cut(tree.top(range), spans, true));
-        trie.differences([&ours?, &theirs?], &mut found)?;
+        let mut found = Vec::new();
+        Trie::cold(range).differences(
+            [self, other].map(|tree| tree.top(range).as_slice()),
+            spans,
+            &mut found,
+        )?;
+        found.retain(|difference| spans.contains(&difference.key));
         Ok(found)
     }
 }
 
 impl Trie {
-    /// Compares the items of two lists of pieces.
-    fn differences(self, mut sides: [&[Link]; 2], found: &mut Vec<Difference>) -> Result<()> {
+    /// Compares the items of two lists of pieces, at least in `spans`.
+    fn differences(self, mut sides: [&[Link]; 2], spans: &Spans, found: &mut Vec<Difference>) -> Result<()> {
         while let Some(widest) = sides.iter().filter_map(|side| Some(&side.first()?.summary.prefix)).min() {
             let inside = sides.each_mut().map(|side| {
                 let count = side.iter().take_while(|link| widest.contains(&link.summary.prefix)).count();
                 side.split_off(..count).expect("counted within the slice")
             });
-            if matches!(inside, [[ours], [theirs]] if ours.summary.hash == theirs.summary.hash) {
+            let is_shared = matches!(inside, [[ours], [theirs]] if ours.summary.hash == theirs.summary.hash);
+            if is_shared || spans.covers(widest) == Some(false) {
                 continue;
             }
             let opens = inside.map(|side| match side {
@@ -62,17 +67,26 @@ impl Trie {
                 _ => None,
             });
             if opens.iter().all(Option::is_none) {
-                self.differences_of_items(inside, found)?;
+                self.differences_of_items(inside, spans, found)?;
                 continue;
             }
             let [ours, theirs] = opens.map(|link| link.map(|link| link.children(self.heat)).transpose());
             let children = [ours?, theirs?];
-            self.differences([0, 1].map(|side| children[side].as_deref().unwrap_or(inside[side])), found)?;
+            self.differences(
+                [0, 1].map(|side| children[side].as_deref().unwrap_or(inside[side])),
+                spans,
+                found,
+            )?;
         }
         Ok(())
     }
 
-    fn differences_of_items(self, sides: [&[Link]; 2], found: &mut Vec<Difference>) -> Result<()> {
+    fn differences_of_items(
+        self,
+        sides: [&[Link]; 2],
+        spans: &Spans,
+        found: &mut Vec<Difference>,
+    ) -> Result<()> {
         if let [[ours], [theirs]] = sides
             && self.is_page(ours)
             && self.is_page(theirs)
@@ -80,7 +94,9 @@ impl Trie {
             differences_of_pages(&ours.page(self.heat)?, &theirs.page(self.heat)?, found);
             return Ok(());
         }
-        let [mut ours, mut theirs] = sides.map(|links| Items::new(Walk::over(self.range, links)));
+        // One side may have far more outside the spans.
+        let [ours, theirs] = sides.map(|links| self.cut(links, spans, true));
+        let [mut ours, mut theirs] = [ours?, theirs?].map(|links| Items::new(Walk::over(self.range, &links)));
         while let Some(difference) = next_difference(&mut ours, &mut theirs)? {
             found.push(difference);
         }

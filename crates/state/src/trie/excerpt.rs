@@ -37,7 +37,7 @@ impl Tree {
         let mut tree = Self { tops: Default::default(), ..self.clone() };
         for (range, spans) in Range::ALL.into_iter().zip(&mut spans) {
             let (trie, mut own, mut stored) = (Trie::cold(range), Vec::new(), Vec::new());
-            for piece in trie.cut(self.top(range), spans, true)? {
+            for piece in trie.cut(self.top(range).as_slice(), spans, true)? {
                 trie.sift(piece, &mut own, &mut stored)?;
             }
             *spans = spans.without(&Spans::of(stored.into_iter().map(|link| link.summary.prefix)));
@@ -63,8 +63,8 @@ impl Tree {
         let mut fork = self.clone();
         for (range, spans) in Range::ALL.into_iter().zip(&excerpt.spans).filter(|(_, it)| !it.is_empty()) {
             let trie = Trie::cold(range);
-            let mut pieces = trie.cut(self.top(range), spans, false)?;
-            pieces.extend(trie.cut(excerpt.tree.top(range), spans, true)?);
+            let mut pieces = trie.cut(self.top(range).as_slice(), spans, false)?;
+            pieces.extend(trie.cut(excerpt.tree.top(range).as_slice(), spans, true)?);
             pieces.sort_by(|a, b| a.summary.prefix.cmp(&b.summary.prefix));
             fork = fork.with_top(range, trie.join(&pieces)?)?;
         }

@@ -61,7 +61,7 @@ impl Spans {
     }
 
     /// Whether it has all keys under `prefix` or none. `None` if it has some.
-    fn covers(&self, prefix: &Prefix) -> Option<bool> {
+    pub(super) fn covers(&self, prefix: &Prefix) -> Option<bool> {
         let passed = self.passed(prefix.lowest());
         let is_crossed = self.edges.get(passed).is_some_and(|edge| edge != END && prefix.covers(edge));
         (!is_crossed).then_some(passed % 2 == 1)
@@ -85,10 +85,10 @@ impl Spans {
 }
 
 impl Trie {
-    /// The items under `top` that are in `spans`, or all others unless `inside`, as pieces. No piece's
+    /// The items under `links` that are in `spans`, or all others unless `inside`, as pieces. No piece's
     /// prefix reaches over an edge, so pieces from both sides can be joined.
-    pub(super) fn cut(self, top: &Option<Link>, spans: &Spans, inside: bool) -> Result<Vec<Link>> {
-        let (mut pieces, mut ahead) = (Vec::new(), Vec::from_iter(top.clone()));
+    pub(super) fn cut(self, links: &[Link], spans: &Spans, inside: bool) -> Result<Vec<Link>> {
+        let (mut pieces, mut ahead) = (Vec::new(), Vec::from_iter(links.iter().rev().cloned()));
         while let Some(link) = ahead.pop() {
             match spans.covers(&link.summary.prefix) {
                 Some(side) => pieces.extend((side == inside).then_some(link)),
