@@ -104,22 +104,26 @@ fn a_validator_at_half_speed_keeps_its_budget_is_named_and_costs_under_two_and_a
     assert!(even < uneven && uneven * 2 <= even * 5, "{uneven} blocks against {even}");
 }
 
+/// The block that was being voted on was sized for what all had staged, and all have lost that.
 #[test]
-fn after_a_power_loss_on_all_at_any_point_of_a_slot_no_block_passes_the_budget() {
-    for eighths in [1, 6, 7] {
-        migrate([100, 100, 130, 200], async |cluster, enactment| {
-            cluster.reach(enactment + 2, ALL).await;
-            cluster.pass(BLOCK_TIME * eighths / 8).await;
-            for &index in ALL {
-                cluster.crash(index).await;
-            }
-            for (index, percent) in [100, 100, 130, 200].into_iter().enumerate() {
-                cluster.start(index).await;
-                model(cluster, index, percent);
-            }
-            cluster.reach(enactment + 3, ALL).await;
-        });
-    }
+fn after_a_power_loss_on_all_in_the_middle_of_a_vote_no_block_passes_the_budget() {
+    let percents = [100, 100, 130, 200];
+    migrate(percents, async |cluster, enactment| {
+        cluster.sim.set_delay(Duration::from_millis(100)..=Duration::from_millis(120));
+        cluster.reach(enactment + 2, ALL).await;
+        let view = cluster.node(0).health().view;
+        cluster.until("notarized", || cluster.node(0).health().view > view).await;
+        for &index in ALL {
+            cluster.crash(index).await;
+        }
+        for (index, percent) in percents.into_iter().enumerate() {
+            cluster.start(index).await;
+            model(cluster, index, percent);
+        }
+        cluster.reach(enactment + 4, ALL).await;
+        let work = cluster.node(3).work(enactment + 3).unwrap();
+        assert!(!work.catching_up && work.recovery > cluster.genesis.params.budget(), "{work:?}");
+    });
 }
 
 #[test]
