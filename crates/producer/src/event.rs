@@ -25,12 +25,10 @@ pub enum Event {
 /// What a driver may ask for. Requests are served in order, but for `Prepare`, which gives way to all.
 pub enum Request {
     /// Adopts what is staged on an executed block, as far as it fits in its child, and says what this node can
-    /// take. It may be asked again, for what has been staged since. Gives [`Answer::Prepared`].
+    /// take. It is due [`crate::pace::preparing_time`] before the slot. Gives [`Answer::Prepared`].
     Prepare {
         /// That block.
         parent: Hash,
-        /// Whether the slot is near, so that the floor is swept if nothing is staged.
-        is_last: bool,
     },
     /// Builds a block. Gives [`Answer::Built`].
     Build(Offer),

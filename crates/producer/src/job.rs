@@ -53,13 +53,12 @@ pub(crate) enum Outcome {
     Staged(Piece),
 }
 
-/// Which steps are run ahead though they are not staged. The stager would soon do them again.
+/// Which steps are run ahead if none is staged. A stager that is at work would soon do them again.
 #[derive(Clone, Copy)]
 pub(crate) enum Unstaged {
-    None,
-    /// The floor, if no step was adopted.
+    /// The floor.
     Floor,
-    /// All that fit.
+    /// All that fit, since the stager cannot help.
     All,
 }
 
@@ -71,7 +70,7 @@ pub(crate) struct Ahead {
     /// The first one's time includes `opening`.
     pub steps: Vec<Step>,
     has_adopted: bool,
-    /// Whether steps were run for a slot that is near.
+    /// Whether all the steps that are wanted have run.
     pub is_ready: bool,
     /// The time that starting the draft took.
     opening: Duration,
@@ -159,12 +158,8 @@ impl Ahead {
         let end = machine.now() + SLICE;
         while self.draft.can_step() && pace.wants_step(&self.steps) {
             let is_staged = self.draft.next_is_staged();
-            let is_wanted = match unstaged {
-                Unstaged::None => false,
-                Unstaged::Floor => !self.has_adopted && pace.floor_wants_step(&self.steps),
-                Unstaged::All => !self.has_adopted,
-            };
-            if !is_staged && !is_wanted {
+            let is_wanted = matches!(unstaged, Unstaged::All) || pace.floor_wants_step(&self.steps);
+            if !is_staged && (self.has_adopted || !is_wanted) {
                 break;
             }
             if machine.now() >= end {
@@ -173,7 +168,7 @@ impl Ahead {
             self.has_adopted |= is_staged;
             self.step(machine)?;
         }
-        self.is_ready |= !matches!(unstaged, Unstaged::None);
+        self.is_ready = true;
         let staged = self.stager.staged(self.draft.parent()).steps;
         Ok(Outcome::Prepared(self, staged))
     }

@@ -3,7 +3,7 @@
 use super::Head;
 use crate::Node;
 use std::{convert::Infallible, time::Duration};
-use stepwise_producer::Request;
+use stepwise_producer::{Request, pace::preparing_time};
 use stepwise_types::Hash;
 
 impl Node {
@@ -31,15 +31,12 @@ impl Node {
         }
     }
 
-    /// It waits as long as it can, since all that is staged by then goes into the block, and the stager has made up
-    /// for the parent's calls. A leader starts a budget before the slot at the earliest, and the report must reach it.
     async fn prepare(&self, parent: Hash, slot: u64) {
-        let budget_ms = self.genesis.params.budget_ms;
-        self.wait_out(|| self.until(slot.saturating_sub(budget_ms + budget_ms / 4))).await;
+        self.wait_out(|| self.until(slot).saturating_sub(preparing_time(&self.genesis.params))).await;
         while self.condition.lock().caught_up.is_none() {
             self.host.sleep(self.tick().max(Duration::from_millis(50))).await;
         }
-        self.ask(Request::Prepare { parent, is_last: true }).await;
+        self.ask(Request::Prepare { parent }).await;
     }
 
     /// The earliest stamp of a head's child.

@@ -122,7 +122,10 @@ fn after_a_power_loss_on_all_in_the_middle_of_a_vote_no_block_passes_the_budget(
         }
         cluster.reach(enactment + 4, ALL).await;
         let work = cluster.node(3).work(enactment + 3).unwrap();
-        assert!(!work.catching_up && work.recovery > cluster.genesis.params.budget(), "{work:?}");
+        assert!(
+            !work.catching_up && work.recovery + work.total() > cluster.genesis.params.budget(),
+            "{work:?}"
+        );
     });
 }
 

@@ -7,7 +7,7 @@ use stepwise_chain::History;
 use stepwise_engine::{Applied, Stager, State, item::Item};
 use stepwise_producer::{
     Answer, Built, Event, Job, Offer, Output, Producer, Request, Work,
-    pace::{Capacity, Word},
+    pace::{Capacity, Word, preparing_time},
 };
 use stepwise_state::Store;
 use stepwise_types::{Block, Genesis, Hash, Transaction};
@@ -140,9 +140,8 @@ impl Validator {
         // A voter runs the block and commits it after the slot, so it has only the rest to stage in.
         let slot = self.bench.reading() + params.block_time().saturating_sub(self.busy);
         self.bench.sign_twins(&transactions);
-        self.ask(Request::Prepare { parent: hash, is_last: false })?;
-        let mut staging = self.stage_until(slot.saturating_sub(params.budget()), is_real_time)?;
-        self.ask(Request::Prepare { parent: hash, is_last: true })?;
+        let mut staging = self.stage_until(slot.saturating_sub(preparing_time(&params)), is_real_time)?;
+        self.ask(Request::Prepare { parent: hash })?;
         staging += self.stage_until(slot, is_real_time)?;
 
         let time_ms = parent.header().time_ms + self.state.params().block_time_ms;

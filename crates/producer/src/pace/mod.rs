@@ -45,6 +45,14 @@ const STEP_CALLS: u64 = 128;
 const GROWTH: u64 = 4;
 const UNPROVEN_BYTES_PER_MS: u64 = 8 << 10;
 
+/// How long before the slot a node adopts its steps and reports them.
+///
+/// It waits as long as it can, since all that is staged by then goes into the block, and the stager has made up for
+/// the parent's calls. A leader starts a budget before the slot at the earliest, and the report must reach it.
+pub fn preparing_time(params: &Params) -> Duration {
+    params.budget() * 5 / 4
+}
+
 /// One node's model of its own speed.
 #[derive(Clone, Debug)]
 pub struct Pace {

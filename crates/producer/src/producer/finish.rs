@@ -22,10 +22,7 @@ impl Producer {
             (_, Ok(Outcome::Drafted(ahead))) => self.put_back(ahead),
             (_, Ok(Outcome::Prepared(ahead, staged))) => {
                 self.report(ahead.draft.parent().height() + 1, &ahead.steps, staged);
-                if self
-                    .preparing
-                    .is_some_and(|it| it.parent == ahead.parent && (ahead.is_ready || !it.is_last))
-                {
+                if self.preparing.is_some_and(|it| it.parent == ahead.parent) {
                     self.stop_preparing(Answer::Prepared);
                 }
                 self.put_back(ahead);

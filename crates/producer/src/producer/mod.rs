@@ -47,7 +47,6 @@ pub struct Producer {
 struct Preparing {
     ticket: Ticket,
     parent: Hash,
-    is_last: bool,
 }
 
 /// Whom the job that is out works for.
@@ -98,9 +97,9 @@ impl Producer {
             Event::Heard(peer, Word::Report(report)) => self.peers.hear(peer, report),
             Event::Heard(peer, Word::Staged(staged)) => self.peers.hear_staged(peer, staged),
             Event::Heard(_, Word::Clock(_)) => {}
-            Event::Asked(ticket, Request::Prepare { parent, is_last }) => {
+            Event::Asked(ticket, Request::Prepare { parent }) => {
                 self.stop_preparing(Answer::Unknown);
-                self.preparing = Some(Preparing { ticket, parent, is_last });
+                self.preparing = Some(Preparing { ticket, parent });
             }
             Event::Asked(ticket, request) => self.waiting.push_back((ticket, request)),
             Event::Done(done) => self.finish(*done.0),

@@ -29,9 +29,9 @@ impl Producer {
                 Request::Commit { block, seal, catching_up } => self.commit(ticket, block, seal, catching_up),
                 Request::Prepare { .. } => unreachable!("it has a place of its own"),
             }
-        } else if let Some(Preparing { parent, is_last, .. }) = self.preparing {
+        } else if let Some(Preparing { parent, .. }) = self.preparing {
             match self.take_draft(&parent).filter(|_| !self.is_stopped) {
-                Some(ahead) => self.prepare(ahead, is_last),
+                Some(ahead) => self.prepare(ahead),
                 None if !self.is_stopped && self.open(&parent) => {}
                 None => self.stop_preparing(Answer::Unknown),
             }
@@ -53,11 +53,10 @@ impl Producer {
         }
     }
 
-    fn prepare(&mut self, ahead: Ahead, is_last: bool) {
+    fn prepare(&mut self, ahead: Ahead) {
         let unstaged = match &self.staging {
             Some(staging) if staging.is_idle => Unstaged::All,
-            _ if is_last => Unstaged::Floor,
-            _ => Unstaged::None,
+            _ => Unstaged::Floor,
         };
         self.start(Running::Aside, Task::Prepare(ahead, self.pace.clone(), unstaged));
     }
