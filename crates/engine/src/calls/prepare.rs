@@ -15,6 +15,9 @@ use stepwise_vm::{Place, Runtime, Signer};
 /// Calls that are prepared together. It bounds the work between two checks of weight or time.
 pub(crate) const BATCH: usize = 4096;
 
+/// After a block's first batch, more threads take more calls, so that they wait less for each other.
+const BATCH_PER_THREAD: usize = 2048;
+
 /// Prepares the batches of one block.
 pub(crate) struct Preparer<'a> {
     pub runtime: &'a Runtime,
@@ -65,6 +68,7 @@ impl<'a> Preparer<'a> {
         let named = calls.iter().flat_map(|call| &call.places).map(|(key, place)| (*key, &*place.account));
         let new = Vec::from_iter(named.filter(|(key, _)| self.fetched.insert(*key)));
         if !self.stored.conversion.is_some_and(Conversion::folds) {
+            self.width = BATCH.max(BATCH_PER_THREAD * rayon::current_num_threads().min(16));
             return Ok(Batch { headers: self.stored.headers(new)?, calls });
         }
         let headers =

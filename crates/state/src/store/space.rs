@@ -8,7 +8,7 @@ use std::{
 use rayon::prelude::*;
 
 use super::{
-    cache::Cache,
+    cache::{Cache, prefetch},
     manifest::Manifest,
     record::{Location, tier},
     segment::Usage,
@@ -115,6 +115,8 @@ impl<'a> Tally<'a> {
     /// Counts the records under `old`, which must all be on disk, as dead and those under `new` as live, unless under both.
     pub fn compare<'b>(&self, range: Range, mut old: &'b [Link], mut new: &'b [Link]) -> Result<()> {
         let mut large = Vec::new();
+        old.iter().filter_map(Link::location).for_each(|location| self.cache.expect(location));
+        new.iter().filter_map(Link::slot).for_each(|slot| prefetch(&**slot));
         loop {
             let widest = match (old.first(), new.first()) {
                 (None, None) => break,
