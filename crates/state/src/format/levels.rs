@@ -1,91 +1,141 @@
 //! Hashes many branches at once.
+//!
+//! A changed record has all its ten or so branches hashed again, which makes this the store's hottest loop.
 
 use stepwise_types::Hash;
 
-use super::{Prefix, Summary, Totals, hashes, summary::BRANCH_TAG, varint};
+use super::{
+    Prefix, Summary, Totals, hashes,
+    summary::{BRANCH_TAG, MAX_ENCODED_BYTES},
+    varint,
+};
+
+/// The longest padded message, and room for a fixed-size copy to run past its end.
+const ROOM: usize = (1 + 2 * MAX_ENCODED_BYTES).next_multiple_of(64) + 128;
 
 /// Branches of the binary trie. It gives what [`Summary::parent`] does for each, without decoding a summary.
 ///
-/// Each branch's two summaries are laid out with gaps for the hashes that are not known yet. Then all
+/// Each branch's message is laid out padded, with gaps for the hashes that are not known yet. Then the
 /// branches of one height are hashed together, from the lowest up.
 #[derive(Default)]
 pub struct Levels {
+    /// Those up to `used` are messages, and the rest is room.
     bytes: Vec<u8>,
-    branches: Vec<Laid>,
+    used: usize,
+    /// Where each branch's hash goes in `bytes`.
+    gaps: Vec<u32>,
+    /// By height, then by length in blocks: the start of each message, and which branch it is.
+    messages: Vec<[Vec<(u32, u32)>; ROOM / 64]>,
 }
 
-struct Laid {
-    span: std::ops::Range<usize>,
-    height: u16,
-    /// Where its hash goes in `bytes`.
-    gap: usize,
-}
-
-/// One of a branch's two subtrees.
-pub enum Side<'a> {
-    /// One whose encoded summary is known.
-    Known(&'a [u8], Totals),
-    /// One that [`Levels::join`] made.
-    Joined(usize, Prefix, Totals),
-}
-
-impl Side<'_> {
+/// A subtree, as one side of a branch.
+#[derive(Clone, Copy)]
+pub struct Side<'a> {
     /// Its size.
-    pub fn totals(&self) -> Totals {
-        let (Self::Known(_, totals) | Self::Joined(.., totals)) = self;
-        *totals
+    pub totals: Totals,
+    /// The lowest key that its first known subtree covers.
+    lowest: &'a [u8],
+    top: Top<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Top<'a> {
+    /// The length of an encoded summary, and bytes that start with it.
+    Known(u16, &'a [u8]),
+    Joined {
+        index: u32,
+        bits: u16,
+        height: u16,
+    },
+}
+
+impl<'a> Side<'a> {
+    /// A subtree whose encoded summary is the first `length` of `bytes`.
+    #[inline(always)]
+    pub fn known(bytes: &'a [u8], length: usize, lowest: &'a [u8], totals: Totals) -> Self {
+        Self { totals, lowest, top: Top::Known(length as u16, bytes) }
     }
 }
 
 impl Levels {
-    /// With room for the branches over this many bytes of records.
-    pub fn for_records(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(2 * bytes), branches: Vec::with_capacity(bytes / 48) }
-    }
-
-    /// Adds the branch over two subtrees, whose keys have `prefix`.
-    #[inline]
-    pub fn join(&mut self, sides: [Side<'_>; 2], prefix: Prefix) -> Side<'static> {
-        let (start, mut height) = (self.bytes.len(), 0);
-        for side in &sides {
-            match side {
-                Side::Known(summary, _) => self.bytes.extend_from_slice(summary),
-                Side::Joined(index, prefix, totals) => {
-                    prefix.put(&mut self.bytes);
-                    varint::put(&mut self.bytes, totals.items);
-                    varint::put(&mut self.bytes, totals.bytes);
-                    height = height.max(self.branches[*index].height + 1);
-                    self.leave_gap(*index);
+    /// Adds the branch over two subtrees, whose keys share their first `bits`.
+    #[inline(always)]
+    pub fn join<'a>(&mut self, left: &Side<'a>, right: &Side<'a>, bits: u16) -> Side<'a> {
+        let start = self.claim();
+        let message = self.bytes[start..].first_chunk_mut::<ROOM>().expect("there is room");
+        let (mut length, mut height) = (1, 0);
+        message[0] = BRANCH_TAG;
+        for Side { totals, lowest, top } in [left, right] {
+            match *top {
+                Top::Known(known, bytes) => {
+                    let known = usize::from(known);
+                    // A copy of a fixed size is no call.
+                    match bytes.first_chunk::<48>().filter(|_| known <= 48) {
+                        Some(chunk) => message[length..][..48].copy_from_slice(chunk),
+                        None => message[length..][..known].copy_from_slice(&bytes[..known]),
+                    }
+                    length += known;
+                }
+                Top::Joined { index, bits, height: below } => {
+                    let mut push = |byte| {
+                        message[length] = byte;
+                        length += 1;
+                    };
+                    Prefix::encode(lowest, bits, &mut push);
+                    varint::encode(totals.items, &mut push);
+                    varint::encode(totals.bytes, &mut push);
+                    self.gaps[index as usize] = (start + length) as u32;
+                    (length, height) = (length + size_of::<Hash>(), height.max(below + 1));
                 }
             }
         }
-        self.branches.push(Laid { span: start..self.bytes.len(), height, gap: usize::MAX });
-        Side::Joined(self.branches.len() - 1, prefix, sides[0].totals() + sides[1].totals())
-    }
-
-    /// The summary of each of `tops`, if it is a joined one.
-    pub fn finish(mut self, tops: Vec<Option<Side<'_>>>) -> Vec<Option<Summary>> {
-        let unused =
-            Vec::from_iter((0..self.branches.len()).filter(|at| self.branches[*at].gap == usize::MAX));
-        unused.into_iter().for_each(|index| self.leave_gap(index));
-        let Self { mut bytes, branches } = self;
-        for height in 0..=branches.iter().map(|branch| branch.height).max().unwrap_or(0) {
-            let level = Vec::from_iter(branches.iter().filter(|branch| branch.height == height));
-            let bodies = Vec::from_iter(level.iter().map(|branch| &bytes[branch.span.clone()]));
-            for (hash, branch) in hashes::tagged(BRANCH_TAG, &bodies).into_iter().zip(level) {
-                bytes[branch.gap..][..32].copy_from_slice(&hash.0);
-            }
+        let blocks = hashes::pad(message, length);
+        self.used += 64 * blocks;
+        if self.messages.len() <= height.into() {
+            self.messages.push(Default::default());
         }
-        let summary = |top: Option<Side<'_>>| {
-            let Side::Joined(index, prefix, totals) = top? else { return None };
-            Some(Summary { prefix, totals, hash: Hash(*bytes[branches[index].gap..].first_chunk()?) })
-        };
-        tops.into_iter().map(summary).collect()
+        let index = self.gaps.len() as u32;
+        self.messages[usize::from(height)][blocks].push((start as u32, index));
+        // Until a parent gives it a place, its hash overwrites its own message.
+        self.gaps.push(start as u32);
+        Side {
+            totals: left.totals + right.totals,
+            lowest: left.lowest,
+            top: Top::Joined { index, bits, height },
+        }
     }
 
-    #[inline]
-    fn leave_gap(&mut self, index: usize) {
-        self.branches[index].gap = self.bytes.len();
-        self.bytes.extend_from_slice(&[0; 32]);
+    /// Hashes the branches so far and forgets them. Adds the summary of each joined one of `tops` to `out`.
+    pub fn finish<'a>(
+        &mut self,
+        tops: impl Iterator<Item = Option<Side<'a>>>,
+        out: &mut Vec<Option<Summary>>,
+    ) {
+        let Self { bytes, used, gaps, messages } = self;
+        for (blocks, alike) in messages.iter_mut().flat_map(|level| level.iter_mut().enumerate()) {
+            for alike in alike.chunks(hashes::AT_ONCE) {
+                let message = |at: usize| &bytes[alike[at].0 as usize..].as_chunks().0[..blocks];
+                for (hash, (_, index)) in hashes::padded(alike.len(), message).iter().zip(alike) {
+                    bytes[gaps[*index as usize] as usize..][..32].copy_from_slice(&hash.0);
+                }
+            }
+            alike.clear();
+        }
+        out.extend(tops.map(|top| {
+            let Side { totals, lowest, top: Top::Joined { index, bits, .. } } = top? else { return None };
+            let hash = Hash(*bytes[gaps[index as usize] as usize..].first_chunk()?);
+            Some(Summary { prefix: Prefix::new(lowest, bits), totals, hash })
+        }));
+        *used = 0;
+        gaps.clear();
+    }
+
+    /// Where the next message starts, with [`ROOM`] after that.
+    #[inline(always)]
+    fn claim(&mut self) -> usize {
+        if self.bytes.len() < self.used + ROOM {
+            self.bytes.resize(2 * self.used + 4 * ROOM, 0);
+        }
+        self.used
     }
 }

@@ -46,6 +46,15 @@ pub fn first_difference(a: &[u8], b: &[u8]) -> u16 {
     }
 }
 
+/// The first `bits` bits of `key`: how many it has, the bytes that they reach, and which bits of the last count.
+#[inline(always)]
+fn cut(key: &[u8], bits: u16) -> (u16, &[u8], u8) {
+    let bits = bits.min(key.len() as u16 * BITS_PER_BYTE + 1);
+    let bytes = &key[..key.len().min(bits.div_ceil(BITS_PER_BYTE).into())];
+    let is_partial = usize::from(bits / BITS_PER_BYTE) < bytes.len();
+    (bits, bytes, if is_partial { !(0xff >> (bits % BITS_PER_BYTE - 1)) } else { 0xff })
+}
+
 /// All keys that start with the same bits. Two prefixes are nested or disjoint.
 ///
 /// They sort in key order, and a prefix comes before those that it contains.
@@ -66,12 +75,20 @@ impl Prefix {
     /// The first `bits` bits of `key`, or the key alone if it has fewer.
     #[inline]
     pub fn new(key: &[u8], bits: u16) -> Self {
-        let bits = bits.min(key.len() as u16 * BITS_PER_BYTE + 1);
-        let mut lowest = SmallVec::from_slice(&key[..key.len().min(bits.div_ceil(BITS_PER_BYTE).into())]);
-        if let Some(partial) = lowest.get_mut(usize::from(bits / BITS_PER_BYTE)) {
-            *partial &= !(0xff >> (bits % BITS_PER_BYTE - 1));
-        }
+        let (bits, bytes, mask) = cut(key, bits);
+        let mut lowest = SmallVec::from_slice(bytes);
+        lowest.last_mut().into_iter().for_each(|last| *last &= mask);
         Self { lowest, bits }
+    }
+
+    /// Gives `push` the pinned encoding of `Prefix::new(key, bits)`.
+    #[inline(always)]
+    pub fn encode(key: &[u8], bits: u16, mut push: impl FnMut(u8)) {
+        let (bits, bytes, mask) = cut(key, bits);
+        [bits as u8, (bits >> 8) as u8, bytes.len() as u8].into_iter().for_each(&mut push);
+        (1..)
+            .zip(bytes)
+            .for_each(|(count, byte)| push(if count == bytes.len() { byte & mask } else { *byte }));
     }
 
     /// All keys that start with these whole bytes.

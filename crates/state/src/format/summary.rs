@@ -7,7 +7,7 @@ use stepwise_types::Hash;
 use super::{MAX_KEY_BYTES, Prefix, Totals, bit_at, first_difference, varint};
 
 pub(super) const BRANCH_TAG: u8 = 1;
-const MAX_ENCODED_BYTES: usize = 3 + MAX_KEY_BYTES + 2 * 10 + 32;
+pub(super) const MAX_ENCODED_BYTES: usize = 3 + MAX_KEY_BYTES + 2 * 10 + 32;
 
 /// A subtree as its parent sees it. The parent's hash covers every field.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

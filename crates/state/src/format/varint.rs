@@ -4,12 +4,18 @@ use bytes::BufMut;
 
 /// Appends a number in seven-bit groups, lowest first.
 #[inline]
-pub fn put(out: &mut impl BufMut, mut number: u64) {
+pub fn put(out: &mut impl BufMut, number: u64) {
+    encode(number, |byte| out.put_u8(byte));
+}
+
+/// Gives `push` the bytes that [`put`] appends.
+#[inline(always)]
+pub fn encode(mut number: u64, mut push: impl FnMut(u8)) {
     while number >= 0x80 {
-        out.put_u8(number as u8 | 0x80);
+        push(number as u8 | 0x80);
         number >>= 7;
     }
-    out.put_u8(number as u8);
+    push(number as u8);
 }
 
 /// Takes a number off the front of `input`.

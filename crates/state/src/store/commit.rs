@@ -10,6 +10,7 @@ use rayon::prelude::*;
 
 use super::{
     Store,
+    cache::prefetch,
     files::Files,
     manifest::Manifest,
     record::{Location, tier},
@@ -54,7 +55,7 @@ impl Store {
             .extract_if(.., |_, segment| segment.usage.live == 0)
             .partition(|(number, _)| pinned.contains(*number));
         segments.heads.retain(|_, number| segments.all.contains_key(number));
-        segments.write(&plan, &bulk, |slot, buffer| self.encode(slot, buffer))?;
+        segments.write(&plan, &bulk, |few| self.expect(few), |slot, buffer| self.encode(slot, buffer))?;
         segments.sync(disk)?;
 
         let [page_cursor, branch_cursor] = tree.cursors.clone();
@@ -173,6 +174,15 @@ impl Store {
             slot.planned.set(*location).expect("a node is written once");
         });
         Ok((plan, bulk))
+    }
+
+    /// Starts loading all that encoding these nodes will wait for.
+    fn expect(&self, nodes: &[(Location, Arc<Slot>)]) {
+        for (location, slot) in nodes {
+            prefetch(&**slot);
+            self.shared.cache.expect(*location);
+        }
+        nodes.iter().for_each(|(_, slot)| slot.expect());
     }
 
     /// Appends a node's record, and caches it if the next block is likely to read it.

@@ -196,42 +196,48 @@ fn child_at(body: &[u8], start: usize) -> Option<Encoded<'_>> {
 /// Hashes the levels above the children in each of `bodies`, which are records without their checksums. It gives
 /// `None` unless those levels are all in one tier, with the children below it, as they must be in a record.
 pub fn summarize(range: Range, bodies: &[&[u8]]) -> Vec<Option<Summary>> {
-    let mut levels = Levels::for_records(bodies.iter().map(|body| body.len()).sum());
-    let mut parts = Vec::with_capacity(USUAL_CHILDREN);
-    let tops = Vec::from_iter(bodies.iter().map(|body| {
-        let (mut totals, mut largest, mut previous) = (Totals::default(), 0, &[][..]);
-        parts.clear();
-        for Encoded { summary, lowest, totals: own, .. } in (Children { body, start: 0 }) {
-            parts.push(Part { summary, lowest, totals: own, seam: first_difference(previous, lowest) });
-            largest = largest.max(if own.items > 1 { own.bytes } else { 0 });
-            (totals, previous) = (totals + own, lowest);
+    let (mut levels, mut stack, mut summaries) =
+        (Levels::default(), Vec::new(), Vec::with_capacity(bodies.len()));
+    let mut tops = Vec::new();
+    // So many fill the hashes' lanes, and their messages stay near the processor.
+    for bodies in bodies.chunks(48) {
+        tops.extend(bodies.iter().map(|body| lay(range, body, &mut levels, &mut stack)));
+        levels.finish(tops.drain(..), &mut summaries);
+    }
+    summaries
+}
+
+/// Adds the branches of one record. `stack` holds the subtrees that wait for a sibling, each with the bit in
+/// which it first differs from the one before.
+#[inline(always)]
+fn lay<'a>(
+    range: Range,
+    body: &'a [u8],
+    levels: &mut Levels,
+    stack: &mut Vec<(u16, Side<'a>)>,
+) -> Option<Side<'a>> {
+    let (mut children, mut previous) = (Children { body, start: 0 }, &[][..]);
+    let (mut largest_child, mut smallest_branch) = (0, u64::MAX);
+    stack.clear();
+    loop {
+        let child = children.next();
+        let seam = child.as_ref().map(|child| first_difference(previous, child.lowest));
+        while let [.., (_, left), (bits, right)] = &mut stack[..]
+            && seam < Some(*bits)
+        {
+            *left = levels.join(left, right, *bits);
+            smallest_branch = smallest_branch.min(left.totals.bytes);
+            stack.pop();
         }
-        // The most that a branch of the tier below holds.
-        let floor = range.page_bytes() << (4 * tier(range, totals).checked_sub(1)?);
-        (largest <= floor).then(|| lay(&mut levels, &parts, floor))?
-    }));
-    levels.finish(tops)
-}
-
-/// What hashing needs of a child.
-struct Part<'a> {
-    summary: &'a [u8],
-    lowest: &'a [u8],
-    totals: Totals,
-    /// The bit in which it first differs from the child before.
-    seam: u16,
-}
-
-/// Adds the branches over `parts`, unless one of them holds no more than `floor`.
-fn lay<'a>(levels: &mut Levels, parts: &[Part<'a>], floor: u64) -> Option<Side<'a>> {
-    let split = (1..parts.len()).min_by_key(|at| parts[*at].seam)?;
-    let mut side = |parts: &[Part<'a>]| match parts {
-        [part] => Some(Side::Known(part.summary, part.totals)),
-        _ => lay(levels, parts, floor),
-    };
-    let sides = [side(&parts[..split])?, side(&parts[split..])?];
-    let joined = levels.join(sides, Prefix::new(parts[0].lowest, parts[split].seam));
-    (joined.totals().bytes > floor).then_some(joined)
+        let Some((Encoded { start, summary, lowest, totals, .. }, seam)) = child.zip(seam) else { break };
+        stack.push((seam, Side::known(&body[start..], summary.len(), lowest, totals)));
+        (largest_child, previous) =
+            (largest_child.max(if totals.items > 1 { totals.bytes } else { 0 }), lowest);
+    }
+    let (_, top) = stack.pop()?;
+    // The most that a branch of the tier below holds.
+    let floor = range.page_bytes() << (4 * tier(range, top.totals).checked_sub(1)?);
+    (largest_child <= floor && floor < smallest_branch).then_some(top)
 }
 
 fn checksum(hash: &Hash, body: &[u8]) -> [u8; CHECKSUM_BYTES] {

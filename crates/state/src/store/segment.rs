@@ -119,12 +119,14 @@ impl Segments {
         Ok(Location { segment: number, offset: 0, size: size as u32 })
     }
 
-    /// Writes records to their reserved places. `encode` appends one to a buffer. Of those in the
+    /// Writes records to their reserved places. `encode` appends one to a buffer, and `expect` is shown
+    /// a few just before. Of those in the
     /// `bulk` segments only the last few megabytes stay in memory.
     pub fn write<T: Sync>(
         &self,
         records: &[(Location, T)],
         bulk: &[u32],
+        expect: impl Fn(&[(Location, T)]) + Sync,
         encode: impl Fn(&T, &mut Vec<u8>) + Sync,
     ) -> Result<()> {
         let runs = records.chunk_by(|(a, _), (b, _)| {
@@ -142,8 +144,12 @@ impl Segments {
         };
         let write = |buffer: &mut Vec<u8>, run: &[(Location, T)]| -> Result<()> {
             buffer.clear();
-            run.iter().for_each(|(_, record)| encode(record, buffer));
             let (file, offset, length) = place(run);
+            buffer.reserve(length as usize);
+            for few in run.chunks(16) {
+                expect(few);
+                few.iter().for_each(|(_, record)| encode(record, buffer));
+            }
             assert_eq!(buffer.len() as u64, length, "records changed size");
             Ok(file.write_at(offset, buffer)?)
         };

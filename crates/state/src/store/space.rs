@@ -117,6 +117,10 @@ impl<'a> Tally<'a> {
         let mut large = Vec::new();
         old.iter().filter_map(Link::location).for_each(|location| self.cache.expect(location));
         new.iter().filter_map(Link::slot).for_each(|slot| prefetch(&**slot));
+        if old.first().is_some_and(|link| tier(range, link.summary.totals) > 1) {
+            old.iter().filter_map(Link::location).for_each(|location| _ = self.cache.lacks(location));
+            new.iter().filter_map(Link::slot).for_each(|slot| slot.expect());
+        }
         loop {
             let widest = match (old.first(), new.first()) {
                 (None, None) => break,

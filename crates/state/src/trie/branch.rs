@@ -118,6 +118,11 @@ impl Branch {
         writer
     }
 
+    /// Its record, which lacks the locations of the children in memory.
+    pub fn record(&self) -> &[u8] {
+        &self.record
+    }
+
     /// The length of its record.
     pub fn size(&self) -> usize {
         self.record.len()

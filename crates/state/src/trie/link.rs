@@ -14,6 +14,7 @@ use crate::{
     format::{Summary, Totals},
     proof::Exhibits,
     store::{
+        cache::prefetch,
         files::{Files, check_branch, checked_page, patched},
         record::{Location, Record, USUAL_CHILDREN},
     },
@@ -271,6 +272,15 @@ impl Slot {
     /// Where the node is, or will be after the commit that is under way.
     pub fn destination(&self) -> Location {
         self.location().or_else(|| self.planned.get().copied()).expect("every node has a place by now")
+    }
+
+    /// Has the processor start loading an unwritten node, which is about to be used.
+    pub fn expect(&self) {
+        match &*self.node() {
+            Node::Page(record) => prefetch(&**record),
+            Node::Branch(_, branch) => prefetch(branch.record()),
+            Node::Stored(_) | Node::Exhibit(_) => {}
+        }
     }
 
     /// The node as it is now.

@@ -12,6 +12,9 @@ use stepwise_types::Hash;
 const INITIAL: State =
     [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
 
+/// The most messages that [`padded`] takes.
+pub const AT_ONCE: usize = 16;
+
 type Block = [u8; 64];
 type State = [u32; 8];
 
@@ -36,6 +39,56 @@ pub fn tagged(tag: u8, bodies: &[&[u8]]) -> Vec<Hash> {
         return hashes;
     }
     bodies.iter().map(|body| Lane::new(0, tag, body).finish(INITIAL)).collect()
+}
+
+/// Pads the first `length` of `bytes`, which has 72 more, and gives the length in blocks.
+#[inline(always)]
+pub fn pad(bytes: &mut [u8], length: usize) -> usize {
+    pad_end(bytes, length, length)
+}
+
+/// The same for the last `length` bytes of a message of `whole` bytes.
+#[inline(always)]
+fn pad_end(bytes: &mut [u8], length: usize, whole: usize) -> usize {
+    let blocks = (length + 9).div_ceil(64);
+    bytes[length] = 0x80;
+    bytes[length + 1..][..64].fill(0);
+    bytes[64 * blocks - 8..][..8].copy_from_slice(&(8 * whole as u64).to_be_bytes());
+    blocks
+}
+
+/// The hashes of up to [`AT_ONCE`] padded messages of one length.
+#[inline]
+pub fn padded<'a>(count: usize, message: impl Fn(usize) -> &'a [Block]) -> [Hash; AT_ONCE] {
+    let (mut hashes, mut done) = ([Hash::default(); AT_ONCE], 0);
+    #[cfg(target_arch = "x86_64")]
+    {
+        done += in_step::<16, x86::Wide>(&mut hashes[..count], &message);
+        done += in_step::<2, x86::Pair>(&mut hashes[done..count], |at| message(done + at));
+    }
+    for (at, hash) in hashes.iter_mut().enumerate().take(count).skip(done) {
+        let mut state = INITIAL;
+        compress256(&mut state, message(at));
+        *hash = digest(state);
+    }
+    hashes
+}
+
+/// Fills in as many of the first `hashes` as the kernel is worth running for, and gives their number.
+#[inline(always)]
+fn in_step<'a, const LANES: usize, K: Kernel<LANES>>(
+    hashes: &mut [Hash],
+    message: impl Fn(usize) -> &'a [Block],
+) -> usize {
+    let (Some(mut kernel), mut done) = (K::detect(), 0) else { return 0 };
+    for hashes in hashes.chunks_mut(LANES).take_while(|hashes| hashes.len() >= K::FEWEST) {
+        let messages: [_; LANES] = std::array::from_fn(|at| message(done + at.min(hashes.len() - 1)));
+        (0..LANES).for_each(|at| kernel.set(at, INITIAL));
+        (0..messages[0].len()).for_each(|block| kernel.compress(messages.map(|blocks| &blocks[block])));
+        hashes.iter_mut().enumerate().for_each(|(at, hash)| *hash = digest(kernel.get(at)));
+        done += hashes.len();
+    }
+    done
 }
 
 /// A lane that ends takes the next message. Once too few are left, each is finished alone.
@@ -65,6 +118,7 @@ fn in_lanes<const LANES: usize, K: Kernel<LANES>>(tag: u8, bodies: &[&[u8]]) -> 
     Some(hashes)
 }
 
+#[inline(always)]
 fn digest(state: State) -> Hash {
     Hash(state.map(u32::to_be_bytes).as_flattened().try_into().expect("eight words"))
 }
@@ -86,12 +140,10 @@ impl<'a> Lane<'a> {
         let (middle, last) = rest.as_chunks();
         let mut ends = [[0; 64]; 3];
         let (bytes, used) = (ends.as_flattened_mut(), 1 + first.len() + last.len());
-        let blocks = (used + 9).div_ceil(64);
         bytes[0] = tag;
         bytes[1..][..first.len()].copy_from_slice(first);
         bytes[1 + first.len()..used].copy_from_slice(last);
-        bytes[used] = 0x80;
-        bytes[64 * blocks - 8..][..8].copy_from_slice(&(8 * (1 + body.len() as u64)).to_be_bytes());
+        let blocks = pad_end(bytes, used, 1 + body.len());
         Self { index, ends, middle, left: 0..blocks }
     }
 
@@ -123,6 +175,18 @@ impl<'a> Lane<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn padded_messages_hash_as_each_does_alone() {
+        for (count, length) in
+            (0..=AT_ONCE).flat_map(|count| [0, 55, 56, 64, 119, 120, 300].map(|it| (count, it)))
+        {
+            let mut messages = Vec::from_iter((0..count).map(|at| [at as u8 + 1; 384]));
+            let alone = Vec::from_iter(messages.iter().map(|message| Hash::of(&message[..length])));
+            let blocks = messages.iter_mut().map(|message| pad(message, length)).last().unwrap_or(0);
+            assert_eq!(padded(count, |at| &messages[at].as_chunks().0[..blocks])[..count], alone);
+        }
+    }
 
     #[test]
     fn any_number_of_messages_of_any_lengths_hash_as_each_does_alone() {
