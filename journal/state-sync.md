@@ -79,6 +79,38 @@ succeeded, and could not serve `verify`. Replacing each disk in turn would have 
 So a busy chain's audit still needs an archive. The download's history is synced once and not per block, since a crash
 wipes it anyway.
 
+## A sync from far away
+
+Over 180 ms, 0.4.0 fetched 17 MiB a second on separate machines, and the suspect was its limit of 16 chunks on their way. The figures below are from
+`scripts/benchmarks/state_sync.py`: single runs at a load average of 25 to 120 on 32 cores, with 0.5 to 1.1 GiB of state, and about 1.7 s of connecting and leasing included.
+
+| Build | 3 peers, 4 MiB windows | 3 peers, 32 MiB | 9 peers, 4 MiB |
+|---|---|---|---|
+| 0.4.0 | 32 | 33 | 38 |
+| A window of up to 16 chunks for each peer | 21 | 61 | |
+| Also waiting 3 s for peers to connect | 19 | 30 | |
+| Instead leasing again as peers connect | 55 | 80 | |
+| Up to 32 chunks for each peer | 58 | 112 | 78, 56 |
+| Six threads for chunks | | 152, on a larger state | 77 |
+
+**The suspect was only half right.** A starting node took its lease from whichever peers had connected, often one, and kept it to the end. One connection
+with Linux's 4 MiB window carries 22 MiB a second over 180 ms. Waiting for peers did not help, because the proxy of those two rows left a refused connection hanging for 6 s.
+A replaced machine's dead connections last as long, so the node now leases again instead.
+
+Three peers at default settings are at TCP's limit: 62 MiB a second between progress lines. Nine should reach about 180 on a state large enough to hide
+the start, which is a projection. With a round trip of 1 ms this machine did 237.
+
+With a thread for each chunk, dozens waited for a checkpoint, and the allocator kept each one's memory: a peak of 1.7 GiB, against 0.8 with six.
+
+**Leases.** Each ended when half of the space that was free at its start had gone. Overlapping ones could therefore take a half, then three quarters, and so on. They now
+share one bound, which allows for one more block. A cap by the state's size was rejected: a slow link would never finish, even beside an empty disk.
+
+A lease that ends in a fast migration moves the target, and a block's payments touch almost every chunk of headers. So the importer fetches what it lacks before what is outdated, and
+names its pages by 4 bytes of hash each, to get only the others. This has tests, but has not been timed on a state that outlives its lease.
+
+**Replay.** After a sync in mid-migration under 3,000 transfers a second, three blocks of 20,000 took 2.2 s in all, after 1.4 s of warming. That is 8 times the chain's speed, on 8 threads;
+twice is needed to be level within the downtime. Later blocks are now fetched and checked while one runs. That change was not measured by itself.
+
 ## Wrong guesses
 
 - **A minute's timeout is harmless if a slow peer is hedged after 2 s.** An early run of four processes

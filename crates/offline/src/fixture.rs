@@ -132,7 +132,7 @@ pub fn lose_a_cent(tree: &Tree) -> Tree {
 pub struct Chain {
     pub ledger: Ledger,
     pub state: State,
-    data: Data,
+    pub data: Data,
     validators: Vec<Keys>,
     traffic: Traffic,
     sent: u128,

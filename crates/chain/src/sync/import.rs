@@ -15,6 +15,10 @@ use parking_lot::{Mutex, MutexGuard};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stepwise_state::{Chunk, ChunkId, Disk, Held, ImportError, Importer, Store, Tree};
 use stepwise_types::{Height, encode};
+use tokio::sync::Semaphore;
+
+/// The threads that work on chunks at once. Each keeps memory of its own, and dozens would wait for a checkpoint.
+const WORKERS: usize = 6;
 
 /// One checkpoint is written while the next is collected. So a crash can lose twice this, and about as
 /// much of the tree is held in memory.
@@ -119,7 +123,9 @@ impl Peers {
         let (flow, asked) = (Arc::new(Mutex::new(Flow::new(&lease.holders))), BTreeSet::new());
         let import =
             Import { importer, height, store, max_bytes, committed_bytes: 0, asked, flow: flow.clone() };
-        let (import, mut running) = (Arc::new(Mutex::new(import)), FuturesUnordered::new());
+        let import = Arc::new(Mutex::new(import));
+        let workers = Semaphore::new(WORKERS);
+        let mut running = FuturesUnordered::new();
         loop {
             let shared = import.clone();
             let plan = move |peers: &Self| {
@@ -129,9 +135,9 @@ impl Peers {
             let (planned, transfer, tree) = self.blocking(plan).await;
             progress(transfer);
             running.extend(planned.into_iter().map(|(id, first)| {
-                let (flow, tree, import) = (&flow, tree.clone(), import.clone());
+                let (flow, workers, tree, import) = (&flow, &workers, tree.clone(), import.clone());
                 async move {
-                    let fetched = self.fetch_chunk(lease, id, first, tree, import).await;
+                    let fetched = self.fetch_chunk(lease, id, first, tree, import, workers).await;
                     flow.lock().give_back(first, fetched.clone().ok().flatten(), self.host().elapsed());
                     fetched.map(drop)
                 }
@@ -170,9 +176,13 @@ impl Peers {
         first: Peer,
         local: Tree,
         import: Arc<Mutex<Import>>,
+        workers: &Semaphore,
     ) -> Result<Option<Duration>> {
         let (height, prefix) = (lease.offer.height(), id.clone());
-        let held = Arc::new(self.blocking(move |_| local.held(&prefix)).await?);
+        let held = {
+            let _worker = workers.acquire().await;
+            Arc::new(self.blocking(move |_| local.held(&prefix)).await?)
+        };
         let (id, import, held, patience) = (&id, &import, &held, self.large_patience());
         let ask = move |peer, request| async move {
             let start = self.host().elapsed();
@@ -183,6 +193,7 @@ impl Peers {
             };
             let took = self.host().elapsed().saturating_sub(start);
             let (import, id, held) = (import.clone(), id.clone(), held.clone());
+            let _worker = workers.acquire().await;
             self.blocking(move |_| Import::accept(&import, &id, &chunk, &held)).await?;
             Ok((peer == first).then_some(took))
         };

@@ -7,7 +7,7 @@ use crate::{
 };
 use futures::future::BoxFuture;
 use stepwise_chain::{Part, Request, Response, SourceError};
-use stepwise_types::governance::Action;
+use stepwise_types::{api::ProvenAnswer, governance::Action};
 use tokio::sync::Semaphore;
 
 fn pinned(chain: &Chain) -> VerifyOptions {
@@ -372,4 +372,29 @@ async fn an_audit_follows_a_change_of_validators_in_mid_migration_and_refuses_th
         _ => {}
     });
     assert_fails(&audit_of(&chain, &chain.ledger.path, usurper).await, "handovers lead to epoch 0");
+}
+
+#[test]
+fn a_verifier_follows_a_change_of_validators_and_never_forgets_it() {
+    let mut chain = Chain::new();
+    let genesis = chain.state.genesis_document().clone();
+    let former = chain.replace_validators();
+    chain.block(Vec::new());
+    let (query, header) = (r#"{"account":{"account":"quiet"}}"#, chain.state.header());
+    let (result, proof) = chain.state.prove_query(query).unwrap();
+    let proven = |seal, handovers| ProvenAnswer {
+        height: header.height,
+        result: serde_json::value::RawValue::from_string(result.clone()).unwrap(),
+        query: query.to_owned(),
+        header: header.clone(),
+        seal,
+        proof: proof.clone(),
+        handovers,
+    };
+    let (epochs, seal) = (chain.data.epochs(), chain.data.sealed().unwrap().seal);
+    let forged = epochs.after(0).committee.seal(&former, header).unwrap();
+    let verifier = stepwise_client::Verifier::new(genesis).unwrap();
+    assert!(verifier.check(&proven(seal.clone(), Vec::new())).is_err());
+    assert_eq!(verifier.check(&proven(seal, epochs.encoded())), Ok(()));
+    assert!(verifier.check(&proven(forged, Vec::new())).is_err());
 }

@@ -147,6 +147,7 @@ impl Version {
                     let end = value.len().min(start + random.random_range(0..4));
                     let length = random.random_range(0..4);
                     value.splice(start..end, bytes(random, length));
+                    value.truncate(stepwise_state::MAX_VALUE_BYTES);
                     changes.insert(key, Some(value));
                 }
                 _ => {}
