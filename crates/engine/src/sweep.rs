@@ -64,8 +64,7 @@ impl State {
         system
     }
 
-    /// The most steps that the next block can have, from this state alone. A header that states more can be
-    /// refused before any work is done.
+    /// The most steps that the next block can have, from this state alone.
     pub fn most_steps(&self) -> Result<u32, Fault> {
         let system = self.next_system();
         let Some(migration) = system.open_migration() else { return Ok(0) };

@@ -297,6 +297,15 @@ fn nothing_counts_as_staged_after_damage_or_a_repair() {
 }
 
 #[test]
+fn steps_are_taken_again_if_their_files_change_before_the_block_runs() {
+    let mut follower = Follower::before("marrow-v2", &accounts(3000, 0), 1, Protocol::newest());
+    follower.stage_all();
+    let damage_all = |it: &mut Follower| (0..it.unused_files().len()).for_each(|which| it.damage(which, 0));
+    assert!(follower.block(100, &[], damage_all).unstaged_weight() > 0);
+    follower.ends_as_offline();
+}
+
+#[test]
 fn a_commit_refuses_staged_pages_that_were_changed_after_the_block_ran() {
     let mut follower = Follower::before("marrow-v2", &accounts(3000, 0), 1, Protocol::newest());
     follower.block(0, &[], |_| ());
@@ -325,8 +334,8 @@ fn a_chunk_has_its_allowance_and_what_calls_leave_of_the_block_weight() {
     };
     // In hundredths of the block weight: the chunk and the whole block, without calls and in a flood.
     assert_eq!(weights("marrow-v2", Protocol::FIRST), [[75, 75], [0, 100]]);
-    assert_eq!(weights("marrow-v2", Protocol::newest()), [[225, 225], [150, 250]]);
-    assert_eq!(weights("marrow-v3", Protocol::newest()), [[125, 125], [50, 150]]);
+    assert_eq!(weights("marrow-v2", Protocol::newest()), [[175, 175], [100, 200]]);
+    assert_eq!(weights("marrow-v3", Protocol::newest()), [[100, 100], [25, 125]]);
 }
 
 #[test]
