@@ -20,7 +20,7 @@ use tracing::Instrument;
 pub struct HostConfig {
     /// The folder for votes and recent blocks. It is created if missing.
     pub directory: PathBuf,
-    /// The threads that run async tasks, which include erasure coding and checking votes.
+    /// The threads that run async tasks, which include checking votes.
     pub threads: usize,
 }
 

@@ -1,6 +1,7 @@
 //! Wires up the library's actors: shards, marshal (order and repair) and simplex.
 
 mod adapter;
+mod coder;
 mod delivery;
 mod ending;
 mod observer;
@@ -36,7 +37,7 @@ use commonware_cryptography::{
     certificate::{ConstantProvider, Verifier},
 };
 use commonware_p2p::{authenticated::lookup, utils::StaticProvider};
-use commonware_parallel::Sequential;
+use commonware_parallel::{Rayon, Sequential};
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_storage::{
     archive::{Archive, Identifier, prunable},
@@ -65,7 +66,7 @@ const FETCH_RETRY: Duration = Duration::from_millis(200);
 
 type Schemes = ConstantProvider<Scheme, Epoch>;
 type Shards = shards::Mailbox<Envelope, Code, Sha256, Peer>;
-type Automaton = Marshaled<Context, Adapter, Envelope, Code, Sha256, Schemes, Sequential, Ending>;
+type Automaton = Marshaled<Context, Adapter, Envelope, Code, Sha256, Schemes, Rayon, Ending>;
 type Origins =
     (Start<Scheme, Commitment, Arc<CodedBlock<Envelope, Code, Sha256>>>, Floor<Scheme, Commitment>);
 
@@ -103,7 +104,7 @@ impl Parts {
             marshal,
             shards,
             scheme_provider: self.schemes(),
-            strategy: Sequential,
+            strategy: coder::coder(&context),
             epocher: Ending { base: self.shared.committee.base(), last_height: self.last_height.clone() },
         };
         let automaton = Marshaled::new(context.child("app"), config);
@@ -149,7 +150,7 @@ impl Parts {
             scheme_provider: self.schemes(),
             blocker: self.oracle.clone(),
             block_codec_config: self.shared.committee.base(),
-            strategy: Sequential,
+            strategy: coder::coder(context),
             mailbox_size: MAILBOX,
             peer_buffer_size: NZUsize!(4),
             records: NZUsize!(6),

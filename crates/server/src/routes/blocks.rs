@@ -7,11 +7,15 @@ use crate::{
     refusal::Refusal,
     views,
 };
-use axum::{Json, extract::State};
+use axum::{
+    Json,
+    extract::State,
+    response::{IntoResponse, Response},
+};
 use bytes::Bytes;
 use stepwise_chain::{History, Request};
 use stepwise_types::{
-    Height, Outcome,
+    Height, Outcome, Receipt,
     api::{BlockResults, BlockSummary, Cause, Problem, RecentBlock, TransactionStatus},
     encode,
     limits::EXPIRY_WINDOW,
@@ -60,13 +64,15 @@ pub async fn results(
     State(app): Shared,
     Segment(height): Segment<Height>,
     Parameters(Waiting { wait }): Parameters<Waiting>,
-) -> Result<Json<BlockResults>, Refusal> {
+) -> Result<Response, Refusal> {
     let history = reach(&app, height, wait).await?;
-    let receipts =
-        app.blocks.read(&app.node, move || history.receipts(height)).await?.ok_or_else(|| pruned(height))?;
-    let results =
-        receipts.into_iter().map(|receipt| TransactionStatus::ran(receipt.id, height, receipt.outcome));
-    Ok(Json(BlockResults { height, results: results.collect() }))
+    // A full block's answer has tens of megabytes, and writing it would stall this thread's other clients.
+    let answer = move |receipts: Vec<Receipt>| {
+        let results = receipts.into_iter().map(|it| TransactionStatus::ran(it.id, height, it.outcome));
+        Json(BlockResults { height, results: results.collect() }).into_response()
+    };
+    let read = move || history.receipts(height).map(|receipts| receipts.map(answer));
+    app.blocks.read(&app.node, read).await?.ok_or_else(|| pruned(height))
 }
 
 /// Fetch verifiable blocks and state, as a peer does
