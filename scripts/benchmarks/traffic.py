@@ -16,6 +16,7 @@ from network import Network, Process
 
 CODE = Path(__file__).resolve().parents[2] / "runtimes/dist/marrow-v2.wasm"
 OUTAGE_SECONDS = 60
+CALLS_PER_TRANSFER = 1.1
 SLOW_MS = 10_000
 
 # The blocks that pass before anything is counted or struck, and those that are measured.
@@ -26,9 +27,12 @@ BLOCKS = 8
 class Traffic(Network):
     """A new chain, loaded from its first blocks on."""
 
+    rate = 0
+
     def measure(self, accounts: int, rate: int, event: str) -> tuple[Any, dict[str, Any]]:
         """Gives the load's report, and its main figures. `event` is one of EVENTS."""
         self.call(f"genesis generate --profile standin --accounts {accounts} --seed 1 --out genesis")
+        self.rate = rate
         self.found()
         self.spawn_validators()
         load = self.load(rate, 1, "--duration", "24h")
@@ -66,18 +70,20 @@ class Traffic(Network):
         time.sleep(3)
         for process in self.validators:
             process.kill()
+        killed, calls = time.monotonic(), 0
         time.sleep(OUTAGE_SECONDS)
         self.spawn_validators()
-        # The backlog has cleared once blocks have stopped being larger than those that follow.
-        counts: list[int] = []
+        # Until the chain holds as many calls as have fallen due since.
         for block in self.blocks():
-            counts.append(block["transactions"])
-            if len(counts) > BLOCKS and max(counts[-3:]) < 0.8 * max(counts):
+            calls += block["transactions"]
+            if calls >= CALLS_PER_TRANSFER * self.rate * (time.monotonic() - killed - 3):
                 break
         return {}
 
 
-EVENTS = {event.__name__: event for event in (Traffic.steady, Traffic.migration, Traffic.kill, Traffic.outage)}
+EVENTS = {
+    event.__name__: event for event in (Traffic.steady, Traffic.migration, Traffic.kill, Traffic.outage)
+}
 
 
 def latency(report: Any) -> dict[str, Any]:
