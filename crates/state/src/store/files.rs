@@ -134,8 +134,8 @@ pub fn checked_page<'a>(
     matches(location, page::hash(&page) == *hash).map(|()| page)
 }
 
-/// Checks several pages as [`checked_page`] does, given each one's location, patch, hash and base.
-pub fn check_pages(pages: &[(Location, &[u8], &Hash, &[u8])]) -> Result<()> {
+/// The same for several pages, given each one's location, patch, hash and base.
+pub fn check_pages<'a>(pages: &[(Location, &[u8], &Hash, &'a [u8])]) -> Result<Vec<Cow<'a, [u8]>>> {
     let patched = pages.iter().map(|&(location, patch, _, base)| {
         matches(location, patch::fits(patch, base)).and_then(|()| patched(location, patch, base))
     });
@@ -144,7 +144,8 @@ pub fn check_pages(pages: &[(Location, &[u8], &Hash, &[u8])]) -> Result<()> {
     pages
         .iter()
         .zip(hashes)
-        .try_for_each(|((location, _, wanted, _), hash)| matches(*location, **wanted == hash))
+        .try_for_each(|((location, _, wanted, _), hash)| matches(*location, **wanted == hash))?;
+    Ok(patched)
 }
 
 /// The page that `patch` makes of a checked base.

@@ -96,7 +96,7 @@ impl Trie {
             return Ok(left?.into_iter().chain(right?).collect());
         }
         if self.heat == Heat::Hot {
-            self.fetch(&Vec::from_iter(edits.iter().map(|edit| &edit.link)))?;
+            self.fetch(&Vec::from_iter(edits.iter().map(|edit| &edit.link)), |_, _| true)?;
         }
         let mut results = vec![Pieces::new(); edits.len()];
         let (pages, branches): (Vec<_>, _) = (0..edits.len()).partition(|at| self.is_page(&edits[*at].link));

@@ -6,13 +6,13 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rayon::prelude::*;
 
-use super::{Trie, link::Link};
+use super::{
+    Trie,
+    fetch::Fetched,
+    link::{Heat, Link},
+};
 use crate::{Fault, Range, Result, Tree, format::page};
-
-/// Fewer keys than this are not worth handing to another thread.
-pub const PARALLEL_KEYS: usize = 64;
 
 /// Some keys, the subtree that would hold them, and where what is found for each goes.
 pub struct Search<'a, T> {
@@ -21,21 +21,16 @@ pub struct Search<'a, T> {
     pub values: &'a mut [T],
 }
 
-/// The searches that wait for the device.
-pub type Later<'a, T> = Mutex<Vec<Search<'a, T>>>;
+/// What a kind of search finds for each key.
+pub trait Found: Send + Sized {
+    /// Whether a page that was waited for is cached.
+    const HEAT: Heat;
 
-/// Runs a search, then those that it put off, and so on.
-pub fn in_waves<'a, T: Send>(
-    first: Option<Search<'a, T>>,
-    run: impl Fn(Search<'a, T>, &Later<'a, T>) -> Result<()> + Sync,
-) -> Result<()> {
-    let mut searches = Vec::from_iter(first);
-    while !searches.is_empty() {
-        let later = Mutex::default();
-        searches.into_par_iter().with_min_len(PARALLEL_KEYS).try_for_each(|search| run(search, &later))?;
-        searches = later.into_inner();
-    }
-    Ok(())
+    /// Adds a search for each child of a branch that some of the keys need.
+    fn share_out<'a>(trie: Trie, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>) -> Result<()>;
+
+    /// Fills in the values from a page, and says whether that is worth caching.
+    fn read(trie: Trie, page: &[u8], keys: &[&[u8]], values: &mut [Self]) -> bool;
 }
 
 impl Tree {
@@ -51,52 +46,65 @@ impl Tree {
             return Err(Fault::Misuse("the keys to get must be sorted".into()));
         }
         let mut values = vec![None; keys.len()];
-        let search = self.top(range).clone().map(|link| Search { link, keys: &keys, values: &mut values });
-        in_waves(search, |search, later| Trie::hot(range).get(vec![search], true, later))?;
+        self.search(range, &keys, &mut values)?;
         Ok(values)
+    }
+
+    /// Runs a search from the top, then those that it put off, and so on.
+    pub(super) fn search<T: Found>(&self, range: Range, keys: &[&[u8]], values: &mut [T]) -> Result<()> {
+        let mut searches = Vec::from_iter(self.top(range).clone().map(|link| Search { link, keys, values }));
+        while !searches.is_empty() {
+            let later = Mutex::default();
+            Trie::hot(range).descend(searches, true, &later)?;
+            searches = later.into_inner();
+        }
+        Ok(())
     }
 }
 
 impl Trie {
     /// Fills in the values, going down a level at a time. Unless it `waits` for this level, it leaves the
     /// searches that need the device in `later`.
-    fn get<'a>(
+    fn descend<'a, T: Found>(
         self,
-        mut searches: Vec<Search<'a, Option<Bytes>>>,
+        mut searches: Vec<Search<'a, T>>,
         waits: bool,
-        later: &Later<'a, Option<Bytes>>,
+        later: &Mutex<Vec<Search<'a, T>>>,
     ) -> Result<()> {
         let keys = searches.iter().map(|search| search.keys.len()).sum::<usize>();
         if searches.len() > 1 && keys > self.group_keys() {
             let right = searches.split_off(searches.len() / 2);
             let (left, right) =
-                rayon::join(|| self.get(searches, waits, later), || self.get(right, waits, later));
+                rayon::join(|| self.descend(searches, waits, later), || self.descend(right, waits, later));
             return left.and(right);
         }
-        let links = Vec::from_iter(searches.iter().map(|search| &search.link));
-        let is_ready = if waits { vec![true; links.len()] } else { self.fetch(&links)? };
+        let (links, mut wanted): (Vec<_>, Vec<_>) =
+            searches.iter_mut().map(|Search { link, keys, values }| (&*link, (*keys, values))).unzip();
+        let fetched = self.fetch(&links, |at, page| T::read(self, page, wanted[at].0, wanted[at].1))?;
         let mut below = Vec::new();
-        for (search, is_ready) in searches.into_iter().zip(is_ready) {
-            if !is_ready {
-                later.lock().push(search);
-            } else if self.is_page(&search.link) {
-                search.link.with_page(self.heat, |page| {
-                    for (key, value) in search.keys.iter().zip(search.values) {
-                        *value = page::find(page, key).map(Bytes::copy_from_slice);
-                    }
-                })?;
-            } else {
-                below.reserve(keys.min(self.group_keys()).saturating_sub(below.len()));
-                self.share_out(search, &mut below)?;
+        for (search, fetched) in searches.into_iter().zip(fetched) {
+            match fetched {
+                Fetched::Shown => {}
+                Fetched::OnDevice if !waits => later.lock().push(search),
+                _ if self.is_page(&search.link) => {
+                    search.link.with_page(T::HEAT, |page| T::read(self, page, search.keys, search.values))?;
+                }
+                _ => {
+                    below.reserve(keys.min(self.group_keys()).saturating_sub(below.len()));
+                    T::share_out(self, search, &mut below)?;
+                }
             }
         }
-        if below.is_empty() { Ok(()) } else { self.get(below, false, later) }
+        if below.is_empty() { Ok(()) } else { self.descend(below, false, later) }
     }
+}
 
-    /// Adds a search for each child of a branch that would hold some of the keys.
-    fn share_out<'a, T>(self, search: Search<'a, T>, below: &mut Vec<Search<'a, T>>) -> Result<()> {
+impl Found for Option<Bytes> {
+    const HEAT: Heat = Heat::Hot;
+
+    fn share_out<'a>(trie: Trie, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>) -> Result<()> {
         let Search { link, mut keys, mut values } = search;
-        for child in link.branch(self.heat)?.children() {
+        for child in link.branch(trie.heat)?.children() {
             let absent = keys.iter().take_while(|key| child.encoded.is_above(key)).count();
             let end = absent + keys[absent..].iter().take_while(|key| child.encoded.covers(key)).count();
             let share;
@@ -114,5 +122,12 @@ impl Trie {
             }
         }
         Ok(())
+    }
+
+    fn read(_: Trie, page: &[u8], keys: &[&[u8]], values: &mut [Self]) -> bool {
+        for (key, value) in keys.iter().zip(values) {
+            *value = page::find(page, key).map(Bytes::copy_from_slice);
+        }
+        true
     }
 }

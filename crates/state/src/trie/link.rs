@@ -191,25 +191,6 @@ impl Link {
         }
     }
 
-    /// Shows a page to `visit`, which says whether it is worth caching. Unless it `waits`, it returns false
-    /// if the page is only on the device, which starts reading.
-    pub fn peek_page(&self, waits: bool, visit: impl FnOnce(&[u8]) -> bool) -> Result<bool> {
-        let Place::Stored(stored @ Stored { location, files, .. }) = &self.place else {
-            visit(&self.page(Heat::Cold)?);
-            return Ok(true);
-        };
-        if let Some(base) = files.cache().get(*location) {
-            visit(&stored.page(&base)?);
-            return Ok(true);
-        }
-        let base = if waits { Some(files.read(*location)?) } else { files.read_at_once(*location)? };
-        let Some(base) = base else { return Ok(false) };
-        if visit(&checked_page(*location, stored.patch(), &self.summary.hash, &base)?) {
-            files.cache().insert(*location, base);
-        }
-        Ok(true)
-    }
-
     /// The branch at the top of a subtree that is no page.
     pub fn branch(&self, heat: Heat) -> Result<Branch> {
         let read = |Stored { location, files, .. }: &Stored| {

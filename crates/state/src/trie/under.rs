@@ -1,11 +1,10 @@
 //! Looking up the items whose keys start with a prefix, such as an account's entries.
 
 use bytes::Bytes;
-use rayon::prelude::*;
 
 use super::{
     Trie,
-    get::{Later, PARALLEL_KEYS, Search, in_waves},
+    get::{Found, Search},
     link::{Heat, Link},
 };
 use crate::{Fault, MAX_KEY_BYTES, Range, Result, Tree, format::page};
@@ -22,8 +21,7 @@ impl Tree {
             return Err(Fault::Misuse("the prefixes to get must be sorted and disjoint".into()));
         }
         let mut values = vec![Some(Vec::new()); keys.len()];
-        let search = self.top(range).clone().map(|link| Search { link, keys: &keys, values: &mut values });
-        in_waves(search, |search, later| Trie::hot(range).few_under(search, true, later))?;
+        self.search(range, &keys, &mut values)?;
         Ok(values)
     }
 
@@ -71,24 +69,14 @@ impl Trie {
         }
         Ok(true)
     }
+}
 
-    /// Fills in the items, or leaves searches for them in `later`.
-    fn few_under<'a>(self, search: Search<'a, Few>, waits: bool, later: &Later<'a, Few>) -> Result<()> {
-        let is_read = match self.is_page(&search.link) {
-            true => search.link.peek_page(waits, |page| self.take_few(page, search.keys, search.values))?,
-            false if waits || self.fetch(&[&search.link])?[0] => return self.few_in_branch(search, later),
-            false => false,
-        };
-        if !is_read {
-            later.lock().push(search);
-        }
-        Ok(())
-    }
+impl Found for Few {
+    const HEAT: Heat = Heat::Cold;
 
-    fn few_in_branch<'a>(self, search: Search<'a, Few>, later: &Later<'a, Few>) -> Result<()> {
+    fn share_out<'a>(trie: Trie, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>) -> Result<()> {
         let Search { link, mut keys, mut values } = search;
-        let is_parallel = keys.len() >= PARALLEL_KEYS;
-        let (branch, mut shares) = (link.branch(self.heat)?, Vec::new());
+        let branch = link.branch(trie.heat)?;
         let mut children = branch.children().peekable();
         while let Some(child) = children.next().filter(|_| !keys.is_empty()) {
             let is_inside = |key: &[u8]| child.encoded.lowest.starts_with(key);
@@ -106,25 +94,24 @@ impl Trie {
                 share[end] = None;
             }
             if end > absent {
-                let search =
-                    Search { link: child.link(), keys: &own[absent..end], values: &mut share[absent..end] };
-                if is_parallel { shares.push(search) } else { self.few_under(search, false, later)? }
+                below.push(Search {
+                    link: child.link(),
+                    keys: &own[absent..end],
+                    values: &mut share[absent..end],
+                });
             }
         }
-        if shares.is_empty() {
-            return Ok(());
-        }
-        shares.into_par_iter().try_for_each(|search| self.few_under(search, false, later))
+        Ok(())
     }
 
-    /// Says whether the page holds any of the items.
-    fn take_few(self, page: &[u8], prefixes: &[&[u8]], values: &mut [Few]) -> bool {
+    /// A page is worth caching if it holds any of the items.
+    fn read(trie: Trie, page: &[u8], prefixes: &[&[u8]], values: &mut [Self]) -> bool {
         let (mut reader, mut has_any) = (page::Reader::new(page), false);
         for (prefix, found) in prefixes.iter().zip(values) {
             reader.skip_below(prefix);
             let mut ahead = reader.clone();
             while let Some((key, value)) = ahead.next_item().filter(|(key, _)| key.starts_with(prefix)) {
-                if (key.len() + value.len()) as u64 > self.range.page_bytes() {
+                if (key.len() + value.len()) as u64 > trie.range.page_bytes() {
                     *found = None;
                 } else if let Some(items) = found {
                     items.push((key.to_vec(), Bytes::copy_from_slice(value)));
