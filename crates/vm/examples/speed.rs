@@ -95,6 +95,9 @@ fn measure(old: &mut Instance, new: &mut Instance) -> Result<(), Box<dyn Error>>
     let query = format!(r#"{{"account":{{"account":"{FROM}"}}}}"#);
     time("prepare a transfer", || gas(new.prepare(&transfer)));
     time("execute a transfer", || gas(new.execute(Signer::Member(owner), &transfer, &mut ledger)));
+    time("the same, checking its totals", || {
+        gas(new.execute_balanced(Signer::Member(owner), &transfer, &mut ledger))
+    });
     time("query an account", || gas(new.query(&query, &mut ledger)));
     time("import an account", || gas(new.import(None, &account)));
     time("export an account", || gas(new.export(FROM, None, &header)));
