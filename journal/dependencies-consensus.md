@@ -92,7 +92,7 @@ All come from reading.
 
 | Weakness | Bound |
 |---|---|
-| A journal ends at its first bad page, with no error (storage, `journal/segmented/variable.rs`) | That is an [old disk](coming-back.md#what-remains) |
+| A journal ends at its first bad page, with no error (storage, `journal/segmented/variable.rs`) | That is an [old disk](../crates/consensus/src/comeback/argument.md#what-remains) |
 | The links share one queue to each peer (p2p, `authenticated/relay.rs`), so a slow peer can lose any link's messages | Votes have a queue of their own, and the rest is sent again |
 | Marshal keeps final blocks for as long as a running validator fetches a state | Disk, until the floor is raised |
 | After a panic in consensus, `voting` stays true through the pause before the restart | 2 s after the first panic |

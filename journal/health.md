@@ -31,8 +31,15 @@ answer for catching up. The page's script held the only diagnosis, so `stepwise 
 
 The last line on stdout and the final error can block too, so a node that ends also starts a timer that ends it.
 
+## Found on the way
+
+- A validator that came back halted counted again for some seconds, by the vote that it had sent before it stopped. A vote is now forgotten when its link drops.
+- The drill rehearses a fix while calls are held. The rehearsal kept the hold, and failed as if blocks had not kept up. It now lifts holds, as it does a pause.
+- Under protocol 2 a receipt holds a code where the API gave only words, so `load` could not check a block in which the host failed a call. Results now carry `coded_error`.
+
 ## What remains
 
 - `may-stop` reserves nothing. Two operators who ask at once can both get a yes.
-- A validator that hangs with its links up counts until its last vote is a view timeout old.
+- A validator that hangs with its links up counts until its last vote is two views old, about 13 s at 6 s a block. Late blocks show after 10 s.
+- `load` knows nothing of holds, so it reports a held call that expires as never run.
 - The runtime's own report of a stack overflow or a failed allocation goes straight to stderr.

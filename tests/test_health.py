@@ -28,6 +28,8 @@ def test_halted_validators_are_not_counted_and_leave_no_margin(tmp_path):
         for index in (5, 6):
             stop(devnet.homes[index])
             plant_disagreement(devnet.homes[index], "planted")
+        devnet.status_when("their links to drop", lambda status: status["node"]["connected_peers"] == 4)
+        for index in (5, 6):
             halted.enter_context(running([PROGRAM, "node", "--home", devnet.homes[index]], tmp_path / "log"))
         devnet.status_when("their links", lambda status: status["node"]["connected_peers"] == 6)
         node = await_absent(devnet, "node5", "node6")

@@ -68,8 +68,14 @@ impl Shared {
         (self.roll_call.connected.lock().len() + 1).checked_sub(self.committee.quorum())
     }
 
-    /// The connected validators that have voted lately, and have not said since that they abstain.
+    /// The connected validators that have voted lately, and have not left or said that they abstain since.
     pub fn voters(&self) -> BTreeSet<PublicKey> {
+        // One that comes back halted says nothing, so its last vote is forgotten while it is away.
+        for (index, member) in self.committee.members().iter().enumerate() {
+            if !self.roll_call.is_connected(member) {
+                self.attendance.lock().abstains(index);
+            }
+        }
         let since = self.host.elapsed().saturating_sub(self.timeouts.skip());
         self.connected_where(|attendance, index| attendance.is_voting(index, since))
     }
