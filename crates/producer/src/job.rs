@@ -67,7 +67,6 @@ pub(crate) struct Ahead {
     pub parent: Hash,
     pub draft: Draft,
     stager: Stager,
-    /// The first one's time includes `opening`.
     pub steps: Vec<Step>,
     has_adopted: bool,
     /// Whether all the steps that are wanted have run.
@@ -190,9 +189,8 @@ impl Ahead {
         draft.step()?;
         let unstaged_weight = draft.unstaged_weight().saturating_sub(unstaged);
         machine.charge(Effort::Step { unstaged_weight });
-        let opening = if self.steps.is_empty() { self.opening } else { Duration::ZERO };
         self.steps.push(Step {
-            time: machine.now().saturating_sub(start) + opening,
+            time: machine.now().saturating_sub(start),
             bytes: draft.written_bytes().saturating_sub(written),
             is_adopted: unstaged_weight < draft.parent().params().step_weight / 2,
             is_awaited,
@@ -261,10 +259,11 @@ impl Ahead {
     fn account(&self, applied: Applied, work: Work, running: Option<Duration>) -> Executed {
         let (taken, discarded) = self.steps.split_at(applied.state.header().sweep_steps as usize);
         let time = |steps: &[Step]| steps.iter().map(|step| step.time).sum::<Duration>();
-        let execution = work.execution + if taken.is_empty() { self.opening } else { Duration::ZERO };
+        let (mut sweep, mut execution) = (time(taken), work.execution);
+        *if taken.is_empty() { &mut execution } else { &mut sweep } += self.opening;
         Executed {
             applied,
-            work: Work { sweep: time(taken), execution, discarded: time(discarded), ..work },
+            work: Work { sweep, execution, discarded: time(discarded), ..work },
             is_enactment: self.draft.enacts(),
             adopted_steps: taken.iter().filter(|step| step.is_adopted).count() as u64,
             sweep_bytes: taken.iter().map(|step| step.bytes).sum(),

@@ -29,8 +29,8 @@ impl Node {
     }
 
     async fn offer(&self, parent: State) -> Offer {
-        // One more than fits shows that the block is full.
-        let most = self.producer(|it| it.pace().capacity(&[]).transactions) as usize + 1;
+        // More than fit show that the block is full.
+        let most = self.producer(|it| it.pace().capacity(&[]).transactions) as usize * 5 / 4;
         let checked = self.pool.offer(parent.clone(), most).await;
         let gather = move |node: &Node| {
             (node.messages.lock().candidates(), checked.iter().map(|it| Transaction::clone(it)).collect())

@@ -36,11 +36,6 @@ impl Cost {
         self.warming = WARMING_BLOCKS;
     }
 
-    /// Whether any block has shown it.
-    pub fn is_known(&self) -> bool {
-        !self.blocks.is_empty()
-    }
-
     /// Learns from a block. Fixed costs weigh on a small one, so it also counts as if it had held `filling`
     /// more units at the assumed cost, and the lower figure stands.
     pub fn observe(&mut self, units: u64, time: Duration, filling: u64) {

@@ -155,7 +155,10 @@ impl Pace {
             .last()
             .and_then(room)
             .is_some_and(|room| u64::from(room) >= self.calls[0].min(self.calls[1]));
-        self.floor_wants_step(done) || fits && done.len() < MAX_STEPS
+        // The first step also starts the converters, so it says little about an adopted second.
+        matches!(done, [first] if first.is_adopted)
+            || self.floor_wants_step(done)
+            || fits && done.len() < MAX_STEPS
     }
 
     /// What this node can take, given the steps that it has run.
@@ -180,14 +183,14 @@ impl Pace {
     /// Turns a plan into a leader's orders.
     ///
     /// Calls that are dearer than expected here are as much dearer everywhere. So the slowest validator has spent its
-    /// room when this one has spent what so many should take. Where blocks have shown that, it may take a quarter more.
-    pub fn orders(&self, plan: Plan, is_enactment: bool) -> Orders {
+    /// room when this one has spent what so many should take, and its budget a third later. A leader stops only then,
+    /// since a slow moment of its own must not leave payments waiting.
+    pub fn orders(&self, plan: Plan) -> Orders {
         let time = Duration::from_nanos(self.running.expected().saturating_mul(plan.room.into()));
-        let is_known = self.running.is_known() && !is_enactment;
         Orders {
             plan,
             weight: (self.call_weight + self.call_weight / 8).saturating_mul(plan.transactions.into()),
-            deadline: if is_known { time + time / 4 } else { time },
+            deadline: time * 100 / TARGET_PERCENT,
         }
     }
 

@@ -23,6 +23,9 @@ const SILENT_PERCENT: u64 = 95;
 const CALLS_BOUND: u32 = 2;
 const STEPS_BOUND: u32 = 4;
 
+/// A block may hold one part in so many more calls than fit, if that leaves none waiting.
+const STRETCH: u32 = 8;
+
 /// With this many unfinalized ancestors, a block is left empty.
 const MAX_LAG: u64 = 8;
 
@@ -228,18 +231,19 @@ impl Limits<'_> {
         if lag >= MAX_LAG {
             return Plan { steps: 0, transactions: 0, room: 0 };
         }
-        let transactions = waiting.min(self.most_calls());
+        let (most, lowest) = (self.most_calls(), self.lowest_calls(self.floor()));
+        let transactions =
+            if waiting <= lowest.saturating_add(lowest / STRETCH) { waiting } else { waiting.min(most) };
         // A full block leaves a slow machine little time to stage, so its bound is twice as wide.
-        let steps =
-            self.steps(transactions, if transactions < waiting { 2 * STEPS_BOUND } else { STEPS_BOUND });
+        let steps = self.steps(transactions, if waiting > most { 2 * STEPS_BOUND } else { STEPS_BOUND });
         // One unfinalized ancestor is usual when blocks are short. Each further one halves the sweep.
         let steps = (steps >> lag.saturating_sub(1)).max(1);
-        Plan { steps, transactions, room: self.calls(steps).max(transactions) }
+        Plan { steps, transactions, room: self.calls(steps).max(waiting.min(most)) }
     }
 
     /// The calls that a full block holds.
     pub fn most_calls(&self) -> u32 {
-        self.calls(self.steps(u32::MAX, 2 * STEPS_BOUND))
+        self.calls(self.floor())
     }
 
     /// The validator that allows the fewest steps beside these calls, if it is well below the median.
@@ -250,10 +254,18 @@ impl Limits<'_> {
         identity.filter(|_| lowest < part(steps[steps.len() / 2].0, DOUBT_PERCENT))
     }
 
+    /// The steps that a block takes however many calls wait.
+    fn floor(&self) -> u32 {
+        self.steps(u32::MAX, 2 * STEPS_BOUND)
+    }
+
     fn calls(&self, steps: u32) -> u32 {
-        let calls = |it: &Limit<'_>| part(it.capacity.beside(steps), it.percent);
-        let lowest = self.validators.iter().map(calls).min().unwrap_or(0);
-        lowest.max(self.trusted(calls) / CALLS_BOUND).min(calls(&self.validators[0]))
+        let least = self.trusted(|it| it.calls(steps)) / CALLS_BOUND;
+        self.lowest_calls(steps).max(least).min(self.validators[0].calls(steps))
+    }
+
+    fn lowest_calls(&self, steps: u32) -> u32 {
+        self.validators.iter().map(|it| it.calls(steps)).min().unwrap_or(0)
     }
 
     /// Fast validators pile up staged steps, so the bound goes by what they stage in a slot.
@@ -275,6 +287,10 @@ impl Limits<'_> {
 }
 
 impl Limit<'_> {
+    fn calls(&self, steps: u32) -> u32 {
+        part(self.capacity.beside(steps), self.percent)
+    }
+
     /// A slower machine takes longer over the calls too.
     fn steps(&self, calls: u32) -> u32 {
         let calls = (u64::from(calls) * 100 / self.percent.max(1)).try_into().unwrap_or(u32::MAX);

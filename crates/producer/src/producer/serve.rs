@@ -80,7 +80,7 @@ impl Producer {
         let lag = parent.height() - self.committed().map_or(0, State::height);
         let plan = limits.plan(offer.transactions.len() as u32, lag);
         self.held_by = limits.held_by(plan.transactions).filter(|_| !ahead.steps.is_empty());
-        let orders = self.pace.orders(plan, ahead.draft.enacts());
+        let orders = self.pace.orders(plan);
         self.start(Running::Building(ticket), Task::Build(ahead, offer, orders));
     }
 

@@ -157,10 +157,10 @@ fn every_script_holds_and_gives_its_output() {
 #[test]
 fn block_h_keeps_the_budget_whatever_calls_cost_under_the_new_code() {
     for (leader, call_us) in (0..4).flat_map(|leader| (10..60).map(move |call_us| (leader, call_us))) {
-        let least = if call_us > 11 { "percent=40.." } else { "calls=18000" };
+        let least = if call_us > 15 { "percent=40.." } else { "calls=18000" };
         check(&format!(
             "machines 200 300 400 500 \n leader {leader} \n set all call_us=10 step_ms=10 \n warm 12 18000
-            set all call_us={call_us} \n enact \n warm 1 18000 \n expect percent=..89 {least}"
+            set all call_us={call_us} \n enact \n warm 1 18000 \n expect percent=..99 {least}"
         ));
     }
 }

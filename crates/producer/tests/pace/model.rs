@@ -269,7 +269,7 @@ impl Network {
 
         let limits = self.peers.limits(self.machines.iter().all(|it| it.role != Role::Old));
         let (leader, plan) = (&self.machines[self.leader], limits.plan(waiting, self.lag));
-        let deadline = leader.pace.orders(plan, is_enactment).deadline;
+        let deadline = leader.pace.orders(plan).deadline;
         let cut = (FIRST_BATCH..plan.transactions).step_by(16).find(|&run| leader.running(run) >= deadline);
         let plan = Plan { transactions: cut.unwrap_or(plan.transactions), ..plan };
         let held_by = limits.held_by(plan.transactions).and_then(|it| (0..).find(|&index| key(index) == it));
