@@ -73,7 +73,13 @@ pub async fn run(shared: Arc<Shared>, mut record: Record, provenance: Provenance
     let memory = std::mem::take(&mut record.memory);
     let waits = Waits { stall: shared.timeouts.view(), muster: shared.timeouts.muster };
     let mut call = RollCall {
-        rules: Rules::new(shared.committee.members().len(), waits, provenance, memory),
+        rules: Rules::new(
+            shared.committee.members().len(),
+            shared.committee.term().number() == 0,
+            waits,
+            provenance,
+            memory,
+        ),
         nonce: host.random(),
         started: host.elapsed(),
         permit: Permit::default(),

@@ -87,16 +87,26 @@ pub struct Rules {
     given_up: Option<u64>,
     /// Whether this process knows that its key has cast no vote in this term.
     is_unused: bool,
+    /// Whether it started with no record, in the chain's first term. Any later term looks new to an image that was
+    /// taken as it began, so silent validators get their full time there.
+    may_be_founder: bool,
 }
 
 impl Rules {
-    pub fn new(validators: usize, waits: Waits, provenance: Provenance, memory: Memory) -> Self {
+    pub fn new(
+        validators: usize,
+        is_first_term: bool,
+        waits: Waits,
+        provenance: Provenance,
+        memory: Memory,
+    ) -> Self {
         let voted = memory.ballots.last().map_or(0, |ballot| ballot.view);
         Self {
             validators,
             waits,
             provenance,
             muster: Muster::new(validators, provenance, memory.complete_from.is_some()),
+            may_be_founder: is_first_term && memory.complete_from.is_none(),
             memory,
             replies: BTreeMap::new(),
             voted,
@@ -184,7 +194,8 @@ impl Rules {
         let informed = self.replies.values().filter(|reply| reply.informed).count();
         let bound = (situation.certified + MARGIN).max(self.voted);
         let is_new = bound == MARGIN;
-        self.muster.review(situation.now, if is_new { FOUNDING_WAIT } else { self.waits.muster });
+        let limit = if is_new && self.may_be_founder { FOUNDING_WAIT } else { self.waits.muster };
+        self.muster.review(situation.now, limit);
         if !self.muster.is_complete() {
             return Permit::default();
         }
@@ -251,7 +262,7 @@ mod tests {
     /// One of seven validators, with this many answers from peers that have a record.
     fn rules(complete_from: Option<u64>, answers: usize) -> Rules {
         let memory = Memory { complete_from, finalized: 15, ballots: [ballot(16)].into() };
-        let mut rules = Rules::new(7, WAITS, Provenance::Original, memory);
+        let mut rules = Rules::new(7, true, WAITS, Provenance::Original, memory);
         (0..answers).for_each(|peer| rules.reply(peer, INFORMED));
         rules
     }
@@ -270,7 +281,7 @@ mod tests {
     fn a_new_chain_waits_a_while_for_each_peer_that_answers_to_have_a_record() {
         let new = |now| Situation { now, view: 1, certified: 0, ..AT_TIP };
         let gathered = || {
-            let mut rules = Rules::new(4, WAITS, Provenance::Original, Memory::default());
+            let mut rules = Rules::new(4, true, WAITS, Provenance::Original, Memory::default());
             (0..3).for_each(|peer| rules.reply(peer, Reply { informed: peer > 0, ..INFORMED }));
             assert_eq!((rules.permit(&new(PATIENCE)), rules.complete_from()), (CLOSED, Some(3)));
             rules

@@ -60,21 +60,46 @@ fn blocks_keep_their_time_while_the_set_grows_shrinks_and_is_replaced_whole() {
     });
 }
 
+/// In one of the runs, the liar leads the next view and builds on that block.
 #[test]
-fn a_last_block_that_misses_its_view_is_proposed_again() {
-    run_started(2, 4, async |cluster| {
-        let last = cluster.height() + 2;
+fn a_last_block_that_misses_its_view_is_proposed_again_and_gets_no_child_in_its_term() {
+    for liar in 0..4 {
+        run_started(2, 4, async |cluster| {
+            let last = cluster.height() + 2;
+            schedule(cluster, last + 1, 0..4);
+            cluster.nodes[liar].behaviour.lock().overruns = true;
+            reach(cluster, last - 1).await;
+            let view = cluster.view();
+            // It is notarized, but executed too late to be finalized in its view.
+            cluster.nodes.iter().for_each(|node| node.behaviour.lock().checking = 6 * SECOND);
+            cluster.sleep(BLOCK_TIME + SECOND).await;
+            cluster.nodes.iter().for_each(|node| node.behaviour.lock().checking = Duration::ZERO);
+            reach(cluster, last + 2).await;
+            let votes = cluster.votes_of((liar + 1) % 4);
+            let is_again = |view_now: u64| (view + 1..view + 4).contains(&view_now);
+            assert!(
+                votes.iter().any(|vote| is_again(vote.view) && matches!(vote.choice, Choice::Finalize(_)))
+            );
+        });
+    }
+}
+
+#[test]
+fn disk_images_from_the_start_of_a_term_wait_for_the_silent_as_long_as_any() {
+    run_started(5, 4, async |cluster| {
+        let last = cluster.height() + 1;
         schedule(cluster, last + 1, 0..4);
-        reach(cluster, last - 1).await;
-        // It is notarized, but executed too late to be finalized in its view.
-        cluster.nodes.iter().for_each(|node| node.behaviour.lock().checking = 6 * SECOND);
-        cluster.sleep(BLOCK_TIME + SECOND).await;
-        cluster.nodes.iter().for_each(|node| node.behaviour.lock().checking = Duration::ZERO);
-        let view = cluster.view();
-        reach(cluster, last + 2).await;
-        assert!(
-            cluster.votes_of(0).iter().any(|vote| vote.view == view + 1 && vote.choice != Choice::Nullify)
-        );
+        while cluster.nodes.iter().any(|node| node.height() < last) {
+            cluster.sleep(Duration::from_millis(1)).await;
+        }
+        let backups = Vec::from_iter(cluster.nodes[..3].iter().map(Node::backup));
+        cluster.advance(2).await;
+        cluster.crash(0..4).await;
+        cluster.nodes.iter().zip(&backups).for_each(|(node, backup)| node.restore(backup));
+        let votes = cluster.sim.votes().len();
+        cluster.start(0..3);
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!((cluster.sim.votes().len(), cluster.nodes[0].height()), (votes, last));
     });
 }
 

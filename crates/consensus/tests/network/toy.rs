@@ -89,6 +89,8 @@ pub struct Behaviour {
     /// What it removes before it votes.
     pub discard: Option<Discard>,
     pub provenance: Provenance,
+    /// Builds on an epoch's last block, and votes for that.
+    pub overruns: bool,
 }
 
 /// A term after the first. Toys know them all without asking.
@@ -231,6 +233,7 @@ impl Toy {
     }
 
     fn last_height(&self) -> Option<Height> {
+        (!self.behaviour.lock().overruns).then_some(())?;
         let terms = self.terms.lock();
         Some(terms.iter().find(|term| term.committee.term().epoch > self.epoch)?.committee.first_height() - 1)
     }
