@@ -13,6 +13,9 @@ const GROUPS_PER_STEP: u64 = 256;
 /// About what a unit that changed after it was staged adds to the commit: a branch record with a patch.
 const REDONE_BYTES: u64 = 1 << 10;
 
+/// The units of one group share about this many of those records.
+const GROUP_BRANCHES: u64 = 2;
+
 const UNLIMITED: Limit = Limit { weight: u64::MAX, items: u64::MAX };
 
 /// What a pass over some keys makes of one version of the ledger.
@@ -137,7 +140,8 @@ impl Stretch {
         Ok(Some(Pass {
             tree: tree.overlaid(&part.excerpt.within(&keys))?,
             left: part.left.iter().filter(|left| keys.contains(&left.key)).cloned().collect(),
-            bytes: part.redone() * REDONE_BYTES,
+            bytes: part.groups[..whole].iter().map(|group| group.redone.min(GROUP_BRANCHES)).sum::<u64>()
+                * REDONE_BYTES,
             marks: Vec::new(),
             sums,
             next,

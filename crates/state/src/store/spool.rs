@@ -32,7 +32,7 @@ const BEING_WRITTEN: u64 = u64::MAX;
 const SPOILED: u64 = u64::MAX - 1;
 
 /// The kernel may keep all pages of a store up to this size in memory.
-const CACHED_STORE_BYTES: u64 = 6 << 30;
+pub const CACHED_STORE_BYTES: u64 = 6 << 30;
 
 /// One segment that a spool has made or borrowed.
 struct Spooled {

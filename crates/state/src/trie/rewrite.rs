@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Fault, Range, Result, Tree,
     format::{check_item, page::Batch},
-    store::patch,
+    store::{patch, spool::CACHED_STORE_BYTES},
 };
 
 /// The most that a worker takes at once, unless one page is larger.
@@ -191,6 +191,8 @@ struct Ahead<N> {
 struct Worker<'a, R: Rewriter> {
     trie: Trie,
     extent: Extent<'a>,
+    /// Whether the pages that it has passed should leave the kernel's cache.
+    uncaches: bool,
     rewriter: R,
     /// The items of some pages in a row, what becomes of the next few, and those so far as they should be.
     coming: Batch,
@@ -207,11 +209,13 @@ impl Tree {
         worker: impl Fn() -> Result<R, R::Error> + Sync,
     ) -> Result<Rewritten<R::Note>, R::Error> {
         let Extent { range, from, .. } = extent;
-        let trie = Trie::cold(range);
+        let (trie, bytes) = (Trie::cold(range), Range::ALL.map(|range| self.totals(range).bytes));
+        let uncaches = range == Range::Entries && bytes.iter().sum::<u64>() > CACHED_STORE_BYTES;
         let start = || {
             worker().map(|rewriter| Worker {
                 trie,
                 extent,
+                uncaches,
                 rewriter,
                 batch: Batch::default(),
                 coming: Default::default(),
@@ -384,7 +388,9 @@ impl<R: Rewriter> Worker<'_, R> {
             }
             self.visit(start..start + link.summary.totals.items as usize, limit, part)?;
             let stored = on_disk(link).filter(|_| trie.range == Range::Entries);
-            stored.map_or(Ok(()), |stored| stored.files.sweep_past(stored.location))?;
+            stored
+                .filter(|_| self.uncaches)
+                .map_or(Ok(()), |stored| stored.files.sweep_past(stored.location))?;
             // One patched page would keep a whole file of the old layout on the disk.
             if part.replaced == replaced && link.stored().is_none_or(|stored| stored.patch.is_none()) {
                 kept.push(link.clone());
