@@ -182,6 +182,11 @@ impl<'a> Execution<'a> {
         in_time: &(dyn Fn() -> bool + Sync),
     ) -> Result<Vec<(Hash, Fate)>, Fault> {
         let (parent, mut preparer) = (self.parent, Preparer::new(self.runtime, self.stored));
+        // Growing these would copy them again and again, while the other cores wait.
+        self.ids.reserve(transactions.len());
+        self.receipts.reserve(transactions.len());
+        self.calls.reserve(transactions.len());
+        preparer.reserve(transactions.len());
         let mut rest = transactions;
         let mut batches =
             iter::from_fn(|| (!rest.is_empty()).then(|| Checked::take(parent, &mut preparer, &mut rest)));

@@ -84,6 +84,11 @@ impl<'a> Calls<'a> {
         })
     }
 
+    /// Makes room for the accounts of about this many calls.
+    pub fn reserve(&mut self, calls: usize) {
+        self.ledger.reserve(calls);
+    }
+
     /// Takes in the next batch of a [`Preparer`] that serves this block alone.
     pub fn load<'c>(&mut self, Batch { calls, headers }: Batch<'c>) -> Result<Loaded<'c>, Fault> {
         self.ledger.prefetch(headers, calls.iter().flat_map(|call| &call.places))?;

@@ -54,6 +54,11 @@ impl<'a> Preparer<'a> {
         Self { runtime, stored, fetched: HashSet::default(), width: BATCH }
     }
 
+    /// Makes room for the accounts of about this many calls.
+    pub fn reserve(&mut self, calls: usize) {
+        self.fetched.reserve(calls);
+    }
+
     /// Asks the runtime what each call will touch, and reads those headers, on all cores. In a fold, the
     /// batch ends early once they weigh more than `most`, but never before its first call.
     pub fn prepare<'c>(&mut self, transactions: &[&'c Transaction], most: u64) -> Result<Batch<'c>, Fault> {

@@ -110,6 +110,13 @@ impl<'a> Ledger<'a> {
         }
     }
 
+    /// Makes room for this many more accounts, and some entries.
+    pub fn reserve(&mut self, accounts: usize) {
+        self.headers.reserve(accounts);
+        self.accounts.reserve(accounts + accounts / 4);
+        self.slots.reserve(accounts + accounts / 2);
+    }
+
     /// Takes the `headers` that `places` still lack, and reads and converts their entries on all cores.
     pub fn prefetch<'p>(
         &mut self,

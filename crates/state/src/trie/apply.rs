@@ -2,6 +2,7 @@
 
 use std::ops::Range as Span;
 
+use rayon::prelude::*;
 use smallvec::{SmallVec, smallvec};
 
 use super::{
@@ -20,6 +21,9 @@ use crate::{
 
 /// Fewer changes than this are not worth handing to another thread.
 const PARALLEL_CHANGES: usize = 128;
+
+/// The same for only checking or freeing them.
+const CHECKED_CHANGES: usize = 4096;
 
 /// A page and any changes, or a branch and changes under its prefix.
 struct Edit<'a> {
@@ -52,13 +56,15 @@ impl Tree {
     }
 
     fn apply_by(&self, trie: Trie, changes: Vec<Change>) -> Result<Self> {
-        let mut previous: &[u8] = &[];
-        for (key, value) in &changes {
-            check_item(previous, key, value.as_deref().unwrap_or_default())?;
-            previous = key;
-        }
+        changes.par_iter().enumerate().with_min_len(CHECKED_CHANGES).try_for_each(
+            |(index, (key, value))| {
+                let previous = index.checked_sub(1).map_or(&[][..], |previous| &changes[previous].0);
+                check_item(previous, key, value.as_deref().unwrap_or_default())
+            },
+        )?;
         let (range, mut pieces) = (trie.range, Vec::new());
         trie.edit(self.top(range).as_slice(), &changes, &mut pieces)?;
+        changes.into_par_iter().with_min_len(CHECKED_CHANGES).for_each(drop);
         self.with_top(range, trie.join(&pieces)?)
     }
 }
