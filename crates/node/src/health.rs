@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stepwise_consensus::Wait;
 use stepwise_engine::Rejection;
-pub use stepwise_producer::Work;
 use stepwise_types::{Epoch, Hash, Header, Height, PublicKey};
 
 /// Why a node gives no answer now. Another node may.

@@ -22,10 +22,11 @@ mod readiness;
 
 pub use driver::Staging;
 pub use gossip::Upstream;
-pub use health::{Failure, Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work};
+pub use health::{Failure, Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable};
 pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences, recorded_halt, remove_record};
 pub use node::Node;
 pub use priority::give_way_to_blocks;
 pub use stepwise_chain::Storage;
 pub use stepwise_consensus::{RecoveryFile, Testimony, Wait};
 pub use stepwise_host::Traffic;
+pub use stepwise_producer::Work;

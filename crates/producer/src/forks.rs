@@ -29,13 +29,11 @@ pub struct Forks {
 }
 
 impl Forks {
-    /// Forgets everything, and starts from a durable state if there is one.
-    pub fn reset(&mut self, state: Option<State>) {
+    /// Forgets everything, and starts from a durable state.
+    pub fn reset(&mut self, state: State) {
         self.dropped.extend(std::mem::take(&mut self.forks).into_values());
-        if let Some(state) = state {
-            self.committed = state.header().hash();
-            self.forks.insert(self.committed, Fork { state, executed: None, ahead: None, number: 0 });
-        }
+        self.committed = state.header().hash();
+        self.forks.insert(self.committed, Fork { state, executed: None, ahead: None, number: 0 });
     }
 
     pub fn committed(&self) -> Option<&State> {

@@ -49,9 +49,10 @@ impl Node {
         read(&self.driver.owned.lock().producer)
     }
 
-    /// Forgets the state unless it has reached `height`, and says whether the node has none now.
+    /// Forgets the state unless it has reached `height`, and says whether the node has none now. It may block.
     pub(crate) fn forget_state_below(&self, height: u64) -> bool {
-        self.driver.owned.lock().producer.give_up_below(height)
+        let held = self.driver.owned.lock().producer.give_up_below(height);
+        held.is_some()
     }
 
     /// Has the producer serve a request. It does so even if the future is dropped.

@@ -26,15 +26,20 @@ impl Node {
 
     /// Passes on what the producer says. It goes to all who would have to size a block for this node if it now
     /// fell silent, and to as many again, for their status pages.
-    pub(crate) fn report(&self, link: &Link, mut word: Word, (): ()) {
-        let Some(committee) = self.committee() else { return };
-        if let Word::Report(report) = &mut word {
-            report.time_ms = self.host.now_ms();
-        }
-        let (bytes, view) = (word.encode(), self.condition.lock().view);
-        let leaders = (view..).take(committee.members().len()).map(|view| committee.leader(view));
-        for leader in leaders.filter(|leader| link.is_connected(leader)).take(2 * MEMORY_BLOCKS as usize) {
-            link.send(leader, bytes.clone().into());
+    pub(crate) async fn send_reports(&self, link: &Link) -> Infallible {
+        let mut words = self.driver.words.subscribe();
+        loop {
+            // Words that were missed are out of date.
+            let (Ok(mut word), Some(committee)) = (words.recv().await, self.committee()) else { continue };
+            if let Word::Report(report) = &mut word {
+                report.time_ms = self.host.now_ms();
+            }
+            let (bytes, view) = (word.encode(), self.condition.lock().view);
+            let leaders = (view..).take(committee.members().len()).map(|view| committee.leader(view));
+            for leader in leaders.filter(|leader| link.is_connected(leader)).take(2 * MEMORY_BLOCKS as usize)
+            {
+                link.send(leader, bytes.clone().into());
+            }
         }
     }
 

@@ -8,12 +8,7 @@ use stepwise_types::Hash;
 
 impl Node {
     /// Prepares the child of each new head.
-    pub(crate) async fn sweep_ahead(&self, say: impl Fn(stepwise_producer::pace::Word, ())) -> Infallible {
-        let mut words = self.driver.words.subscribe();
-        tokio::select! { biased; never = async { loop { if let Ok(word) = words.recv().await { say(word, ()) } } } => never, never = self.prepare_heads() => never }
-    }
-
-    async fn prepare_heads(&self) -> Infallible {
+    pub(crate) async fn sweep_ahead(&self) -> Infallible {
         let mut heads = self.head.subscribe();
         loop {
             let head = heads.borrow_and_update().as_ref().map(|head| (head.hash, self.slot(head)));

@@ -59,7 +59,7 @@ impl Node {
                     together!(
                         self.keep_up(&data, &peers, self.tick()),
                         self.watch_tip(&peers),
-                        self.sweep_ahead(|_, _| ()),
+                        self.sweep_ahead(),
                         self.relay(&upstream),
                         self.prepare_upgrades(None),
                     )

@@ -68,7 +68,8 @@ impl Node {
         };
         together!(
             leading,
-            self.sweep_ahead(|height, capacity| self.report(&links.pace, height, capacity)),
+            self.send_reports(&links.pace),
+            self.sweep_ahead(),
             self.show_clock(&links.pace),
             self.receive_reports(&links.pace),
             self.advertise(&links.governance),

@@ -91,7 +91,7 @@ impl Producer {
             Event::Start(state, stager) => {
                 (self.staging, self.needs_probe) = (Some(Staging::new(stager, &state)), true);
                 self.follow_epoch(&state);
-                self.forks.reset(Some(state));
+                self.forks.reset(state);
             }
             Event::Warmed => self.needs_probe |= mem::take(&mut self.is_cold),
             Event::Heard(peer, Word::Report(report)) => self.peers.hear(peer, report),
@@ -161,15 +161,15 @@ impl Producer {
         self.peers.staged()
     }
 
-    /// Forgets the state if it is below `height` and no commit is under way, and says whether it has none now.
-    pub fn give_up_below(&mut self, height: Height) -> bool {
+    /// Forgets the state if it is below `height` and no commit is under way. It then gives all that it held of that
+    /// store, to be dropped where that may block.
+    pub fn give_up_below(&mut self, height: Height) -> Option<impl Send + use<>> {
         let is_kept = self.committed().is_some_and(|state| state.height() >= height)
             || matches!(self.running, Some(Running::Committing(_)));
-        if !is_kept {
-            self.forks.reset(None);
-            (self.staging, self.held) = (None, None);
-        }
-        !is_kept
+        (!is_kept).then(|| {
+            self.held = None;
+            (mem::take(&mut self.forks), self.staging.take())
+        })
     }
 
     /// Sizes blocks for the validators of the one after `state`.
