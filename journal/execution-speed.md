@@ -53,6 +53,8 @@ It has three costs.
 
 ## Calls stay serial
 
+This was later [reversed](parallel-calls.md).
+
 | Option | Verdict |
 |---|---|
 | Run calls in parallel, and again on a conflict | Not built. With Zipf traffic we estimate that a third of the calls in a window of 256 conflict. It would add work, and two cores have none to spare |
