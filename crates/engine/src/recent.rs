@@ -4,7 +4,7 @@ use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_types::{Hash, Height, Receipt};
 
-/// Sorted ids by expiry, one list for each block that ran some. An id covers its expiry, so a lookup
+/// Sorted ids by expiry, in a few lists for each. An id covers its expiry, so a lookup
 /// needs only those lists, and a fork shares them all with its parent.
 #[derive(Clone, Default)]
 pub(crate) struct Recent(BTreeMap<Height, Vec<Arc<List>>>);
@@ -48,10 +48,14 @@ impl Recent {
         let mut ids: Vec<_> = receipts.iter().map(|receipt| (receipt.expires, receipt.id)).collect();
         ids.par_sort_unstable();
         for run in ids.chunk_by(|a, b| a.0 == b.0) {
-            self.0
-                .entry(run[0].0)
-                .or_default()
-                .push(List::new(run.iter().map(|(_, id)| *id).collect()).into());
+            let lists = self.0.entry(run[0].0).or_default();
+            let mut ids = Vec::from_iter(run.iter().map(|(_, id)| *id));
+            // In an overload, dozens of blocks run ids of one expiry. Each list is over twice the next, so they stay few.
+            while let Some(last) = lists.pop_if(|last| last.ids.len() <= 2 * ids.len()) {
+                ids.extend(&last.ids);
+            }
+            ids.par_sort();
+            lists.push(List::new(ids.into()).into());
         }
         self.0.retain(|expires, _| *expires > height);
     }
@@ -60,6 +64,21 @@ impl Recent {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use stepwise_types::Outcome;
+
+    #[test]
+    fn ids_of_one_expiry_from_many_blocks_stay_in_few_lists() {
+        let id = |height: Height, index: u8| Hash::of(&[height as u8, index]);
+        let mut recent = Recent::default();
+        for height in 1..=64 {
+            let receipt = |index| Receipt { id: id(height, index), expires: 99, outcome: Outcome::Succeeded };
+            recent.add(height, &Vec::from_iter((0..10).map(receipt)));
+            assert!(
+                (1..=height).all(|earlier| (0..10).all(|index| recent.contains(&id(earlier, index), 99)))
+            );
+            assert!(!recent.contains(&id(height, 10), 99) && recent.0[&99].len() <= 6);
+        }
+    }
 
     #[test]
     fn a_list_finds_its_own_ids_however_they_are_spread() {

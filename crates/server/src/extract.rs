@@ -7,7 +7,7 @@ use axum::{
 };
 use serde::{
     Deserialize, Deserializer,
-    de::{self, DeserializeOwned, SeqAccess, Visitor},
+    de::{self, DeserializeOwned, MapAccess, SeqAccess, Visitor, value::MapAccessDeserializer},
 };
 use serde_json::value::RawValue;
 use std::{fmt, str::FromStr, time::Duration};
@@ -99,10 +99,39 @@ pub fn transaction(text: &[u8]) -> Result<Transaction, Problem> {
 
 /// Reads an array of transactions. One bad element does not spoil the others.
 pub fn transactions(body: &[u8]) -> Result<Vec<Result<Transaction, Problem>>, Problem> {
+    // Most arrays are sound, and need only one pass.
+    if let Ok(all) = serde_json::from_slice::<Vec<Object>>(body)
+        && all.len() <= MAX_BATCH
+    {
+        return Ok(all.into_iter().map(|Object(transaction)| Ok(transaction)).collect());
+    }
     let Elements(elements) = json(body)?;
     let too_many =
         || Problem::new(Cause::TooLarge, format!("an array holds {MAX_BATCH} transactions at most"));
     Ok(elements.ok_or_else(too_many)?.iter().map(|element| transaction(element.get().as_bytes())).collect())
+}
+
+/// A transaction that is written as a JSON object.
+struct Object(Transaction);
+
+impl<'de> Deserialize<'de> for Object {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Fields).map(Self)
+    }
+}
+
+struct Fields;
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Transaction;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a transaction")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<Transaction, A::Error> {
+        Transaction::deserialize(MapAccessDeserializer::new(fields))
+    }
 }
 
 /// An array's elements as text, or nothing if it has too many. Those are skipped without being stored.
@@ -153,7 +182,9 @@ mod tests {
         let lone_surrogate = text.replace('é', "\\ud800");
         let body = format!(" [null, {text}, {as_array}, {lone_surrogate}, {{\"expires\": 1e999}}, {text}]");
         let read: Vec<_> = transactions(body.as_bytes()).unwrap().into_iter().map(Result::ok).collect();
-        assert_eq!(read, [None, Some(good.clone()), None, None, None, Some(good)]);
+        assert_eq!(read, [None, Some(good.clone()), None, None, None, Some(good.clone())]);
+        assert_eq!(transactions(format!("[{text}]").as_bytes()).unwrap(), [Ok(good)]);
+        assert!(transactions(format!("[{as_array}]").as_bytes()).unwrap()[0].is_err());
     }
 
     #[test]

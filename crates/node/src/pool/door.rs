@@ -2,7 +2,7 @@
 
 use super::{admit::Verdicts, queue::is_large};
 use crate::{Node, Refused, Unavailable};
-use std::{collections::VecDeque, convert::Infallible, iter, mem, sync::Arc, time::Duration};
+use std::{collections::VecDeque, convert::Infallible, mem, sync::Arc, time::Duration};
 use stepwise_types::Transaction;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
@@ -69,11 +69,6 @@ impl Node {
         loop {
             let mut batch = Vec::new();
             receiver.recv_many(&mut batch, BATCH_REQUESTS).await;
-            // What is taken now waits for several blocks anyway, and refused clients often return at once.
-            if self.pool.gauges().is_backlogged {
-                self.between_blocks(self.short_patience()).await;
-                batch.extend(iter::from_fn(|| receiver.try_recv().ok()).take(BATCH_REQUESTS));
-            }
             batch.retain(|submission| !submission.answer.is_closed());
             let (started, is_shared) = (self.host.elapsed(), batch.len() > 1);
             self.answer_batch(batch).await;
@@ -91,6 +86,10 @@ impl Node {
         let (mut transactions, mut verdicts) = (lists.into_iter().flatten(), VecDeque::new());
         for (submission, count) in batch.into_iter().zip(counts) {
             while verdicts.len() < count {
+                // What is taken now waits for several blocks anyway, and refused clients often return at once.
+                if self.pool.gauges().is_backlogged {
+                    self.between_blocks(self.short_patience()).await;
+                }
                 let slice = Vec::from_iter(transactions.by_ref().take(CHECKED_AT_ONCE));
                 let length = slice.len();
                 let admitted = self.pool.ask(|owner, node| owner.admit(node, slice)).await;

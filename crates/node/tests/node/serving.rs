@@ -100,7 +100,8 @@ fn an_overload_is_refused_at_the_door_and_what_is_taken_runs_soon() {
         // Four times what the blocks hold.
         for index in (0..400).map(|turn| turn % 4) {
             let height = cluster.height(index).unwrap();
-            let batch: Vec<_> = (0..50).map(|_| cluster.sign(height + 50, transfer("a0", "a1", 1))).collect();
+            let batch: Vec<_> =
+                (0..100).map(|_| cluster.sign(height + 50, transfer("a0", "a1", 1))).collect();
             for (verdict, transaction) in
                 cluster.node(index).submit(batch.clone()).await.into_iter().zip(batch)
             {
@@ -115,7 +116,7 @@ fn an_overload_is_refused_at_the_door_and_what_is_taken_runs_soon() {
             cluster.pass(BLOCK_TIME / 20).await;
         }
         assert!(
-            refused > taken.len() && refused + taken.len() == 20_000,
+            refused > taken.len() && refused + taken.len() == 40_000,
             "{refused} refused, {} taken",
             taken.len()
         );
@@ -123,7 +124,7 @@ fn an_overload_is_refused_at_the_door_and_what_is_taken_runs_soon() {
         let (last, history) = (cluster.height(0).unwrap(), cluster.node(0).history().unwrap());
         let counts: Vec<_> =
             (enactment..=last).map(|height| history.receipts(height).unwrap().unwrap().len()).collect();
-        assert!(counts.iter().all(|&count| count > 80), "{counts:?}");
+        assert!(counts.iter().all(|&count| count > 160), "{counts:?}");
 
         cluster.reach(last + 12, ALL).await;
         cluster.settle(ALL).await;
