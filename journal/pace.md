@@ -1,5 +1,7 @@
 # The pace: how many calls and sweep steps a block takes
 
+This is the controller of 0.1.0 to 0.4.0. [staged-pace.md](staged-pace.md) has the one that replaced it.
+
 ## The problem
 
 Weight does not bound time: a 1,200-fold spread was measured ([metering.md](metering.md)). A migration should still use most
