@@ -71,7 +71,6 @@ A silent validator is compared with the leader alone, where 0.4.0 compared it wi
 | A cold network's first block | Over 4,096 calls, by a fixed assumption | Over 4,000 in the same case, by the probe | It is measured now |
 | The second block after a restart | 2.5 times the first | No bound | The first is no longer small |
 | Sixty or 1,000 noisy machines | Three loads, with bounds on p99 | The heaviest, and no block over budget | Staged cases took their place |
-| Weight kept for heavy calls; waiting for warm caches | Tested in the pace | Not in the scripts | The model has no weights or caches |
 
 The probe first gave way to the first block of any size. After an outage that block is small and mostly fixed costs, and blocks then held 1,537, 7,621, 12,289 and 26,842 calls
 with 200,000 waiting. A block under a quarter of the budget now counts as filled up at the probe's cost.

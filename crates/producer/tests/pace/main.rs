@@ -3,7 +3,12 @@
 mod model;
 
 use model::{BUDGET, Block, Network, Role};
-use std::{fs, ops::RangeInclusive, path::Path};
+use std::{fs, ops::RangeInclusive, path::Path, time::Duration};
+use stepwise_producer::{
+    Event, Producer,
+    pace::{Measured, Pace, Plan},
+};
+use stepwise_types::{Genesis, Hash, Params};
 
 /// Runs a script, and gives it back with the output of each `run`, and of each `expect` that does not hold.
 fn play(script: &str) -> String {
@@ -180,4 +185,25 @@ fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
             warm 10 {waiting} \n expect steps=1.. percent=..92"
         ));
     }
+}
+
+#[test]
+fn the_weight_kept_for_calls_follows_what_the_last_block_weighed() {
+    let (mut pace, weight) = (Pace::new(&Params::for_devnet(3 * BUDGET, 2)), 18_000 * 300_000);
+    let plan = Plan { steps: 1, transactions: 18_000, room: 18_000 };
+    assert!(pace.orders(plan).weight < weight / 4);
+    pace.observe(Measured { transactions: 18_000, weight, is_enactment: true, ..Measured::default() });
+    assert!(pace.orders(plan).weight > weight);
+}
+
+#[test]
+fn a_restarted_node_warms_its_caches_before_a_block_that_is_larger_than_it_would_report() {
+    let (hash, params) = (Hash::default(), Params::for_devnet(3 * BUDGET, 2));
+    let (members, operators, validators) = Default::default();
+    let genesis = Genesis { ledger_root: hash, code_hash: hash, members, operators, validators, params };
+    let mut producer = Producer::new(&genesis, None);
+    let fitting = producer.pace().capacity(&[]).transactions as usize;
+    assert!(producer.needs_warmth(fitting + 1) && !producer.needs_warmth(fitting));
+    assert!(producer.handle(Duration::ZERO, Event::Warmed).is_empty());
+    assert!(!producer.needs_warmth(fitting + 1));
 }
