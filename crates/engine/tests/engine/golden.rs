@@ -4,7 +4,7 @@
 use crate::chain::*;
 use serde_json::json;
 use stepwise_types::{
-    Hash, Params, Phase,
+    Hash, Params, Phase, Protocol,
     governance::{Action, Ceiling, Message, Readiness},
 };
 
@@ -12,6 +12,10 @@ use stepwise_types::{
 const TRIGGER: u64 = 424_242;
 
 fn chain() -> Chain {
+    chain_under(Protocol::FIRST)
+}
+
+fn chain_under(protocol: Protocol) -> Chain {
     let bad = [("bad", TRIGGER, vec![]), ("small", 9, vec![3, TRIGGER]), ("large", 9, vec![1; 300])];
     let mut bad = bad.map(|(id, balance, holds)| (id.to_owned(), balance, holds));
     bad[2].2.push(TRIGGER);
@@ -24,7 +28,7 @@ fn chain() -> Chain {
         repair_notice_blocks: 3,
         lead_blocks: 2,
         epoch_blocks: 1000,
-        protocol: stepwise_types::Protocol::FIRST,
+        protocol,
     };
     Chain::with_params(&[&accounts(200, 200)[..], &bad].concat(), params)
 }
@@ -112,4 +116,30 @@ fn a_fold_that_parks_accounts_and_its_repair_are_pinned() {
     chain.block(0, &[transfer("a1", "small", 5)]);
     assert_eq!(chain.sweep(), Phase::Finished);
     check(&chain, "9fd14d2b533f3ce6c6f33a35750f0abb168d3adaef4a6500fd165dd5eb3ae819");
+}
+
+/// If only the header differs, a rule has changed that the fingerprint does not show: raise `revision`.
+#[test]
+fn the_newest_protocol_is_pinned_with_its_fingerprint() {
+    let mut chain = chain_under(Protocol::newest());
+    assert!(chain.decide(Action::Resume).is_some());
+    for (faulty, repair) in [("v2-trap-one", "v2-repair"), ("v3-lose-cent", "v3-repair")] {
+        chain.prepare(&format!("../released/faulty/marrow-{faulty}"));
+        traffic(&mut chain, 1);
+        chain.govern(vec![Message::Demand("a0".into())]);
+        (0..4).for_each(|_| traffic(&mut chain, 3));
+        assert_eq!(chain.decide(Action::Hold(Some("transfer".into()))), None);
+        assert_eq!(chain.sweep(), Phase::NeedsRepair);
+        assert_eq!(chain.decide(Action::Lift(None)), None);
+        chain.prepare(&format!("../released/faulty/marrow-{repair}"));
+        assert_eq!(chain.sweep(), Phase::Finished);
+    }
+    let pins = [Protocol::newest().fingerprint, chain.state.header().hash()].map(|hash| hash.to_string());
+    assert_eq!(
+        pins,
+        [
+            "e1609caba1cf6581b14d052bb58e6225ade115e9ce0841962128c17fe6c63817",
+            "19fda24ab1d1773b06e9bc92af69f710e98bb0a049d30eac5d550ed8ad5a1a1a"
+        ]
+    );
 }
