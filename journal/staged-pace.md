@@ -55,8 +55,9 @@ Only the second was built, and neither was measured under a flood.
 
 ## After a fault
 
-A block that was sized before a power loss meets validators that have lost what they staged. So for ten blocks after a start, a replay or a stall, a node
+A block that was sized before a power loss meets validators that have lost what they staged. So from a start or an absence until ten blocks after it has caught up, a node
 stages a block's steps before it runs it, and reports that wait apart as `recovery_ms`. In any other block, unstaged steps are swept inside the budget.
+At first any three block times without a commit began that allowance. A review by another model found that this excused healthy validators after a stall of the chain, and a slow one for ever.
 A node that is replaying says so, and the pace drops to its bound. Otherwise the slowest validator, which set the pace, could never catch up.
 
 ## A smaller controller

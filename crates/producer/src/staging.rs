@@ -43,11 +43,19 @@ impl Staging {
         staging
     }
 
-    /// Notes that the node has started, stalled or missed blocks, and is at this state. The coming blocks may
+    /// Notes that the node has started or was away, and is at this state. The coming blocks may
     /// have been sized without it.
     pub fn recover(&mut self, state: &State) {
         if state.system().open_migration().is_some() {
             self.recovering_to = state.height() + RECOVERY_BLOCKS;
+        }
+    }
+
+    /// Notes that the node replays a block on this state. That prolongs a recovery, but starts none: a node that has
+    /// fallen behind by being slow has had no fault.
+    pub fn replay(&mut self, state: &State) {
+        if state.height() < self.recovering_to {
+            self.recover(state);
         }
     }
 

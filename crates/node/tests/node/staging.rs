@@ -147,6 +147,42 @@ fn a_returning_validator_is_level_within_its_downtime_and_ten_blocks_while_the_m
     });
 }
 
+#[test]
+fn a_validator_that_was_cut_off_stages_what_it_missed_outside_its_budget() {
+    migrate([100; 4], async |cluster, enactment| {
+        let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
+        cluster.sim.partition(&machines[..3], &machines[3..]);
+        cluster.reach(enactment + 7, &[0, 1, 2]).await;
+        cluster.sim.heal();
+        cluster.reach(enactment + 8, ALL).await;
+        assert!(works(cluster, 3, enactment..enactment + 8).any(|work| !work.recovery.is_zero()));
+    });
+}
+
+#[test]
+fn neither_a_stall_of_the_chain_nor_falling_behind_excuses_a_slow_validator() {
+    simulate_from(
+        genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
+        Protocol::newest(),
+        4,
+        32,
+        async |cluster| {
+            (0..4).for_each(|index| model(cluster, index, if index == 3 { 1000 } else { 100 }));
+            let enactment = cluster.upgrade_at_full_pace().await;
+            cluster.reach(enactment + 1, &[0, 1, 2]).await;
+            let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
+            cluster.sim.partition(&machines[..2], &machines[2..]);
+            cluster.pass(4 * BLOCK_TIME).await;
+            cluster.sim.heal();
+            cluster.until("stored", || cluster.node(3).work(enactment + 16).is_some()).await;
+            for &index in ALL {
+                assert!(works(cluster, index, enactment..enactment + 17).all(|work| work.recovery.is_zero()));
+            }
+            assert!(cluster.node(3).health().over_budget_blocks > 0);
+        },
+    );
+}
+
 /// That is the worst that lying leaders can do. No validator refuses it, since their verdicts would differ.
 #[test]
 fn the_heaviest_chunk_is_accepted_with_nothing_staged_and_takes_about_a_slot() {

@@ -94,13 +94,14 @@ impl Producer {
         }
         self.put_back(ahead);
         self.forks.insert(executed);
+        self.last_run = Some(self.now);
     }
 
     fn stored(&mut self, state: State, mut work: Work, measured: Measured) {
         self.forks.advance(state.header().hash());
         self.follow_epoch(&state);
         self.pace.observe(measured);
-        self.last_commit = Some((self.now, work.total()));
+        (self.last_commit, self.last_run) = (Some((self.now, work.total())), Some(self.now));
         let staging = self.staging.as_mut().expect("a state is kept during its commit");
         work.staging = staging.committed(&state);
         if state.system().open_migration().is_none() {

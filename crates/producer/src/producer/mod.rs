@@ -40,6 +40,8 @@ pub struct Producer {
     now: Duration,
     /// When the last block was committed, and the time that it took.
     last_commit: Option<(Duration, Duration)>,
+    /// When a job on a block last started or ended, apart from preparing.
+    last_run: Option<Duration>,
     outputs: Vec<Output>,
 }
 
@@ -79,6 +81,7 @@ impl Producer {
             is_stopped: false,
             now: Duration::ZERO,
             last_commit: None,
+            last_run: None,
             outputs: Vec::new(),
         }
     }

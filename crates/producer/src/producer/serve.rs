@@ -97,6 +97,7 @@ impl Producer {
             return self.open_for(ticket, block.header.parent, request);
         };
         self.notice_stall();
+        self.notice_absence(&block, ahead.draft.parent());
         let (header, calls) = (&block.header, block.body.transactions.len() as u32);
         let limits = self.limits(ahead.draft.parent()).filter(|_| header.sweep_steps > 0);
         self.held_by = limits.and_then(|limits| limits.held_by(calls));
@@ -120,7 +121,7 @@ impl Producer {
             return self.answer(ticket, Answer::Unknown);
         }
         if let Some(staging) = self.staging.as_mut().filter(|_| catching_up) {
-            staging.recover(&held);
+            staging.replay(&held);
         }
         let Some(mut executed) = self.forks.get_mut(&hash).and_then(|fork| fork.executed.take()) else {
             return self.execute(ticket, block.clone(), Request::Commit { block, seal, catching_up });
@@ -132,15 +133,28 @@ impl Producer {
         self.start(Running::Committing(ticket), Task::Commit(storing));
     }
 
-    /// After a stall, this node may have missed blocks, and all have a backlog to take in.
+    /// After a stall, all have a backlog to take in.
     fn notice_stall(&mut self) {
-        let is_stall = |(at, _)| self.now > at + self.params.block_time() * STALL_BLOCKS;
-        if let (Some(staging), Some(state)) = (&mut self.staging, self.forks.committed())
-            && self.last_commit.is_some_and(is_stall)
+        if let Some(state) = self.forks.committed()
+            && self.last_commit.is_some_and(|(at, _)| self.is_stall(self.now.saturating_sub(at)))
         {
-            staging.recover(state);
             self.peers.stall(state.height() + 1);
         }
+    }
+
+    /// A node that has long had no block to run, while the chain went on, was paused or cut off. One that is only
+    /// slow always has a block to run, and a stall of the whole chain shows in the stamps.
+    fn notice_absence(&mut self, block: &Block, parent: &State) {
+        let idle = self.last_run.replace(self.now).map(|at| self.now.saturating_sub(at));
+        let between = Duration::from_millis(block.header.time_ms.saturating_sub(parent.header().time_ms));
+        let was_away = idle.is_some_and(|idle| self.is_stall(idle)) && !self.is_stall(between);
+        if let Some(staging) = self.staging.as_mut().filter(|_| was_away && self.held.is_none()) {
+            staging.recover(parent);
+        }
+    }
+
+    fn is_stall(&self, wait: Duration) -> bool {
+        wait > self.params.block_time() * STALL_BLOCKS
     }
 
     fn take_draft(&mut self, parent: &Hash) -> Option<Ahead> {
