@@ -123,7 +123,42 @@ impl Home {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::process::Command;
+    use crate::Config;
+    use std::{process::Command, time::Duration};
+    use stepwise_consensus::Keys;
+    use stepwise_types::{Genesis, Hash, Params};
+
+    #[test]
+    fn only_the_first_home_from_the_original_keys_may_found_a_chain() {
+        let dir = tempfile::tempdir().unwrap();
+        let (keys, backup) = (dir.path().join("keys"), dir.path().join("backup"));
+        crate::write_new_keys(&keys, &Keys::generate()).unwrap();
+        assert!(
+            Command::new("sh")
+                .args(["-ec", "sleep 0.02; cp -a keys backup"])
+                .current_dir(&dir)
+                .status()
+                .unwrap()
+                .success()
+        );
+        let join = |name: &str, keys: &Path, block_seconds| {
+            let genesis = Genesis {
+                ledger_root: Hash::default(),
+                code_hash: Hash::default(),
+                members: Vec::new(),
+                operators: Vec::new(),
+                validators: Vec::new(),
+                params: Params::for_devnet(Duration::from_secs(block_seconds), 1),
+            };
+            let home = Home { dir: dir.path().join(name), config: Config::default(), genesis, keys: None };
+            let home = home.save().unwrap();
+            home.inherit_from(keys).and_then(|()| home.provenance()).unwrap()
+        };
+        assert_eq!(join("first", &keys, 6), Provenance::Original);
+        assert_eq!(join("again", &keys, 6), Provenance::Replacement);
+        assert_eq!(join("restored", &backup, 6), Provenance::Unmarked);
+        assert_eq!(join("another-chain", &keys, 5), Provenance::Original);
+    }
 
     #[test]
     fn a_backup_is_known_however_it_is_put_back() {

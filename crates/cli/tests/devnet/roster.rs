@@ -2,7 +2,14 @@
 
 use crate::harness::{Network, count, eventually, signal};
 use std::{fs, net::TcpListener};
-use stepwise_types::Phase;
+use stepwise_consensus::{Committee, Keys};
+use stepwise_devnet::network::Devnet;
+use stepwise_home::Home;
+use stepwise_types::{
+    Newcomer, Phase, RosterChange,
+    api::{Ending, ProvenAnswer},
+    governance::{Action, Message, Readiness},
+};
 
 fn reread(network: &mut Network) {
     network.manifest =
@@ -42,6 +49,75 @@ fn every_validator_is_replaced_in_mid_migration_and_the_chain_id_still_proves_ev
     let trust = format!("--node {} --chain-id {chain}", all_nodes(&network));
     network.run(&format!(r#"proof get {{"account":{{"account":"nobody"}}}} {trust}"#));
     network.run(&format!("snapshot save --out after {trust}"));
+}
+
+#[test]
+fn a_fifth_validator_joins_by_the_manual_and_the_former_set_cannot_fool_a_client_that_saw_it() {
+    let network = Network::up(50);
+    let [address, api] =
+        [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|it| it.local_addr().unwrap());
+    let node = format!("--node {}", network.api(0));
+    let trust = format!("{node} --chain-id {}", network.manifest["chain_id"].as_str().unwrap());
+    network.run(&format!("ceremony card --name Fifth --address {address} --out keys"));
+    network.run(&format!(
+        "node join --home fifth --keys keys --peers net/node0/config.toml --api {api} {trust}"
+    ));
+    let _fifth = network.start("node --home fifth");
+    // On a slow machine a change may lapse, which changes nothing.
+    while network.ask(0, async |client| client.governance().await).unwrap().epoch == 0 {
+        let motion = "upgrade roster --height +40 --add-validator keys/card.json --key net/operators --yes";
+        network.run(&format!("{motion} {node}"));
+        ending(&network);
+    }
+    eventually("its votes", || {
+        (network.start("node ready --home fifth").wait().code == Some(0)).then_some(())
+    });
+    signal(network.pid(3), "KILL");
+    let height = network.status_when(0, "a status", |_| true).height;
+    network.status_when(0, "blocks that need the newcomer", |status| status.height > height + 3);
+
+    network.run(&format!(r#"proof get {{"account":{{"account":"nobody"}}}} --out seen.json {trust}"#));
+    let seen: ProvenAnswer =
+        serde_json::from_slice(&fs::read(network.path().join("seen.json")).unwrap()).unwrap();
+    let founders = Vec::from_iter(
+        (0..4).map(|node| Home::open(&network.path().join(format!("net/node{node}"))).unwrap()),
+    );
+    let keys = Vec::from_iter(founders.iter().filter_map(|home| home.keys().cloned()));
+    let seal = Committee::new(founders[0].genesis()).unwrap().seal(&keys, &seen.header).unwrap();
+    let forged = ProvenAnswer { seal, handovers: Default::default(), ..seen };
+    fs::write(network.path().join("forged.json"), serde_json::to_vec(&forged).unwrap()).unwrap();
+    let check =
+        |words: &str| network.start(&format!("proof check {words} --genesis fifth/genesis.json")).wait().code;
+    let codes = ["seen.json --since seen.json", "forged.json", "forged.json --since seen.json"].map(check);
+    assert_eq!(codes, [Some(0), Some(0), Some(3)]);
+}
+
+/// Waits for the end of the pending change of roster, and gives it with the obstacles that were reported.
+fn ending(network: &Network) -> (Ending, Vec<String>) {
+    eventually("the change to end", || {
+        let change = network.ask(0, async |client| client.governance().await).ok()?.roster_change?;
+        Some((change.ending?, change.not_ready.into_iter().filter_map(|it| it.obstacle).collect()))
+    })
+}
+
+#[test]
+fn a_newcomer_with_a_false_vote_key_is_never_locked_in_even_if_it_reports_ready() {
+    let network = Network::up(50);
+    let (devnet, keys) = (Devnet::open(&network.path().join("net")).unwrap(), Keys::generate());
+    let mut validator = keys.validator();
+    validator.vote_key = Keys::generate().validator().vote_key;
+    let height = network.status_when(0, "a status", |_| true).height + 30;
+    let add_validators = vec![Newcomer { validator, address: devnet.nodes[0].api.replace("http://", "") }];
+    network.ask(0, async |client| {
+        let change = RosterChange { height, add_validators, ..RosterChange::default() };
+        let number = devnet.decide(Action::Roster(change)).await.unwrap().number;
+        let report = Message::Readiness(Readiness::sign(&devnet.chain_id, &keys.identity, number, None));
+        while client.govern(&report).await.is_err_and(|error| error.is_retryable()) {}
+    });
+    let (ending, obstacles) = ending(&network);
+    assert_eq!((ending, obstacles.len()), (Ending::Lapsed, 4));
+    assert!(obstacles.iter().all(|obstacle| obstacle.contains("proof of possession")), "{obstacles:?}");
+    network.status_when(0, "later blocks", |status| status.height > height + 2);
 }
 
 #[test]

@@ -40,7 +40,13 @@ impl Sorter {
     /// The term's inbox, with what has come since it was first opened.
     pub fn open(&self, term: u64, max_message_bytes: usize) -> Inbox {
         let new = || Inbox::new(max_message_bytes, (8 * max_message_bytes).max(32 << 20), self.max_messages);
-        self.inboxes.lock().entry(term).or_insert_with(new).clone()
+        let mut inboxes = self.inboxes.lock();
+        let inbox = inboxes.entry(term).or_insert_with(new);
+        // A change that lapsed may have expected another number of validators in this term.
+        if inbox.max_message_bytes != max_message_bytes {
+            *inbox = new();
+        }
+        inbox.clone()
     }
 
     pub fn close_below(&self, term: u64) {

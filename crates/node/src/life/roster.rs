@@ -73,6 +73,7 @@ impl Node {
                 let next = change.and_then(|_| state.system().proposed_epoch());
                 if seen.replace((epoch.number, change, Some(is_parting))) != seen {
                     obstacle = self.prepare_roster(contacts, &state, next.clone(), is_parting).await?;
+                    obstacle = obstacle.or_else(|| misnames(next.as_ref()?, keys));
                 }
                 if let Some((sequence, next)) = change.zip(next).filter(|_| self.level().is_ok()) {
                     self.report_on_roster(
@@ -162,6 +163,12 @@ impl Node {
             links.governance.broadcast(encode(&vec![report]).into());
         }
     }
+}
+
+fn misnames(next: &Epoch, keys: &Keys) -> Option<String> {
+    let listed = next.validators.iter().find(|validator| validator.identity == keys.identity.public())?;
+    (*listed != keys.validator())
+        .then(|| "the change lists it with a vote key that it does not hold".to_owned())
 }
 
 /// A configured address comes before the chain's. A configured peer that no epoch has listed stays, since it may be
