@@ -68,10 +68,10 @@ A silent validator is compared with the leader alone, where 0.4.0 compared it wi
 | Case | Was | Is | Why |
 |---|---|---|---|
 | Liars on a light chain leave | Half the steps | A quarter | The bound above |
-| Block H, whatever calls cost under the new code | Under 90% of the budget | Under 100% | The next section |
-| A cold network's first block | Over 4,096 calls, by a fixed assumption | Over 4,000 in the same case, by the probe | It is measured now |
+| Block H, whatever calls cost under the new code | Under 90% of the budget | Under 95% | The next section. The model has no noise, so dear new code and a slow moment together can overrun |
+| A cold network's first block | Over 4,096 calls, by a fixed assumption | Over 3,900 in the same case, by the probe | It is measured now |
 | The second block after a restart | 2.5 times the first | No bound | The first is no longer small |
-| Sixty or 1,000 noisy machines | Three loads, with bounds on p99 | The heaviest, and no block over budget | Staged cases took their place |
+| A half-speed validator's first full block of awaited steps | Under 90% | Under 91% | The others fill 75% with calls, where they filled about 70% |
 
 The probe first gave way to the first block of any size. After an outage that block is small and mostly fixed costs, and blocks then held 1,537, 7,621, 12,289 and 26,842 calls
 with 200,000 waiting. A block under a quarter of the budget now counts as filled up at the probe's cost.

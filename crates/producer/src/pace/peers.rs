@@ -260,7 +260,10 @@ impl Limits<'_> {
     }
 
     fn calls(&self, steps: u32) -> u32 {
-        let least = self.trusted(|it| it.calls(steps)) / CALLS_BOUND;
+        // A machine that much slower also takes that much longer over the floor.
+        let least = self
+            .trusted(|it| it.calls(steps.saturating_mul(CALLS_BOUND).min(it.capacity.floor).max(steps)))
+            / CALLS_BOUND;
         self.lowest_calls(steps).max(least).min(self.validators[0].calls(steps))
     }
 

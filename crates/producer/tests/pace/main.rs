@@ -116,6 +116,7 @@ fn measure(block: &Block, name: &str) -> u32 {
         "steps" => block.plan.steps,
         "calls" => block.plan.transactions,
         "percent" => (block.slowest.as_millis() * 100 / BUDGET.as_millis()) as u32,
+        "percent_if_full" => measure(block, "percent") * u32::from(block.is_full),
         _ => panic!("no such measure: {name}"),
     }
 }
@@ -165,7 +166,7 @@ fn block_h_keeps_the_budget_whatever_calls_cost_under_the_new_code() {
         let least = if call_us > 15 { "percent=40.." } else { "calls=18000" };
         check(&format!(
             "machines 200 300 400 500 \n leader {leader} \n set all call_us=10 step_ms=10 \n warm 12 18000
-            set all call_us={call_us} \n enact \n warm 1 18000 \n expect percent=..99 {least}"
+            set all call_us={call_us} \n enact \n warm 1 18000 \n expect percent=..94 {least}"
         ));
     }
 }
@@ -180,9 +181,12 @@ fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
         "adopt_us=1500 door_us=20",
     ];
     for (step, waiting) in steps.iter().flat_map(|step| (0..72_000).step_by(3000).map(move |it| (step, it))) {
+        // In the first block, the faster machines' floor of awaited steps is short, since their disks are unproven.
+        let first = if step.ends_with("await") { 90 } else { 80 };
         check(&format!(
             "machines 100 100 100 200 \n set all step_ms=1000 \n warm 10 18000 \n set all step_ms=30 {step}
-            warm 10 {waiting} \n expect steps=1.. percent=..92"
+            warm 1 {waiting} \n expect steps=1.. percent=..92 percent_if_full=..{first}
+            warm 9 {waiting} \n expect steps=1.. percent=..92 percent_if_full=..80"
         ));
     }
 }

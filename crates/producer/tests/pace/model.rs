@@ -82,6 +82,8 @@ pub struct Block {
     /// The time of the slowest validator that does not lie.
     pub slowest: Duration,
     pub held_by: Option<usize>,
+    /// Whether it left calls waiting.
+    pub is_full: bool,
 }
 
 fn key(index: usize) -> PublicKey {
@@ -285,6 +287,11 @@ impl Network {
         let times =
             self.machines.iter_mut().map(|machine| (machine.role, machine.run(plan, kind, &mut draw)));
         let honest = times.filter(|(role, _)| !matches!(role, Role::LyingLow | Role::LyingHigh));
-        Block { plan, slowest: honest.map(|(_, time)| time).max().unwrap(), held_by }
+        Block {
+            plan,
+            is_full: plan.transactions < waiting,
+            slowest: honest.map(|(_, time)| time).max().unwrap(),
+            held_by,
+        }
     }
 }
