@@ -41,6 +41,9 @@ Under version 1 any decision voids all open motions, since the sequence number i
 | Remember each decided motion's hash until it expires | Simple, but an old "resume" that had 40 signatures could undo a newer "pause" |
 | **Remember the last decision on each subject** | Chosen. The motion's format stays, one rule covers replays and stale opposites, and the record is bounded |
 
+A single action is forgotten when its motion expires. That let a second draft of the same call, with a later expiry, run it again. So forgetting one
+now voids every single action that was drafted before it. Never forgetting would have grown a record that each block encodes.
+
 ## Words
 
 Version 1 hashes the node's English. Leaving the text out of the hash would let a peer alter the errors in receipts that it serves. So

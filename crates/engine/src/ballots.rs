@@ -30,6 +30,8 @@ pub struct Subjects {
     pub from: u64,
     /// The decision's number, and the height after which it may be forgotten.
     decided: BTreeMap<Subject, (u64, Height)>,
+    /// Single actions that were drafted before this many decisions are void, since a rival may be forgotten.
+    forgotten: u64,
 }
 
 /// A motion and its approvals so far.
@@ -120,27 +122,39 @@ impl Ballots {
             *entry = (self.sequence, entry.1.max(until));
         }
         self.sequence += 1;
+        self.drop_void();
+        Some(passed)
+    }
+
+    fn drop_void(&mut self) {
         let open = std::mem::take(&mut self.open);
         self.open = open.into_iter().filter(|open| !self.is_void(&open.motion)).collect();
-        Some(passed)
     }
 
     /// From now on, a decision voids only the motions on its own subject.
     pub(crate) fn allow_concurrent(&mut self) {
-        self.subjects.get_or_insert(Subjects { from: self.sequence, decided: BTreeMap::new() });
+        self.subjects.get_or_insert(Subjects { from: self.sequence, decided: BTreeMap::new(), forgotten: 0 });
     }
 
     fn is_void(&self, motion: &Motion) -> bool {
-        let Some(Subjects { from, decided }) = &self.subjects else { return motion.sequence < self.sequence };
-        let rival = decided.get(&motion.action.subject());
-        motion.sequence < *from || rival.is_some_and(|(number, _)| motion.sequence <= *number)
+        let Some(Subjects { from, decided, forgotten }) = &self.subjects else {
+            return motion.sequence < self.sequence;
+        };
+        let subject = motion.action.subject();
+        let (rival, is_single) = (decided.get(&subject), matches!(subject, Subject::Only(_)));
+        motion.sequence < *from
+            || is_single && motion.sequence < *forgotten
+            || rival.is_some_and(|(number, _)| motion.sequence <= *number)
     }
 
     /// Drops the motions that no block after `height` can count.
     pub(crate) fn expire(&mut self, height: Height) {
         self.open.retain(|open| open.motion.expires > height);
-        if let Some(subjects) = &mut self.subjects {
-            subjects.decided.retain(|_, (_, until)| *until > height);
+        let Some(Subjects { decided, forgotten, .. }) = &mut self.subjects else { return };
+        let expired = decided.extract_if(.., |_, (_, until)| *until <= height);
+        if let Some(latest) = expired.map(|(_, (number, _))| number).max() {
+            *forgotten = (*forgotten).max(latest + 1);
+            self.drop_void();
         }
     }
 

@@ -4,7 +4,7 @@ use crate::chain::{Chain, accounts, approvals, operator, transfer, validator};
 use stepwise_engine::{Ending, Fault, MessageError};
 use stepwise_types::{
     Hash, Newcomer, Phase, Protocol, RosterChange, Validator,
-    governance::{Action, ProtocolChange},
+    governance::{Action, Motion, ProtocolChange},
     reason::in_words,
 };
 
@@ -89,6 +89,18 @@ fn a_decision_voids_only_the_motions_on_its_subject_and_is_never_replayed() {
     // Those who signed the cancellation could not have meant this upgrade.
     assert_eq!(decided, [(2, upgrade, None), (3, cancel, Some("no upgrade is pending".into()))]);
     assert_eq!(chain.state.system().block_weight, 11_000_000);
+}
+
+#[test]
+fn a_call_that_was_drafted_twice_stays_void_after_the_decided_draft_has_expired() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let first = chain.motion(Action::Call("{}".to_owned()));
+    let again = Motion { expires: first.expires + 50, ..first.clone() };
+    assert_eq!(chain.govern([approvals(&again, 0..2), approvals(&first, 0..3)].concat()), 5);
+    chain.idle_until(first.expires + 2);
+    chain.restart();
+    assert_eq!(chain.govern(approvals(&again, 0..4)), 0);
+    assert_eq!(chain.govern(approvals(&chain.motion(first.action), 0..3)), 3);
 }
 
 #[test]
