@@ -159,6 +159,20 @@ impl Op {
         pair.into_iter().flatten().chain(mentions.iter().map(|&name| name.into()))
     }
 
+    /// The names under which the operators can hold it, as far as they are known.
+    pub fn kinds(&self) -> &'static [&'static str] {
+        match self {
+            Self::Open { .. } => &["open"],
+            Self::Transfer { .. } => &["transfer"],
+            Self::PlaceHold { .. } => &["place_hold"],
+            Self::ReleaseHold { .. } => &["release_hold"],
+            Self::AddCurrency { .. } => &["add_currency"],
+            Self::Issue { .. } => &["issue"],
+            Self::Batch { .. } => &["batch", "transfer"],
+            Self::Unknown { .. } => &[],
+        }
+    }
+
     fn currency(&self) -> Option<Currency> {
         match *self {
             Self::Open { .. } => Some(Currency::Unnamed),

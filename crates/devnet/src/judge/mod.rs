@@ -4,6 +4,7 @@
 mod blocks;
 mod books;
 mod calls;
+mod holds;
 mod latency;
 mod reads;
 mod rows;
@@ -21,7 +22,7 @@ use books::Books;
 use calls::Op;
 use reads::{Attempt, Reads};
 use rows::{Item, Names, Row};
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use stepwise_types::{Height, governance::Action};
 use writes::Writes;
 
@@ -35,6 +36,8 @@ pub struct Judge {
     writes: Writes,
     reads: Reads,
     parked: HashSet<rows::Name>,
+    /// By node and height, the waits that nodes left out of their time on a block.
+    recovery_ms: BTreeMap<(usize, Height), f64>,
     report: Report,
 }
 
@@ -64,6 +67,7 @@ impl Judge {
             writes: Writes::default(),
             reads: Reads::default(),
             parked: HashSet::new(),
+            recovery_ms: BTreeMap::new(),
         }
     }
 
@@ -115,6 +119,7 @@ impl Judge {
                 }
             }
             Event::Away { node, first, last } => blocks.away.push((node, first..=last)),
+            Event::Recovered { node, height, ms } => _ = self.recovery_ms.insert((node, height), ms),
             Event::End { height, .. } => self.end = Some(height),
         }
     }
@@ -137,7 +142,7 @@ impl Judge {
             Event::Read { node, answer, .. } => (node, matches!(answer, Answer::Silent(_))),
             Event::Status { node, answer, .. } => (node, matches!(answer, Answer::Silent(_))),
             Event::Block { node, answer, .. } => (node, matches!(answer, Answer::Silent(_))),
-            Event::Order { node, .. } => (node, false),
+            Event::Order { node, .. } | Event::Recovered { node, .. } => (node, false),
             _ => return true,
         };
         self.report.nodes.get_mut(*node).map(|node| node.silent_requests += u64::from(silent)).is_some()
@@ -159,9 +164,12 @@ impl Judge {
         });
         self.blocks.check_chain(&self.start, end, &mut self.report);
         self.blocks.check_work(&self.start, end, &mut self.report);
+        for (&(node, _), ms) in self.recovery_ms.iter().filter(|((_, at), _)| *at > self.start.height) {
+            self.report.nodes[node].recovery_ms += ms;
+        }
         let reached = self.replay(end);
         let Self { start, names, blocks, writes, reads, parked, mut report, .. } = self;
-        writes.close(reached, &parked, &mut report);
+        writes.close(reached, &parked, &blocks.decisions, &mut report);
         reads.close(&mut report);
         let giant = start.giant.as_ref().and_then(|giant| names.find(giant));
         latency::measure(&writes, &blocks, giant, &mut report);
@@ -204,6 +212,14 @@ fn conclude(report: &mut Report) {
     } else if checked < missed {
         let detail = format!("only {checked} of {} transactions and reads were checked", checked + missed);
         report.fail_unchecked(detail);
+    }
+    for (node, NodeCoverage { url, recovery_ms, .. }) in report.nodes.iter().enumerate() {
+        if *recovery_ms > 0.0 {
+            report.notes.push(format!(
+                "Node {node} ({url}) left {recovery_ms:.0} ms of waiting for staging out of its blocks' times. \
+                 That is fair only if a fault hit it."
+            ));
+        }
     }
     if report.foreign_transactions > 0 {
         let count = report.foreign_transactions;

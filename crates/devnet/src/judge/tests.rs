@@ -317,6 +317,42 @@ fn a_lost_repeated_or_reverted_transaction_breaks_the_first_promise() {
 }
 
 #[test]
+fn a_transaction_may_expire_only_under_a_hold_that_covers_it() {
+    let expired_under = |decisions: &[(Height, Action)]| {
+        after(|run| {
+            run.blocks[1].results.clear();
+            run.decisions.splice(1..1, decisions.iter().cloned());
+        })
+    };
+    let kind = |kind: &str| Some(kind.to_owned());
+    for held in [
+        &[(1, Action::Hold(None))][..],
+        &[(1, Action::Hold(kind("transfer")))],
+        &[(1, Action::Hold(None)), (3, Action::Lift(None))],
+    ] {
+        let report = expired_under(held);
+        assert!(report.passed, "{report}");
+        assert_eq!((report.writes.set_aside, report.writes.lost), (1, 0));
+    }
+    for free in [
+        &[(1, Action::Hold(kind("issue")))][..],
+        &[(5, Action::Hold(None))],
+        &[(1, Action::Hold(None)), (2, Action::Lift(None))],
+        &[(1, Action::Hold(kind("transfer"))), (2, Action::Lift(kind("transfer")))],
+    ] {
+        caught(expired_under(free), Check::Finality, "never ran");
+    }
+}
+
+#[test]
+fn a_wait_that_a_node_leaves_out_of_its_time_is_reported_once() {
+    let waits = [3, 3, 4].map(|height| Event::Recovered { node: 1, height, ms: 700.0 });
+    let report = after(|run| run.extra.extend(waits));
+    assert_eq!([report.nodes[0].recovery_ms, report.nodes[1].recovery_ms], [0.0, 1400.0]);
+    assert!(matches!(&report.notes[..], [note] if note.contains("left 1400 ms")), "{report}");
+}
+
+#[test]
 fn two_roots_at_one_height_break_the_second_promise() {
     let report =
         caught(showing(4, |header, _| header.ledger_root.0[0] ^= 1), Check::Agreement, "another block 4");

@@ -3,6 +3,7 @@
 use super::{
     books::{Books, LOST_TRACK},
     calls::Op,
+    holds::kept_out,
     rows::{Item, Name, Names},
 };
 use crate::{
@@ -10,7 +11,9 @@ use crate::{
     report::{Check, Report},
 };
 use std::collections::{BTreeMap, HashMap, HashSet};
-use stepwise_types::{Hash, Header, Height, Outcome, PublicKey, Receipt, Transaction, receipts_hash};
+use stepwise_types::{
+    Hash, Header, Height, Outcome, PublicKey, Receipt, Transaction, governance::Decision, receipts_hash,
+};
 
 #[derive(Default)]
 pub struct Writes {
@@ -188,7 +191,13 @@ impl Writes {
     }
 
     /// Accounts for each of our transactions, once the books have run every block up to `end`.
-    pub fn close(&self, end: Height, parked: &HashSet<Name>, report: &mut Report) {
+    pub fn close(
+        &self,
+        end: Height,
+        parked: &HashSet<Name>,
+        decisions: &BTreeMap<u64, Decision>,
+        report: &mut Report,
+    ) {
         for write in self.all.iter().filter(|write| write.due.is_some()) {
             let counts = &mut report.writes;
             counts.submitted += 1;
@@ -203,6 +212,8 @@ impl Writes {
                 counts.never_accepted += 1;
             } else if write.expires > end {
                 counts.unresolved += 1;
+            } else if kept_out(decisions, &write.op, write.expires) {
+                counts.set_aside += 1;
             } else {
                 counts.lost += 1;
                 report.fail(Check::Finality, format!("transaction {} was accepted and never ran", write.id));

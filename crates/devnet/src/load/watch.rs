@@ -95,6 +95,9 @@ async fn ask_block(session: &Session, node: usize, height: Height, wait: Duratio
     let answer = match block {
         Ok(block) => {
             let work_ms = block.work.map(|work| work.total_ms);
+            if let Some(ms) = block.work.map(|work| work.recovery_ms).filter(|ms| *ms > 0.0) {
+                session.recorder.add(Event::Recovered { node, height, ms });
+            }
             target.floor.fetch_max(height, Relaxed);
             session.tip.send_if_modified(|tip| raise(tip, &block.header, work_ms));
             match block.state_root == block.header.state_root() {

@@ -64,9 +64,10 @@ impl Shift {
             | Event::Status { at, node, .. }
             | Event::Block { at, node, .. } => (Some(at), Some(node)),
             Event::Signed { due: at, .. } | Event::End { at, .. } => (Some(at), None),
-            Event::Order { node, .. } | Event::Usage { node, .. } | Event::Away { node, .. } => {
-                (None, Some(node))
-            }
+            Event::Order { node, .. }
+            | Event::Usage { node, .. }
+            | Event::Away { node, .. }
+            | Event::Recovered { node, .. } => (None, Some(node)),
             _ => (None, None),
         };
         if let Some(time) = time {

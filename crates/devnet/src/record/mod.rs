@@ -58,6 +58,8 @@ pub enum Event {
     /// A fault of the run's own making had this node stopped or behind, from the latest final block
     /// when it landed to the block that was under way when the node had caught up.
     Away { node: usize, first: Height, last: Height },
+    /// A block waited this long for staging, which the node puts down to a fault and leaves out of its time.
+    Recovered { node: usize, height: Height, ms: f64 },
     /// The run is over, and everything up to this height should have been seen.
     End { at: Micros, height: Height },
 }

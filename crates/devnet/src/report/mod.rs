@@ -103,7 +103,7 @@ pub struct Writes {
     pub resent: u64,
     /// No node ever took them.
     pub never_accepted: u64,
-    /// They touch an account with a parked item, and did not run.
+    /// They did not run, and touch an account with a parked item or expired under the operators' hold.
     pub set_aside: u64,
     /// Accepted, and neither final nor expired when the run ended.
     pub unresolved: u64,
@@ -137,6 +137,8 @@ pub struct NodeCoverage {
     pub untimed_blocks: u64,
     /// Requests that it did not answer at all.
     pub silent_requests: u64,
+    /// Its waits for staging after a fault, which are not in its times on blocks.
+    pub recovery_ms: f64,
 }
 
 /// One block of the run.

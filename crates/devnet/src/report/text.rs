@@ -86,7 +86,7 @@ impl Report {
         let always = [(submitted, "submitted"), (finalized, "final"), (refused, "refused"), (lost, "lost")];
         let rare = [
             (self.writes.never_accepted, "never accepted"),
-            (self.writes.set_aside, "waiting for a repair"),
+            (self.writes.set_aside, "held or waiting for a repair"),
             (self.writes.unresolved, "unresolved"),
         ];
         lines.push(("Writes", counts(&always, &rare)));
