@@ -74,7 +74,7 @@ static TABLE: [Rules; 2] = [
     Rules {
         // A draft.
         version: 2,
-        revision: 1,
+        revision: 2,
         changes_roster: true,
         coded_reasons: true,
         concurrent_motions: true,

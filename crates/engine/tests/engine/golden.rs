@@ -138,8 +138,8 @@ fn the_newest_protocol_is_pinned_with_its_fingerprint() {
     assert_eq!(
         pins,
         [
-            "e1609caba1cf6581b14d052bb58e6225ade115e9ce0841962128c17fe6c63817",
-            "19fda24ab1d1773b06e9bc92af69f710e98bb0a049d30eac5d550ed8ad5a1a1a"
+            "f5cc852a8aa3da6381d09ea4574072e18e9753867afc30b5302b3bbd92ecc977",
+            "75c47be3b0668d13cb0e7db1f715ffe5e6f4faecd1d960c453dd4830bbae2638"
         ]
     );
 }
