@@ -186,7 +186,11 @@ def rekeyed(tmp_path_factory):
             "remove_entry(account, id)",
             r"query of hold \S+ after one block of calls: was null, and is \{",
         ),
-        ("next_key(account, &key(code, after))", "next_key(account, after)", "list of holds: goes on where it"),
+        (
+            "next_key(account, &key(code, after))",
+            "next_key(account, after)",
+            "list of holds: goes on where it",
+        ),
         ("HoldId::from_key(id)", "HoldId::from_key(key)", "the new code's `export` fails: .*has 8 bytes"),
     ],
     ids=["place", "release", "list", "export"],
@@ -198,7 +202,9 @@ def test_rules_that_use_a_holds_old_key_fail_their_tests_and_their_rehearsal(
     replace(tmp_path / "src/layout.rs", right, wrong)
     command = ["cargo", "test", "--release"]
     tested = subprocess.run(command, cwd=tmp_path, env=env, capture_output=True, text=True, check=False)
-    assert "2 passed; 1 failed" in tested.stdout, tested
+    # A hold that outlives its release also fails the check of totals, in the second test that releases one.
+    results = "1 passed; 2 failed" if wrong.startswith("remove_entry") else "2 passed; 1 failed"
+    assert results in tested.stdout, tested
     stepwise("runtime", "build", tmp_path, env=env)
     ended = attempt("rehearse", "--snapshot", rekeyed, "--code", tmp_path / "dist/slip.wasm", "--rate=100")
     assert (ended.returncode, bool(re.search(finding, ended.stdout))) == (3, True), ended
