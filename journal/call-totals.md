@@ -43,3 +43,15 @@ every module that does not ask.
 ## What it cannot see
 
 Money that goes to the wrong account, a call that declares an asset wrongly, and `holdings` that misreports. The operators' hold is the brake for those.
+
+## Cost
+
+The aim was under 5% of a call, and it is about that, on the wrong side in whole blocks. The machine was shared.
+
+| Measure | Result |
+|---|---|
+| A transfer in the virtual machine alone, best of each of three runs | 0.9 to 1.3 µs more, and 6,136 gas |
+| Whole blocks of 20,000 calls on 2 threads, both protocols side by side, three runs | 5, 6 and 10% more processor time, and 3 to 7% more wall time |
+
+Taking a transfer's four holdings in one entry into the module gained nothing that we could measure. Keeping each written item's holdings for the next call
+on it would save about a quarter, by estimate, and was not built.
