@@ -3,7 +3,7 @@
 **Decision.** Run each call ahead of its turn on the bodies that its hints predict, and keep the result only if the ledger has those bodies in its
 turn. Take a block's keys down the trie in groups, and hash many pages at once. No root, file, gas or weight changed.
 
-**A block on eight cores takes a third less time. On two it takes an eighth less, where we needed over two fifths.**
+**A block on eight cores takes a third less time. On two it takes a ninth less, where we needed over two fifths.**
 
 ## The problem
 
@@ -40,11 +40,11 @@ The builds ran side by side on 2 threads, and in turn on 8.
 
 | Build | 20,000 calls, 2 threads | 100,000 calls, 8 threads |
 |---|---|---|
-| Serial calls | 21.8 / 37.8 | 10.2 / 34 |
-| Parallel calls | 21.3 / 38.4 | 7.2 / 36 |
-| That, the store's changes, even batches of signatures and wider batches of calls | 19.4 / 34.1 | 6.5 / 29 |
+| Serial calls | 21.8 / 37.8 | 10.2 / 34.5 |
+| Parallel calls | 21.3 / 38.4 | 7.2 / 35.3 |
+| That, the store's changes, even batches of signatures and wider batches of calls | 19.4 / 34.1 | 6.5 / 29.5 |
 
-A quiet machine without AVX-512 gave 21.6 / 39.0 before and 19.9 / 37.4 after the first two steps on 2 cores, and 8.8 / 36.6 and 6.5 / 37.3 on 8. Live validators on 2 cores went only from
+A quiet machine without AVX-512 gave 21.6 / 39.0 before and 19.9 / 37.4 after parallel calls and the first two changes below on 2 cores, and 8.8 / 36.6 and 6.5 / 37.3 on 8. Live validators on 2 cores went only from
 655 to 620 ms with those steps. Their caches are cold after five idle seconds.
 
 The store's changes were too small to tell apart in whole blocks, so these are from profiles, in core µs a call.
