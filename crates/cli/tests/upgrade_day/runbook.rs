@@ -35,13 +35,12 @@ fn a_module_that_creates_money_is_stopped_and_replaced_under_checked_load() {
     assert_eq!((&audit["ledger_root"], &report["roots_agree"]), (&report["ledger_root"], &true.into()));
     assert_eq!([&report["reads"]["wrong"], &report["reads"]["unchecked"]], [0, 0]);
 
-    // The books know of neither the bug nor the hold: the planted call should have run, and held ones expire.
+    // The books do not know of the bug, so they expect the planted call to succeed.
     let problems = report["problems"].as_array().unwrap().iter().filter(|it| it["check"] != "budget");
-    let details = problems.map(|problem| problem["detail"].as_str().unwrap());
-    let others = Vec::from_iter(details.filter(|detail| !detail.ends_with("was accepted and never ran")));
+    let details = Vec::from_iter(problems.map(|problem| problem["detail"].as_str().unwrap()));
     assert!(
-        !others.is_empty() && others.iter().all(|it| it.contains("a transfer of 4242 from")),
-        "{others:?}"
+        !details.is_empty() && details.iter().all(|it| it.contains("a transfer of 4242 from")),
+        "{details:?}"
     );
 }
 
