@@ -132,6 +132,22 @@ Each figure for the SDK is the best of three runs. The second row is of commit 8
 
 The targets keep the higher 83,000, which came from a faster machine.
 
+## A fold's blocks in 0.3.0
+
+Nothing was staged yet, and calls ran one by one. These are the ranges of three runs' medians of the `upgrade_blocks` example, with 8 steps a block,
+on 20 million `standin` accounts, on two cores of an idle machine, without signatures.
+
+| Milliseconds on two cores | `marrow-v2` | `marrow-v3` |
+|---|---|---|
+| 19,800 standard calls, in the first blocks after H | 251 to 271 | 415 to 505 |
+| The same in block H, with none of the state in the kernel's page cache | 528 to 544 | 868 to 991 |
+| 8 steps of the sweep | 133 to 147, for 233,000 items | 189 to 237, for 149,000 |
+| 8 steps of a job, about 140,000 holds | | 199 to 227 |
+| The synced commit | 67 to 79 | 59 to 89 |
+
+With that version, four [quiet two-core machines](fold.md#why-60-validators-still-fell-short) carried 3,000 transfers a second in a fold, but 60 of uneven speed did not,
+although the fold's rehearsal had passed.
+
 ## The store of 0.2.0
 
 One run of the `blocks` example with 20 million accounts, on a 2-core machine with 8 GB. The record cache was 80 MiB smaller than today's.
