@@ -8,6 +8,7 @@ use std::{
 };
 use stepwise_host::sim::Sim;
 use stepwise_node::Health;
+use stepwise_producer::pace::RECOVERY_BLOCKS;
 use stepwise_types::{Height, PublicKey, quorum};
 
 /// How often the machines are looked at.
@@ -68,6 +69,7 @@ impl Cluster {
         self.update_effects();
         let world = self.world.clone();
         for number in 0..self.sites.len() {
+            self.follow_hits(number);
             let site = &mut self.sites[number];
             self.health[number] = site.observe(&world);
             let has_ended = site.reap(&world).await;
@@ -81,6 +83,17 @@ impl Cluster {
         }
         self.watch_votes();
         self.outdate();
+    }
+
+    /// A machine counts as hit from a fault until some blocks after it has caught up.
+    fn follow_hits(&self, number: usize) {
+        let (site, latest) = (&self.sites[number], self.world.latest.borrow().height());
+        let until = &mut self.world.hit_until.lock()[number];
+        if self.is_hit(number) || site.is_halted() {
+            *until = Height::MAX;
+        } else if *until == Height::MAX && site.height >= latest && site.node(&self.world).is_some() {
+            *until = latest + RECOVERY_BLOCKS;
+        }
     }
 
     async fn start(&mut self, number: usize) {

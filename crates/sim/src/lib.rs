@@ -9,6 +9,7 @@ pub mod check;
 mod clients;
 mod clock;
 mod cluster;
+mod costs;
 mod faults;
 mod founding;
 mod healing;
@@ -25,6 +26,6 @@ mod world;
 
 pub use books::{Books, Call, Question};
 pub use clock::SimulatedTime;
-pub use record::{Answer, Counts, Final, Record, Said, Stop};
+pub use record::{Answer, Counts, Final, Record, Said, Spent, Stop};
 pub use scenario::Scenario;
 pub use seeds::{Summary, run_seeds, simulate};

@@ -7,7 +7,7 @@ use std::{
 };
 use stepwise_engine::{Rejection, State};
 use stepwise_host::sim::SignedVote;
-use stepwise_node::{Halt, TransactionStatus};
+use stepwise_node::{Halt, TransactionStatus, Work};
 use stepwise_types::{Block, Hash, Header, Height, Layout, PublicKey, Receipt};
 
 /// How often each kind of fault, lie or event occurred.
@@ -36,6 +36,10 @@ pub struct Record {
     pub calls: BTreeMap<Hash, Call>,
     /// What nodes told clients.
     pub answers: Vec<Answer>,
+    /// What honest validators spent on the blocks that they stored.
+    pub spent: Vec<Spent>,
+    /// For each proposal, at most how many blocks before it its leader had yet to store.
+    pub lags: BTreeMap<Hash, u64>,
     /// The halts.
     pub stops: Vec<Stop>,
     /// Each machine that voted below the height that it had to catch up to, with that height.
@@ -73,6 +77,23 @@ pub struct Final {
     pub items: u64,
     /// In a fold, at least this many of the items that it passed count against the ceiling.
     pub passed: u64,
+    /// What its sweep would weigh with one more step, if the rules and the ceiling allow one.
+    pub weight_with_next_step: Option<u64>,
+    /// Whether any validator counted as hit by a fault when it became final.
+    pub is_disturbed: bool,
+}
+
+/// One validator's time for one block.
+#[derive(Clone, Debug)]
+pub struct Spent {
+    /// Who spent it.
+    pub site: usize,
+    /// The block.
+    pub height: Height,
+    /// The time, by its own report.
+    pub work: Work,
+    /// Whether it was under a fault, or had caught up from one within the last ten blocks.
+    pub was_hit: bool,
 }
 
 /// A node's word to a client, other than a refusal to answer at all.
@@ -132,6 +153,8 @@ impl Record {
             held: Vec::new(),
             calls: BTreeMap::new(),
             answers: Vec::new(),
+            spent: Vec::new(),
+            lags: BTreeMap::new(),
             stops: Vec::new(),
             early_votes: Vec::new(),
             double_votes: Vec::new(),

@@ -11,7 +11,17 @@ const SOUND: &str = "the engine wrote it, on a disk without faults";
 pub fn scanned(parent: &State, block: &Block, receipts: Vec<Receipt>, state: &State) -> Final {
     let (layout, old_accounts, passed) = (state.system().layout, BTreeSet::new(), passed(parent, state));
     let block = block.clone();
-    let mut entry = Final { block, receipts, old_items: 0, old_accounts, layout, items: 0, passed };
+    let mut entry = Final {
+        block,
+        receipts,
+        old_items: 0,
+        old_accounts,
+        layout,
+        items: 0,
+        passed,
+        weight_with_next_step: None,
+        is_disturbed: false,
+    };
     for range in [Range::Headers, Range::Entries] {
         for stored in state.tree().items(range, &[]) {
             let (key, value) = stored.expect(SOUND);

@@ -1,6 +1,7 @@
 //! What a seed decides before its run begins.
 
 use crate::{
+    costs::Costs,
     faults::Fault,
     modules::{self, Release},
 };
@@ -39,6 +40,7 @@ pub struct Scenario {
     pub(crate) longest_delay: Duration,
     /// The longest that a blocking call takes on a machine that is not overloaded.
     pub(crate) work_time: Duration,
+    pub(crate) costs: Costs,
     pub(crate) accounts: usize,
     pub(crate) giant_holds: u64,
     pub(crate) longest_memo: usize,
@@ -71,13 +73,14 @@ impl Scenario {
         let mut faults = Fault::ALL.to_vec();
         faults.shuffle(random);
         faults.truncate(random.random_range(3..=faults.len()));
+        let cast = draw_cast(random, validators);
+        let params =
+            Params { step_weight: random.random_range(8_000..16_000), ..Params::for_devnet(block_time, 1) };
         Self {
             validators,
-            cast: draw_cast(random, validators),
-            params: Params {
-                step_weight: random.random_range(8_000..16_000),
-                ..Params::for_devnet(block_time, 1)
-            },
+            costs: Costs::draw(seed, &params, cast.len()),
+            cast,
+            params,
             retention: if random.random_ratio(2, 3) { short_history } else { Retention::default() },
             longest_delay: Duration::from_millis(pick(random, &[2, 20, 120])),
             work_time: Duration::from_millis(pick(random, &[0, 2, 30])),

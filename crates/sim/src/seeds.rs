@@ -58,7 +58,9 @@ async fn play(sim: Sim, seed: u64) -> Record {
     record.is_past_bound = stall.is_some() && cluster.is_past_bound();
     (record.stall, record.double_votes, record.fingerprint) = (stall, sim.double_votes(), sim.fingerprint());
     let transactions = record.chain.iter().map(|block| block.receipts.len()).sum();
+    let paced = record.chain.iter().filter(|block| block.weight_with_next_step.is_some()).count();
     let totals = [
+        ("sweeps held by the pace", paced),
         ("blocks", record.chain.len()),
         ("stalls excused as past f", usize::from(record.is_past_bound)),
         ("transactions", transactions),

@@ -1,7 +1,7 @@
 //! One machine: its disks, and the process that runs on them.
 
 use crate::{
-    Stop,
+    Spent, Stop,
     liars::{self, Forger},
     modules,
     scenario::Character,
@@ -79,6 +79,8 @@ pub struct Site {
     pub has_voted: bool,
     /// What its home knows about itself. Any other disk that is put back passes for the original.
     pub provenance: Provenance,
+    /// The last block whose time this process has reported.
+    accounted: Height,
     halt: Option<Halt>,
     has_ended: Arc<AtomicBool>,
     /// The processes in a row that a panic has ended.
@@ -108,6 +110,7 @@ impl Site {
             sealed: 0,
             has_voted: false,
             provenance: Provenance::Original,
+            accounted: 0,
             halt: None,
             has_ended: Arc::default(),
             panics: 0,
@@ -147,6 +150,7 @@ impl Site {
             runtimes: modules::runtimes(),
         };
         let node = Node::new(host.clone(), world.founding.genesis.clone(), self.identity(), storage);
+        node.model_costs(world.scenario.costs.on(self.number, world.random().random()));
         let role = self.role(world, &host, peers).await;
         self.had_failing_disk = self.has_failing_disk;
         world.processes.lock()[self.number] = Some(Process { host: host.clone(), node: node.clone(), least });
@@ -182,7 +186,8 @@ impl Site {
         self.observe(world);
         world.processes.lock()[self.number] = None;
         self.machine.crash().await;
-        (self.halt, self.panics) = (None, 0);
+        world.hit_until.lock()[self.number] = Height::MAX;
+        (self.halt, self.panics, self.accounted) = (None, 0, 0);
         self.has_ended.store(false, Ordering::Relaxed);
     }
 
@@ -231,6 +236,9 @@ impl Site {
             self.height = header.height;
             world.record.lock().held.push((self.number, header.clone()));
         }
+        if matches!(self.character, Character::Steady | Character::Frail) {
+            self.account(world, &node);
+        }
         if let Some(Unavailable::Halted(halt)) = &health.unavailable
             && self.halt.replace(halt.clone()).as_ref() != Some(halt)
         {
@@ -242,6 +250,19 @@ impl Site {
             world.record.lock().stops.push(Stop { site, halt: halt.clone(), had_failing_disk, had_damage });
         }
         Some(health)
+    }
+
+    /// Records the time of each block that the node has stored since the last look.
+    fn account(&mut self, world: &World, node: &Node) {
+        for height in self.accounted + 1..=self.height {
+            let Some(work) = node.work(height) else { continue };
+            let was_hit = world.is_hit(self.number, height);
+            self.accounted = height;
+            if !was_hit && !work.sweep.is_zero() {
+                world.count("sweeps timed on spared validators");
+            }
+            world.record.lock().spent.push(Spent { site: self.number, height, work, was_hit });
+        }
     }
 }
 

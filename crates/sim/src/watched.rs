@@ -26,8 +26,18 @@ impl Watched {
 
 impl App for Watched {
     fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
-        let built = self.node.propose(ancestors, parent).inspect(|block| {
-            block.iter().for_each(|_| self.world.count("proposals"));
+        // A node shows a block while it still stores it.
+        let shown = self.world.processes.lock()[self.site].as_ref().and_then(|it| it.node.health().header);
+        let stored = shown.map_or(0, |header| header.height.saturating_sub(1));
+        let built = self.node.propose(ancestors, parent).inspect(move |block| {
+            if let Some(Block { header, .. }) = block {
+                self.world.count("proposals");
+                self.world
+                    .record
+                    .lock()
+                    .lags
+                    .insert(header.hash(), (header.height - 1).saturating_sub(stored));
+            }
         });
         self.late(built.boxed()).boxed()
     }

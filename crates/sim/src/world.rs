@@ -1,11 +1,11 @@
 //! What the clients, the operators, the liars and the faults share.
 
-use crate::{Record, Scenario, founding::Founding, scan::scanned};
+use crate::{Final, Record, Scenario, founding::Founding, scan::scanned};
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
-use stepwise_engine::State;
+use stepwise_engine::{Applied, ApplyError, State};
 use stepwise_host::Host;
 use stepwise_node::Node;
 use stepwise_types::{Block, Height, governance::Message};
@@ -29,6 +29,8 @@ pub struct World {
     pub processes: Mutex<Vec<Option<Process>>>,
     /// How long each machine sits on a block that it has built or executed.
     pub slowness: Mutex<Vec<Duration>>,
+    /// The last height at which each machine counts as hit by a fault. It is open until the machine has caught up.
+    pub hit_until: Mutex<Vec<Height>>,
     pub record: Mutex<Record>,
     random: Mutex<ChaCha8Rng>,
     began: Duration,
@@ -40,6 +42,7 @@ impl World {
             latest: watch::Sender::new(founding.state.clone()),
             processes: Mutex::new(vec![None; scenario.cast.len()]),
             slowness: Mutex::new(vec![Duration::ZERO; scenario.cast.len()]),
+            hit_until: Mutex::new(vec![0; scenario.cast.len()]),
             record: Mutex::new(Record::new(scenario.clone(), founding.state.clone(), founding.books.clone())),
             random: Mutex::new(random),
             began: host.elapsed(),
@@ -87,6 +90,10 @@ impl World {
         *self.record.lock().counts.entry(event).or_default() += 1;
     }
 
+    pub fn is_hit(&self, site: usize, height: Height) -> bool {
+        height <= self.hit_until.lock()[site]
+    }
+
     /// Makes a request on a machine. Gives nothing if it is off, or goes off meanwhile.
     pub async fn request<F>(&self, site: usize, request: impl FnOnce(Node) -> F) -> Option<F::Output>
     where
@@ -106,9 +113,12 @@ impl World {
         if block.header.height != parent.height() + 1 {
             return;
         }
-        match parent.draft().map_err(Into::into).and_then(|mut draft| draft.apply(block)) {
-            Ok(applied) => {
-                record.chain.push(scanned(&parent, block, applied.receipts, &applied.state));
+        match run(&parent, block) {
+            Ok((applied, weight_with_next_step)) => {
+                let is_disturbed =
+                    (0..self.scenario.validators).any(|site| self.is_hit(site, block.header.height));
+                let entry = scanned(&parent, block, applied.receipts, &applied.state);
+                record.chain.push(Final { weight_with_next_step, is_disturbed, ..entry });
                 if parent.system().layout != applied.state.system().layout {
                     record.before_earlier_migration = record.before_migration.replace(parent);
                 }
@@ -120,4 +130,13 @@ impl World {
             Err(error) => record.invalid.push(format!("block {}: {error}", block.header.height)),
         }
     }
+}
+
+/// Runs a block, and weighs its sweep with one more step if it could have had one.
+fn run(parent: &State, block: &Block) -> Result<(Applied, Option<u64>), ApplyError> {
+    let mut draft = parent.draft()?;
+    let applied = draft.apply(block)?;
+    let can_step = draft.can_step();
+    draft.step()?;
+    Ok((applied, can_step.then(|| draft.unstaged_weight())))
 }

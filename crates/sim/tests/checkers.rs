@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use stepwise_engine::Rejection;
 use stepwise_host::sim::{Choice, SignedVote};
-use stepwise_node::{Halt, TransactionStatus};
+use stepwise_node::{Halt, TransactionStatus, Work};
 use stepwise_sim::{Answer, Final, Record, Said, Stop, check::judge, simulate};
 use stepwise_types::{Hash, Outcome, Phase};
 
@@ -181,4 +181,25 @@ fn a_wrong_root_after_the_migration_that_comes_before_a_fold() {
     catches_in(&FOLDED, "offline", |record| {
         near_enactment(record, -1).block.header.ledger_root = Hash::default();
     });
+}
+
+#[test]
+fn a_spared_validator_that_passes_its_budget_or_claims_to_recover() {
+    let budget = RECORD.first.params().budget();
+    fn spared(record: &mut Record) -> &mut Work {
+        &mut record.spent.iter_mut().find(|spent| !spent.was_hit).unwrap().work
+    }
+    catches("budget", |record| spared(record).sweep += budget);
+    catches("budget", |record| spared(record).recovery += budget);
+}
+
+#[test]
+fn a_migration_that_stands_still_or_stops_short_of_its_floor() {
+    for (steps, weight) in [(0, 1_000_000), (1, 1)] {
+        catches("pace", |record| {
+            let entry = near_enactment(record, 1);
+            (entry.block.header.sweep_steps, entry.weight_with_next_step) = (steps, Some(weight));
+            entry.is_disturbed = false;
+        });
+    }
 }

@@ -9,8 +9,10 @@ fn a_few_seeds_keep_every_promise() {
     assert!(summary.failures.is_empty(), "{summary}");
     // A lie that no longer fits the node's messages would otherwise vanish unseen.
     let lies = ["false sync answers", "false pace reports", "wrong roots"];
-    for event in lies.into_iter().chain(["state syncs", "halts", "folds", "demands", "new epochs"]) {
-        assert!(summary.counts.contains_key(event), "no {event} in {summary}");
+    let events = ["state syncs", "halts", "folds", "demands", "new epochs"];
+    let paced = ["sweeps timed on spared validators", "sweeps held by the pace"];
+    for event in lies.into_iter().chain(events).chain(paced) {
+        assert!(summary.counts.get(event).is_some_and(|&count| count > 0), "no {event} in {summary}");
     }
 }
 

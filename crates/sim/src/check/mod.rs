@@ -1,12 +1,14 @@
 //! The checkers. Each reads a [`Record`], and gives the first thing in it that breaks its promise.
 
 mod answers;
+mod budget;
 mod catching_up;
 mod code;
 mod counters;
 mod halts;
 mod offline;
 mod once;
+mod pace;
 mod progress;
 mod roots;
 mod votes;
@@ -16,11 +18,13 @@ use std::fmt;
 
 type Checker = fn(&Record) -> anyhow::Result<()>;
 
-const CHECKERS: [(&str, Checker); 10] = [
+const CHECKERS: [(&str, Checker); 12] = [
     ("once", once::check),
     ("roots", roots::check),
     ("code", code::check),
     ("answers", answers::check),
+    ("budget", budget::check),
+    ("pace", pace::check),
     ("votes", votes::check),
     ("catching up", catching_up::check),
     ("counters", counters::check),

@@ -42,6 +42,22 @@ impl Cluster {
         self.active().any(|active| active == effect)
     }
 
+    /// Whether a fault is on this machine or on one of its links.
+    pub fn is_hit(&self, site: usize) -> bool {
+        self.active().any(|effect| match effect {
+            Effect::Twin => false,
+            Effect::Congested => true,
+            Effect::Cut(from, to) => from == site || to == site,
+            Effect::Off(hit)
+            | Effect::Paused(hit)
+            | Effect::Overloaded(hit)
+            | Effect::Skewed(hit)
+            | Effect::Slow(hit)
+            | Effect::FailingDisk(hit)
+            | Effect::Doomed(hit) => hit == site,
+        })
+    }
+
     pub fn should_run(&self, site: usize) -> bool {
         !self.is_under(Effect::Off(site))
             && (self.sites[site].character != Character::Twin || self.is_under(Effect::Twin))
