@@ -166,8 +166,8 @@ fn a_fold_that_passes_its_ceiling() {
     // This seed folds under a ceiling on items.
     let record = simulate(1);
     catches_in(&record, "counters", |record| {
-        let folding = record.chain.iter_mut().filter(|entry| entry.layout == 3);
-        folding.max_by_key(|entry| entry.passed).unwrap().passed += 1;
+        let pending = record.before_migration.as_ref().unwrap().system().pending.clone().unwrap();
+        near_enactment(record, 1).passed = pending.upgrade.ceiling.items.unwrap() + 1;
     });
     // The last block converts too many accounts, which the cursor does not show.
     catches_in(&record, "counters", |record| {
@@ -195,8 +195,10 @@ fn a_spared_validator_that_passes_its_budget_or_claims_to_recover() {
 
 #[test]
 fn a_migration_that_stands_still_or_stops_short_of_its_floor() {
+    // This seed's steps are so cheap that several fit in the floor.
+    let record = simulate(13);
     for (steps, weight) in [(0, 1_000_000), (1, 1)] {
-        catches("pace", |record| {
+        catches_in(&record, "pace", |record| {
             let entry = near_enactment(record, 1);
             (entry.block.header.sweep_steps, entry.weight_with_next_step) = (steps, Some(weight));
             entry.is_disturbed = false;
