@@ -21,6 +21,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [state-root-and-store.md](state-root-and-store.md) | A binary Merkle trie with fat leaves, in our own append-only files |
 | [store-speed.md](store-speed.md) | Speed up the store without changing its roots or files |
 | [patches.md](patches.md) | Keep a page's small changes in its parent's record, and keep the device busy when the state outgrows memory |
+| [staging.md](staging.md) | Convert ahead of the cursor in idle time, let blocks adopt the pages, and keep swept bulk under patches |
 | [state-sync.md](state-sync.md) | Keep history in checksummed logs, and move state as subtrees that are checked one by one |
 | [consensus-library.md](consensus-library.md) | Use commonware's Simplex, and execute a block before the vote that finalizes it |
 | [coming-back.md](coming-back.md) | A restarted validator asks its peers before it trusts its own vote record |
