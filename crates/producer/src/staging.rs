@@ -16,6 +16,8 @@ pub struct Staging {
     spent: Duration,
     /// Up to this height the node is making up for a fault.
     recovering_to: Height,
+    /// Up to this height, a block that it replays is one that it missed while it was down.
+    returning_to: Height,
 }
 
 /// One piece of the stager's work.
@@ -38,6 +40,7 @@ impl Staging {
             rate: Rate::default(),
             spent: Duration::ZERO,
             recovering_to: 0,
+            returning_to: state.height() + RECOVERY_BLOCKS,
         };
         staging.recover(state);
         staging
@@ -46,7 +49,7 @@ impl Staging {
     /// Notes that the node has started or was away, and is at this state. The coming blocks may
     /// have been sized without it.
     pub fn recover(&mut self, state: &State) {
-        if state.system().open_migration().is_some() {
+        if is_migrating(state) {
             self.recovering_to = state.height() + RECOVERY_BLOCKS;
         }
     }
@@ -54,7 +57,12 @@ impl Staging {
     /// Notes that the node replays a block on this state. That prolongs a recovery, but starts none: a node that has
     /// fallen behind by being slow has had no fault.
     pub fn replay(&mut self, state: &State) {
-        if state.height() < self.recovering_to {
+        // A node that went down before the enactment meets the migration only as it replays.
+        let is_returning = state.height() < self.returning_to;
+        if is_returning {
+            self.returning_to = state.height() + RECOVERY_BLOCKS;
+        }
+        if is_returning || state.height() < self.recovering_to {
             self.recover(state);
         }
     }

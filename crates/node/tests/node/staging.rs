@@ -148,6 +148,32 @@ fn a_returning_validator_is_level_within_its_downtime_and_ten_blocks_while_the_m
 }
 
 #[test]
+fn a_validator_that_was_down_across_h_stages_what_it_missed_outside_its_budget() {
+    simulate_from(
+        genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
+        Protocol::newest(),
+        4,
+        31,
+        async |cluster| {
+            (0..4).for_each(|index| model(cluster, index, 100));
+            let enactment = cluster.upgrade_at_full_pace().await;
+            cluster.reach(enactment - 2, ALL).await;
+            cluster.crash(3).await;
+            cluster.reach(enactment + 5, &[0, 1, 2]).await;
+            cluster.start(3).await;
+            model(cluster, 3, 100);
+            cluster.reach(enactment + 6, ALL).await;
+            let replayed = Vec::from_iter(works(cluster, 3, enactment..enactment + 6));
+            assert!(replayed.iter().any(|work| !work.recovery.is_zero()), "{replayed:?}");
+            assert!(
+                replayed.iter().all(|work| work.total() <= cluster.genesis.params.budget()),
+                "{replayed:?}"
+            );
+        },
+    );
+}
+
+#[test]
 fn a_validator_that_was_cut_off_stages_what_it_missed_outside_its_budget() {
     migrate([100; 4], async |cluster, enactment| {
         let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
