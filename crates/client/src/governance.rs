@@ -88,7 +88,9 @@ pub async fn submit(nodes: &Nodes, approvals: &[Approval]) -> Result<Tally, Fail
         for number in motion.sequence..chain.sequence {
             let decision = client.decision(number).await?;
             let voids_all = chain.concurrent_from.is_none_or(|from| number < from);
-            if voids_all || decision.motion.action.subject() == motion.action.subject() {
+            let is_rival =
+                decision.motion.action.subjects().any(|it| motion.action.voided_by().any(|own| own == it));
+            if voids_all || is_rival {
                 return Ok(judge(motion, decision, chain.threshold));
             }
         }

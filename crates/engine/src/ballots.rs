@@ -116,10 +116,12 @@ impl Ballots {
         let passed = self.open.remove(index);
         if let Some(subjects) = &mut self.subjects {
             // Single actions are many. Each is remembered for as long as a motion decided on it could be replayed.
-            let subject = passed.motion.action.subject();
-            let until = if matches!(subject, Subject::Only(_)) { passed.motion.expires } else { Height::MAX };
-            let entry = subjects.decided.entry(subject).or_default();
-            *entry = (self.sequence, entry.1.max(until));
+            for subject in passed.motion.action.subjects() {
+                let until =
+                    if matches!(subject, Subject::Only(_)) { passed.motion.expires } else { Height::MAX };
+                let entry = subjects.decided.entry(subject).or_default();
+                *entry = (self.sequence, entry.1.max(until));
+            }
         }
         self.sequence += 1;
         self.drop_void();
@@ -140,11 +142,11 @@ impl Ballots {
         let Some(Subjects { from, decided, forgotten }) = &self.subjects else {
             return motion.sequence < self.sequence;
         };
-        let subject = motion.action.subject();
-        let (rival, is_single) = (decided.get(&subject), matches!(subject, Subject::Only(_)));
+        let is_single = matches!(motion.action.subject(), Subject::Only(_));
+        let mut rivals = motion.action.voided_by().filter_map(|subject| decided.get(&subject));
         motion.sequence < *from
             || is_single && motion.sequence < *forgotten
-            || rival.is_some_and(|(number, _)| motion.sequence <= *number)
+            || rivals.any(|(number, _)| motion.sequence <= *number)
     }
 
     /// Drops the motions that no block after `height` can count.

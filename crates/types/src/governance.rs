@@ -102,6 +102,8 @@ pub enum Subject {
     Roster,
     /// The one action with this hash.
     Only(Hash),
+    /// Removing members. No motion is on this subject alone: see [`Action::subjects`].
+    Removals,
     /// Which correction runs.
     Correction,
 }
@@ -123,6 +125,18 @@ impl Action {
                 Subject::Only(Hash::of(&encode(self)))
             }
         }
+    }
+
+    /// The subjects whose decision voids a motion for it. An old motion to add members must not undo a newer removal.
+    pub fn voided_by(&self) -> impl Iterator<Item = Subject> {
+        [self.subject()].into_iter().chain(matches!(self, Self::AddMembers(_)).then_some(Subject::Removals))
+    }
+
+    /// The subjects that its decision settles.
+    pub fn subjects(&self) -> impl Iterator<Item = Subject> {
+        [self.subject()]
+            .into_iter()
+            .chain(matches!(self, Self::RemoveMembers(_)).then_some(Subject::Removals))
     }
 
     /// The height at which it takes effect, if it names one.

@@ -72,9 +72,9 @@ static TABLE: [Rules; 2] = [
         turns_are_whole: false,
     },
     Rules {
-        // A draft.
+        // A draft until a release pins it.
         version: 2,
-        revision: 2,
+        revision: 3,
         changes_roster: true,
         coded_reasons: true,
         concurrent_motions: true,

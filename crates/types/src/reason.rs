@@ -77,6 +77,8 @@ reasons! {
     ManyWrites = "a call may make at most {} writes",
     ManyHoldings = "an item may report at most {} holdings",
     LargeHoldings = "holdings pass 2^128-1",
+    MalformedPlaces = "malformed places",
+    LongInput = "an input may have at most {} bytes",
     MalformedHoldings = "malformed holdings",
     EarlyEntries = "the beginning of a fold gives only an accumulator",
     Creates = "the call would create {}, and does not declare it",

@@ -222,7 +222,8 @@ fn places(mut output: &[u8]) -> Result<Vec<Place>, Failure> {
         if places.len() == MAX_PLACES {
             return Err(Failure::Trapped(format!("a call may name at most {MAX_PLACES} places")));
         }
-        let place = abi::Place::read(&mut output).ok_or_else(|| Failure::trapped("malformed places"))?;
+        let place = abi::Place::read(&mut output)
+            .ok_or_else(|| Failure::trapped(stepwise_types::reason::Reason::MalformedPlaces))?;
         places.push(Place { account: place.account.to_owned(), entry: place.entry.map(<[u8]>::to_vec) });
     }
     Ok(places)

@@ -138,8 +138,8 @@ fn the_newest_protocol_is_pinned_with_its_fingerprint() {
     assert_eq!(
         pins,
         [
-            "f5cc852a8aa3da6381d09ea4574072e18e9753867afc30b5302b3bbd92ecc977",
-            "75c47be3b0668d13cb0e7db1f715ffe5e6f4faecd1d960c453dd4830bbae2638"
+            "3f342ee2d0aa5f905873089b2dbaab9c6104ed95863f2186d730dd7ae5b86f47",
+            "2d086610416a22ec373469df96a5e86678d5f69d058de7c674ac21522252a3ba"
         ]
     );
 }

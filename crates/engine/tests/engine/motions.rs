@@ -186,3 +186,15 @@ fn a_roster_that_no_network_could_run_on_is_refused() {
         assert!(chain.decide(Action::Roster(change)).unwrap().contains(reason));
     }
 }
+
+#[test]
+fn an_older_motion_to_add_a_member_never_undoes_a_removal() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let [one, other] = [8, 9].map(|index| vec![validator(index).public()]);
+    let waiting = chain.motion(Action::AddMembers(one.clone()));
+    assert_eq!(chain.govern(approvals(&waiting, 0..1)), 1);
+    chain.decide(Action::AddMembers(other));
+    assert_eq!(chain.govern(approvals(&waiting, 1..2)), 1);
+    chain.decide(Action::RemoveMembers(one));
+    assert_eq!(chain.govern(approvals(&waiting, 0..4)), 0);
+}

@@ -84,7 +84,7 @@ impl Machine {
     ) -> Result<Metered<&[u8]>, Stop> {
         let length = head.len() + tail.len();
         if length > MAX_INPUT_BYTES {
-            let reason = format!("an input may have at most {MAX_INPUT_BYTES} bytes");
+            let reason = Reason::LongInput.with(&[&MAX_INPUT_BYTES]);
             return Ok(Metered { gas: gas::ENTRY, result: Err(Failure::Rejected(reason)) });
         }
         let address = self.reset_and_load(head, tail);
