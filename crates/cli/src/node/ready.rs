@@ -175,6 +175,9 @@ fn trial(pending: &PendingUpgrade, node: &NodeStatus) -> Option<Check> {
 /// Honest leaders keep the budget by the clock. A faulty one's heaviest block must still fit the slot.
 fn speed(home: &Home, block_weight: u64) -> Check {
     let (threads, params) = (NonZeroUsize::new(home.config().threads), home.genesis().params);
+    // The sweep has an allowance besides the block weight.
+    let quarters = stepwise_types::Protocol::newest().rules().map_or(0, |rules| rules.allowance_quarters);
+    let block_weight = block_weight.saturating_add((block_weight / 4).saturating_mul(quarters));
     let calibrate = || {
         let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
         let options =
