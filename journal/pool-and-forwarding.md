@@ -154,6 +154,9 @@ the client must send that first. The load generator backed off for up to 12 s, a
 keeps what no node can answer for in one line. Expiry does tell age in an overload, so a near one gains room at the door, and up to 8 blocks in the order.
 More would let a member pass everyone by signing near expiries.
 
+At first the head start applied only behind a backlog. So the first payments back after an outage, which are the oldest, got none, and all the others passed them. The
+slowest then waited 77 and 87 s in two runs.
+
 ## Outcomes by id
 
 A hash map of full ids and outcomes would take over 60 bytes a transaction. We keep sorted runs of 16-byte records: 96 bits of a salted hash

@@ -175,10 +175,10 @@ impl Lane {
         true
     }
 
-    /// Without a backlog, transactions go in the order of their arrival. With one, modest members go first, and
-    /// what was signed earlier goes before what only got in earlier.
+    /// What was signed earlier goes before what only got in earlier, and behind a backlog modest members go first.
     fn since(&mut self, transaction: &Transaction) -> Height {
-        if self.backlog() <= self.room.rate() {
+        // On an idle node, an expiry this near is the client's habit and no sign of age.
+        if self.age(transaction) > MAX_HEAD_START && self.backlog() <= self.room.rate() {
             return self.now();
         }
         if self.goes_to_front(transaction) {

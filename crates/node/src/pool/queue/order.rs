@@ -3,6 +3,7 @@
 use super::{
     Queue,
     lane::{Entry, Lane, Shelf},
+    room::LATE_BLOCKS,
     size,
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -15,7 +16,7 @@ impl Queue {
         // A few recent large ones delay nobody, so they stay in place among their senders' small ones.
         let lane = &self.lanes[0];
         let are_few = 4 * large.iter().map(|entry| size(&entry.checked)).sum::<usize>() <= lane.room.block();
-        let lines = if are_few && large.iter().all(|entry| entry.turn.0 + 1 >= lane.height) {
+        let lines = if are_few && large.iter().all(|entry| entry.turn.0 + LATE_BLOCKS >= lane.height) {
             small.extend(large);
             vec![small]
         } else {

@@ -184,6 +184,16 @@ fn behind_a_backlog_what_was_signed_earlier_goes_first() {
     assert_eq!(queue.offered()[..3], [1001, 1000, 0]);
 }
 
+/// No block moves the height in an outage, so all that is signed in it has one expiry.
+#[test]
+fn what_is_sent_first_after_an_outage_runs_first() {
+    let mut queue = queue();
+    (0..20).for_each(|_| drop(queue.run([])));
+    let (expires, sent) = (queue.height() + 49, 0..3 * CAPACITY as u64);
+    sent.clone().for_each(|number| assert!(queue.insert(admitted(0, number, expires))));
+    assert_eq!(queue.offered(), Vec::from_iter(sent));
+}
+
 #[test]
 fn bytes_are_bounded() {
     let mut queue = queue();
