@@ -157,6 +157,23 @@ More would let a member pass everyone by signing near expiries.
 At first the head start applied only behind a backlog. So the first payments back after an outage, which are the oldest, got none, and all the others passed them. The
 slowest then waited 77 and 87 s in two runs.
 
+## Against 0.4.0
+
+`scripts/bench traffic` with a million accounts and 3,000 transfers a second, on four validators with two cores each. Other jobs shared the machine, at a load of 15 to 50 on
+32 cores. Each version ran its own load generator, and the new one has the new pace, store and parallel calls too. So the rows do not show the pool's part alone.
+
+| Measure | 0.4.0 | Now |
+|---|---|---|
+| A validator's core µs for each call, in three pairs of runs side by side | 64, 63, 68 | 61, 57, 59 |
+| Of that, the threads that serve clients | 24, 23, 26 | 16, 15, 16 |
+| Of that, gossip, consensus, the door and the pool | 18, 18, 19 | 23, 21, 22 |
+| The worst block's finality p99 in those runs, from the first block on | 7.5, 7.9, 7.2 s | 7.5, 7.2, 6.8 s |
+| The same with one validator killed | No clean run | 7.1 s |
+| After all were down for 60 s: the slowest payment | 117 s | 75, 76 s |
+| Blocks whose p99 was then over 10 s | 16 | 5, 6 |
+
+The third row rose, and a profile did not show why. Signatures at the door are a third of it, and nothing else is over a twentieth. It now includes the threads for erasure coding.
+
 ## Outcomes by id
 
 A hash map of full ids and outcomes would take over 60 bytes a transaction. We keep sorted runs of 16-byte records: 96 bits of a salted hash
