@@ -107,7 +107,9 @@ async fn tell_systemd(node: Node) {
 async fn keep_marked(host: Host, node: Node, home: Home) {
     let (home, mut heights) = (Arc::new(home), node.heights());
     while heights.changed().await.is_ok() {
-        let (home, has_begun, is_original) = (home.clone(), *heights.borrow() > 0, !node.is_rejoining());
+        // The borrow is a lock, so it ends before the node is asked anything.
+        let has_begun = *heights.borrow() > 0;
+        let (home, is_original) = (home.clone(), !node.is_rejoining());
         let marked = host.blocking(move || {
             has_begun.then(|| home.mark_served()).transpose()?;
             is_original.then(|| home.mark_original()).transpose()

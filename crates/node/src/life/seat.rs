@@ -86,6 +86,8 @@ impl Node {
             (condition.voting, condition.dependable, condition.is_coming_back) = (false, false, true);
             (condition.peers, condition.connected, condition.voters) = Default::default();
             condition.wait = (!has_seat).then_some(Wait::NoSeat);
+            // A listener may ask for the condition while it borrows the height.
+            drop(condition);
             self.heights.send_modify(|_| ());
         }
         Ok(voter)

@@ -1,19 +1,22 @@
 //! Orders of events that the seeded simulation came upon, set up on purpose.
 
-use crate::cluster::{BLOCK_TIME, Cluster, Folders, simulate};
+use crate::cluster::{BLOCK_TIME, Cluster, Folders, keys, member, simulate};
 use futures::{FutureExt, future::BoxFuture};
 use std::{
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
+        mpsc,
     },
+    task::{Context, Poll, Wake, Waker},
+    thread,
     time::Duration,
 };
 use stepwise_chain::{Request, Response, Source, SourceError};
-use stepwise_consensus::{Ancestors, App};
+use stepwise_consensus::{Ancestors, App, Wait};
 use stepwise_engine::State;
 use stepwise_host::Host;
-use stepwise_node::{Node, Role, Upstream};
+use stepwise_node::{Node, Role, Unavailable, Upstream, Validator};
 use stepwise_types::{Height, Transaction, governance::Message};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -247,4 +250,46 @@ fn a_rival_that_pushes_out_the_parent_at_any_point_leaves_the_verdict() {
             cluster.until(&what, || verdict.clone().now_or_never() == Some(true)).await;
         });
     }
+}
+
+/// Asks a node for its condition from another thread, at the moment that it announces a height.
+struct Listener {
+    node: Node,
+    was_woken: AtomicBool,
+}
+
+impl Wake for Listener {
+    fn wake(self: Arc<Self>) {
+        let (node, (answer, answered)) = (self.node.clone(), mpsc::channel());
+        thread::spawn(move || answer.send(node.is_rejoining()));
+        answered.recv_timeout(60 * SECOND).expect("the condition is not locked during an announcement");
+        self.was_woken.store(true, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn a_validator_without_a_seat_announces_that_with_no_lock_held() {
+    simulate(1, async |cluster| {
+        cluster.crash(3).await;
+        let (site, [.., keys]) = (&cluster.sites[3], keys());
+        let host = site.machine.boot();
+        let (network, links) = cluster.connect(&host, 3).await;
+        let stranger = Some(member().public());
+        let node = Node::new(host, cluster.genesis.clone(), stranger, site.folders.storage());
+        let role = Role::Validator(Box::new(Validator { keys, network, links, failed_runs: 0 }));
+
+        let listener = Arc::new(Listener { node: node.clone(), was_woken: AtomicBool::new(false) });
+        let waker = Waker::from(listener.clone());
+        let mut run = node.run(role).boxed_local();
+        let has_no_seat = || matches!(node.serving(), Err(Unavailable::Waiting(Wait::NoSeat)));
+        std::future::poll_fn(|context| {
+            let mut heights = node.heights();
+            let mut changed = heights.changed().boxed();
+            assert!(changed.poll_unpin(&mut Context::from_waker(&waker)).is_pending());
+            assert!(run.poll_unpin(context).is_pending());
+            if has_no_seat() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        assert!(listener.was_woken.load(Ordering::Relaxed));
+    });
 }
