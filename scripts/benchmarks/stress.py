@@ -134,7 +134,7 @@ class Run(Network):
             evict(self.folder / "net")
             self.spawn_validators()
 
-    def migrate(self) -> tuple[Any, list[dict[str, int]]]:
+    def play(self) -> tuple[Any, list[dict[str, int]]]:
         """Runs the upgrade under load. Gives the load's report, and the nodes' state at each block."""
         rate, samples, extra = self.options.rate, [], None
         if self.name == "half-speed":
@@ -228,7 +228,7 @@ def run_scenario(name: str, options: argparse.Namespace) -> bool:
         rehearsal: Any = run.rehearse() if name in {*PREDICTABLE, "half-speed"} else None
         run.found()
         run.spawn_validators()
-        report, samples = run.migrate()
+        report, samples = run.play()
         run.show_blocks(report, samples)
         problems = problems_of(name, report, run.audit())
 

@@ -14,7 +14,6 @@ use std::{
     time::Duration,
 };
 use stepwise_consensus::{Ancestors, App, Floor, Link, Seat, hooks};
-use stepwise_host::sim;
 use stepwise_types::{Block, Hash, PublicKey, Seal};
 
 const LIAR: usize = 3;
