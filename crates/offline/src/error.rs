@@ -20,9 +20,10 @@ pub enum Error {
     /// The node gave no usable answer. The same command may work later.
     #[error("{0}")]
     Retry(String),
-    /// The node has dropped a block that is needed.
+    /// The node has dropped a block that is needed, or never had it.
     #[error(
-        "the node no longer holds block {0}; use an archive node, or a later snapshot before the upgrade"
+        "the node does not hold block {0}, and will not fetch it: it has pruned it, or began from a later state. \
+         Ask an archive or a node that has kept its disk since that block, or use a later snapshot before the upgrade"
     )]
     Pruned(stepwise_types::Height),
     /// A file could not be read or written.

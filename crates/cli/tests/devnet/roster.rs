@@ -27,16 +27,17 @@ fn every_validator_is_replaced_in_mid_migration_and_the_chain_id_still_proves_ev
         (network.manifest.clone(), network.manifest["chain_id"].as_str().unwrap().to_owned());
     network.run("devnet upgrade --dir net --items-per-block 1");
     network.status_when(0, "the migration", |status| status.migration.progress.phase == Phase::Migrating);
+    let load = network.load();
     for node in 0..4 {
-        let load = network.load();
         network.run(&format!("devnet replace --dir net --node {node}"));
-        load.finish();
         reread(&mut network);
         for field in ["home", "api", "pid", "identity"] {
             assert_ne!(network.manifest["nodes"][node][field], first["nodes"][node][field]);
         }
     }
     assert_eq!(network.status_when(3, "a status", |_| true).migration.progress.phase, Phase::Migrating);
+    let notes = load.finish()["notes"].to_string();
+    assert!((0..4).all(|node| notes.contains(&format!("followed it to {}", network.api(node)))), "{notes}");
 
     // A newcomer that loses its data finds the others without any founder.
     network.run("devnet down --dir net");
@@ -150,6 +151,21 @@ fn a_chain_that_lost_most_disks_goes_on_under_its_id_with_every_final_block() {
         network.api(0)
     ));
     assert!(network.run("devnet recover --dir net")["recovery"].is_null());
+}
+
+#[test]
+fn a_recovery_names_a_paused_node_and_keys_that_are_gone_and_changes_nothing() {
+    let network = Network::up(50);
+    signal(network.pid(3), "STOP");
+    let paused = network.start("devnet recover --dir net").wait().stderr;
+    assert!(paused.contains(&format!("kill -CONT {}", network.pid(3))), "{paused}");
+    network.run("devnet down --dir net");
+    for folder in ["node0", "node1", "key-backups/node1"] {
+        fs::remove_dir_all(network.path().join("net").join(folder)).unwrap();
+    }
+    let keyless = network.start("devnet recover --dir net").wait().stderr;
+    assert!(keyless.contains("node1 are gone"), "{keyless}");
+    assert!(!network.path().join("net/node0").exists());
 }
 
 #[test]

@@ -25,9 +25,9 @@ pub async fn read(session: Arc<Session>, request: String) {
         let slot = target.read_slots.acquire().await;
         let floor = target.floor.load(Relaxed);
         let result = match session.now() < deadline {
-            true => target.client.query(&request, 0).await,
+            true => target.client().query(&request, 0).await,
             false => Err(Error::Unreachable {
-                url: target.client.url().into(),
+                url: target.client().url().into(),
                 reason: "the read timed out".into(),
             }),
         };
@@ -55,7 +55,7 @@ pub async fn read(session: Arc<Session>, request: String) {
 pub async fn status(session: &Session, node: usize, id: Hash) {
     let target = &session.nodes[node];
     let floor = target.floor.load(Relaxed);
-    let answer = match target.client.transaction(&id, Duration::ZERO).await {
+    let answer = match target.client().transaction(&id, Duration::ZERO).await {
         Ok(status) => match (status.status, status.height) {
             (Fate::Succeeded, Some(height)) => Answer::Given(Status::Succeeded(height)),
             (Fate::Failed, Some(height)) => Answer::Given(Status::Failed(height)),

@@ -129,7 +129,7 @@ pub async fn submit(session: &Session, node: usize, batch: Batch) -> (Batch, boo
     let _slot = target.slots.acquire().await;
     let outages = target.outages.load(Relaxed);
     let transactions = Vec::from_iter(batch.iter().map(|signed| &signed.transaction));
-    let answers = target.client.submit_all(&transactions).await;
+    let answers = target.client().submit_all(&transactions).await;
     let is_serving =
         answers.as_ref().err().is_none_or(|error| error.is(Cause::Busy) || !error.is_retryable());
     let answers: Vec<Result<Hash, Error>> = match answers {

@@ -87,6 +87,9 @@ impl Job {
             prepared = prepare => prepared?,
             () = &mut stop => anyhow::bail!("interrupted"),
         };
+        if let Some(dir) = self.dir.clone().filter(|_| self.node.is_empty()) {
+            load.follow_devnet(dir);
+        }
         notes.push(format!("Every request and answer is in {}.", record.display()));
         notes.iter().for_each(|note| eprintln!("{note}"));
 

@@ -152,6 +152,11 @@ impl Load {
         self.session.players.spawn_blocking(move || send::play(&session, &keys, steps))
     }
 
+    /// Moves to each validator that replaces one of the run's nodes, which must be the devnet's, in its order.
+    fn follow_devnet(&mut self, dir: PathBuf) {
+        self.watchers.spawn(watch::watch_devnet(self.session.clone(), dir));
+    }
+
     /// The latest block that any node has shown.
     pub fn tip(&self) -> Receiver<Tip> {
         self.session.tip.subscribe()
@@ -229,6 +234,14 @@ impl Load {
             verdict::judge_run(&record, &opening)
         })
         .await?;
+        for (node, (target, first)) in session.nodes.iter().zip(&report.nodes).enumerate() {
+            let last = target.client();
+            if last.url() != first.url {
+                report
+                    .notes
+                    .push(format!("Node {node} was replaced, and the run followed it to {}.", last.url()));
+            }
+        }
         if let Some(trouble) = trouble {
             report.fail(Check::Coverage, format!("the run was cut short: {trouble:#}"));
         }

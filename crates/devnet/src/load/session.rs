@@ -61,7 +61,9 @@ pub struct Tip {
 }
 
 pub struct Target {
-    pub client: Client,
+    client: Mutex<Client>,
+    /// The last validator to take its seat, if it has been replaced.
+    pub successor: Mutex<Option<Client>>,
     /// The highest block that it has shown.
     pub floor: AtomicU64,
     /// Whether it answered the last request for a block.
@@ -74,6 +76,25 @@ pub struct Target {
 }
 
 impl Target {
+    pub fn client(&self) -> Client {
+        self.client.lock().clone()
+    }
+
+    /// Moves over to the successor, if it has reached the floor that it will be held to. The floor must not rise
+    /// meanwhile.
+    pub async fn hand_over(&self) -> bool {
+        let Some(next) = self.successor.lock().clone().filter(|next| next.url() != self.client().url())
+        else {
+            return false;
+        };
+        let is_level = next.status().await.is_ok_and(|status| status.height >= self.floor.load(Relaxed));
+        if is_level {
+            *self.client.lock() = next;
+            self.outages.fetch_add(1, Relaxed);
+        }
+        is_level
+    }
+
     /// Whether it serves, and a request would not queue behind others that it has left unanswered.
     fn is_free(&self) -> bool {
         self.serving.load(Relaxed)
@@ -104,7 +125,8 @@ impl Session {
         tip: Header,
     ) -> Arc<Self> {
         let target = |client: &Client| Target {
-            client: client.clone(),
+            client: Mutex::new(client.clone()),
+            successor: Mutex::default(),
             floor: AtomicU64::new(0),
             serving: AtomicBool::new(true),
             outages: AtomicU64::new(0),

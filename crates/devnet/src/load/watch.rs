@@ -1,10 +1,13 @@
 //! Follows the chain: every node's headers, and each block's order from one of them.
 
 use super::{
-    ask, deliver,
+    REQUEST_TIMEOUT, ask, deliver,
     session::{Open, Session, Signed, Tip, failure},
 };
-use crate::record::{Answer, Event, Shown};
+use crate::{
+    network::Devnet,
+    record::{Answer, Event, Shown},
+};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use serde_json::Value;
@@ -12,6 +15,7 @@ use std::{
     collections::{BTreeSet, HashSet},
     future::{pending, ready},
     ops::RangeInclusive,
+    path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -46,6 +50,9 @@ pub async fn watch_node(session: Arc<Session>, node: usize, mut height: Height) 
     let target = &session.nodes[node];
     let first = height;
     loop {
+        if target.hand_over().await {
+            deliver::resend_orphans(&session);
+        }
         let Some(shown) = ask_block(&session, node, height, POLL).await else {
             target.outages.fetch_add(u64::from(target.serving.swap(false, Relaxed)), Relaxed);
             deliver::resend_orphans(&session);
@@ -59,11 +66,27 @@ pub async fn watch_node(session: Arc<Session>, node: usize, mut height: Height) 
         }
         if shown != Shown::NotYet {
             height += 1;
-            if let Ok(status) = target.client.node().await {
+            if let Ok(status) = target.client().node().await {
                 let (peak_rss_bytes, disk_bytes) = (status.peak_rss_bytes, status.disk_bytes);
                 session.recorder.add(Event::Usage { node, peak_rss_bytes, disk_bytes });
             }
         }
+    }
+}
+
+/// Names a successor for each node that the devnet in `dir` replaces, for ever.
+pub async fn watch_devnet(session: Arc<Session>, dir: PathBuf) {
+    loop {
+        // While the folder cannot be read, the run keeps the nodes that it has.
+        let seats = Devnet::open(&dir).map(|devnet| devnet.nodes).unwrap_or_default();
+        for (target, seat) in session.nodes.iter().zip(seats) {
+            if seat.api != target.client().url()
+                && let Ok(client) = Client::new(&seat.api)
+            {
+                *target.successor.lock() = Some(client.with_timeout(REQUEST_TIMEOUT));
+            }
+        }
+        sleep(REST).await;
     }
 }
 
@@ -79,17 +102,17 @@ pub async fn recheck(session: &Session, node: usize, heights: RangeInclusive<Hei
 /// Records a node's word on one block. Gives nothing if the node is not serving.
 async fn ask_block(session: &Session, node: usize, height: Height, wait: Duration) -> Option<Shown> {
     let target = &session.nodes[node];
-    let floor = target.floor.load(Relaxed);
+    let (floor, client) = (target.floor.load(Relaxed), target.client());
     // A node answers from a block while it still writes the state, and only then knows its time on it.
     let mut read_at = None;
     let read = async {
-        if !wait.is_zero() && target.client.query(ANY_READ, height).await.is_ok() {
+        if !wait.is_zero() && client.query(ANY_READ, height).await.is_ok() {
             read_at = Some(session.now());
         }
         pending().await
     };
     let block = tokio::select! {
-        block = target.client.block(height, wait) => block,
+        block = client.block(height, wait) => block,
         never = read => never,
     };
     let answer = match block {
@@ -159,7 +182,7 @@ async fn record_block(
     height: Height,
     decisions: &mut u64,
 ) -> Result<()> {
-    let client = &session.nodes[node].client;
+    let client = &session.nodes[node].client();
     let header = client.block(height, POLL).await?.header;
     let results = client.results(height, Duration::ZERO).await?.results;
     record_governance(session, client, &header, decisions).await?;

@@ -1,16 +1,20 @@
 //! Recovers a devnet that has lost more than f disks, as its operators would.
 
 use super::{Devnet, Lifetime, Processes, Validator};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
-use stepwise_client::Client;
+use stepwise_client::{Client, Nodes};
 use stepwise_consensus::{Recovery, RecoveryFile};
-use stepwise_home::Home;
+use stepwise_home::{Home, running_pid};
 use stepwise_types::api::Condition;
+
+/// How long a node that already runs may take to answer.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Devnet {
     pub(super) fn key_backups(&self) -> PathBuf {
@@ -32,7 +36,19 @@ impl Devnet {
     /// Makes lost homes again, starts every node, and has the operators sign where the chain ended. It returns once
     /// blocks are final again, with no recovery if the chain needed none.
     pub async fn recover(&mut self, program: &Path) -> Result<Option<Recovery>> {
-        for node in self.nodes.iter().filter(|node| !node.home.join("config.toml").exists()) {
+        let (kept, lost): (Vec<_>, Vec<_>) =
+            self.nodes.iter().partition(|node| node.home.join("config.toml").exists());
+        for node in &lost {
+            ensure!(
+                self.key_backup(node).exists(),
+                "the keys of {} are gone: its home is lost, and {} has no copy, as on a devnet that only 0.4.0 has \
+                 started. Put back a copy of the home, or found a new chain as docs/disaster-recovery.md describes",
+                node.home.display(),
+                self.key_backups().display()
+            );
+        }
+        try_join_all(kept.into_iter().map(check_awake)).await?;
+        for node in lost {
             eprintln!("Making {} again from the backup of its keys", node.home.display());
             // An emptied home may have been given a log since.
             let _ = fs::remove_file(node.log());
@@ -75,6 +91,19 @@ impl Devnet {
         started.release();
         Ok(recovery)
     }
+}
+
+/// Fails if the node runs and does not answer. A recovery cannot leave it out, since it may hold the last final block.
+async fn check_awake(node: &Validator) -> Result<()> {
+    let Some(pid) = running_pid(&node.home)? else { return Ok(()) };
+    let nodes = Nodes::new(vec![Client::new(&node.api)?], ANSWER_PATIENCE)?;
+    nodes.retry(|client| async move { client.node().await }).await.map(drop).with_context(|| {
+        format!(
+            "{} runs but does not answer, and it may hold the last final block. Wake it with `kill -CONT {pid}`, \
+             or end it, and recover again",
+            node.home.display()
+        )
+    })
 }
 
 fn copy_settings(from: &Path, to: &Path) -> Result<Home> {
