@@ -261,7 +261,7 @@ fn outputs_are_checked() {
         assert_eq!(worded(exported), trapped("an answer or a row must be one line of UTF-8"));
     }
     let huge = giving(b"", 0).import(None, &" ".repeat(MAX_INPUT_BYTES)).unwrap().result;
-    assert_eq!(huge, Err(Failure::Rejected("an input may have at most 262144 bytes".into())));
+    assert_eq!(worded(huge), Err(Failure::Rejected("an input may have at most 262144 bytes".into())));
     assert!(giving(b"", 0).holdings(1, None, false, b"", &mut out).is_err(), "it does not audit layout 1");
 }
 

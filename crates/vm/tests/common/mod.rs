@@ -105,6 +105,7 @@ impl Ledger for Items {
 pub fn worded<T>(result: Result<T, Failure>) -> Result<T, Failure> {
     result.map_err(|failure| match failure {
         Failure::Trapped(reason) => Failure::Trapped(stepwise_types::reason::in_words(reason)),
+        Failure::Rejected(reason) => Failure::Rejected(stepwise_types::reason::in_words(reason)),
         other => other,
     })
 }
