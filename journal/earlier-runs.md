@@ -208,3 +208,93 @@ Reads were timed in mid-migration at 3,000 transfers a second: 300 over one conn
 | A page of 100 of its holds | 4.9, 12.8 | 19 | 13.9, 21.6 | 611 |
 
 `proof get` compiles the runtime each time. A page of 1,000 calls of the feed takes 4.9 ms, 11.9 ms at p99, and 54 ms by command.
+
+## The figures that 0.4.0 published
+
+Every run has default settings, 6 s blocks with a budget of 2 s, and standard traffic at 3,000 signed transfers
+a second unless it says otherwise. Commits are synced, and every answer is checked. The machines are AMD EPYC virtual machines.
+Between separate ones, packets were up to 60,000 bytes and an fsync took under a millisecond, and both flatter latency.
+
+### 0.4.0: 60 validators in four regions
+
+`standin` with 20 million accounts, 40 million items, to `marrow-v2`. Each validator had its own 2-core machine. **This is one run of 0.4.0,
+with kills, partitions, pauses and a power loss on all.** wide-area.md has its method, its faults and each promise.
+
+| Measure | Must | Goal | Measured |
+|---|---|---|---|
+| **Enactment to finish** | 10 min without faults | 5 min | **11 min 51 s with the faults**: 711 s, 111 blocks |
+| Items a block between faults, against the Polkadot SDK's 83,000 | 5 times | 10 times | 532,000: 6.4 times. Over all blocks, 360,000: 4.3 times |
+| Block work, over every validator and block of the migration | 2 s at most | p99 1.5 s | 1,846 ms at most, p99 1,502, median 953 |
+| Finality p99 between faults, in the median block | 10 s | 8.5 s | 7.3 s, as before the enactment |
+| The same with 19 validators dead, in the worst block | 13 s | 11 s | 8.2 s |
+| Finality p99 over the whole migration, outages included | | | **86 s** |
+| Refusals, all retried with success | 0 without faults | 0 | 261,735 attempts to pay, and 12,265 to read |
+| A node's peak memory | 3 GiB | 1.5 GiB | 1.76 GiB |
+| A node's peak disk, history included | | | 4.4 GB |
+
+At the pace between faults, the migration is **projected at 7.5 minutes** without them. That was not run on this version.
+Version 0.2.0 took 6, with a thinner margin that let blocks pass the budget under faults.
+
+**A new chain needs a few blocks to carry full traffic.** They grow only as their cost is measured, so finality p99 was 11 s in blocks 4 and 5.
+
+### 0.4.0: Marrow's size
+
+**A projection gives 8 hours for 120 million accounts and 900 GB on 8 cores, or up to 10 with cold headers.** That meets the limit of
+12 hours and misses the goal of 4.
+
+It comes from one run of 0.4.0 with 1.4 million accounts of the `marrow` profile, 10 GB, to `marrow-v2-padded`, which costs 120 µs an account.
+Four validators each had an 8-core machine, with a limit of 4.4 GiB that included the page cache, and started cold.
+
+| Measure | Result |
+|---|---|
+| Enactment to finish | 324 s: 35 blocks of headers and 19 of holds |
+| **Marrow, projected** by bytes, by accounts | **8.1 h**, 7.7 h |
+| Block work: median, p99, slowest | 1,219, 1,549, 1,580 ms |
+| Finality p99: before, during, in the worst ten blocks | 6.8, 6.8, 7.2 s |
+| A node's peak memory, and peak disk with history | 2.5 and 11.3 GB |
+| Bytes written for each byte of state, history included | 1.26 |
+
+The roots agreed, `verify` passed, and nothing was refused, lost or wrong.
+
+- All these headers fit in memory. Among 120 million that do not, a block's reads leave the sweep less time. By
+  a measurement of 0.2.0, allow up to a quarter more.
+- Memory follows what one block writes, and not the size of the state. We project 3 GB and the page cache.
+- A sweep gets about a sixth of each 6 s at best, so the padded conversion alone takes 3 hours on 8 cores. The goal needs more cores.
+
+`scripts/bench marrow --accounts 700000 --cores 8` makes the same projection from half the data, on one machine with 32 cores and 30 GB of disk.
+With all four validators on one disk, three runs gave **11.6 to 13.7 hours**.
+
+### 0.4.0: 15,000 transfers a second
+
+**That goal is missed.** Four validators with an 8-core machine each and 20 million `standin` accounts carried about 11,000 in one run of 0.4.0.
+The traffic makes 100,000 calls a block. The median block held 74,000, with 1,152 ms of work, and the sweep stayed near its floor of 144,000 items.
+Finality p99 grew to 139 s, and 2.1 million attempts were refused. The load was stopped after 40 blocks of migration.
+All 5,053,465 calls became final, none was wrong, and no block passed the budget.
+An earlier commit carried the rate, and today's wider margin is the likely cause.
+The required 6,000 holds, in the table below.
+
+### 0.4.0: On one machine
+
+`upgrade` runs `stepwise demo`, and leaves its report and a plot like the one above in `target/bench/`. It exits with 3 if a check
+does not hold, and then prints the validators' logs. `stepwise load --judge RECORD --json` makes a report from a record.
+
+Each row is `upgrade` with version 0.4.0, on a 32-core machine whose disk the validators shared. The machines ran nothing else, but for a build on
+other cores beside the second row. In every run the roots agreed, the offline root matched, no block passed the budget, and no answer was wrong.
+
+| Transfers a second | Cores each | Accounts | Runs | Enactment to finish | Items a block | Slowest block | Finality p99 before / during | Refused attempts |
+|---|---|---|---|---|---|---|---|---|
+| 3,000 | 2 | 4 million | 3 | 72, 66, 72 s | 666,000 to 726,000 | 1,523 ms | 8.1 to 8.3 / 7.0 to 7.3 s | 0 |
+| 3,000 | 2 | 10 million | 1 | 120 s | 999,000 | 1,611 ms | **10.7** / 6.9 s | 0 |
+| 6,000 | 7 | 6 million | 1 | 66 s | 1,090,000 | 1,669 ms | **11.9** / 7.6 s | 0 |
+| 10,000 | 7 | 4 million | 1 | 264 s | 182,000 | 1,629 ms | **20 / 17 s** | **26,274** |
+| 15,000 | 7 | 4 million | 1 | 282 s | 170,000 | 1,772 ms | **28 / 138 s** | **2.0 million** |
+
+- "Before" is a new chain's first ten blocks, which grow only as their cost is measured. All rows but the first miss the 10 s limit there.
+- Version 0.3.0 ran alternately with the first row, and took 90, 78 and 72 s. The ranges touch, so that shows no loss and proves no gain.
+- At 10,000 the blocks just kept up, and at 15,000 they did not. Three more runs at 15,000, with 10 million accounts, were stopped after 8 minutes without a report.
+
+#### 0.4.0: Against the Polkadot SDK
+
+Its benchmark converts a million accounts on one thread, with no transfers, signatures or fsync. On two cores of
+the second row's machine, while other jobs used the rest, four runs gave 73,000 to 84,000 items in 2 s. That row's items a block,
+beside all its transfers, are **11.9 times** the best of them. The first table uses the 83,000 that the benchmark's page records.

@@ -57,3 +57,31 @@ the slowest machine. [rehearsal-time.md](rehearsal-time.md) has what came of it.
 The goal of 5 minutes needs 800,000 items a block. The median validator used half its budget, and threw away 254 ms of sweep a block,
 because the slowest of 60 sets the pace. Taking more would break the 2 s limit there: it was already at 1,881 ms. So the goals of
 5 minutes and of a p99 under 1.5 s both need cheaper calls on the slowest machines, where execution takes up to 810 ms.
+
+## With staging
+
+All runs had 20 million accounts, standard traffic and no injected fault. Sets A and B are 60 machines each. B was added after A's slow machine had shown, and both are reported.
+
+| Build | Set | H to F | Blocks over budget | What held it |
+|---|---|---|---|---|
+| 5bb65f2 | A | 78 s | 0 | The slowest stager. `verify` passed |
+| 7c6e7f7 | A | 102 s | 0 | A leader's deadline cut block H, so finality p99 was 11.2 s |
+| d22bbe0 | A | 246 s | 12 | One machine whose host withheld half its processor time. Finality p99 was 54 s |
+| 4f8d710 | A | 120 s | 0 | Two machines at under twice the median's time. A machine was then lost, and the set given up |
+| 4f8d710 | B | 60 s | 0 | The weight allowance, in the last blocks |
+| 4f8d710 | B | 43% after 180 s | 9 | One machine on a host that had become busy |
+| 4f8d710 | B | 360 s | 10 | The same machine |
+| 4f8d710, with steps following a quorum | B | 54 s | 9 of 9 | Nothing. Up to five validators fell behind, and one block took the slowest 12.2 s |
+
+**The cliff moved, and is still there.** 0.4.0 fell off it at under twice the median's time. Now it is where calls alone fill a machine's budget, at about 2.5 times.
+Past that point the default has the worst of both policies: it cuts payments below the traffic, holds the sweep at an eighth, and the machine overruns all the same.
+Such a machine turned up in both sets within half an hour. On set A's, touching 200 MiB of new memory took 0.2 to 2.2 s, and its commit was as inflated as its calls.
+
+Following a quorum for steps, the last row, confirms the model: it is fast, and it drags down machines that the default protects.
+
+Two cures are open, and neither was built.
+
+- **Cheaper calls.** They fell by about a tenth on these machines, where the plan needed a half. A benchmark that runs blocks back to back showed much the same,
+  so the gain that the spikes promised lies in the flat trie, which needs a new store.
+- **Setting a hopeless machine aside.** Cutting payments is justified only if it keeps that machine in budget. One whose report is below the bound could count as faulty and not be heeded at all.
+  The trouble is the edge: a machine near the bound would be heeded in one block and not in the next, and once it is replaying the pace drops to a quarter for it anyway.
