@@ -316,7 +316,7 @@ It now tells a payment that never ran from one that changed, accepts `expired` o
 
 ## The sixth and seventh runs
 
-Both ran 0.4.0 at commit `ca6e4e8`, and [docs/wide-area.md](../docs/wide-area.md) has their figures. The machines that we could afford did not
+Both ran 0.4.0 at commit `ca6e4e8`, with 20 million accounts. The machines that we could afford did not
 cover another fold on 60 validators. So the sixth took four 4-core validators through all three upgrades, and the seventh repeated the fifth's faults on 60
 for v2 alone. They cost 11 and 40 core-hours. The checker's rules were fixed beforehand, and it flagged nothing in either. It had caught 29 of 29 bugs planted in a local record.
 
@@ -336,6 +336,71 @@ processor was stolen at most over the run, against samples of 5 and 18% in the f
 | A few payments wait far longer than their neighbours after an outage | In the sixth, the backlog of the stop had cleared by block 132, yet block 139 held a payment of 132 s. In the seventh, blocks 96 and 97 held some of 107 to 111 s, with medians under 9 s. All ran before they expired. We did not trace them |
 | After a power loss, two-core blocks start small | Blocks 71 to 75 held 2,912, 5,951, 11,901, 19,987 and 20,947 calls, and later ones about 28,500. On four cores the fourth block held 45,292 |
 
+### Their figures
+
+Where a cell has two counts, `load`'s is first and the outside checker's second.
+
+| Promise | 60 validators | 4 validators |
+|---|---|---|
+| 1. A final transaction is never lost or reverted | Held: 2,849,719 and 3,783 | Held: 3,728,797 and 5,375 |
+| A payment that is resent runs before it expires | Held for all | Held for all |
+| No block is final without a quorum | Held | Not judged |
+| 2. One state root at each height | Held, to block 144 | Held, to block 187 |
+| 3. Only the authorized code runs, from exactly its height, with no restart for it | Held at 24 | Held at 24, 71 and 90 |
+| 4. Every block keeps its budget | Held on 8,587 validator times. **Unproven for block 70** | Held on 791 |
+| 4. A read is right or a retryable refusal | Held: 855,002 and 180,782 | Held: 1,108,526 and 20,159. `load` gave up 10,225 more after 20 s |
+| 5. The result equals the offline migration | Held | Held for v2 and v3 |
+| 5. Each item is converted once, and progress resumes | Held | Held |
+| The giant's 2 million holds in a final export equal the checker's books | Held | Held |
+| Transfers are no slower during a migration | Held between faults | Held between faults, but for the giant's wait |
+| In a fold, the giant account waits 10 blocks at most | | Held: read at H + 5, paid at H + 6 |
+| None of its payments is lost or fails for that | | Held. All 39 that the checker made meanwhile had succeeded by H + 7 |
+| A restarted node neither answers nor, by its own word, votes before it has caught up | Held | Held |
+| A node refuses reads after 30 s without a block | Held | Held |
+| The feed misses and repeats no call, and a proven read is right | Held, with 361 proofs | Held, with 433 |
+| A new node joins | | Held. It served after 78 s |
+| An archive replays from genesis through all four runtimes | | Held: 224 blocks in 146 s |
+| Recovery needs no person | Held | Held |
+
+"Back" runs from the repair until the nodes that were hit serve and vote.
+
+| Blocks | Fault among 60 | Longest interval | Back | Slowest payment |
+|---|---|---|---|---|
+| 22 to 29 | 19 killed for 45 s, across H | 6.0 s | 17 s | 8 s |
+| 47 | One disk emptied, and one put back to block 22, votes included | 6.0 s | 51 s | 11 s |
+| 56 to 63 | Region C cut off for 45 s | 6.0 s | 17 s | 41 s |
+| 68 | A and B split from C and D for 40 s | 44 s | 4 s | See the next |
+| 70 | Power lost on all, on top of the split's backlog | 13 s | 3 s | 130 s |
+| 103 to 110 | 17 paused for 40 s | 6.0 s | 14 s | 13 s |
+
+Every validator was killed as it gave its first answer at block 70. Then the power was cut, and each was started with
+no peer in reach. All 60 still held the block. The backlog cleared at block 98.
+
+| Blocks | Fault among 4 | Longest interval | Back | Slowest payment |
+|---|---|---|---|---|
+| 12 to 15 | B killed for 18 s, in v1 | 6.0 s | 12 s | 8 s |
+| 22 to 29 | C killed for 45 s, across v2's H | 6.0 s | 11 s | 8 s |
+| 38 to 45 | D cut off for 45 s | 6.0 s | 17 s | 35 s |
+| 50 | B's disk emptied, as v2 finished | 6.0 s | 78 s | 8 s |
+| 69 to 76 | A killed for 45 s, across v2.1's H | 6.0 s | 15 s | 8 s |
+| 91 to 94 | C killed for 18 s, while the giant was converted | 6.0 s | 12 s | 44 s, in the giant's wait |
+| 102 | D's disk emptied, in mid-fold | 6.0 s | 219 s | 8 s, until the next |
+| 120 | A cut off for 45 s. D was not back, so the chain stopped | 48 s | 4 s | 132 s |
+| 135 | Power lost on all, and back at once | 6.7 s | 3 s | 32 s |
+
+The 60 took 711 s for v2. These are the migrations of the four.
+
+| Each of 40 million items | v2 | v3 |
+|---|---|---|
+| Blocks | 24 to 50 | 90 to 178 |
+| Enactment to finish, faults included | 162 s | 577 s |
+| Items a block, between faults | 1,678,000 | 576,000 |
+| Block time on a validator: median, 99th percentile, slowest | 1,088, 1,600, 1,785 ms | 1,164, 1,571, 1,643 ms |
+| Finality before H: the median of each block's 99th percentile | 7.1 s | 7.0 s |
+| The same between faults | 7.0 s | 7.1 s |
+
+A validator among the four took at most 2.3 GB of memory and 5.4 GB of disk. `verify` took 256 s on 4 cores for their three upgrades, and 127 s on 8 for the one of the 60.
+
 ### Mistakes in the test
 
 - `cut.py` hit all 60 validators, where it had hit 29 and 38 before. That made the check of durability complete, but left nobody to time the block, so
@@ -344,3 +409,38 @@ processor was stolen at most over the run, against samples of 5 and 18% in the f
   emptied validator was not back when the cut began, so that cut tested a lost quorum and not a lost validator.
 - No pause landed inside a block, so `load --judge --paused` had nothing to explain.
 - No upgrade was rehearsed on these machines, so the runs say nothing about `rehearse`'s projections.
+
+## The eighth run
+
+The first with staging: 60 two-core validators at commit `d22bbe0`, through v2 (blocks 18 to 47, 193 s) and the fold to v3 (58 to 175). The faults and the
+method were those that [docs/wide-area.md](../docs/wide-area.md) now describes. A model that wrote none of the code ran it. No answer was wrong: `load` checked
+2,865,813 final transactions and 911,582 reads, and the outside checker 3,985 and 232,793. Roots agreed, and nobody answered or voted before catching up.
+
+| Found | Evidence |
+|---|---|
+| The fold does not carry the traffic | Its blocks held 12,000 to 18,000 of the 20,000 calls offered, from H on. The median validator needed about 750 ms for them, and the slowest 1,300 to 1,700 |
+| So payments expired | Of `load`'s, 3,988 were accepted and never ran, and 171,087 were never accepted. Of the checker's 5,400, 1,240 never ran, 18 of them after a 202. Finality p99 reached 320 s |
+| Slow machines that no fault hit passed the budget in the fold | 2,769 and 2,155 ms on one at H + 1 and H + 2, 2,007 ms on another at block 117, and 2,422 ms on a third at 146. Each time the calls took most of it |
+| A validator that was down across H swept its replayed blocks inside the budget's total | Three took 2.4 s on block 59, of which 1.9 s was the sweep. This was changed before the next run |
+| Validators that were cut off replay slowly | Up to 3,327 ms for a block, mostly in calls |
+| A paused upstream stalls a follower | It got no block for 17 s, though 10 of its 15 upstreams ran |
+
+| Blocks | Fault | Longest interval | Level after the repair |
+|---|---|---|---|
+| 24 | Power lost on all, at 4 million items a block. No block passed the budget for it | 15.5 s | 30 s |
+| 30 | 19 killed for 18 s | 6.4 s | 29 s |
+| 57 | 19 killed for 30 s, across the fold's H | 7.1 s | 24 s |
+| 73 | 19 paused for 30 s | 8.1 s | 10 s |
+| 86 | A home put back to block 2 | 6.7 s | 133 s |
+| 86 | A disk emptied | 6.3 s | 52 s |
+| 100 | Region C cut off for 45 s | 6.7 s | 20 s |
+| 128 | A split for 40 s | 48 s | 77 s, for the newcomer's seat |
+
+Four damaged staged files, 12 wrong clocks and a change of validator delayed no block.
+
+### Mistakes in the test
+
+- `verify` did not run: its `--scratch` folder did not exist, and the machines were needed for the next run.
+- `costs.py` dated a block by when the chain made it. So it blamed the old disk's replays on the power loss. It now goes by each validator's log.
+- Under the fold's overload, `load`'s record of refusals grew to 14 GB, and nearly filled the client's disk.
+- The next run began on a build that was then superseded. It was stopped within a minute, before any upgrade, and not judged.

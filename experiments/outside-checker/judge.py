@@ -144,6 +144,14 @@ def quorum(events: Events, start: float, end: float) -> Problems:
             yield "final without a quorum", block
 
 
+def stamps(events: Events) -> Problems:
+    """Up to f wrong clocks leave the stamps right. A block can wait minutes for a quorum after its stamp."""
+    shown = first_shown(events)
+    for block in events["block"]:
+        if block["height"] < len(shown) and not -5 < shown[block["height"]] - block["time_ms"] / 1000 < 300:
+            yield "a wrong stamp", block
+
+
 def known_from(request: Json, codes: Codes) -> float:
     """The first height whose runtime knows this call or query."""
     [verb] = request
@@ -278,6 +286,7 @@ def judge(events: Events, options: argparse.Namespace) -> dict[str, list[Any]]:
         *finality(events),
         *chain(events, codes),
         *quorum(events, *options.no_quorum),
+        *stamps(events),
         *behaviour(events, codes),
         *refusals(events, codes),
         *(("the giant waited too long", wait) for wait in waits(events, codes) if wait["blocks"] > 10),

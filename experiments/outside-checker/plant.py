@@ -81,6 +81,7 @@ BUGS: dict[str, Callable[[Events], None]] = {
     "an accepted payment never ran": edit("accepted", id="0"),
     "ran twice": lambda events: events["twice"].append({}),
     "final without a quorum": finalize_in_split,
+    "a wrong stamp": edit_header(time_ms=0),
     "new logic before its height": answer_early,
     "old logic after its height": refuse_late,
     "expired too early": edit("refusal", type="expired", body={"expires": 10**6}),

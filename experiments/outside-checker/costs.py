@@ -1,0 +1,132 @@
+"""Says what each fault cost, and judges the two rules that need to know whom it hit. Exits with 3 if one is broken.
+
+A validator must be level within its downtime and 10 blocks. It is level once it serves and votes within a
+block of the tip, and no longer waits for staging. No block may pass the budget, with such waits included,
+except on a validator between a fault's start and that deadline. A fault that hits all excuses only the waits.
+"""
+
+import argparse
+import bisect
+import json
+import re
+import sys
+from collections import defaultdict
+from dataclasses import dataclass, field
+from datetime import datetime
+from pathlib import Path
+
+from judge import Events, Json, first_shown, load
+
+BLOCK_SECONDS, BUDGET_MS = 6, 2000
+
+
+@dataclass
+class Fault:
+    spans: dict[str, tuple[float, float]] = field(default_factory=dict)  # From the hit to the repair.
+
+    def deadline(self, node: str) -> float:
+        start, end = self.spans[node]
+        return end + (end - start) + 10 * BLOCK_SECONDS
+
+
+def read_faults(folders: dict[str, Path], outside: list[Json]) -> dict[str, Fault]:
+    faults: dict[str, Fault] = defaultdict(Fault)
+    for node, folder in folders.items():
+        for line in (folder / "faults.log").open():
+            event = json.loads(line)
+            if event["event"] in ("begin", "end"):
+                spans = faults[event["fault"]].spans
+                spans[node] = (spans.get(node, (event["at"],))[0], event["at"])
+    for fault in outside:
+        for number in fault["validators"]:
+            faults[fault["name"]].spans[list(folders)[number]] = (fault["start"], fault["end"])
+    return dict(sorted(faults.items(), key=lambda item: min(item[1].spans.values())))
+
+
+def read_blocks(folder: Path) -> list[Json]:
+    """Each time that the node ran a block. One with an old disk runs some twice."""
+    lines = [line for line in (folder / "node.log").open() if "committed height" in line]
+    return [
+        {"at": datetime.fromisoformat(line.split()[0]).timestamp()}
+        | {name: int(value) for name, value in re.findall(r"(\w+)=(\d+)", line)}
+        for line in lines
+    ]
+
+
+def level_at(polls: list[Json], blocks: list[Json], shown: list[float], repair: float) -> float:
+    """The first moment after the repair from which the node is level for three blocks."""
+    first_runs = {block["height"]: block for block in reversed(blocks) if block["at"] > repair}
+    waited = {height for height, block in first_runs.items() if block["recovery_ms"]}
+    since = None
+    for poll in (poll for poll in polls if poll["sent"] > repair):
+        is_current = poll["height"] >= bisect.bisect(shown, poll["sent"]) - 2
+        if not (is_current and poll["voting"] and poll["condition"] == "serving") or poll["height"] in waited:
+            since = None
+        elif poll["height"] >= (since := since or poll)["height"] + 3:
+            return float(since["at"])
+    return float("inf")
+
+
+def report(events: Events, folders: dict[str, Path], faults: dict[str, Fault]) -> int:
+    shown, broken = first_shown(events), 0
+    blocks = {node: read_blocks(folder) for node, folder in folders.items()}
+    headers = {block["height"]: block for block in events["block"]}
+    polls = defaultdict(list)
+    for poll in events["node"]:
+        polls[poll["node"]].append(poll)
+    final = {outcome["id"]: outcome["at"] for outcome in reversed(events["outcome"])}
+    for name, fault in faults.items():
+        level = {
+            node: level_at(polls[node], blocks[node], shown, end) for node, (_, end) in fault.spans.items()
+        }
+        late = [node for node in level if level[node] > fault.deadline(node)]
+        start, repair = min(fault.spans.values())[0], max(end for _, end in fault.spans.values())
+        end = min(max(level.values()), shown[-1])
+        first, last = (min(bisect.bisect(shown, moment), len(shown) - 1) for moment in (start, end))
+        waits = [
+            final[call["id"]] - call["at"]
+            for call in events["signed"]
+            if call["id"] in final and start - BLOCK_SECONDS < call["at"] < end
+        ]
+        print(
+            f"{name}: {len(level)} hit for {repair - start:.0f} s, blocks {first} to {last},",
+            f"phase {headers[first]['migration']['phase']},",
+            f"longest interval {max(shown[at] - shown[at - 1] for at in range(first, last + 1)):.1f} s,",
+            f"level after {max(level[node] - fault.spans[node][1] for node in level):.0f} s,",
+            f"slowest payment {max(waits, default=0):.0f} s",
+            f"BROKEN: level too late: {late}" if late else "",
+        )
+        broken += len(late)
+    for node, own in blocks.items():
+        for block in own:
+            if block["total_ms"] + block["recovery_ms"] <= BUDGET_MS:
+                continue
+            excuses = [
+                name
+                for name, fault in faults.items()
+                if node in fault.spans
+                and fault.spans[node][0] <= block["at"] <= fault.deadline(node)
+                and (len(fault.spans) < len(folders) or block["total_ms"] <= BUDGET_MS)
+            ]
+            print(f"hit by {excuses}:" if excuses else "BROKEN: over budget:", node, block)
+            broken += not excuses
+    return broken
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--urls", type=Path, required=True, help="a file with every validator's URL")
+    parser.add_argument(
+        "--outside", type=Path, required=True, help="a JSON list of {name, validators, start, end}"
+    )
+    parser.add_argument("record", type=Path)
+    parser.add_argument(
+        "logs", type=Path, nargs="+", help="each validator's folder with node.log and faults.log, in order"
+    )
+    options = parser.parse_args()
+    logs = dict(zip(options.urls.read_text().split(), options.logs, strict=True))
+    sys.exit(
+        3
+        if report(load(options.record), logs, read_faults(logs, json.loads(options.outside.read_text())))
+        else 0
+    )
