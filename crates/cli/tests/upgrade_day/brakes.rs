@@ -144,7 +144,7 @@ fn header(network: &Network, height: Height) -> Header {
 /// One member that sends every node far more than blocks can hold.
 struct Flood {
     counters: Arc<Counters>,
-    thread: Option<thread::JoinHandle<()>>,
+    threads: Vec<thread::JoinHandle<()>>,
 }
 
 #[derive(Default)]
@@ -159,15 +159,20 @@ struct Counters {
 impl Flood {
     fn start(devnet: &Devnet, key: SecretKey) -> Self {
         let (counters, clients) = (Arc::new(Counters::default()), devnet.clients().unwrap());
-        let shared = counters.clone();
-        let thread = thread::spawn(move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-            for client in clients.iter().cycle().take_while(|_| !shared.stopping.load(Relaxed)) {
-                runtime.block_on(send_batch(client, &key, &shared));
-                thread::sleep(Duration::from_millis(10));
-            }
-        });
-        Self { counters, thread: Some(thread) }
+        let key = Arc::new(key);
+        // One sender for all nodes would sign less than blocks can hold.
+        let flood = |client: Client| {
+            let (shared, key) = (counters.clone(), key.clone());
+            thread::spawn(move || {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+                while !shared.stopping.load(Relaxed) {
+                    runtime.block_on(send_batch(&client, &key, &shared));
+                    thread::sleep(Duration::from_millis(10));
+                }
+            })
+        };
+        let threads = clients.into_iter().map(flood).collect();
+        Self { counters, threads }
     }
 
     fn await_refusals(&self) {
@@ -178,7 +183,7 @@ impl Flood {
     /// Gives the largest pool, and the refusals.
     fn stop(mut self) -> (u64, u64) {
         self.counters.stopping.store(true, Relaxed);
-        self.thread.take().unwrap().join().unwrap();
+        self.threads.drain(..).for_each(|thread| thread.join().unwrap());
         (self.counters.pooled.load(Relaxed), self.counters.refused.load(Relaxed))
     }
 }
