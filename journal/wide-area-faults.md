@@ -444,3 +444,4 @@ Four damaged staged files, 12 wrong clocks and a change of validator delayed no 
 - `costs.py` dated a block by when the chain made it. So it blamed the old disk's replays on the power loss. It now goes by each validator's log.
 - Under the fold's overload, `load`'s record of refusals grew to 14 GB, and nearly filled the client's disk.
 - The next run began on a build that was then superseded. It was stopped within a minute, before any upgrade, and not judged.
+- In the later run with slow disks, `load` got a second SIGINT while it was finishing. It exited with a cut record, which `load --judge` refuses.
