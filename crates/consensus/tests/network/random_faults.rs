@@ -8,7 +8,23 @@ use std::{ops::Range, time::Duration};
 
 const BLOCK_TIME: Duration = Duration::from_secs(1);
 
-pub async fn strike(cluster: &Cluster, random: &mut ChaCha8Rng, backups: &mut Vec<Backup>) {
+/// Strikes at random moments, and then mends the links and starts every machine that is down.
+pub async fn strike_and_heal(cluster: &Cluster, random: &mut ChaCha8Rng) {
+    let mut backups = vec![Backup::default()];
+    for _ in 0..24 {
+        let longest_ms = [30, 1000, 8000][random.random_range(0..3)];
+        cluster.sleep(Duration::from_millis(random.random_range(0..longest_ms))).await;
+        strike(cluster, random, &mut backups).await;
+    }
+    cluster.sim.heal();
+    cluster.start(
+        (0..cluster.nodes.len())
+            .filter(|&index| !cluster.nodes[index].machine.is_running())
+            .collect::<Vec<_>>(),
+    );
+}
+
+async fn strike(cluster: &Cluster, random: &mut ChaCha8Rng, backups: &mut Vec<Backup>) {
     let size = cluster.nodes.len();
     let (index, other) = (random.random_range(0..size), random.random_range(0..size));
     let stopped =
@@ -44,15 +60,7 @@ fn attack(seed: u64) {
         cluster.sim.set_delay(Duration::from_millis(1)..=Duration::from_millis(random.random_range(2..200)));
         cluster.start(0..size);
         cluster.all_sign().await;
-        let mut backups = vec![Backup::default()];
-        for _ in 0..24 {
-            let longest_ms = [30, 1000, 8000][random.random_range(0..3)];
-            cluster.sleep(Duration::from_millis(random.random_range(0..longest_ms))).await;
-            strike(cluster, &mut random, &mut backups).await;
-        }
-        cluster.sim.heal();
-        cluster
-            .start((0..size).filter(|&index| !cluster.nodes[index].machine.is_running()).collect::<Vec<_>>());
+        strike_and_heal(cluster, &mut random).await;
         cluster.advance(3).await;
         cluster.all_sign().await;
     });

@@ -3,7 +3,7 @@
 
 use crate::{
     cluster::{BLOCK_TIME, Backup, Cluster, Node, run, run_started},
-    random_faults::{for_seeds, strike},
+    random_faults::{for_seeds, strike_and_heal},
     toy::Term,
 };
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
@@ -164,14 +164,7 @@ fn random_faults_among_random_changes_cause_no_fork_no_double_vote_and_no_lastin
                 members = (0..7).sample(&mut random, size);
                 schedule(cluster, first_height, members.clone());
             }
-            let mut backups = vec![Backup::default()];
-            for _ in 0..24 {
-                let longest_ms = [30, 1000, 8000][random.random_range(0..3)];
-                cluster.sleep(Duration::from_millis(random.random_range(0..longest_ms))).await;
-                strike(cluster, &mut random, &mut backups).await;
-            }
-            cluster.sim.heal();
-            cluster.start(Vec::from_iter((0..7).filter(|&index| !cluster.nodes[index].machine.is_running())));
+            strike_and_heal(cluster, &mut random).await;
             reach(cluster, first_height.max(cluster.height()) + 3).await;
             sign(cluster, &members).await;
         });
