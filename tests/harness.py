@@ -3,7 +3,6 @@
 import fcntl
 import json
 import os
-import random
 import signal
 import socket
 import subprocess
@@ -19,6 +18,8 @@ RUNTIMES = ROOT / "runtimes/dist"
 
 # Only ends a test that hangs. No test depends on how long anything takes.
 HANG_SECONDS = 300
+
+RESERVED = []
 
 
 def attempt(*arguments, **options):
@@ -45,41 +46,38 @@ def eventually(what, look):
     return found
 
 
-def fetch(url):
-    """Gives the body of a successful GET, and otherwise None."""
+def fetch(url, body=None):
+    """Gives the answer to a successful request, and otherwise None."""
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        with direct.open(url, timeout=30) as answer:
+        with direct.open(url, body, timeout=30) as answer:
             return answer.read().decode()
     except OSError:
         return None
 
 
-def free_ports(count):
-    """Gives loopback ports below those of devnets and of outgoing connections. Each worker has its own."""
-    ports, first = [], 2000 + 500 * int(os.environ.get("PYTEST_XDIST_WORKER", "0").removeprefix("gw"))
-    for port in random.sample(range(first, first + 500), 500):
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port))
-            except OSError:
-                continue
-        ports.append(port)
-        if len(ports) == count:
-            return ports
-    raise AssertionError("too few ports are free")
+def own_ports(count):
+    """Gives loopback ports that are this process's for good.
+
+    A socket that never listens keeps the system from giving its port to anybody else, and lets a server listen on it.
+    """
+    for _ in range(count):
+        RESERVED.append(socket.socket())
+        RESERVED[-1].setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        RESERVED[-1].bind(("127.0.0.1", 0))
+    return [it.getsockname()[1] for it in RESERVED[-count:]]
 
 
 class Devnet:
     """A network in `folder/net`, founded on `folder/genesis`. Commands run in `folder`."""
 
-    def __init__(self, folder, accounts=2000, block_time="300ms", validators=4):
+    def __init__(self, folder, accounts=2000, block_time="300ms", validators=4, options=()):
         self.folder = folder
         self.run(
             "genesis", "generate", "--profile=standin", f"--accounts={accounts}", "--seed=7", "--out=genesis"
         )
         plan = ["--genesis=genesis", f"--block-time={block_time}", f"--validators={validators}"]
-        manifest = self.run("devnet", "up", "--dir=net", *plan)
+        manifest = self.run("devnet", "up", "--dir=net", *plan, *options)
         self.apis = [node["api"] for node in manifest["nodes"]]
         self.homes = [Path(node["home"]) for node in manifest["nodes"]]
         self.pids = [node["pid"] for node in manifest["nodes"]]
@@ -122,7 +120,7 @@ def running(command, log, ending=signal.SIGTERM, **options):
 
 def follower(network, home):
     """Writes a follower's home, and gives its API's address."""
-    api = f"127.0.0.1:{free_ports(1)[0]}"
+    api = f"127.0.0.1:{own_ports(1)[0]}"
     chain = network.run("status")["chain_id"]
     network.run(
         "node", "follow", "--home", home, "--upstream", network.apis[0], "--chain-id", chain, "--api", api

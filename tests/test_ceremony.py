@@ -7,7 +7,7 @@ import shutil
 from contextlib import ExitStack
 
 import pytest
-from harness import PROGRAM, RUNTIMES, attempt, eventually, fetch, free_ports, running, stepwise
+from harness import PROGRAM, RUNTIMES, attempt, eventually, fetch, own_ports, running, stepwise
 
 # The validators that really run. Sixty need a large machine.
 RUNNING = int(os.environ.get("STEPWISE_TEST_VALIDATORS", "5"))
@@ -20,7 +20,7 @@ class Ceremony:
         self.folder = folder
         self.operators = [folder / f"bank{index}" for index in range(count)]
         self.names = [f"Bänk {index} & Co." for index in range(count)]
-        ports = free_ports(2 * count)
+        ports = own_ports(2 * count)
         self.apis = [f"127.0.0.1:{port}" for port in ports[count:]]
         self.cards = [folder / f"card{index}.json" for index in range(count)]
         self.run("genesis", "generate", "--profile=standin", "--accounts=200", "--seed=1", "--out=genesis")

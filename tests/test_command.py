@@ -16,7 +16,7 @@ from harness import (
     eventually,
     fetch,
     follower,
-    free_ports,
+    own_ports,
     plant_disagreement,
     running,
     stop,
@@ -38,7 +38,7 @@ def test_a_flag_beats_the_environment_which_beats_the_file(shared_devnet, tmp_pa
     home = tmp_path / "home"
     in_file = follower(shared_devnet, home)
     written = (home / "config.toml").read_text()
-    variable, flag = (f"127.0.0.1:{port}" for port in free_ports(2))
+    variable, flag = (f"127.0.0.1:{port}" for port in own_ports(2))
     cases = [
         ({}, [], in_file),
         ({"STEPWISE_API": variable}, [], variable),
@@ -107,7 +107,7 @@ def test_each_exit_code_has_its_meaning(shared_devnet):
     assert code("query", '{"nonsense": {}}') == 1
     assert code("status", "--nonsense") == 2
     assert code("upgrade", "ready") == 3
-    assert code("status", node=f"127.0.0.1:{free_ports(1)[0]}") == 4
+    assert code("status", node=f"127.0.0.1:{own_ports(1)[0]}") == 4
 
 
 def test_a_halted_node_tells_systemd_and_does_not_exit(shared_devnet, tmp_path):

@@ -5,6 +5,7 @@ Set STEPWISE_SCREENSHOTS to a folder to keep pictures of each, as on a desk and 
 
 import json
 import os
+import re
 import shutil
 import signal
 import threading
@@ -26,6 +27,7 @@ from harness import (
     stop,
 )
 from playwright.sync_api import Error, expect, sync_playwright
+from stepwise_client import Key, calls
 
 MARKUP = "<img src=x onerror=alert(1)></td><script>alert(2)</script>&amp; Zoë"
 ACCOUNT = "DE50100000000000000001"
@@ -46,6 +48,7 @@ def page(devnet):
             executable_path=shutil.which("chromium"), args=["--no-proxy-server"]
         )
         page, faults, requests = browser.new_page(viewport=DESK), [], []
+        page.set_default_timeout(HANG_SECONDS * 1000)
         page.on("pageerror", lambda error: faults.append(error))
         page.on("dialog", lambda dialog: (faults.append(dialog), dialog.dismiss()))
         page.on("request", lambda request: requests.append(request.url))
@@ -213,11 +216,21 @@ def test_it_compares_payments_with_those_before_the_upgrade(devnet, page):
         expect(page.locator("#periods")).to_contain_text("Before the upgrade")
 
 
+# The least weight of a block grows with the cores.
+@pytest.mark.parametrize("devnet", [{"options": ["--cores=1"]}], indirect=True)
 def test_a_full_network_shows_as_slowed_payments(devnet, page):
     least = 4 * json.loads(fetch(f"{devnet.apis[0]}/v1/genesis"))["params"]["step_weight"]
     devnet.run("upgrade", "block-weight", least, OPERATORS)
-    with load(devnet, 3000):
-        look(page, "Payments slowed", "This node refuses")
+    key, chain = Key.load(devnet.folder / "genesis/keys/0.key"), devnet.run("status")["chain_id"]
+
+    def send_too_many():
+        """Blocks hold about 125 calls, and a pool ten blocks. No machine takes such a request whole."""
+        expires = devnet.status_when("a status", bool)["height"] + 90
+        signed = [key.sign(calls.open_account("newcomer"), chain, expires).to_json() for _ in range(5000)]
+        fetch(f"{devnet.apis[0]}/v1/transactions", f"[{','.join(signed)}]".encode())
+
+    with repeatedly(send_too_many):
+        look(page, "Payments slowed", re.compile(r"This node refuses [1-9]\d+% of calls"))
 
 
 def stuttering(pid, stopped_seconds, running_seconds):
@@ -293,12 +306,12 @@ def test_a_refusal_for_too_many_requests_is_not_taken_for_syncing_and_a_follower
 
 
 def test_users_text_stays_text(devnet, page):
-    calls = [
+    sent = [
         {"open": {"account": MARKUP}},
         {"transfer": {"from": ACCOUNT, "to": MARKUP, "amount": "424242"}},
         {"place_hold": {"account": MARKUP, "hold": "1", "amount": "424242"}},
     ]
-    for call, key in zip(calls, ["genesis/keys/0.key", "genesis/keys", "genesis/keys"]):
+    for call, key in zip(sent, ["genesis/keys/0.key", "genesis/keys", "genesis/keys"]):
         devnet.run("tx", "send", json.dumps(call), "--key", key)
     enact(devnet, "faulty/marrow-v2-trap-one.wasm", "--unsafe-skip-trial")
     devnet.run(

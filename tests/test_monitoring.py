@@ -7,7 +7,7 @@ from signal import SIGKILL
 from urllib.parse import urlencode
 
 import yaml
-from harness import PROGRAM, ROOT, RUNTIMES, eventually, fetch, free_ports, running
+from harness import PROGRAM, ROOT, RUNTIMES, eventually, fetch, own_ports, running
 
 MONITORING = ROOT / "packaging/monitoring"
 RULES = yaml.safe_load((MONITORING / "alerts.yml").read_text())["groups"][0]["rules"]
@@ -32,7 +32,7 @@ def test_prometheus_finds_data_for_every_rule_and_panel(devnet, tmp_path):
     config = (MONITORING / "prometheus.yml").read_text().replace("15s", "1s")
     config = config.replace("127.0.0.1:7700", devnet.apis[0].removeprefix("http://"))
     (tmp_path / "prometheus.yml").write_text(config.replace("alerts.yml", str(MONITORING / "alerts.yml")))
-    address = f"127.0.0.1:{free_ports(1)[0]}"
+    address = f"127.0.0.1:{own_ports(1)[0]}"
 
     def has_data(query):
         answer = fetch(f"http://{address}/api/v1/query?{urlencode({'query': query})}")

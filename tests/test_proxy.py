@@ -4,7 +4,7 @@ import json
 import re
 import subprocess
 
-from harness import ROOT, RUNTIMES, eventually, fetch, free_ports, running
+from harness import ROOT, RUNTIMES, eventually, fetch, own_ports, running
 
 
 def test_only_a_client_with_a_certificate_gets_through(devnet, tmp_path):
@@ -12,7 +12,7 @@ def test_only_a_client_with_a_certificate_gets_through(devnet, tmp_path):
     certificates.mkdir()
     recipe = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/proxy.md").read_text(), re.DOTALL)[0]
     subprocess.run(["bash", "-ec", recipe], cwd=certificates, check=True)
-    outer, inner = free_ports(2)
+    outer, inner = own_ports(2)
     sites = "".join((ROOT / "packaging/proxy" / name).read_text() for name in ["node.conf", "client.conf"])
     places = {
         "127.0.0.1:7700": devnet.apis[0].removeprefix("http://"),

@@ -1,5 +1,6 @@
 """A network that the last release founded takes this binary and its protocol, under load and in mid-migration."""
 
+import ipaddress
 import json
 import os
 import signal
@@ -16,7 +17,14 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         return json.loads(subprocess.check_output([released, "--json", *arguments], cwd=tmp_path))
 
     old("genesis", "generate", "--accounts=5000", "--seed=3", "--out=genesis")
-    nodes = old("devnet", "up", "--dir=net", "--genesis=genesis", "--block-time=500ms")["nodes"]
+    old("keys", "new", "--count=4", "--out=operators")
+    # Its `devnet up` could take another test's ports. These addresses hold this process's id, so no other test has them.
+    hosts = [str(ipaddress.ip_address(127 << 24 | os.getpid() << 2 | index)) for index in range(4)]
+    (tmp_path / "hosts.txt").write_text("\n".join(hosts))
+    terms = ["--block-time=500ms", "--notice-blocks=5", "--api=127.0.0.1:6100", "--peer-port=6200"]
+    founders = ["--hosts=hosts.txt", "--genesis=genesis", "--operators=operators/public.txt"]
+    urls = old("deploy", "init", *founders, *terms, "--out=net")["urls"]
+    nodes = [{"api": url, "home": f"net/{hosts[index]}/node{index}"} for index, url in enumerate(urls)]
     options = {"cwd": tmp_path, "env": os.environ | {"STEPWISE_NODE": nodes[0]["api"]}}
 
     def status_when(what, wanted, node=0):
@@ -27,13 +35,27 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         return eventually(what, look)
 
     with ExitStack() as stack:
-        stack.callback(stepwise, "devnet", "down", "--dir=net", cwd=tmp_path)
-        command = [PROGRAM, "--json", "load", "--dir=net", "--snapshot=genesis", "--rate=50", "--duration=1h"]
+        for host in hosts:
+            stack.callback(stepwise, "deploy", "down", f"--dir=net/{host}", cwd=tmp_path)
+            old("deploy", "up", f"--dir=net/{host}", "--genesis=genesis")
+        eventually("every node", lambda: all(fetch(f"{url}/readyz") for url in urls))
+        command = [
+            PROGRAM,
+            "--json",
+            "load",
+            "--node",
+            ",".join(urls),
+            "--keys=genesis",
+            "--snapshot=genesis",
+        ]
+        command += ["--rate=50", "--duration=1h"]
         load = stack.enter_context(subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE))
         stack.callback(load.kill)
-        old("devnet", "upgrade", "--dir=net", "--items-per-block=1")
+        code = [f"--code={ROOT}/runtimes/released/marrow-v2.wasm", f"--node={urls[0]}"]
+        old("upgrade", "propose", *code, "--height=+40", "--items-per-block=1", "--key=operators")
+        old("upgrade", "upload", *code)
         status_when("the migration", lambda status: status["migration"]["phase"] == "migrating")
-        change = ["upgrade", "protocol", "--height=+40", "--key=net/operators"]
+        change = ["upgrade", "protocol", "--height=+40", "--key=operators"]
 
         for index, node in enumerate(nodes):
             if index == 3:
@@ -57,7 +79,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
             return status["protocol"] == 2
 
         assert status_when("the new protocol", has_changed)["migration"]["phase"] == "migrating"
-        stepwise("devnet", "pace", "--dir=net", **options)
+        stepwise("upgrade", "pace", "--unlimited", "--key=operators", **options)
         end = status_when("the finish", lambda status: status["migration"]["phase"] == "finished")
 
         load.send_signal(signal.SIGINT)

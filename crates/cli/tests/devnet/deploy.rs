@@ -2,21 +2,19 @@
 
 use crate::harness::{BLOCK_TIME, Turn, count, eventually, run, start};
 use serde_json::{Value, json};
-use std::{fs, net::TcpListener, path::Path};
+use std::{fs, net::Ipv4Addr, path::Path, process};
 
-const HOSTS: [&str; 3] = ["127.0.0.21", "127.0.0.22", "127.0.0.23"];
+/// Loopback addresses that no other test has, since they hold this process's id.
+fn hosts() -> [Ipv4Addr; 3] {
+    [0, 1, 2].map(|host| Ipv4Addr::from(127 << 24 | process::id() << 2 | host))
+}
 
 struct Stop<'a>(&'a Path);
 
 impl Drop for Stop<'_> {
     fn drop(&mut self) {
-        HOSTS.iter().for_each(|host| drop(start(self.0, &format!("deploy down --dir hosts/{host}")).wait()));
+        drop(hosts().map(|host| start(self.0, &format!("deploy down --dir hosts/{host}")).wait()));
     }
-}
-
-fn four_free_ports() -> u16 {
-    let is_free = |port| HOSTS.iter().all(|host| TcpListener::bind((*host, port)).is_ok());
-    eventually("free ports", || Some(rand::random_range(6000..9990)).filter(|&it| (it..it + 4).all(is_free)))
 }
 
 #[test]
@@ -24,17 +22,15 @@ fn hosts_make_their_own_state_and_their_records_and_digests_are_judged_together(
     let (_turn, folder) = (Turn::take(), tempfile::tempdir().unwrap());
     let dir = folder.path();
     let _stop = Stop(dir);
-    let [first, second, third] = HOSTS;
+    let [first, second, third] = hosts();
     fs::write(dir.join("hosts.txt"), format!("{first} 2\n{second} 2\n{third}\n")).unwrap();
     run(dir, "genesis generate --profile standin --accounts 300 --seed 4 --out genesis");
     run(dir, "keys new --count 2 --out operators");
-    let port = four_free_ports();
     let founded = run(
         dir,
         &format!(
             "deploy init --hosts hosts.txt --genesis genesis --operators operators/public.txt --out hosts \
-             --block-time {BLOCK_TIME} --api 127.0.0.1:{port} --peer-port {}",
-            port + 2
+             --block-time {BLOCK_TIME} --api 127.0.0.1:6100 --peer-port 6200"
         ),
     );
     let urls: Vec<&str> =

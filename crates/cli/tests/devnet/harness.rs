@@ -2,7 +2,8 @@
 
 use serde_json::Value;
 use std::{
-    fs,
+    fs, mem,
+    net::SocketAddr,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::{Condvar, Mutex},
@@ -12,6 +13,7 @@ use std::{
 use stepwise_client::Client;
 use stepwise_types::api::Status;
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 pub const BLOCK_TIME: &str = "300ms";
 
@@ -128,6 +130,15 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
         assert!(began.elapsed() < HANG, "gave up waiting for {what}");
         thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// An address that is this process's for good. A socket that never listens keeps the system from giving the port to
+/// anybody else, and lets a node listen on it.
+pub fn own_address() -> SocketAddr {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    mem::ManuallyDrop::new(socket).local_addr().unwrap()
 }
 
 pub fn count(value: &Value) -> u64 {

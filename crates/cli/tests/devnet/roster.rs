@@ -1,7 +1,7 @@
 //! Validators that are replaced or move, and a chain that is recovered under its own id.
 
-use crate::harness::{Network, count, eventually, signal};
-use std::{fs, net::TcpListener};
+use crate::harness::{Network, count, eventually, own_address, signal};
+use std::fs;
 use stepwise_consensus::{Committee, Keys};
 use stepwise_devnet::network::Devnet;
 use stepwise_home::Home;
@@ -55,8 +55,7 @@ fn every_validator_is_replaced_in_mid_migration_and_the_chain_id_still_proves_ev
 #[test]
 fn a_fifth_validator_joins_by_the_manual_and_the_former_set_cannot_fool_a_client_that_saw_it() {
     let network = Network::up(50);
-    let [address, api] =
-        [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|it| it.local_addr().unwrap());
+    let (address, api) = (own_address(), own_address());
     let node = format!("--node {}", network.api(0));
     let trust = format!("{node} --chain-id {}", network.manifest["chain_id"].as_str().unwrap());
     network.run(&format!("ceremony card --name Fifth --address {address} --out keys"));
@@ -126,7 +125,7 @@ fn a_validator_moves_to_a_new_address_and_no_other_restarts() {
     let network = Network::up(50);
     network.status_when(3, "a vote", |status| status.node.voting);
     signal(network.pid(3), "KILL");
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = own_address();
     let _moved = network.start(&format!("node --home net/node3 --listen {address} --address {address}"));
     network.status_when(3, "all its peers", |status| status.node.voting && status.node.peers == 3);
 }

@@ -1,8 +1,8 @@
 //! One network through every shipped runtime, under checked load and faults.
 
-use crate::harness::{Network, Running, count, eventually, signal};
+use crate::harness::{Network, Running, count, eventually, own_address, signal};
 use serde_json::Value;
-use std::{net::TcpListener, time::Duration};
+use std::time::Duration;
 use stepwise_client::Client;
 use stepwise_types::{Phase, api::Status};
 
@@ -35,7 +35,7 @@ fn verify(network: &Network, snapshot: &str, node: &str) -> Value {
 
 /// Starts a follower, from the genesis folder if it is an archive, and waits until it has `status`'s block.
 fn follow(network: &Network, home: &str, is_archive: bool, status: &Status) -> (Running, String) {
-    let api = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let api = own_address();
     let (upstream, chain_id, archive) =
         (network.api(0), status.chain_id, if is_archive { "--archive" } else { "" });
     network.run(&format!(

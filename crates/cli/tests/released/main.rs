@@ -4,17 +4,9 @@
 #[path = "../devnet/harness.rs"]
 mod harness;
 
-use harness::{Network, count, run, start};
+use harness::{Network, count, own_address, run, start};
 use serde_json::Value;
-use std::{
-    collections::BTreeSet,
-    fs,
-    net::TcpListener,
-    path::Path,
-    process::{self, Command},
-    sync::atomic::{AtomicU16, Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeSet, fs, path::Path, process::Command, time::Duration};
 use stepwise_types::Phase;
 
 macro_rules! release {
@@ -43,18 +35,6 @@ fn unpack(version: &str, dir: &Path) {
     assert!(Command::new("tar").arg("xf").arg(archive).current_dir(dir).status().unwrap().success());
 }
 
-/// A port below those of new devnets and of the Python tests, which no other test of this process gets.
-fn free_port() -> u16 {
-    static TRIED: AtomicU16 = AtomicU16::new(0);
-    let first = 1100 + (process::id() % 25) as u16 * 32;
-    loop {
-        let port = first + TRIED.fetch_add(1, Ordering::Relaxed);
-        if TcpListener::bind(("127.0.0.1", port)).is_ok() {
-            return port;
-        }
-    }
-}
-
 /// The devnet's old ports may be taken.
 fn move_to_free_ports(dir: &Path) {
     let mut files = vec![dir.join("net/devnet.json")];
@@ -62,7 +42,7 @@ fn move_to_free_ports(dir: &Path) {
     let mut texts: Vec<String> = files.iter().map(|file| fs::read_to_string(file).unwrap()).collect();
     let old: BTreeSet<String> = texts.concat().split("127.0.0.1:").skip(1).map(|it| it[..5].into()).collect();
     for port in old {
-        let new = format!("127.0.0.1:{}", free_port());
+        let new = own_address().to_string();
         texts.iter_mut().for_each(|text| *text = text.replace(&format!("127.0.0.1:{port}"), &new));
     }
     files.iter().zip(texts).for_each(|(file, text)| fs::write(file, text).unwrap());

@@ -1,6 +1,6 @@
 //! Governance when it matters: before the point of no return, and in a flood.
 
-use crate::harness::{Network, count, eventually};
+use crate::harness::{BLOCK_TIME, Network, count, eventually, run};
 use std::{
     fs,
     sync::{
@@ -21,7 +21,9 @@ use stepwise_types::{
 
 const OPEN: &str = r#"{"open":{"account":"newcomer"}}"#;
 
+/// A pool takes ten such blocks at most, so it cannot take the largest request, however fast the machine is.
 const LIGHT_BLOCK: u64 = 200 * TYPICAL_TRANSACTION;
+const LARGEST_REQUEST: usize = 10_000;
 
 #[test]
 fn a_cancelled_upgrade_never_runs_and_its_approvals_cannot_bring_it_back() {
@@ -80,11 +82,14 @@ fn a_key_can_sign_only_while_the_operators_keep_it_a_member() {
 
 #[test]
 fn a_flood_is_refused_at_the_door_while_the_sweep_goes_on_and_the_brakes_work() {
-    let network = Network::up(3000);
+    // The least weight of a block grows with the cores.
+    let network = Network::with_genesis(|dir| {
+        run(dir, "genesis generate --profile standin --accounts 3000 --seed 7 --out genesis");
+        run(dir, &format!("devnet up --dir net --genesis genesis --block-time {BLOCK_TIME} --cores 1"));
+    });
     let devnet = Devnet::open(&network.path().join("net")).unwrap();
-    let (flooder, block_weight) = (keys::generate(), LIGHT_BLOCK.max(4 * devnet.params.step_weight));
-    // Light blocks, so that a small machine can flood them.
-    for action in [Action::AddMembers(vec![flooder.public()]), Action::BlockWeight(block_weight)] {
+    let flooder = keys::generate();
+    for action in [Action::AddMembers(vec![flooder.public()]), Action::BlockWeight(LIGHT_BLOCK)] {
         network.ask(0, async |_| devnet.decide(action).await).unwrap();
     }
     let load = network.load();
@@ -108,7 +113,7 @@ fn a_flood_is_refused_at_the_door_while_the_sweep_goes_on_and_the_brakes_work() 
     assert!(matches!(swept_after(paced).into_iter().max(), Some(6..=50)));
 
     // Four blocks of clients' transactions, as many of peers' copies, and as many again passed over.
-    let most = 16 * block_weight / TYPICAL_TRANSACTION;
+    let most = 16 * LIGHT_BLOCK / TYPICAL_TRANSACTION;
     let (pooled, refused) = flood.stop();
     assert!(pooled <= most && refused > most, "{pooled} pooled at most, {refused} refused");
     network.run("devnet pace --dir net");
@@ -141,7 +146,7 @@ fn header(network: &Network, height: Height) -> Header {
     eventually("a block", block).header
 }
 
-/// One member that sends every node far more than blocks can hold.
+/// One member that sends every node more than blocks can hold. It doubles its requests until some of one is refused.
 struct Flood {
     counters: Arc<Counters>,
     threads: Vec<thread::JoinHandle<()>>,
@@ -160,13 +165,15 @@ impl Flood {
     fn start(devnet: &Devnet, key: SecretKey) -> Self {
         let (counters, clients) = (Arc::new(Counters::default()), devnet.clients().unwrap());
         let key = Arc::new(key);
-        // One sender for all nodes would sign less than blocks can hold.
         let flood = |client: Client| {
             let (shared, key) = (counters.clone(), key.clone());
             thread::spawn(move || {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+                let mut size = 100;
                 while !shared.stopping.load(Relaxed) {
-                    runtime.block_on(send_batch(&client, &key, &shared));
+                    if runtime.block_on(send_batch(&client, &key, size, &shared)) == Some(0) {
+                        size = LARGEST_REQUEST.min(2 * size);
+                    }
                     thread::sleep(Duration::from_millis(10));
                 }
             })
@@ -194,15 +201,18 @@ impl Drop for Flood {
     }
 }
 
-async fn send_batch(client: &Client, key: &SecretKey, counters: &Counters) {
-    let Ok(status) = client.status().await else { return };
+/// Gives how many were refused, if the node answered.
+async fn send_batch(client: &Client, key: &SecretKey, size: usize, counters: &Counters) -> Option<usize> {
+    let status = client.status().await.ok()?;
     counters.pooled.fetch_max(status.node.pool_transactions as u64, Relaxed);
     let sign = |_| {
         Transaction::sign(&status.chain_id, key, status.height + 50, Nonce(rand::random()), OPEN.to_owned())
     };
-    let Ok(answers) = client.submit_all(&(0..100).map(sign).collect::<Vec<_>>()).await else { return };
-    for refusal in answers.into_iter().filter_map(Result::err) {
+    let answers = client.submit_all(&Vec::from_iter((0..size).map(sign))).await.ok()?;
+    let refusals = Vec::from_iter(answers.into_iter().filter_map(Result::err));
+    for refusal in &refusals {
         assert!(refusal.is_retryable(), "{refusal}");
         counters.refused.fetch_add(u64::from(refusal.status == 429), Relaxed);
     }
+    Some(refusals.len())
 }

@@ -8,9 +8,8 @@ const PAGE: &str = include_str!("../../../../docs/drill.md");
 
 /// A busy machine may miss a rehearsal's budget. That alone is forgiven.
 const PRELUDE: &str = r#"
-stepwise() {
-    [ "$1" = rehearse ] || { command stepwise "$@"; return; }
-    command stepwise "$@" 2>rehearsal.err || grep -Eq '^error: blocks over the budget[^;]*$' rehearsal.err
+rehearse() {
+    stepwise rehearse "$@" 2>rehearsal.err || grep -Eq '^error: blocks over the budget[^;]*$' rehearsal.err
 }
 set -ex
 "#;
@@ -79,6 +78,7 @@ pub fn shell(dir: &Path, script: &str) {
     let log = fs::File::create(dir.join("shell.log")).unwrap();
     let mut command = Command::new("bash");
     command.env("MODULES", concat!(env!("CARGO_MANIFEST_DIR"), "/../../runtimes/dist"));
+    let script = script.replace("stepwise rehearse ", "rehearse ");
     command.current_dir(dir).env("PATH", path).args(["-c", &format!("{PRELUDE}{script}")]);
     command.stdin(std::process::Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
     let succeeded = command.status().unwrap().success();

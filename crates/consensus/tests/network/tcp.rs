@@ -12,14 +12,20 @@ use std::{
 use stepwise_consensus::{Discard, Network};
 use stepwise_host::{Host, HostConfig};
 use stepwise_types::{PublicKey, limits::MAX_TRANSACTIONS_BYTES};
+use tokio::net::TcpSocket;
 
 fn config(directory: &Path) -> HostConfig {
     HostConfig { directory: directory.to_owned(), threads: 2 }
 }
 
-fn free_addresses() -> Vec<SocketAddr> {
-    let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    listeners.iter().map(|listener| listener.local_addr().unwrap()).collect()
+/// The sockets never listen, so validators can. While they live, the system gives their ports to nobody else.
+fn reserve_addresses() -> (Vec<SocketAddr>, [TcpSocket; 4]) {
+    let sockets = [(); 4].map(|()| TcpSocket::new_v4().unwrap());
+    for socket in &sockets {
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    }
+    (sockets.iter().map(|socket| socket.local_addr().unwrap()).collect(), sockets)
 }
 
 fn peers(addresses: &[SocketAddr]) -> BTreeMap<PublicKey, String> {
@@ -29,7 +35,7 @@ fn peers(addresses: &[SocketAddr]) -> BTreeMap<PublicKey, String> {
 
 /// Runs four validators, each on its own runtime, until all have applied `height`.
 fn run_to(height: usize, body_bytes: usize, directory: &Path, ledgers: &[Ledger]) {
-    let (keys, addresses) = (toy::keys(4), &free_addresses());
+    let (keys, (addresses, _sockets)) = (toy::keys(4), &reserve_addresses());
     let genesis = &toy::genesis(&keys, Duration::from_millis(200));
     std::thread::scope(|scope| {
         for (index, keys) in keys.into_iter().enumerate() {
@@ -63,7 +69,7 @@ fn run_to(height: usize, body_bytes: usize, directory: &Path, ledgers: &[Ledger]
 
 /// Has the first validator discard its storage.
 fn folders_left(directory: &Path, what: Discard) -> usize {
-    let (keys, addresses) = (toy::keys(4), free_addresses());
+    let (keys, (addresses, _sockets)) = (toy::keys(4), reserve_addresses());
     let genesis = toy::genesis(&keys, Duration::from_millis(200));
     Host::run(config(directory), async |host| {
         let started = Network::start(&host, &keys[0], &genesis, addresses[0], &peers(&addresses)).await;

@@ -40,6 +40,9 @@ pub struct Plan {
     /// The time between blocks. A third of it is the budget [default: 6s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub block_time: Option<Duration>,
+    /// Each validator's cores, which set its threads and the limit on a block's weight [default: an equal share]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub cores: Option<u16>,
     /// The accounts to generate if there is no genesis folder.
     #[arg(skip)]
     pub recipe: Option<Recipe>,
@@ -61,6 +64,12 @@ impl Devnet {
         ensure!(
             plan.block_time.is_none_or(|time| time == devnet.params.block_time()),
             refuse("another block time")
+        );
+        let founded_with =
+            |cores: u16| Params::for_devnet(devnet.params.block_time(), cores.into()).block_weight;
+        ensure!(
+            plan.cores.is_none_or(|cores| founded_with(cores) == devnet.params.block_weight),
+            refuse("other cores")
         );
         if let Some(genesis) = &plan.genesis {
             let founded_on = homes::Home::open(&devnet.nodes[0].home)?.genesis().ledger_root;
@@ -88,7 +97,7 @@ impl Devnet {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let dir = dir.canonicalize()?;
         let mut folders: Vec<PathBuf> = (0..validators).map(|index| home(&dir, index)).collect();
-        folders.extend([dir.join(OPERATORS), dir.join(KEYS)]);
+        folders.extend([dir.join(OPERATORS), dir.join(KEYS), dir.join(ports::FOLDER)]);
         folders.extend(plan.genesis.is_none().then(|| dir.join(GENESIS)));
         if let Some(taken) = folders.iter().find(|folder| folder.exists()) {
             anyhow::bail!("{} is in the way of a new devnet; use another folder", taken.display());
@@ -125,7 +134,7 @@ fn found(
     let mut known: BTreeSet<_> = members.iter().copied().collect();
     members.extend(member_keys.iter().map(SecretKey::public).filter(|key| known.insert(*key)));
 
-    let claims = ports::claim(2 * validators)?;
+    let claims = ports::claim(dir, 2 * validators)?;
     let site = |(index, pair): (usize, &[ports::Claim])| Site {
         home: home(dir, index),
         api: pair[0].address,
@@ -133,7 +142,8 @@ fn found(
         address: pair[1].address.to_string(),
     };
     let sites: Vec<Site> = claims.chunks(2).enumerate().map(site).collect();
-    let threads = (std::thread::available_parallelism()?.get() / validators).max(1);
+    let share = (std::thread::available_parallelism()?.get() / validators).max(1);
+    let threads = plan.cores.map_or(share, usize::from);
     let params = Params::for_devnet(block_time, threads as u64).adopting(snapshot.genesis());
     let accounts = Genesis { members, ..snapshot.genesis().clone() };
     let operators = operators.iter().map(SecretKey::public).collect();

@@ -48,7 +48,7 @@ pub struct Devnet {
     pub nodes: Vec<Validator>,
     #[serde(skip)]
     dir: PathBuf,
-    /// Holds a new devnet's ports until its nodes do.
+    /// Keeps other users' devnets off a new one's ports until its nodes listen.
     #[serde(skip)]
     _claims: Vec<ports::Claim>,
 }

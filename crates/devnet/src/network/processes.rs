@@ -1,6 +1,6 @@
 //! Starts and stops a devnet's nodes.
 
-use super::{Devnet, Validator};
+use super::{Devnet, Validator, ports};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use std::{
@@ -152,6 +152,7 @@ impl Devnet {
     /// Runs `program node` for each validator that is not running, and returns when all are ready.
     pub async fn start(&mut self, program: &Path, lifetime: Lifetime) -> Result<Processes> {
         self.back_up_keys()?;
+        ports::renew(&self.dir)?;
         let mut started = Processes::start(&mut self.nodes, program, lifetime)?;
         self.save()?;
         let is_ready = async |_, client: &Client| {

@@ -1,6 +1,6 @@
 //! Recovers a devnet that has lost more than f disks, as its operators would.
 
-use super::{Devnet, Lifetime, Processes, Validator};
+use super::{Devnet, Lifetime, Processes, Validator, ports};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use std::{
@@ -54,6 +54,7 @@ impl Devnet {
             let _ = fs::remove_file(node.log());
             copy_settings(&self.key_backup(node), &node.home)?.mark_served()?;
         }
+        ports::renew(&self.dir)?;
         let mut started = Processes::start(&mut self.nodes, program, Lifetime::Detached)?;
         self.save()?;
         let (clients, patience) = (self.clients()?, self.params.block_time() * 20);

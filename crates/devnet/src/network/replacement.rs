@@ -28,7 +28,7 @@ impl Devnet {
             .iter()
             .map(|node| Home::open(&self.key_backup(node)))
             .collect::<Result<Vec<_>, _>>()?;
-        let (keys, ports) = (Keys::generate(), ports::claim(2)?);
+        let (keys, ports) = (Keys::generate(), ports::claim(&self.dir, 2)?);
         let (api, listen) = (ports[0].address, ports[1].address);
         let listed =
             homes.iter().filter_map(|home| Some((home.identity()?, home.config().listen.to_string())));
