@@ -44,26 +44,36 @@ pub(super) struct Group {
     redone: u64,
 }
 
-impl Stretch {
-    /// Converts about `weight` of a committed tree, in memory.
-    pub fn convert(
-        units: Units<'_>,
-        base: &Tree,
-        range: Range,
-        from: &[u8],
-        weight: u64,
-    ) -> Result<Self, Fault> {
+/// A pass over a committed tree, which is yet to become a stretch.
+pub(super) struct Converted {
+    pub range: Range,
+    pub from: Vec<u8>,
+    pub pass: Pass,
+}
+
+impl Converted {
+    /// Converts about `weight` of `base`, in memory and on all cores.
+    pub fn new(units: Units<'_>, base: &Tree, range: Range, from: &[u8], weight: u64) -> Result<Self, Fault> {
         let extent =
             Extent { mark_every: Some(units.step_weight / GROUPS_PER_STEP), ..Extent::from(range, from) };
-        let pass = units.pass(base, extent, Limit { weight, ..UNLIMITED })?;
-        let (mut groups, mut start) =
-            (Vec::with_capacity(pass.marks.len()), (from.to_vec(), Sums::default()));
+        Ok(Self {
+            range,
+            from: from.to_vec(),
+            pass: units.pass(base, extent, Limit { weight, ..UNLIMITED })?,
+        })
+    }
+}
+
+impl Stretch {
+    /// What was made of `base`, still in memory.
+    pub fn new(unit: Unit, base: &Tree, Converted { range, from, pass }: Converted) -> Result<Self, Fault> {
+        let (mut groups, mut start) = (Vec::with_capacity(pass.marks.len()), (from.clone(), Sums::default()));
         for end in pass.marks.into_iter().skip(1).chain([(Vec::new(), pass.sums)]) {
             let sums = end.1 - start.1;
             groups.push(Group { from: std::mem::replace(&mut start, end).0, sums, redone: 0 });
         }
-        let (keys, mut spans) = (Spans::between(from, pass.next.as_deref()), <[Spans; 3]>::default());
-        if units.unit() == Unit::Account {
+        let (keys, mut spans) = (Spans::between(&from, pass.next.as_deref()), <[Spans; 3]>::default());
+        if unit == Unit::Account {
             // An entry's key starts with its header's. Jobs have the entries of large accounts.
             let large = pass.left.iter().filter(|left| left.why == Unfolded::Large);
             spans[Range::Entries as usize] = keys.without(&Spans::under(large.map(|left| &left.key[..])));

@@ -4,7 +4,7 @@ use super::{
     Worked,
     job::{StagedTurn, Turns},
     outlook::{Gap, Outlook},
-    stretch::Stretch,
+    stretch::{Converted, Stretch},
     table::{Table, Terms},
 };
 use crate::{
@@ -55,6 +55,8 @@ pub(super) struct Work {
     stale: usize,
     /// The range of the last stretch, and the weight that would have made a piece of it.
     piece_weight: Option<(Range, u64)>,
+    /// The part of the base that follows the last stretch.
+    following: Option<Converted>,
     /// The keys of the giants that the base has yet to convert.
     giants: Vec<Vec<u8>>,
     /// For a job, the base with its staged turns.
@@ -70,6 +72,7 @@ impl Work {
             base: None,
             stale: 0,
             piece_weight: None,
+            following: None,
             giants: Vec::new(),
             shadows: BTreeMap::new(),
         })
@@ -80,7 +83,7 @@ impl Work {
         state: &State,
         migration: &Migration,
         units: Units<'_>,
-        publish: &dyn Fn(&Table),
+        publish: &(dyn Fn(&Table) + Sync),
     ) -> Result<Worked, Fault> {
         self.spool.check()?;
         if self.base.as_ref().is_none_or(|(height, _)| *height < state.height()) {
@@ -117,6 +120,7 @@ impl Work {
         }
         (self.table.stretches, self.table.jobs, self.is_published) = (stretches, jobs, false);
         self.shadows.clear();
+        self.following = None;
         Ok(())
     }
 }
@@ -126,7 +130,7 @@ struct Piece<'a> {
     work: &'a mut Work,
     units: Units<'a>,
     base: Tree,
-    publish: &'a dyn Fn(&Table),
+    publish: &'a (dyn Fn(&Table) + Sync),
     weight: u64,
     bytes: u64,
 }
@@ -207,10 +211,23 @@ impl Piece<'_> {
         // A byte weighs one unit when it is read, and one when it is written.
         let learned = self.work.piece_weight.filter(|(last, _)| *last == range);
         let weight = learned.map_or(2 * PIECE_BYTES, |(_, weight)| weight).clamp(1, most_weight);
-        let mut stretch = Stretch::convert(self.units, &self.base, range, from, weight)?;
+        let (units, base) = (self.units, self.base.clone());
+        let convert = |from: &[u8]| Converted::new(units, &base, range, from, weight);
+        let following = self.work.following.take().filter(|it| it.range == range && it.from == from);
+        let converted = following.map_or_else(|| convert(from), Ok)?;
+        // Storing keeps one core busy at most, so the others convert on. A fault there counts when it comes again.
+        let next = converted.pass.next.clone();
+        let (stored, following) = rayon::join(|| self.store(converted), || convert(&next?).ok());
+        self.work.following = following;
+        stored
+    }
+
+    fn store(&mut self, converted: Converted) -> Result<(), Fault> {
+        let mut stretch = Stretch::new(self.units.unit(), &self.base, converted)?;
         let weight = stretch.sums().weight;
         (stretch.bytes, stretch.seal) = self.write(&stretch.excerpt, weight)?;
-        self.work.piece_weight = Some((range, weight.saturating_mul(PIECE_BYTES) / stretch.bytes.max(1)));
+        let piece_weight = weight.saturating_mul(PIECE_BYTES) / stretch.bytes.max(1);
+        self.work.piece_weight = Some((stretch.range, piece_weight));
         self.work.table.stretches.push(Arc::new(stretch));
         Ok(())
     }
