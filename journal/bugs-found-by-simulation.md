@@ -83,3 +83,11 @@ are in demand, which no ceiling holds up.
   inner run then lost its timers.
 - The first 200 seeds all passed. The stall above took about 250 seeds each time.
 - A planted bug that skipped the comparison of roots was meant for `roots`. An assertion in the node caught it first.
+
+## A run of 1,000 seeds
+
+A seed takes about 3.4 s of a core on a busy AMD EPYC virtual machine.
+
+`stepwise-sim 41000..42000` had no failure and 2 excused stalls. It covered 45,945 blocks, 252,015 transactions, 2,061,672 reads,
+399 folds, 1,374 state syncs, 1,558 blackouts, 1,099 wipes, 1,017 rollbacks and 3,334 forged blocks. Outside the excused
+runs, a block was final at most 23.8 simulated seconds after healing.

@@ -298,3 +298,44 @@ other cores beside the second row. In every run the roots agreed, the offline ro
 Its benchmark converts a million accounts on one thread, with no transfers, signatures or fsync. On two cores of
 the second row's machine, while other jobs used the rest, four runs gave 73,000 to 84,000 items in 2 s. That row's items a block,
 beside all its transfers, are **11.9 times** the best of them. The first table uses the 83,000 that the benchmark's page records.
+
+## The stress scenarios of 0.4.0
+
+0.4.0 staged nothing. The table has one run of each scenario, and two of `half-speed`, with one core for each validator and 1,000 transfers a second. Other jobs, mostly a second benchmark,
+used the machine's other cores and its disk. All passed: no block was over budget, and no answer wrong.
+
+| Scenario | Items | Duration | Slowest block | Finality p99 during | Refused attempts |
+|---|---|---|---|---|---|
+| `steady` | 4.0 million | 42 s | 1,458 ms | 7.0 s | 0 |
+| `large-items` | 584,000 | 54 s | 1,548 ms | 6.8 s | 0 |
+| `giant` | 3.0 million | 30 s | 1,422 ms | 7.1 s | 0 |
+| `slow-gas` | 506,000 | 150 s | 1,467 ms | 6.4 s | 0 |
+| `heavy` | 836,000 | 132 s | 1,576 ms | 8.5 s | 0 |
+| `surge` | 4.0 million | 48 s | 1,483 ms | 7.2 s | 0 |
+| `half-speed` | 4.0 million | 54; 66 s | 1,475; 1,944 ms | 7.0; 7.1 s | 0 |
+| `overload` | 2.0 million | 168 s | 1,494 ms | 108 s | 84,121 |
+| `killed` | 4.0 million | 54 s | 1,680 ms | 7.1 s | 0 |
+| `restart` | 4.0 million | 48 s | 1,505 ms | 12.1 s | 5,282 |
+
+`fold` was not run, but [wide-area.md](../docs/wide-area.md) has the same fold on separate machines.
+[upgrade-day.md](upgrade-day.md#the-scenarios-before-020) has earlier runs.
+
+## A runtime's entry points in 0.3.0
+
+`cargo run --release -p stepwise-vm --example speed` times `marrow-v2` on one core, without storage or
+hashing. These figures are from one run on a shared AMD EPYC virtual machine with 32 cores, at a load
+of about 30. They include neither the check of totals nor the sweep's way of converting many items in one entry into the module.
+
+| Call | Gas | Best | Median |
+|---|---|---|---|
+| Convert an account, and take its holdings before and after | 3,494 | 0.31 µs | 0.33 µs |
+| The same for a hold with a 32-byte memo | 3,421 | 0.34 µs | 0.35 µs |
+| The same with a 16 KiB memo | 44,597 | 4.0 µs | 4.5 µs |
+| Fold a hold with a 32-byte memo in `marrow-v3`, with both holdings | 5,858 | 0.72 µs | 0.76 µs |
+| Prepare a transfer | 5,578 | 0.60 µs | 0.63 µs |
+| Execute a transfer | 21,527 | 1.3 µs | 1.3 µs |
+| Query an account | 9,483 | 0.89 µs | 0.91 µs |
+| Import an account | 8,020 | 0.64 µs | 0.67 µs |
+| Export an account | 5,424 | 0.45 µs | 0.47 µs |
+
+Compiling it takes about 0.2 s on one core. A module near the limits can take minutes.

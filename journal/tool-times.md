@@ -17,7 +17,7 @@ At commit c00360a, with a million `standin` accounts and 26 cores allowed:
 | A query over HTTP | 0.5 ms | | |
 
 Unless it says otherwise, a figure here is from a shared 32-core virtual machine at a load of 20 to 100, so wall times only rank the
-commands. [docs/tool-times.md](../docs/tool-times.md) has the current ones. Queries and restarts needed nothing.
+commands. [The last section](#the-figures-of-040) has those of 0.4.0. Queries and restarts needed nothing.
 
 ## Rows crossed threads one at a time
 
@@ -85,3 +85,63 @@ On an 8-core machine, `verify` of the first run on 60 validators took 77 s, for 
 benchmark, just before commit c08aa9e, on the shared machine at a load of about 31. A devnet with 6 s blocks carried 3,000
 transfers a second for 102 blocks, which fills the window of recent outcomes. In mid-migration one validator was then killed three
 times with `kill -9`. Each time its files were dropped from the page cache, and it was started on two cores and polled at `/readyz`.
+
+## The figures of 0.4.0
+
+```sh
+scripts/bench tools nodes --accounts 20000000      # runs 2 million accounts, then 20 million
+scripts/bench tools --profile marrow --accounts 200000
+```
+
+Each size gets a fresh seed, and every import must give the generated root. Each figure is one run on 16 cores of an
+AMD EPYC virtual machine, with syncs on and the input in the page cache. Other jobs used its other 16 cores and its disk at times.
+Cells give seconds, cores and MiB: *cores* is processor time over wall time, and *MiB* the peak memory.
+
+Long commands show a bar on a terminal, and write a line every 3 seconds to a log. None below was silent for more than 4 s.
+
+### Without a network
+
+| Command | `standin`, 2 million | 20 million | `marrow`, 20,000 | 200,000 |
+|---|---|---|---|---|
+| `genesis generate` | 2.2, 5.8, 572 | 15.4, 7.4, 632 | 0.4, 4.0, 420 | 1.9, 6.1, 465 |
+| `export`, JSON Lines | 0.7, 9.9, 352 | 4.1, 14.5, 414 | 0.3, 3.4, 422 | 1.1, 8.4, 525 |
+| `export`, CSV | 1.1, 11.5, 330 | 7.7, 15.4, 352 | 0.3, 4.7, 432 | 1.2, 9.4, 454 |
+| `genesis import`, JSON Lines | 2.6, 6.7, 692 | 20.9, 7.1, 797 | 0.6, 4.8, 614 | 5.5, 5.9, 908 |
+| The same, shuffled | 3.3, 6.0, 708 | 30.9, 6.2, 891 | 0.6, 3.9, 584 | 4.2, 6.5, 869 |
+| `genesis import`, CSV | 2.4, 6.1, 711 | 21.4, 6.7, 983 | 0.7, 3.7, 590 | 5.4, 5.5, 885 |
+| The same, shuffled | 3.7, 5.4, 811 | 20.6, 7.0, 979 | 0.8, 4.0, 578 | 6.0, 6.8, 848 |
+| `migrate` | 1.7, 6.9, 467 | 10.6, 9.3, 543 | 0.9, 2.3, 401 | 2.5, 5.3, 474 |
+| `rehearse` | 10.4, 7.1, 1,071 | 54.6, 10.1, 2,077 | 3.7, 3.2, 715 | 11.3, 5.8, 1,795 |
+
+### With a network
+
+Four validators with 2 s blocks shared the 16 cores with these commands.
+
+| Wait | `standin`, 2 million | 20 million |
+|---|---|---|
+| `devnet up` | 3.3, 2.1, 332 | 9.2, 6.8, 350 |
+| `node seed` | 0.6, 1.3, 131 | 2.1, 5.3, 179 |
+| `load --duration 1s`, from start to report | 6.4, 1.4, 733 | 8.1, 2.0, 692 |
+| `snapshot save`, in mid-migration under load | 0.8, 7.7, 897 | 6.6, 4.8, 1,061 |
+| State sync of an empty follower, likewise | 2.2, 2.5, 974 | 16.8, 3.1, 1,650 |
+| A validator's restart after `kill -9`, likewise, with a warm page cache | 1.5, 0.9, 392 | 2.3, 1.3, 762 |
+| `load --judge`, 159,000 and 769,000 calls | 1.1, 1.6, 284 | 5.5, 1.5, 774 |
+| `verify` of that run | 8.6, 4.7, 902 | 69.9, 5.2, 1,143 |
+| `snapshot status` | 0.1, 6.0, 104 | 0.3, 13.4, 109 |
+| `snapshot restore` | 0.4, 1.9, 183 | 1.7, 3.6, 243 |
+| `export` of the mid-migration snapshot | 1.5, 9.0, 347 | 8.3, 14.5, 431 |
+
+**At 20 million, two block times passed the budget of 666 ms**, so the benchmark exited with 3. The first was 818 ms, on the validator
+that it kills and restarts. The cause was not found. Every other check held.
+
+Reads were timed among 20 million accounts, in mid-migration at 3,000 transfers a second: 300 over one connection, and 5 commands.
+Cells give milliseconds.
+
+| Read | Query: HTTP median, p99 | `query` | Proof: HTTP median, p99 | `proof get` |
+|---|---|---|---|---|
+| A random account | 0.5, 4.5 | 18 | 3.2, 6.6 | 593 |
+| The giant account | 0.3, 1.0 | 16 | 3.5, 7.8 | 696 |
+| One of its hold ids, present or not | 0.4, 1.6 | 17 | 3.9, 7.1 | 844 |
+| A page of 100 of its holds | 3.9, 8.5 | 22 | 12.5, 19.4 | 677 |
+
+`proof get` compiles the runtime each time. A page of 1,000 calls of the feed takes 2.3 ms, 4.3 ms at p99, and 22 ms by command.

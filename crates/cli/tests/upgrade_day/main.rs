@@ -2,7 +2,6 @@
 
 mod brakes;
 mod bugs;
-mod correction;
 mod disaster;
 #[allow(dead_code, reason = "the devnet's tests use the rest")]
 #[path = "../devnet/harness.rs"]

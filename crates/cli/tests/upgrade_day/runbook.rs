@@ -45,7 +45,10 @@ fn a_module_that_creates_money_is_stopped_and_replaced_under_checked_load() {
 
 #[test]
 fn a_module_that_answers_wrongly_is_stopped_and_corrected() {
-    day(&set_up(), "A module that answers wrongly");
+    let network = set_up();
+    day(&network, "A module that answers wrongly");
+    let correction = &network.run(&format!("upgrade status --node {}", network.api(3)))["correction"];
+    assert!(correction["next"] == correction["terms"]["calls"] && correction["next"].as_u64() > Some(10));
 }
 
 fn section(heading: &str) -> Vec<&'static str> {

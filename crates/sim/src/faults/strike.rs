@@ -6,7 +6,7 @@ use rand::RngExt;
 use std::time::Duration;
 use stepwise_state::Disk;
 
-/// A kind of fault. `docs/simulation.md` describes each.
+/// A kind of fault. `docs/simulation.md` lists them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Kill,
