@@ -238,7 +238,6 @@ impl<'a> Execution<'a> {
                 break;
             }
         }
-        calls.free();
         Ok(fates)
     }
 

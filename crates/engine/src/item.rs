@@ -37,7 +37,8 @@ pub fn entry_key(account: &Hash, generation: Generation, sub_key: &[u8]) -> Vec<
 /// The stored value of a header. The id must be at most `MAX_ACCOUNT_ID_BYTES` long.
 pub fn header_value(layout: Layout, generation: Generation, account: &str, body: &[u8]) -> Vec<u8> {
     let length = u8::try_from(account.len()).expect("the vm bounds account ids");
-    [&layout.to_be_bytes()[..], &generation.to_be_bytes(), &[length], account.as_bytes(), body].concat()
+    let ([a, b], [c, d]) = (layout.to_be_bytes(), generation.to_be_bytes());
+    [&[a, b, c, d, length], account.as_bytes(), body].concat()
 }
 
 /// The stored value of an entry.

@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use libfuzzer_sys::arbitrary::Unstructured;
+use std::borrow::Cow;
 use std::{convert::Infallible, sync::LazyLock};
 use stepwise_abi::{MANIFEST_SECTION, Manifest, Reply};
 use stepwise_types::Hash;
-use stepwise_vm::{Abort, CompileError, Failure, Ledger, Place, Runtime, limits};
+use stepwise_vm::{Abort, CompileError, Failure, Ledger, PlaceRef, Runtime, limits};
 use wasm_encoder::{
     BlockType, CodeSection, CustomSection, ExportKind, ExportSection, Function, FunctionSection, Instruction,
     MemArg, MemoryType, Module, TypeSection, ValType,
@@ -69,7 +70,7 @@ fn run_plain(module: &wasmtime::Module, request: &str) -> Option<String> {
 struct Nothing;
 
 impl Ledger for Nothing {
-    fn get(&mut self, _: &Place) -> Result<Option<Bytes>, Abort> {
+    fn get(&mut self, _: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
         Ok(None)
     }
 

@@ -2,11 +2,12 @@
 //! Arguments replace the shipped v2 with other modules that convert from v1.
 
 use bytes::Bytes;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::time::Instant;
 use stepwise_types::PublicKey;
-use stepwise_vm::{Abort, Instance, Ledger, NewEntries, Place, Record, Runtime, Signer, same_holdings};
+use stepwise_vm::{Abort, Instance, Ledger, NewEntries, PlaceRef, Record, Runtime, Signer, same_holdings};
 
 const V1: &[u8] = include_bytes!("../../../runtimes/dist/marrow-v1.wasm");
 const V2: &[u8] = include_bytes!("../../../runtimes/dist/marrow-v2.wasm");
@@ -14,11 +15,11 @@ const V3: &[u8] = include_bytes!("../../../runtimes/dist/marrow-v3.wasm");
 const FROM: &str = "DE02120300000000202051";
 const TO: &str = "DE02500105170137075030";
 
-struct Headers(BTreeMap<Place, Bytes>);
+struct Headers(BTreeMap<&'static str, Bytes>);
 
 impl Ledger for Headers {
-    fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort> {
-        Ok(self.0.get(place).cloned())
+    fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
+        Ok(self.0.get(place.account).map(|body| body[..].into()))
     }
 
     fn next_entry(&mut self, _: &str, _: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
@@ -90,13 +91,15 @@ fn measure(old: &mut Instance, new: &mut Instance) -> Result<(), Box<dyn Error>>
     }
 
     let header = Bytes::from(new.import(None, &account)?.result?.header);
-    let mut ledger = Headers([FROM, TO].map(|id| (Place::header(id), header.clone())).into());
+    let mut ledger = Headers([FROM, TO].map(|id| (id, header.clone())).into());
     let transfer = format!(r#"{{"transfer":{{"from":"{FROM}","to":"{TO}","amount":"1250"}}}}"#);
     let query = format!(r#"{{"account":{{"account":"{FROM}"}}}}"#);
     time("prepare a transfer", || gas(new.prepare(&transfer)));
-    time("execute a transfer", || gas(new.execute(Signer::Member(owner), &transfer, &mut ledger)));
+    time("execute a transfer", || {
+        gas(new.execute_in_place(Signer::Member(owner), &transfer, &mut ledger, false))
+    });
     time("the same, checking its totals", || {
-        gas(new.execute_balanced(Signer::Member(owner), &transfer, &mut ledger))
+        gas(new.execute_in_place(Signer::Member(owner), &transfer, &mut ledger, true))
     });
     time("query an account", || gas(new.query(&query, &mut ledger)));
     time("import an account", || gas(new.import(None, &account)));

@@ -3,7 +3,7 @@
 use crate::ledger::Interrupt;
 use crate::lent::LentSession;
 use crate::limits::{MAX_BODY_BYTES, MAX_KEY_BYTES};
-use crate::{Failure, Place, gas};
+use crate::{Failure, PlaceRef, gas};
 use std::ops::Range;
 use stepwise_abi::{self as abi, ABSENT, HOST_MODULE};
 use stepwise_types::reason::Reason;
@@ -29,22 +29,24 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
     type Guest<'a> = Caller<'a, Host>;
     let mut linker = Linker::new(engine);
     linker.func_wrap(HOST_MODULE, "get", |guest: Guest, id, id_length, key, key_length, buffer| {
-        serve(guest, |request| request.get((id, id_length), (key, key_length), buffer))
+        serve(guest, |request, lent| request.get(lent, (id, id_length), (key, key_length), buffer))
     })?;
     linker.func_wrap(HOST_MODULE, "next", |guest: Guest, id, id_length, key, key_length, buffer| {
-        serve(guest, |request| request.next((id, id_length), (key, key_length), buffer))
+        serve(guest, |request, lent| request.next(lent, (id, id_length), (key, key_length), buffer))
     })?;
     linker.func_wrap(HOST_MODULE, "put", |guest: Guest, id, id_length, key, key_length, body, length| {
-        serve(guest, |request| request.put((id, id_length), (key, key_length), Some((body, length))))
+        serve(guest, |request, lent| {
+            request.put(lent, (id, id_length), (key, key_length), Some((body, length)))
+        })
     })?;
     linker.func_wrap(HOST_MODULE, "delete", |guest: Guest, id, id_length, key, key_length| {
-        serve(guest, |request| request.put((id, id_length), (key, key_length), None))
+        serve(guest, |request, lent| request.put(lent, (id, id_length), (key, key_length), None))
     })?;
     linker.func_wrap(HOST_MODULE, "block", |guest: Guest, buffer| {
-        serve(guest, |request| request.block(buffer))
+        serve(guest, |request, lent| request.block(lent, buffer))
     })?;
     linker.func_wrap(HOST_MODULE, "panic", |guest: Guest, text, length| {
-        serve(guest, |request| request.panic((text, length)))
+        serve(guest, |request, _| request.panic((text, length)))
     })?;
     Ok(linker)
 }
@@ -76,40 +78,50 @@ pub(crate) fn outside_memory() -> Failure {
 /// One call of a host function.
 struct Request<'a> {
     memory: &'a mut [u8],
-    host: &'a mut Host,
-    gas_left: i64,
+    written: &'a mut Vec<Range<usize>>,
+    gas_left: Gas,
 }
+
+struct Gas(i64);
 
 fn serve<T>(
     mut guest: Caller<Host>,
-    act: impl FnOnce(&mut Request) -> Result<T, Interrupt>,
+    act: impl FnOnce(&mut Request, &mut LentSession) -> Result<T, Interrupt>,
 ) -> wasmtime::Result<T> {
     let (memory, gas) = guest.data().exports.expect("no code runs before the exports are set");
-    let gas_left = gas.get(&mut guest).unwrap_i64();
+    let gas_left = Gas(gas.get(&mut guest).unwrap_i64());
     let (memory, host) = memory.data_and_store_mut(&mut guest);
-    let mut request = Request { memory, host, gas_left };
-    let result = act(&mut request);
-    let gas_left = request.gas_left;
+    let mut request = Request { memory, written: &mut host.written, gas_left };
+    let result = act(&mut request, &mut host.session);
+    let Gas(gas_left) = request.gas_left;
     gas.set(&mut guest, Val::I64(gas_left))?;
     result.map_err(wasmtime::Error::new)
 }
 
 impl Request<'_> {
-    fn get(&mut self, account: Span, key: Span, buffer: u32) -> Result<u32, Interrupt> {
-        let place = self.place(account, key)?;
-        self.pay(gas::READ + gas::READ_BYTE * u64::from(account.1 + key.1))?;
-        match self.host.session.with(|session| session.get(&place))? {
-            Some(body) => self.deliver(buffer, &[], &body),
-            None => Ok(ABSENT),
-        }
+    fn get(
+        &mut self,
+        lent: &mut LentSession,
+        account: Span,
+        key: Span,
+        buffer: u32,
+    ) -> Result<u32, Interrupt> {
+        let place = place(self.memory, account, key)?;
+        self.gas_left.pay(gas::READ + gas::READ_BYTE * u64::from(account.1 + key.1))?;
+        lent.get(place)?.map_or(Ok(ABSENT), |body| self.deliver(buffer, &[], &body))
     }
 
-    fn next(&mut self, account: Span, after: Span, buffer: u32) -> Result<u32, Interrupt> {
-        let place = self.place(account, after)?;
-        self.pay(gas::READ + gas::READ_BYTE * u64::from(account.1 + after.1))?;
-        let after = place.entry.unwrap_or_default();
+    fn next(
+        &mut self,
+        lent: &mut LentSession,
+        account: Span,
+        after: Span,
+        buffer: u32,
+    ) -> Result<u32, Interrupt> {
+        let place = place(self.memory, account, after)?;
+        self.gas_left.pay(gas::READ + gas::READ_BYTE * u64::from(account.1 + after.1))?;
         let Some((key, body)) =
-            self.host.session.with(|session| session.next_entry(&place.account, &after))?
+            lent.with(|session| session.next_entry(place.account, place.entry.unwrap_or_default()))?
         else {
             return Ok(ABSENT);
         };
@@ -118,19 +130,26 @@ impl Request<'_> {
         self.deliver(buffer, &head, &body)
     }
 
-    fn put(&mut self, account: Span, key: Span, body: Option<Span>) -> Result<(), Interrupt> {
-        let place = self.place(account, key)?;
+    fn put(
+        &mut self,
+        lent: &mut LentSession,
+        account: Span,
+        key: Span,
+        body: Option<Span>,
+    ) -> Result<(), Interrupt> {
+        let place = place(self.memory, account, key)?;
         let length = body.map_or(0, |(_, length)| length);
         at_most(length, MAX_BODY_BYTES, Reason::LongBody)?;
         let header_check = if place.entry.is_some() { gas::READ } else { 0 };
-        self.pay(header_check + gas::WRITE + gas::WRITE_BYTE * u64::from(account.1 + key.1 + length))?;
-        let body = body.map(|body| slice(self.memory, body)).transpose()?.map(<[u8]>::to_vec);
-        self.host.session.with(|session| session.put(place, body))
+        self.gas_left
+            .pay(header_check + gas::WRITE + gas::WRITE_BYTE * u64::from(account.1 + key.1 + length))?;
+        let body = body.map(|body| slice(self.memory, body)).transpose()?;
+        lent.with(|session| session.put(place, body))
     }
 
-    fn block(&mut self, buffer: u32) -> Result<(), Interrupt> {
-        self.pay(gas::BLOCK)?;
-        let block = self.host.session.with(|session| Ok(session.block()))?;
+    fn block(&mut self, lent: &mut LentSession, buffer: u32) -> Result<(), Interrupt> {
+        self.gas_left.pay(gas::BLOCK)?;
+        let block = lent.with(|session| Ok(session.block()))?;
         self.deliver(buffer, &[], block.encode().as_flattened()).map(drop)
     }
 
@@ -138,32 +157,36 @@ impl Request<'_> {
         Err(Failure::Trapped(crate::outcome::message(slice(self.memory, text)?)).into())
     }
 
-    fn place(&self, account: Span, key: Span) -> Result<Place, Failure> {
-        at_most(account.1, abi::MAX_ACCOUNT_BYTES, Reason::LongAccount)?;
-        at_most(key.1, MAX_KEY_BYTES, Reason::LongKey)?;
-        let account = str::from_utf8(slice(self.memory, account)?);
-        let account = account.map_err(|_| Failure::trapped(Reason::AccountNotText))?;
-        Ok(if key.1 == 0 { Place::header(account) } else { Place::entry(account, slice(self.memory, key)?) })
-    }
-
     /// Copies what was read to the module's buffer, and gives its length.
     fn deliver(&mut self, buffer: u32, head: &[u8], body: &[u8]) -> Result<u32, Interrupt> {
         let length = head.len() + body.len();
-        self.pay(gas::READ_BYTE * length as u64)?;
+        self.gas_left.pay(gas::READ_BYTE * length as u64)?;
         let range = buffer as usize..buffer as usize + length;
         let target = self.memory.get_mut(range.clone()).ok_or_else(outside_memory)?;
         target[..head.len()].copy_from_slice(head);
         target[head.len()..].copy_from_slice(body);
-        self.host.written.push(range);
+        self.written.push(range);
         Ok(length as u32)
-    }
-
-    fn pay(&mut self, gas: u64) -> Result<(), Failure> {
-        self.gas_left -= gas as i64;
-        if self.gas_left < 0 { Err(Failure::OutOfGas) } else { Ok(()) }
     }
 }
 
+impl Gas {
+    fn pay(&mut self, gas: u64) -> Result<(), Failure> {
+        self.0 -= gas as i64;
+        if self.0 < 0 { Err(Failure::OutOfGas) } else { Ok(()) }
+    }
+}
+
+#[inline]
+fn place(memory: &[u8], account: Span, key: Span) -> Result<PlaceRef<'_>, Failure> {
+    at_most(account.1, abi::MAX_ACCOUNT_BYTES, Reason::LongAccount)?;
+    at_most(key.1, MAX_KEY_BYTES, Reason::LongKey)?;
+    let account =
+        str::from_utf8(slice(memory, account)?).map_err(|_| Failure::trapped(Reason::AccountNotText))?;
+    Ok(PlaceRef { account, entry: (key.1 > 0).then(|| slice(memory, key)).transpose()? })
+}
+
+#[inline]
 pub(crate) fn at_most(length: u32, limit: usize, reason: Reason) -> Result<(), Failure> {
     if length as usize <= limit { Ok(()) } else { Err(Failure::Trapped(reason.with(&[&limit]))) }
 }

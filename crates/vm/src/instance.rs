@@ -3,9 +3,9 @@
 use crate::entry_point::EntryPoint;
 use crate::host::at_most;
 use crate::ledger::Session;
-use crate::limits::{MAX_BODY_BYTES, MAX_DECLARED_BYTES, MAX_PLACES, MAX_TEXT_BYTES};
+use crate::limits::{MAX_BODY_BYTES, MAX_DECLARED_BYTES, MAX_TEXT_BYTES};
 use crate::machine::Machine;
-use crate::{Failure, Fault, Ledger, Metered, Place, Runtime, Stop, Writes, holdings};
+use crate::{Failure, Fault, Ledger, Metered, Places, Runtime, Stop, WriteSet, Writes, holdings};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use stepwise_abi as abi;
@@ -38,13 +38,23 @@ pub struct Instance {
     machine: Option<Machine>,
     /// The start of the next input, kept to save an allocation.
     pub(crate) head: Vec<u8>,
-    /// The holdings before and after the last checked call, kept likewise.
-    pub(crate) sides: [Vec<u8>; 2],
+    /// What the last call of `execute` made. It is absent during one.
+    made: Option<Box<Made>>,
+}
+
+/// The results of a call, in buffers that are kept likewise.
+#[derive(Default)]
+pub(crate) struct Made {
+    pub writes: WriteSet,
+    /// The assets whose totals it may change.
+    pub declared: Vec<u8>,
+    /// The holdings of the written items, before and after.
+    pub sides: [Vec<u8>; 2],
 }
 
 impl Instance {
     pub(crate) fn new(runtime: Runtime, machine: Machine) -> Self {
-        Self { runtime, machine: Some(machine), head: Vec::new(), sides: Default::default() }
+        Self { runtime, machine: Some(machine), head: Vec::new(), made: None }
     }
 
     /// The module that this is an instance of.
@@ -53,8 +63,8 @@ impl Instance {
     }
 
     /// Checks a call without any state, and names places that it may touch, as a hint for prefetching.
-    pub fn prepare(&mut self, call: &str) -> Result<Metered<Vec<Place>>, Fault> {
-        self.call_pure(EntryPoint::Prepare, call.as_bytes(), places)
+    pub fn prepare(&mut self, call: &str) -> Result<Metered<Places>, Fault> {
+        self.call_pure(EntryPoint::Prepare, call.as_bytes(), Places::checked)
     }
 
     /// The kinds of call that `call` is or contains: the names at the top of its JSON, and those that the module adds.
@@ -82,31 +92,42 @@ impl Instance {
         call: &str,
         ledger: &mut dyn Ledger,
     ) -> Result<Metered<Writes>, Stop> {
-        let Metered { gas, result } = self.execute_declaring(signer, call, ledger)?;
-        Ok(Metered { gas, result: result.map(|(writes, _)| writes) })
+        let Metered { gas, result } = self.execute_in_place(signer, call, ledger, false)?;
+        Ok(Metered { gas, result: result.map(WriteSet::owned) })
     }
 
-    /// Also gives the call's output: the assets whose totals it may change.
-    pub(crate) fn execute_declaring(
+    /// The same without copying the writes. If it `checks_totals` and the module describes its buckets, the call
+    /// also fails unless it keeps the total of each asset that it does not declare. The gas includes that check.
+    pub fn execute_in_place(
         &mut self,
         signer: Signer,
         call: &str,
         ledger: &mut dyn Ledger,
-    ) -> Result<Metered<(Writes, Vec<u8>)>, Stop> {
+        checks_totals: bool,
+    ) -> Result<Metered<&WriteSet>, Stop> {
         match signer {
             Signer::Member(key) => abi::Signer::Member(key.0).write(&mut self.head),
             Signer::Operators => abi::Signer::Operators.write(&mut self.head),
         }
-        let mut session = Session::new(ledger, true);
-        let declared = |output: &[u8]| Ok(output[..output.len().min(MAX_DECLARED_BYTES)].to_vec());
-        let Metered { gas, result } =
-            self.call(EntryPoint::Execute, call.as_bytes(), Some(&mut session), declared)?;
-        Ok(Metered { gas, result: result.map(|declared| (session.into_writes(), declared)) })
+        let mut made = self.made.take().unwrap_or_default();
+        let Made { writes, declared, .. } = &mut *made;
+        writes.clear();
+        let mut session = Session::new(ledger, Some(writes));
+        let mut ran = self.call(EntryPoint::Execute, call.as_bytes(), Some(&mut session), |output| {
+            output[..output.len().min(MAX_DECLARED_BYTES)].clone_into(declared);
+            Ok(())
+        })?;
+        if checks_totals && ran.result.is_ok() && self.runtime.manifest().buckets.is_some() {
+            let Metered { gas, result } = self.check_totals(&mut made, ledger)?;
+            ran = Metered { gas: ran.gas + gas, result };
+        }
+        let writes = &self.made.insert(made).writes;
+        Ok(Metered { gas: ran.gas, result: ran.result.map(|()| writes) })
     }
 
     /// Answers a query.
     pub fn query(&mut self, request: &str, ledger: &mut dyn Ledger) -> Result<Metered<String>, Stop> {
-        self.call(EntryPoint::Query, request.as_bytes(), Some(&mut Session::new(ledger, false)), line)
+        self.call(EntryPoint::Query, request.as_bytes(), Some(&mut Session::new(ledger, None)), line)
     }
 
     /// Converts a body from the manifest's `converts_from`. On success, appends the new body to `out`.
@@ -214,19 +235,6 @@ impl Drop for Instance {
             self.runtime.give_back(machine);
         }
     }
-}
-
-fn places(mut output: &[u8]) -> Result<Vec<Place>, Failure> {
-    let mut places = Vec::new();
-    while !output.is_empty() {
-        if places.len() == MAX_PLACES {
-            return Err(Failure::Trapped(format!("a call may name at most {MAX_PLACES} places")));
-        }
-        let place = abi::Place::read(&mut output)
-            .ok_or_else(|| Failure::trapped(stepwise_types::reason::Reason::MalformedPlaces))?;
-        places.push(Place { account: place.account.to_owned(), entry: place.entry.map(<[u8]>::to_vec) });
-    }
-    Ok(places)
 }
 
 fn line(output: &[u8]) -> Result<String, Failure> {

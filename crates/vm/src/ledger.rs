@@ -1,10 +1,9 @@
 //! The ledger as one call sees it: stored items, under the call's own writes.
 
-use crate::Failure;
 use crate::limits::{MAX_READS, MAX_WRITES};
+use crate::{Failure, PlaceRef, WriteSet};
 use bytes::Bytes;
-use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::borrow::Cow;
 use stepwise_abi::Block;
 use stepwise_types::reason::Reason;
 
@@ -29,6 +28,12 @@ impl Place {
     }
 }
 
+impl From<PlaceRef<'_>> for Place {
+    fn from(PlaceRef { account, entry }: PlaceRef<'_>) -> Self {
+        Self { account: account.to_owned(), entry: entry.map(<[u8]>::to_vec) }
+    }
+}
+
 /// New bodies, and `None` for deletions, sorted by place. A deleted entry may never have existed.
 pub type Writes = Vec<(Place, Option<Vec<u8>>)>;
 
@@ -39,7 +44,7 @@ pub struct Abort;
 /// Stored items, with their bodies in the running module's layout.
 pub trait Ledger {
     /// An item's body.
-    fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort>;
+    fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort>;
 
     /// The sub-key and body of the account's first entry whose sub-key is greater than `after`.
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort>;
@@ -68,38 +73,39 @@ impl From<Abort> for Interrupt {
 /// One call's view of the ledger.
 pub(crate) struct Session<'a> {
     ledger: &'a mut dyn Ledger,
-    writable: bool,
-    changes: BTreeMap<Place, Option<Vec<u8>>>,
+    /// Absent in a query.
+    changes: Option<&'a mut WriteSet>,
     reads: usize,
     writes: usize,
 }
 
 impl<'a> Session<'a> {
-    pub fn new(ledger: &'a mut dyn Ledger, writable: bool) -> Self {
-        Self { ledger, writable, changes: BTreeMap::new(), reads: 0, writes: 0 }
+    /// `changes` must be empty.
+    pub fn new(ledger: &'a mut dyn Ledger, changes: Option<&'a mut WriteSet>) -> Self {
+        Self { ledger, changes, reads: 0, writes: 0 }
     }
 
-    pub fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Interrupt> {
+    pub fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Interrupt> {
         count(&mut self.reads, MAX_READS, Reason::ManyReads)?;
-        match self.changes.get(place) {
-            Some(body) => Ok(body.clone().map(Bytes::from)),
+        match self.changes.as_ref().and_then(|changes| changes.get(place)) {
+            Some(body) => Ok(body.map(Cow::Borrowed)),
             None => Ok(self.ledger.get(place)?),
         }
     }
 
     pub fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Interrupt> {
-        let written = self
-            .changes
-            .range((Bound::Excluded(Place::entry(account, after)), Bound::Unbounded))
-            .take_while(|(place, _)| place.account == account)
-            .find_map(|(place, body)| Some((place.entry.clone()?, Bytes::from(body.clone()?))));
+        let changes = self.changes.as_deref();
+        let written = changes.and_then(|changes| changes.next_entry(account, after));
+        let written = written.map(|(key, body)| (key.to_vec(), Bytes::copy_from_slice(body)));
+        let is_changed =
+            |key: &[u8]| changes.and_then(|it| it.get(PlaceRef { account, entry: Some(key) })).is_some();
 
         // Each stored entry that this call has changed is skipped, and counts as a read.
         let mut after = after.to_vec();
         let stored = loop {
             count(&mut self.reads, MAX_READS, Reason::ManyReads)?;
             match self.ledger.next_entry(account, &after)? {
-                Some((key, _)) if self.changes.contains_key(&Place::entry(account, &key)) => after = key,
+                Some((key, _)) if is_changed(&key) => after = key,
                 stored => break stored,
             }
         };
@@ -107,18 +113,16 @@ impl<'a> Session<'a> {
     }
 
     /// Writes an item, or deletes it.
-    pub fn put(&mut self, place: Place, body: Option<Vec<u8>>) -> Result<(), Interrupt> {
-        if !self.writable {
-            return Err(Failure::trapped("a query cannot write").into());
-        }
+    pub fn put(&mut self, place: PlaceRef<'_>, body: Option<&[u8]>) -> Result<(), Interrupt> {
+        self.changes()?;
         count(&mut self.writes, MAX_WRITES, Reason::ManyWrites)?;
         if place.entry.is_none() && body.is_none() {
             return Err(Failure::trapped(Reason::HeaderDeleted).into());
         }
-        if place.entry.is_some() && self.get(&Place::header(&place.account))?.is_none() {
+        if place.entry.is_some() && self.get(PlaceRef { entry: None, ..place })?.is_none() {
             return Err(Failure::trapped(Reason::NoHeader).into());
         }
-        self.changes.insert(place, body);
+        self.changes()?.put(place, body);
         Ok(())
     }
 
@@ -126,11 +130,12 @@ impl<'a> Session<'a> {
         self.ledger.block()
     }
 
-    pub fn into_writes(self) -> Writes {
-        self.changes.into_iter().collect()
+    fn changes(&mut self) -> Result<&mut WriteSet, Failure> {
+        self.changes.as_deref_mut().ok_or_else(|| Failure::trapped("a query cannot write"))
     }
 }
 
+#[inline]
 fn count(counter: &mut usize, limit: usize, reason: Reason) -> Result<(), Failure> {
     *counter += 1;
     if *counter > limit { Err(Failure::Trapped(reason.with(&[&limit]))) } else { Ok(()) }

@@ -2,9 +2,10 @@
 
 #![allow(unsafe_code)]
 
-use crate::Failure;
 use crate::host::Host;
 use crate::ledger::{Interrupt, Session};
+use crate::{Failure, PlaceRef};
+use std::borrow::Cow;
 use std::ptr::NonNull;
 use stepwise_types::reason::Reason;
 use wasmtime::Store;
@@ -43,5 +44,12 @@ impl LentSession {
         // SAFETY: `lend` holds the only reference to the session until it clears the pointer, even
         // when unwinding. `act` must accept any lifetime, so it cannot rely on the false `'static`.
         act(unsafe { session.as_mut() })
+    }
+
+    /// [`Session::get`], whose result may borrow from the session.
+    pub(crate) fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Interrupt> {
+        let mut session = self.0.ok_or_else(|| Failure::trapped(Reason::NoLedger))?;
+        // SAFETY: as in `with`. The result borrows `self`, so it is gone before `lend` clears the pointer.
+        unsafe { session.as_mut() }.get(place)
     }
 }

@@ -3,51 +3,51 @@
 //! It compares the holdings of the items that the call wrote, before and after. No other item can have
 //! changed, so the check needs nothing from other calls.
 
-use crate::{Failure, Instance, Ledger, Metered, Signer, Stop, Writes, gas};
+use crate::instance::Made;
+use crate::{Failure, Instance, Ledger, Metered, Signer, Stop, WriteSet, Writes, gas};
 use stepwise_abi::{self as abi, Imbalance};
 use stepwise_types::reason::Reason;
 
 impl Instance {
-    /// The same as [`Self::execute`]. If the module describes its buckets, the call also fails unless it keeps
-    /// the total of each asset that it does not declare. The gas includes that check.
+    /// [`Self::execute`] with the check of totals that [`Self::execute_in_place`] describes.
     pub fn execute_balanced(
         &mut self,
         signer: Signer,
         call: &str,
         ledger: &mut dyn Ledger,
     ) -> Result<Metered<Writes>, Stop> {
-        if self.runtime().manifest().buckets.is_none() {
-            return self.execute(signer, call, ledger);
-        }
-        let Metered { gas, result } = self.execute_declaring(signer, call, ledger)?;
-        let (writes, declared) = match result {
-            Ok(ran) => ran,
-            Err(failure) => return Ok(Metered { gas, result: Err(failure) }),
-        };
-        let mut sides = std::mem::take(&mut self.sides);
+        let Metered { gas, result } = self.execute_in_place(signer, call, ledger, true)?;
+        Ok(Metered { gas, result: result.map(WriteSet::owned) })
+    }
+
+    pub(crate) fn check_totals(
+        &mut self,
+        made: &mut Made,
+        ledger: &mut dyn Ledger,
+    ) -> Result<Metered<()>, Stop> {
+        let Made { writes, declared, sides } = made;
         sides.iter_mut().for_each(Vec::clear);
-        let audit = self.audit(&writes, ledger, &mut sides)?;
+        let Metered { gas, result } = self.audit(writes, ledger, sides)?;
         let buckets = self.runtime().manifest().buckets.as_deref().unwrap_or_default();
-        let result = audit.result.and_then(|()| {
-            let imbalance = abi::imbalance(buckets, [&sides[0], &sides[1]], &declared);
-            imbalance.map_or(Ok(writes), |imbalance| Err(Failure::Unbalanced(coded(imbalance))))
+        let result = result.and_then(|()| {
+            let imbalance = abi::imbalance(buckets, [&sides[0], &sides[1]], declared);
+            imbalance.map_or(Ok(()), |imbalance| Err(Failure::Unbalanced(coded(imbalance))))
         });
-        self.sides = sides;
-        Ok(Metered { gas: gas + audit.gas, result })
+        Ok(Metered { gas, result })
     }
 
     /// Appends the holdings of each written item, as `ledger` has it and as it was written.
     fn audit(
         &mut self,
-        writes: &Writes,
+        writes: &WriteSet,
         ledger: &mut dyn Ledger,
         sides: &mut [Vec<u8>; 2],
     ) -> Result<Metered<()>, Stop> {
         let (layout, mut gas) = (self.runtime().manifest().layout, 0);
-        for (place, new) in writes {
+        for (place, new) in writes.iter() {
             let old = ledger.get(place).map_err(|_| Stop::Aborted)?;
-            let (entry, settings) = (place.entry.as_deref(), place.account == abi::SETTINGS_ACCOUNT);
-            for (body, side) in [old.as_deref(), new.as_deref()].into_iter().zip(&mut *sides) {
+            let (entry, settings) = (place.entry, place.account == abi::SETTINGS_ACCOUNT);
+            for (body, side) in [old.as_deref(), new].into_iter().zip(&mut *sides) {
                 let Some(body) = body else { continue };
                 let start = side.len();
                 let held = self.holdings(layout, entry, settings, body, side)?;

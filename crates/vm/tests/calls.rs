@@ -6,8 +6,11 @@ mod large_frame;
 
 use bytes::Bytes;
 use common::{Items, instance, reply, run, trapped, worded};
+use std::borrow::Cow;
 use stepwise_vm::limits::*;
-use stepwise_vm::{Abort, Failure, Holding, Ledger, Metered, Place, Signer, Stop, decode_holdings, gas};
+use stepwise_vm::{
+    Abort, Failure, Holding, Ledger, Metered, Place, PlaceRef, Signer, Stop, decode_holdings, gas,
+};
 
 /// The account `a` is at 0, and the sub-keys `1` to `5` are at 1 to 5. Byte 6 is not UTF-8.
 const NAMES: &str = r#"(data (i32.const 0) "a12345\ff")"#;
@@ -209,7 +212,7 @@ struct Broken {
 }
 
 impl Ledger for Broken {
-    fn get(&mut self, _: &Place) -> Result<Option<Bytes>, Abort> {
+    fn get(&mut self, _: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
         assert!(!self.panics, "a bug in the ledger");
         Err(Abort)
     }

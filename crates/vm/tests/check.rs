@@ -183,7 +183,7 @@ fn a_module_may_use_the_names_of_our_exports() {
         r#"(global $own (mut i64) (i64.const 0)) (export "gas" (global $own)) (export "cards" (memory 0))"#,
     );
     let mut instance = Runtime::compile(&code).unwrap().instance().unwrap();
-    assert_eq!(instance.prepare("").unwrap().result, Ok(vec![]));
+    assert_eq!(instance.prepare("").unwrap().result, Ok(Default::default()));
 }
 
 #[test]

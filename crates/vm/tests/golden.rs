@@ -89,7 +89,7 @@ fn the_encodings_are_pinned() {
     assert_eq!(out, b"\x01\0\x01\x03keybody");
     assert_eq!(pure.export("id", None, b"body").unwrap().result.unwrap(), "\x02id\x02\0\0\0body");
     assert_eq!(
-        pure.prepare("\x01a\0\x01b\x01k").unwrap().result.unwrap(),
+        Vec::from_iter(pure.prepare("\x01a\0\x01b\x01k").unwrap().result.unwrap().iter().map(Place::from)),
         [Place::header("a"), Place::entry("b", b"k")]
     );
     let imported = pure.import(Some(b"head"), "\x01kbody").unwrap().result.unwrap();

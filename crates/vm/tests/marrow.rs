@@ -118,7 +118,7 @@ fn both_layouts_are_pinned() {
 #[test]
 fn prepare_names_what_a_transfer_reads() {
     let places = V1.instance().unwrap().prepare(TRANSFER).unwrap().result.unwrap();
-    assert_eq!(places, [Place::header("a"), Place::header("b")]);
+    assert_eq!(Vec::from_iter(places.iter().map(Place::from)), [Place::header("a"), Place::header("b")]);
 }
 
 #[test]

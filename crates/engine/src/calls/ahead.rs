@@ -1,8 +1,8 @@
 //! Runs a batch's calls ahead of their turn, on all cores.
 //!
 //! A call is a pure function of its text, its signer, its block and the bodies that it reads. So a run ahead
-//! is a [`Guess`]: those bodies, and what came of them. In the call's turn the guess is kept only if the ledger
-//! has those very bodies, and otherwise the call runs again. Nothing here can change a result.
+//! is a [`Guess`]: the versions of those bodies, and what came of them. In the call's turn the guess is kept only if
+//! the ledger has those very versions, and otherwise the call runs again. Nothing here can change a result.
 //!
 //! The hints make guesses right. A call starts once the earlier calls that name any of its items have run,
 //! and is given what they left. No thread ever waits: whichever ends a call's last forerunner runs it. Each
@@ -12,15 +12,14 @@ use super::{Logic, prepare::Prepared};
 use crate::{
     Fault,
     item::SETTINGS,
-    ledger::{Ledger, Spot, Write},
+    ledger::{Body, Ledger, Spot, Version, Write},
 };
 use bytes::Bytes;
-use foldhash::fast::RandomState;
 use parking_lot::Mutex;
-use rayon::{Scope, prelude::*};
+use rayon::Scope;
 use smallvec::SmallVec;
 use std::{
-    collections::HashMap,
+    borrow::Cow,
     sync::{
         OnceLock,
         atomic::{
@@ -29,7 +28,7 @@ use std::{
         },
     },
 };
-use stepwise_vm::{Abort, Block, Instance, Metered, Place, Stop};
+use stepwise_vm::{Abort, Block, Failure, Instance, Metered, PlaceRef, Stop};
 
 /// A round starts no further call once each thread has had this much gas: about 5 ms of ordinary code. So
 /// the checks of weight and time, which come in each call's turn, are never far behind.
@@ -46,6 +45,8 @@ pub(super) struct Ahead {
     turns: Vec<Turn>,
     /// The calls that the next round offers, in order.
     offered: Vec<u32>,
+    /// The version of the first call's guessed writes. The others follow.
+    first_version: Version,
 }
 
 struct Turn {
@@ -63,49 +64,103 @@ struct Item {
     /// Which of the call's places names it.
     place: u8,
     /// The calls before and after this one that name it.
-    previous: Option<u32>,
+    previous: Option<Source>,
     next: Option<u32>,
 }
 
 /// What a call did with the bodies that it would probably find.
-pub(super) struct Guess {
-    /// The slot and body of each item that it names.
-    pub read: SmallVec<[(usize, Option<Bytes>); 2]>,
+struct Guess {
+    /// For each item that it names.
+    uses: SmallVec<[Use; 2]>,
     /// Absent if it needed more than those.
-    pub ran: Option<Metered<SmallVec<[Write; 2]>>>,
+    ran: Option<Metered<()>>,
+}
+
+/// What a call did with one item.
+struct Use {
+    /// The version that it read.
+    read: Version,
+    /// The earlier call whose guess has that body, unless the ledger had it.
+    source: Option<Source>,
+    /// What it wrote, if it did.
+    written: Option<Option<Body>>,
+}
+
+/// A call, and a position among its items.
+type Source = (u32, u8);
+
+/// A guess that holds.
+pub(super) struct Right<'g> {
+    pub gas: u64,
+    pub result: Result<SmallVec<[Write<'g>; 4]>, &'g Failure>,
+    pub version: Version,
 }
 
 impl Ahead {
     /// Orders `calls`, whose places are all in `ledger`.
-    pub fn plan(calls: &[Prepared<'_>], ledger: &Ledger<'_>) -> Self {
-        let turn =
-            |call| Turn { items: items(call, ledger), waits: AtomicU32::new(1), guess: OnceLock::new() };
-        let mut turns: Vec<_> = calls.par_iter().with_min_len(256).map(turn).collect();
-        let mut last = HashMap::with_capacity_and_hasher(2 * calls.len(), RandomState::default());
-        for (index, call) in calls.iter().enumerate() {
-            for position in 0..turns[index].items.len() {
-                let Item { spot, place, .. } = turns[index].items[position];
-                // Many calls read a setting and few write one, so waiting for each other would cost more.
-                if call.places[usize::from(place)].1.account != SETTINGS
-                    && let Some((previous, there)) = last.insert(spot.slot, (index as u32, position as u8))
-                {
-                    turns[previous as usize].items[usize::from(there)].next = Some(index as u32);
-                    turns[index].items[position].previous = Some(previous);
-                    *turns[index].waits.get_mut() += 1;
+    pub fn plan(calls: &[Prepared<'_>], ledger: &mut Ledger<'_>) -> Self {
+        let (mut turns, mut last) =
+            (Vec::<Turn>::with_capacity(calls.len()), vec![None::<Source>; ledger.slots()]);
+        for (index, call) in (0..).zip(calls) {
+            let (mut items, mut waits) = (Items::new(), 1);
+            for (place, (number, id, entry)) in (0..).zip(call.named()) {
+                for entry in [None].into_iter().chain(entry.map(Some)) {
+                    let spot = ledger.spot(number, entry);
+                    if items.iter().any(|item| item.spot == spot) {
+                        continue;
+                    }
+                    // Many calls read a setting and few write one, so waiting for each other would cost more.
+                    let is_ordered = id != SETTINGS.as_bytes();
+                    let previous = is_ordered
+                        .then(|| last[spot.slot as usize].replace((index, items.len() as u8)))
+                        .flatten();
+                    if let Some((previous, there)) = previous {
+                        turns[previous as usize].items[usize::from(there)].next = Some(index);
+                        waits += 1;
+                    }
+                    items.push(Item { spot, place, previous, next: None });
                 }
             }
+            turns.push(Turn { items, waits: AtomicU32::new(waits), guess: OnceLock::new() });
         }
-        Self { turns, offered: (0..calls.len() as u32).collect() }
+        Self {
+            turns,
+            offered: (0..calls.len() as u32).collect(),
+            first_version: ledger.new_versions(calls.len()),
+        }
     }
 
-    /// The guess at call `index`. Each must be asked for in its turn, when `ledger` has all earlier calls' writes.
+    /// The guess at call `index`, which has been [made](Self::guess), if it holds. Then `ledger` has charged for its items.
+    pub fn right<'g>(
+        &'g self,
+        index: usize,
+        call: &'g Prepared<'_>,
+        ledger: &mut Ledger<'_>,
+    ) -> Option<Right<'g>> {
+        let Turn { items, guess, .. } = &self.turns[index];
+        let Guess { uses, ran } = guess.get().expect("a round runs the call whose turn it is");
+        let Metered { gas, result } = ran.as_ref()?;
+        if !items.iter().zip(uses).all(|(item, used)| ledger.version(item.spot.slot) == used.read) {
+            return None;
+        }
+        items.iter().for_each(|item| ledger.charge(item.spot.slot));
+        let writes = items.iter().zip(uses).filter_map(|(item, used)| {
+            let body = used.written.as_ref()?.as_deref();
+            let sub_key = item.spot.is_entry.then(|| item.name(call).1).flatten();
+            Some(Write { spot: item.spot, sub_key, body })
+        });
+        let version = self.first_version + index as Version;
+        Some(Right { gas: *gas, result: result.as_ref().map(|()| writes.collect()), version })
+    }
+
+    /// Makes the guess at call `index` unless it is there. Each must be asked for in its turn, when `ledger` has all earlier calls' writes.
     pub fn guess(
         &mut self,
         index: usize,
         calls: &[Prepared<'_>],
         logic: Logic<'_>,
         ledger: &Ledger<'_>,
-    ) -> Result<&mut Guess, Fault> {
+    ) -> Result<(), Fault> {
         if self.turns[index].guess.get_mut().is_none() {
             let threads = rayon::current_num_threads();
             let round = Round {
@@ -126,25 +181,16 @@ impl Ahead {
             self.offered = put_off.into_inner();
             self.offered.sort_unstable();
         }
-        Ok(self.turns[index].guess.get_mut().expect("a round runs the call whose turn it is"))
-    }
-
-    /// Frees the guesses, on all cores.
-    pub fn free(self) {
-        self.turns.into_par_iter().with_min_len(256).for_each(drop);
+        Ok(())
     }
 }
 
-fn items(call: &Prepared<'_>, ledger: &Ledger<'_>) -> Items {
-    let mut items = Items::new();
-    for (place, (key, Place { entry, .. })) in (0..).zip(&call.places) {
-        for spot in ledger.spots(key, entry.as_deref()) {
-            if items.iter().all(|item| item.spot != spot) {
-                items.push(Item { spot, place, previous: None, next: None });
-            }
-        }
+impl Item {
+    /// Its account's id, and its sub-key.
+    fn name<'c>(&self, call: &'c Prepared<'_>) -> Name<'c> {
+        let (id, entry) = call.places.names().nth(self.place.into()).expect("the call names it");
+        (id, entry.filter(|_| self.spot.is_entry))
     }
-    items
 }
 
 /// Running the offered calls, and those that they free, until the gas is spent.
@@ -169,7 +215,7 @@ impl Round<'_> {
     }
 
     fn work<'s>(&'s self, scope: &Scope<'s>, mut runnable: Vec<u32>) -> Result<(), Fault> {
-        let Ahead { turns, offered } = self.ahead;
+        let Ahead { turns, offered, .. } = self.ahead;
         let is_freed = |index: &u32| turns[*index as usize].waits.fetch_sub(1, AcqRel) == 1;
         // Gas is added to the round's now and then, since every thread reads that count.
         let (mut instance, mut gas) = (self.logic.runtime.instance()?, 0);
@@ -199,63 +245,73 @@ impl Round<'_> {
 
     fn run(&self, instance: &mut Instance, index: u32) -> Result<Guess, Fault> {
         let (call, items) = (&self.calls[index as usize], &self.ahead.turns[index as usize].items);
-        let read = |Item { spot: Spot { slot, .. }, previous, .. }: &Item| {
-            let unsettled = previous.filter(|previous| *previous >= self.first);
-            let guess = unsettled.and_then(|previous| self.ahead.turns[previous as usize].guess.get());
-            (*slot, guess.map_or_else(|| self.ledger.body(*slot), |guess| guess.left_in(*slot)).clone())
-        };
-        let read: SmallVec<_> = items.iter().map(read).collect();
+        let mut uses: SmallVec<[Use; 2]> = items.iter().map(|item| self.start(item)).collect();
         if items.iter().any(|item| self.ledger.is_blocked(item.spot.slot)) {
-            return Ok(Guess { read, ran: None });
+            return Ok(Guess { uses, ran: None });
         }
-        let mut view = View { call, items, read: &read, block: self.ledger.block };
-        let write = |view: &View<'_>, (place, body)| {
-            Some(Write::new(items[view.position(&place)?].spot, place, body))
+        let seen = |(item, used): (&Item, &Use)| {
+            let guessed = used.source.and_then(|source| self.used(source).written.as_ref());
+            (item.name(call), guessed.map_or_else(|| self.ledger.body(item.spot.slot), Option::as_deref))
         };
+        let mut view = View { items: items.iter().zip(&uses).map(seen).collect(), block: self.ledger.block };
         let ran = match self.logic.execute(instance, call, &mut view) {
-            Ok(Metered { gas, result: Ok(writes) }) => {
-                let writes = writes.into_iter().map(|written| write(&view, written)).collect::<Option<_>>();
-                writes.map(|writes| Metered { gas, result: Ok(writes) })
+            Ok(Metered { gas, result }) => {
+                let mut writes = result.iter().flat_map(|writes| writes.iter());
+                let is_named = writes.all(|(place, body)| {
+                    let position = view.position(place);
+                    position.map(|at| uses[at].written = Some(body.map(Body::from_slice))).is_some()
+                });
+                drop(writes);
+                is_named.then_some(Metered { gas, result: result.map(drop) })
             }
-            Ok(Metered { gas, result: Err(failure) }) => Some(Metered { gas, result: Err(failure) }),
             Err(Stop::Aborted) => None,
             Err(Stop::Fault(fault)) => return Err(fault.into()),
         };
-        Ok(Guess { read, ran })
+        Ok(Guess { uses, ran })
+    }
+
+    /// The item as the earlier calls will probably leave it.
+    fn start(&self, item: &Item) -> Use {
+        let unsettled = item.previous.filter(|(previous, _)| *previous >= self.first);
+        let source = unsettled.and_then(|previous| {
+            let Use { source, written, .. } = self.used(previous);
+            if written.is_some() { Some(previous) } else { source.filter(|(call, _)| *call >= self.first) }
+        });
+        let guessed = |(call, _)| self.ahead.first_version + call;
+        Use {
+            read: source.map_or_else(|| self.ledger.version(item.spot.slot), guessed),
+            source,
+            written: None,
+        }
+    }
+
+    fn used(&self, (call, position): Source) -> &Use {
+        let guess = self.ahead.turns[call as usize].guess.get().expect("a call starts after its forerunners");
+        &guess.uses[usize::from(position)]
     }
 }
 
-impl Guess {
-    /// The body that the call leaves in one of the slots that it names.
-    fn left_in(&self, slot: usize) -> &Option<Bytes> {
-        let writes = self.ran.iter().flat_map(|ran| &ran.result).flatten();
-        let mut bodies = (writes.map(|write| (write.spot.slot, &write.body)))
-            .chain(self.read.iter().map(|(slot, body)| (*slot, body)));
-        bodies.find(|(other, _)| *other == slot).expect("both calls name it").1
-    }
-}
+/// An account's id and a sub-key.
+type Name<'n> = (&'n [u8], Option<&'n [u8]>);
+
+/// An item's name and body.
+type Seen<'v> = (Name<'v>, Option<&'v [u8]>);
 
 /// A ledger that has only the items that a call names, and stops the call at any other.
 struct View<'v> {
-    call: &'v Prepared<'v>,
-    items: &'v [Item],
-    read: &'v [(usize, Option<Bytes>)],
+    items: SmallVec<[Seen<'v>; 4]>,
     block: Block,
 }
 
 impl View<'_> {
-    fn position(&self, wanted: &Place) -> Option<usize> {
-        self.items.iter().position(|item| {
-            let (_, Place { account, entry }) = &self.call.places[usize::from(item.place)];
-            *account == wanted.account
-                && entry.as_ref().filter(|_| item.spot.is_entry) == wanted.entry.as_ref()
-        })
+    fn position(&self, wanted: PlaceRef<'_>) -> Option<usize> {
+        self.items.iter().position(|(name, _)| *name == (wanted.account.as_bytes(), wanted.entry))
     }
 }
 
 impl stepwise_vm::Ledger for View<'_> {
-    fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort> {
-        Ok(self.read[self.position(place).ok_or(Abort)?].1.clone())
+    fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
+        Ok(self.items[self.position(place).ok_or(Abort)?].1.map(Cow::Borrowed))
     }
 
     fn next_entry(&mut self, _: &str, _: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {

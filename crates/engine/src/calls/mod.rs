@@ -9,15 +9,15 @@ use crate::{
     Fault, Holds, State,
     error::clipped,
     fold::Obstacle,
-    ledger::{Halted, Ledger, Stored, Write, Written},
+    ledger::{Halted, Ledger, Stored, Version, Write, Written},
     weight,
 };
-use ahead::{Ahead, Guess};
+use ahead::{Ahead, Right};
 use prepare::Prepared;
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use stepwise_types::{Outcome, Rules};
-use stepwise_vm::{Block, Failure, Instance, Metered, Runtime, Signer, Stop, Writes};
+use stepwise_vm::{Block, Failure, Instance, Metered, Runtime, Signer, Stop, WriteSet};
 
 /// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
 pub const CALLS_PER_THREAD: usize = 64;
@@ -25,7 +25,6 @@ pub const CALLS_PER_THREAD: usize = 64;
 /// The calls of one block, on top of its stored accounts.
 pub(crate) struct Calls<'a> {
     logic: Logic<'a>,
-    instance: Instance,
     ledger: Ledger<'a>,
     /// The weight of the calls so far.
     pub weight: u64,
@@ -76,7 +75,6 @@ impl<'a> Calls<'a> {
     ) -> Result<Self, Fault> {
         Ok(Self {
             logic: Logic { runtime, rules },
-            instance: runtime.instance()?,
             ledger: Ledger::new(stored, block),
             weight: 0,
             room,
@@ -91,24 +89,32 @@ impl<'a> Calls<'a> {
 
     /// Takes in the next batch of a [`Preparer`] that serves this block alone.
     pub fn load<'c>(&mut self, Batch { calls, headers }: Batch<'c>) -> Result<Loaded<'c>, Fault> {
-        self.ledger.prefetch(headers, calls.iter().flat_map(|call| &call.places))?;
+        let entries =
+            calls.iter().flat_map(Prepared::named).filter_map(|(number, _, entry)| Some((number, entry?)));
+        self.ledger.prefetch(headers, entries)?;
         let is_parallel = calls.len() > CALLS_PER_THREAD && rayon::current_num_threads() > 1;
-        Ok(Loaded { ahead: is_parallel.then(|| Ahead::plan(&calls, &self.ledger)), calls, next: 0 })
+        Ok(Loaded { ahead: is_parallel.then(|| Ahead::plan(&calls, &mut self.ledger)), calls, next: 0 })
     }
 
     /// Runs a call that was not prepared.
     pub fn run_alone(&mut self, signer: Signer, call: &str) -> Result<Ran, Fault> {
-        self.run_now(&Prepared { signer, call, gas: 0, places: Default::default() })
+        self.run_now(&Prepared {
+            signer,
+            call,
+            gas: 0,
+            places: Default::default(),
+            accounts: Default::default(),
+        })
     }
 
     /// Runs the batch's next call.
     pub fn run(&mut self, batch: &mut Loaded<'_>) -> Result<Ran, Fault> {
-        let (call, guess) = batch.advance(self)?;
-        if let Some(Guess { read, ran: Some(Metered { gas, result }) }) = guess
-            && read.iter().all(|(slot, body)| self.ledger.has(*slot, body))
+        let index = batch.advance(self)?;
+        let call = &batch.calls[index];
+        if let Some(Right { gas, result, version }) =
+            batch.ahead.as_ref().and_then(|it| it.right(index, call, &mut self.ledger))
         {
-            read.iter().for_each(|(slot, _)| self.ledger.charge(*slot));
-            return Ok(self.settle(call, *gas, result.as_deref_mut().map_err(|failure| &*failure)));
+            return Ok(self.settle(call, gas, result.as_deref().map_err(|failure| *failure), version));
         }
         self.run_now(call)
     }
@@ -124,10 +130,8 @@ impl<'a> Calls<'a> {
 
     /// Runs a call on the ledger itself.
     fn run_now(&mut self, call: &Prepared<'_>) -> Result<Ran, Fault> {
-        let deferred = match self.execute(call) {
-            Ok(Metered { gas, mut result }) => {
-                return Ok(self.settle(call, gas, result.as_deref_mut().map_err(|failure| &*failure)));
-            }
+        let deferred = match self.execute(&mut self.logic.runtime.instance()?, call) {
+            Ok(ran) => return Ok(ran),
             Err(Halted::Blocked(account, Obstacle::Parked)) => Deferred::Parked(account),
             Err(Halted::Blocked(account, Obstacle::Converting)) => {
                 self.awaited.insert(account.clone());
@@ -139,26 +143,33 @@ impl<'a> Calls<'a> {
         Ok(Err(deferred))
     }
 
-    fn execute(&mut self, call: &Prepared<'_>) -> Result<Metered<Vec<Write>>, Halted> {
+    fn execute(&mut self, instance: &mut Instance, call: &Prepared<'_>) -> Result<Ran, Halted> {
         // The prefetch was work too, whether or not the call goes on to use it.
-        for (key, place) in &call.places {
-            self.ledger.touch(key, place).map_err(Halted::Fault)?;
+        for (id, entry) in call.places.names() {
+            self.ledger.touch(id, entry).map_err(Halted::Fault)?;
         }
-        let ran = self.logic.execute(&mut self.instance, call, &mut self.ledger);
+        let ran = self.logic.execute(instance, call, &mut self.ledger);
         let Metered { gas, result } = ran.map_err(|stop| halted(stop, &mut self.ledger))?;
         let result = match result {
             Ok(writes) => Ok(self.ledger.locate(writes)?),
             Err(failure) => Err(failure),
         };
-        Ok(Metered { gas, result })
+        let version = self.ledger.new_versions(1);
+        Ok(self.settle(call, gas, result.as_deref(), version))
     }
 
     /// Puts a call that has run into the block, if it fits. The ledger has charged it for what it touched.
-    fn settle(&mut self, call: &Prepared<'_>, gas: u64, result: Result<&mut [Write], &Failure>) -> Ran {
+    fn settle(
+        &mut self,
+        call: &Prepared<'_>,
+        gas: u64,
+        result: Result<&[Write<'_>], &Failure>,
+        version: Version,
+    ) -> Ran {
         let rules = self.logic.rules;
         let (outcome, writes) = match result {
             Ok(writes) => (Outcome::Succeeded, writes),
-            Err(failure) => (Outcome::Failed(rules.stored(clipped(failure.coded()))), &mut [][..]),
+            Err(failure) => (Outcome::Failed(rules.stored(clipped(failure.coded()))), &[][..]),
         };
         let weight = rules.transaction_weight
             + weight::CALL_BYTE * call.call.len() as u64
@@ -168,37 +179,30 @@ impl<'a> Calls<'a> {
             self.ledger.discard();
             return Err(Deferred::TooHeavy(weight));
         }
-        self.ledger.keep(writes);
+        self.ledger.keep(writes, version);
         self.weight += weight;
         Ok(outcome)
     }
 }
 
-impl<'c> Loaded<'c> {
-    /// Frees the batch, on all cores.
-    pub fn free(self) {
-        self.calls.into_par_iter().with_min_len(256).for_each(drop);
-        self.ahead.into_iter().for_each(Ahead::free);
-    }
-
-    /// The next call, and the guess at it.
-    fn advance(&mut self, block: &Calls<'_>) -> Result<(&Prepared<'c>, Option<&mut Guess>), Fault> {
+impl Loaded<'_> {
+    /// The index of the next call, whose guess is then made.
+    fn advance(&mut self, block: &Calls<'_>) -> Result<usize, Fault> {
         let Self { calls, ahead, next } = self;
         let index = std::mem::replace(next, *next + 1);
-        let guess = ahead.as_mut().map(|ahead| ahead.guess(index, calls, block.logic, &block.ledger));
-        Ok((&calls[index], guess.transpose()?))
+        ahead.as_mut().map(|ahead| ahead.guess(index, calls, block.logic, &block.ledger)).transpose()?;
+        Ok(index)
     }
 }
 
 impl Logic<'_> {
-    fn execute(
+    fn execute<'i>(
         self,
-        instance: &mut Instance,
+        instance: &'i mut Instance,
         call: &Prepared<'_>,
         ledger: &mut dyn stepwise_vm::Ledger,
-    ) -> Result<Metered<Writes>, Stop> {
-        let execute = if self.rules.checks_totals { Instance::execute_balanced } else { Instance::execute };
-        execute(instance, call.signer, call.call, ledger)
+    ) -> Result<Metered<&'i WriteSet>, Stop> {
+        instance.execute_in_place(call.signer, call.call, ledger, self.rules.checks_totals)
     }
 }
 

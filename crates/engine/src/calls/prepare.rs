@@ -2,15 +2,14 @@
 
 use super::for_each_call;
 use crate::{
-    Conversion, Fault,
-    item::account_key,
-    ledger::{Headers, Stored},
+    Fault,
+    ledger::{Headers, Id, Stored},
 };
 use foldhash::fast::RandomState;
 use smallvec::SmallVec;
-use std::collections::HashSet;
-use stepwise_types::{Hash, Transaction};
-use stepwise_vm::{Place, Runtime, Signer};
+use std::collections::HashMap;
+use stepwise_types::Transaction;
+use stepwise_vm::{Places, Runtime, Signer};
 
 /// Calls that are prepared together. It bounds the work between two checks of weight or time.
 pub(crate) const BATCH: usize = 4096;
@@ -22,8 +21,8 @@ const BATCH_PER_THREAD: usize = 2048;
 pub(crate) struct Preparer<'a> {
     pub runtime: &'a Runtime,
     stored: Stored<'a>,
-    /// The accounts whose headers were in a batch.
-    fetched: HashSet<Hash, RandomState>,
+    /// The accounts whose headers were in a batch, numbered in that order.
+    fetched: HashMap<Id, u32, RandomState>,
     /// The calls that are worth offering for the next batch. Those past its end are prepared again.
     pub width: usize,
 }
@@ -39,8 +38,16 @@ pub(super) struct Prepared<'c> {
     pub signer: Signer,
     pub call: &'c str,
     pub gas: u64,
-    /// Each with its account's key.
-    pub places: SmallVec<[(Hash, Place); 2]>,
+    pub places: Places,
+    /// The number of each place's account.
+    pub accounts: SmallVec<[u32; 4]>,
+}
+
+impl Prepared<'_> {
+    /// Each place as the number of its account, its id and its sub-key.
+    pub fn named(&self) -> impl Iterator<Item = (u32, &[u8], Option<&[u8]>)> {
+        self.accounts.iter().zip(self.places.names()).map(|(number, (id, entry))| (*number, id, entry))
+    }
 }
 
 impl Batch<'_> {
@@ -51,7 +58,7 @@ impl Batch<'_> {
 
 impl<'a> Preparer<'a> {
     pub fn new(runtime: &'a Runtime, stored: Stored<'a>) -> Self {
-        Self { runtime, stored, fetched: HashSet::default(), width: BATCH }
+        Self { runtime, stored, fetched: HashMap::default(), width: BATCH }
     }
 
     /// Makes room for the accounts of about this many calls.
@@ -66,24 +73,29 @@ impl<'a> Preparer<'a> {
             let (signer, call) = (Signer::Member(transaction.signer), transaction.call.as_str());
             let hint = instance.prepare(call)?;
             // A call that fails here fails again when it runs, and that is its outcome.
-            let places = hint.result.unwrap_or_default().into_iter();
-            let places = places.map(|place| (account_key(&place.account), place)).collect();
-            Ok(Prepared { signer, call, gas: hint.gas, places })
+            let places = hint.result.unwrap_or_default();
+            Ok(Prepared { signer, call, gas: hint.gas, places, accounts: SmallVec::new() })
         })?;
-        let named = calls.iter().flat_map(|call| &call.places).map(|(key, place)| (*key, &*place.account));
-        let new = Vec::from_iter(named.filter(|(key, _)| self.fetched.insert(*key)));
-        if !self.stored.conversion.is_some_and(Conversion::folds) {
+        let (known, mut new) = (self.fetched.len(), Vec::with_capacity(calls.len()));
+        let least = calls.first().map_or(0, |call| call.places.names().count());
+        for Prepared { places, accounts, .. } in &mut calls {
+            for (id, _) in places.names() {
+                accounts.push(*self.fetched.entry(Id::from_slice(id)).or_insert_with(|| {
+                    new.push(id);
+                    (known + new.len() - 1) as u32
+                }));
+            }
+        }
+        let headers = self.stored.headers(&new, least, most)?;
+        if !self.stored.folds() {
             self.width = BATCH.max(BATCH_PER_THREAD * rayon::current_num_threads().min(16));
-            return Ok(Batch { headers: self.stored.headers(new)?, calls });
+            return Ok(Batch { calls, headers });
         }
-        let headers =
-            self.stored.first_headers(&new, calls.first().map_or(0, |call| call.places.len()), most)?;
-        let unread = &new[headers.len()..];
-        for (key, _) in unread {
-            self.fetched.remove(key);
+        for unread in &new[headers.len()..] {
+            self.fetched.remove(*unread);
         }
-        let names = |call: &Prepared<'_>, key| call.places.iter().any(|(named, _)| named == key);
-        let end = unread.first().and_then(|(key, _)| calls.iter().position(|call| names(call, key)));
+        let is_unread = |number: &u32| *number as usize >= self.fetched.len();
+        let end = calls.iter().position(|call| call.accounts.iter().any(is_unread));
         self.width = (end.unwrap_or(self.width) * 2).min(BATCH);
         calls.truncate(end.unwrap_or(calls.len()));
         Ok(Batch { calls, headers })

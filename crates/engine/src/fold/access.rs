@@ -1,6 +1,6 @@
 //! An old account that a call or a query meets while a fold is open.
 
-use super::{Accounts, Folded, OldEntry, Unfolded, Whole};
+use super::{Accounts, OldEntry, Packed, Unfolded, Whole};
 use crate::{
     Converter, Fault, State,
     calls::for_each_call,
@@ -8,13 +8,23 @@ use crate::{
     ledger::Stored,
     records, weight,
 };
-use stepwise_state::Range;
+use stepwise_state::{Batch, Range};
 
-/// A small account, converted in memory. A write to any part of it stores all of it.
+/// The entries of a small account, converted in memory. A write to any part of the account stores all of it.
+#[derive(Default)]
 pub(crate) struct Restructured {
-    pub folded: Folded,
-    /// The keys of the entries that it replaces.
+    pub entries: Batch,
+    /// The keys of the entries that they replace.
     pub old_keys: Vec<Vec<u8>>,
+}
+
+/// The stored value of an account's new header, and its entries.
+type NewAccount = (Vec<u8>, Restructured);
+
+impl Restructured {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.old_keys.is_empty()
+    }
 }
 
 /// Why an old item cannot be used yet.
@@ -34,7 +44,7 @@ impl Stored<'_> {
         converter: &mut Converter,
         header: &Item<'_>,
         entries: Option<Vec<OldEntry>>,
-    ) -> Result<(u64, Result<Restructured, Obstacle>), Fault> {
+    ) -> Result<(u64, Result<NewAccount, Obstacle>), Fault> {
         let accounts = Accounts::new(self.tree, self.step_weight);
         let Whole { weight, old_keys, result } = match entries {
             Some(entries) => accounts.convert_with(converter, header, entries)?,
@@ -42,7 +52,7 @@ impl Stored<'_> {
         };
         let page = if old_keys.is_empty() { weight::RANDOM_READ } else { weight::ENTRY_PAGE };
         let result = match result {
-            Ok(folded) => Ok(Restructured { folded, old_keys }),
+            Ok(Packed { header, entries, .. }) => Ok((header, Restructured { entries, old_keys })),
             Err(Unfolded::Large) if !records::is_parked(self.tree, header.account_key)? => {
                 Err(Obstacle::Converting)
             }
@@ -74,7 +84,10 @@ impl State {
         };
         for_each_call(&self.runtime()?, calls, |instance, call| {
             let places = instance.prepare(call)?.result.unwrap_or_default();
-            Ok(places.into_iter().map(|place| place.account).find(|account| jobs.is_demanded(account)))
+            Ok(places
+                .iter()
+                .find(|place| jobs.is_demanded(place.account))
+                .map(|place| place.account.to_owned()))
         })
     }
 }

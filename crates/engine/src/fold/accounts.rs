@@ -1,6 +1,6 @@
 //! Converts small stored accounts at once, and tells them from large ones.
 
-use super::{Folded, OldEntry, Packed, Unfolded};
+use super::{OldEntry, Packed, Unfolded};
 use crate::{Converter, Fault, item::Item, weight};
 use bytes::Bytes;
 use stepwise_state::{Batch, Range, Scanner, Totals, Tree};
@@ -20,7 +20,7 @@ pub(crate) struct Whole {
     pub weight: u64,
     /// The keys of the old entries, unless it is large.
     pub old_keys: Vec<Vec<u8>>,
-    pub result: Result<Folded, Unfolded>,
+    pub result: Result<Packed, Unfolded>,
 }
 
 impl<'a> Accounts<'a> {
@@ -82,7 +82,8 @@ impl Read {
         if self.weight > self.limit {
             return Ok(Whole { weight: self.limit, old_keys: Vec::new(), result: Err(Unfolded::Large) });
         }
-        let (weight, result) = converter.fold(header, &self.entries, self.limit)?;
+        let entries = self.entries.iter().map(|(key, value)| (&key[..], &value[..]));
+        let (weight, result) = converter.fold_packed(header, entries, self.limit)?;
         Ok(Whole { weight, old_keys: self.entries.into_iter().map(|(key, _)| key).collect(), result })
     }
 }

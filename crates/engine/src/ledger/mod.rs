@@ -12,18 +12,29 @@ pub(crate) use written::{Replaced, Written};
 use crate::{
     Fault,
     fold::{Obstacle, Restructured},
-    item::{self, ENTRY_PREFIX_BYTES, Generation, Item, account_key},
+    item::{self, ENTRY_PREFIX_BYTES, Generation, Item},
     weight,
 };
 use bytes::Bytes;
 use foldhash::fast::RandomState;
+use smallvec::SmallVec;
 use std::{
-    collections::{BTreeMap, HashMap, hash_map::Entry},
+    borrow::Cow,
+    collections::{BTreeMap, HashMap},
     ops::Bound,
 };
 use stepwise_state::Range;
 use stepwise_types::Hash;
-use stepwise_vm::{Abort, Block, Place, Writes};
+use stepwise_vm::{Abort, Block, PlaceRef, WriteSet};
+
+/// The bytes of an account's id. Most ids and bodies are short, and a block copies tens of thousands.
+pub(crate) type Id = SmallVec<[u8; 24]>;
+
+/// An item's body.
+pub(crate) type Body = SmallVec<[u8; 64]>;
+
+/// Which write gave a slot its body. It is zero for the stored one.
+pub(crate) type Version = u32;
 
 /// Why the ledger stopped a call.
 pub(crate) enum Halted {
@@ -36,12 +47,16 @@ pub(crate) enum Halted {
 pub(crate) struct Ledger<'a> {
     stored: Stored<'a>,
     pub block: Block,
-    /// Where each account's header is, by the account's key.
-    headers: HashMap<Hash, Spot, RandomState>,
+    /// Where each account's header is, by the account's id.
+    headers: HashMap<Id, Spot, RandomState>,
+    /// The same for each account that was prefetched, in that order.
+    prefetched: Vec<Spot>,
     accounts: Vec<Account>,
     slots: Vec<Slot>,
+    /// The last version that was given out.
+    version: Version,
     /// The slots that the current call was the first to touch.
-    first_touched: Vec<usize>,
+    first_touched: Vec<u32>,
     /// The current call's weight.
     weight: u64,
     halted: Option<Halted>,
@@ -49,51 +64,51 @@ pub(crate) struct Ledger<'a> {
 
 #[derive(Default)]
 struct Account {
-    id: String,
+    id: Id,
     key: Hash,
     generation: Generation,
-    header: usize,
-    /// The slots of the entries that are loaded, and of those that are written, by sub-key.
-    entries: BTreeMap<Vec<u8>, usize>,
-    written_entries: BTreeMap<Vec<u8>, usize>,
-    /// What a fold has made of it in memory. The slots hold only the entries that calls have named.
-    restructured: Option<Box<Restructured>>,
+    header: u32,
+    /// Absent while there is nothing to keep, as for most accounts.
+    entries: Option<Box<Entries>>,
     /// Why a fold has not converted it.
     obstacle: Option<Obstacle>,
+}
+
+#[derive(Default)]
+struct Entries {
+    /// The slots of the entries that are loaded, and of those that are written, by sub-key.
+    loaded: BTreeMap<Vec<u8>, u32>,
+    written: BTreeMap<Vec<u8>, u32>,
+    /// What a fold has made in memory. The slots hold only the entries that calls have named.
+    restructured: Restructured,
 }
 
 /// One item as a block has it.
 #[derive(Default)]
 struct Slot {
-    body: Option<Bytes>,
+    body: Option<Body>,
+    version: Version,
     load_weight: u64,
     /// Why no call can use it.
     obstacle: Option<Obstacle>,
     /// Whether the stored item has the old layout.
     is_old: bool,
     is_charged: bool,
-    is_written: bool,
 }
 
 /// Where a ledger keeps an item.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Spot {
-    pub slot: usize,
+    pub slot: u32,
     account: u32,
     pub is_entry: bool,
 }
 
 /// A new body for a loaded item, or its deletion.
-pub(crate) struct Write {
+pub(crate) struct Write<'w> {
     pub spot: Spot,
-    sub_key: Option<Vec<u8>>,
-    pub body: Option<Bytes>,
-}
-
-impl Write {
-    pub fn new(spot: Spot, place: Place, body: Option<Vec<u8>>) -> Self {
-        Self { spot, sub_key: place.entry, body: body.map(Bytes::from) }
-    }
+    pub sub_key: Option<&'w [u8]>,
+    pub body: Option<&'w [u8]>,
 }
 
 impl<'a> Ledger<'a> {
@@ -102,8 +117,10 @@ impl<'a> Ledger<'a> {
             stored,
             block,
             headers: HashMap::default(),
+            prefetched: Vec::new(),
             accounts: Vec::new(),
             slots: Vec::new(),
+            version: 0,
             first_touched: Vec::new(),
             weight: 0,
             halted: None,
@@ -113,57 +130,68 @@ impl<'a> Ledger<'a> {
     /// Makes room for this many more accounts, and some entries.
     pub fn reserve(&mut self, accounts: usize) {
         self.headers.reserve(accounts);
+        self.prefetched.reserve(accounts);
         self.accounts.reserve(accounts + accounts / 4);
         self.slots.reserve(accounts + accounts / 2);
     }
 
-    /// Takes the `headers` that `places` still lack, and reads and converts their entries on all cores.
+    /// Takes more `headers`, which are numbered on from the earlier ones. Then it reads and converts `entries`,
+    /// each under such a number, on all cores.
     pub fn prefetch<'p>(
         &mut self,
-        headers: Headers,
-        places: impl Iterator<Item = &'p (Hash, Place)>,
+        Headers(headers): Headers,
+        entries: impl Iterator<Item = (u32, &'p [u8])>,
     ) -> Result<(), Fault> {
-        self.add(headers);
-        let entry = |(key, place): &'p (_, Place)| {
-            place.entry.as_deref().map(|sub_key| (self.headers[key].account, sub_key))
-        };
-        self.load_entries(places.filter_map(entry).collect())
+        for (account, slot) in headers.into_iter().flatten() {
+            let header = self.add(account, slot);
+            self.prefetched.push(header);
+        }
+        self.load_entries(
+            entries.map(|(number, key)| (self.prefetched[number as usize].account, key)).collect(),
+        )
     }
 
-    /// Where a prefetched place is: its account's header, and then the entry if it is one.
-    pub fn spots(&self, key: &Hash, entry: Option<&[u8]>) -> impl Iterator<Item = Spot> {
-        let header = self.headers[key];
-        let slot = entry.map(|sub_key| self.account(header.account).entries[sub_key]);
-        [header].into_iter().chain(slot.map(|slot| Spot { slot, is_entry: true, ..header }))
+    /// Where the header of a prefetched account is, or one of its prefetched entries.
+    pub fn spot(&self, number: u32, entry: Option<&[u8]>) -> Spot {
+        let header = self.prefetched[number as usize];
+        let slot = entry.map(|sub_key| self.account(header.account).slot_of(sub_key).expect("it is loaded"));
+        slot.map_or(header, |slot| Spot { slot, is_entry: true, ..header })
+    }
+
+    /// How many slots there are.
+    pub fn slots(&self) -> usize {
+        self.slots.len()
     }
 
     /// A slot's body, free of charge. That of a blocked one means nothing.
-    pub fn body(&self, slot: usize) -> &Option<Bytes> {
-        &self.slots[slot].body
+    pub fn body(&self, slot: u32) -> Option<&[u8]> {
+        self.slot(slot).body.as_deref()
     }
 
-    /// Whether a slot has this body. It is usually the very same memory.
-    pub fn has(&self, slot: usize, body: &Option<Bytes>) -> bool {
-        match (self.body(slot), body) {
-            (Some(ours), Some(theirs)) => std::ptr::eq::<[u8]>(&**ours, &**theirs) || ours == theirs,
-            (ours, theirs) => ours == theirs,
-        }
+    pub fn version(&self, slot: u32) -> Version {
+        self.slot(slot).version
+    }
+
+    /// Gives the first of `count` versions that no slot has had.
+    pub fn new_versions(&mut self, count: usize) -> Version {
+        self.version += count as Version;
+        self.version + 1 - count as Version
     }
 
     /// Whether a call that uses this slot must wait.
-    pub fn is_blocked(&self, slot: usize) -> bool {
-        self.slots[slot].obstacle.is_some()
+    pub fn is_blocked(&self, slot: u32) -> bool {
+        self.slot(slot).obstacle.is_some()
     }
 
-    /// Charges the current call for `place`, whose account has `key`, and says where it is.
-    pub fn touch(&mut self, key: &Hash, place: &Place) -> Result<Spot, Fault> {
-        let header = self.touch_header(key, &place.account)?;
-        place.entry.as_ref().map_or(Ok(header), |sub_key| self.touch_entry(header.account, sub_key))
+    /// Charges the current call for a place, and says where it is.
+    pub fn touch(&mut self, id: &[u8], entry: Option<&[u8]>) -> Result<Spot, Fault> {
+        let header = self.touch_header(id)?;
+        entry.map_or(Ok(header), |sub_key| self.touch_entry(header.account, sub_key))
     }
 
     /// Charges the current call for a slot, unless an earlier one has paid.
-    pub fn charge(&mut self, index: usize) {
-        let slot = &mut self.slots[index];
+    pub fn charge(&mut self, index: u32) {
+        let slot = &mut self.slots[index as usize];
         if !slot.is_charged {
             slot.is_charged = true;
             self.weight += slot.load_weight;
@@ -172,16 +200,16 @@ impl<'a> Ledger<'a> {
     }
 
     /// Loads the places that the current call writes, since overwriting converts first.
-    pub fn locate(&mut self, writes: Writes) -> Result<Vec<Write>, Halted> {
-        let locate = |(place, body): (Place, _)| Ok(Write::new(self.usable(&place)?, place, body));
-        writes.into_iter().map(locate).collect()
+    pub fn locate<'w>(&mut self, writes: &'w WriteSet) -> Result<Vec<Write<'w>>, Halted> {
+        let locate = |(place, body)| Ok(Write { spot: self.usable(place)?, sub_key: place.entry, body });
+        writes.iter().map(locate).collect()
     }
 
     /// The current call's weight, if it makes these writes.
-    pub fn weight(&self, writes: &[Write]) -> u64 {
-        let of_write = |Write { spot, body, .. }: &Write| {
-            weight::of_bytes(body.as_ref().map_or(0, Bytes::len))
-                + if self.slots[spot.slot].is_written { 0 } else { weight::RANDOM_WRITE }
+    pub fn weight(&self, writes: &[Write<'_>]) -> u64 {
+        let of_write = |Write { spot, body, .. }: &Write<'_>| {
+            weight::of_bytes(body.map_or(0, <[u8]>::len))
+                + if self.slot(spot.slot).is_written() { 0 } else { weight::RANDOM_WRITE }
         };
         self.weight + writes.iter().map(of_write).sum::<u64>()
     }
@@ -191,15 +219,15 @@ impl<'a> Ledger<'a> {
         self.halted.take().expect("only the ledger aborts a call")
     }
 
-    /// Ends the current call, which goes into the block. `writes` are left with the bodies that they replace.
-    pub fn keep(&mut self, writes: &mut [Write]) {
+    /// Ends the current call, which goes into the block. Its writes get a `version` that no slot has had.
+    pub fn keep(&mut self, writes: &[Write<'_>], version: Version) {
         for Write { spot, sub_key, body } in writes {
-            let slot = &mut self.slots[spot.slot];
-            std::mem::swap(&mut slot.body, body);
-            slot.is_written = true;
-            if let Some(sub_key) = sub_key.take() {
-                self.accounts[spot.account as usize].written_entries.insert(sub_key, spot.slot);
+            let slot = &mut self.slots[spot.slot as usize];
+            if let Some(sub_key) = sub_key.filter(|_| !slot.is_written()) {
+                let entries = self.accounts[spot.account as usize].entries.get_or_insert_default();
+                entries.written.insert(sub_key.to_vec(), spot.slot);
             }
+            (slot.body, slot.version) = (body.map(Body::from_slice), version);
         }
         self.first_touched.clear();
         self.weight = 0;
@@ -208,22 +236,26 @@ impl<'a> Ledger<'a> {
     /// Ends the current call, which stays out of the block and leaves no trace.
     pub fn discard(&mut self) {
         for index in self.first_touched.drain(..) {
-            self.slots[index].is_charged = false;
+            self.slots[index as usize].is_charged = false;
         }
         self.weight = 0;
     }
 
-    fn touch_header(&mut self, key: &Hash, id: &str) -> Result<Spot, Fault> {
-        let Some(&header) = self.headers.get(key) else {
-            self.add(self.stored.headers(vec![(*key, id)])?);
-            return self.touch_header(key, id);
+    fn touch_header(&mut self, id: &[u8]) -> Result<Spot, Fault> {
+        let header = match self.headers.get(id) {
+            Some(header) => *header,
+            None => {
+                let Headers(read) = self.stored.headers(&[id], 1, u64::MAX)?;
+                let (account, slot) = read.into_iter().flatten().next().expect("the first is always read");
+                self.add(account, slot)
+            }
         };
         self.charge(header.slot);
         Ok(header)
     }
 
     fn touch_entry(&mut self, account: u32, sub_key: &[u8]) -> Result<Spot, Fault> {
-        let Some(&slot) = self.account(account).entries.get(sub_key) else {
+        let Some(slot) = self.account(account).slot_of(sub_key) else {
             self.load_entries(vec![(account, sub_key)])?;
             return self.touch_entry(account, sub_key);
         };
@@ -231,37 +263,42 @@ impl<'a> Ledger<'a> {
         Ok(Spot { slot, account, is_entry: true })
     }
 
-    fn add(&mut self, Headers(headers): Headers) {
-        self.headers.reserve(headers.len());
-        for (account, slot) in headers {
-            // A call may have loaded, and written, an account that it did not name.
-            if let Entry::Vacant(vacant) = self.headers.entry(account.key) {
-                let header = self.slots.len();
-                vacant.insert(Spot { slot: header, account: self.accounts.len() as u32, is_entry: false });
-                self.accounts.push(Account { header, ..account });
-                self.slots.push(slot);
-            }
-        }
+    /// A call may have loaded and written an account that it did not name, and then that one stays.
+    fn add(&mut self, account: Account, slot: Slot) -> Spot {
+        *self.headers.entry(account.id.clone()).or_insert_with(|| {
+            let (header, index) = (self.slots.len() as u32, self.accounts.len() as u32);
+            self.accounts.push(Account { header, ..account });
+            self.slots.push(slot);
+            Spot { slot: header, account: index, is_entry: false }
+        })
     }
 
     fn load_entries(&mut self, entries: Vec<(u32, &[u8])>) -> Result<(), Fault> {
-        let mut lacking = Vec::from_iter(entries.into_iter().filter_map(|(account, sub_key)| {
-            let Account { key, generation, entries, .. } = self.account(account);
-            (!entries.contains_key(sub_key)).then(|| (item::entry_key(key, *generation, sub_key), account))
+        let mut lacking = Vec::from_iter(entries.into_iter().filter_map(|(index, sub_key)| {
+            let account @ Account { key, generation, .. } = self.account(index);
+            account.slot_of(sub_key).is_none().then(|| (item::entry_key(key, *generation, sub_key), index))
         }));
         lacking.sort_unstable();
         lacking.dedup();
-        let keys = Vec::from_iter(lacking.iter().map(|(key, _)| key));
-        for ((key, account), mut slot) in lacking.iter().zip(self.stored.entries(&keys)?) {
-            let account = &mut self.accounts[*account as usize];
-            account.entries.insert(key[ENTRY_PREFIX_BYTES..].to_vec(), self.slots.len());
+        // An account that was folded in memory has no stored entry in its new generation.
+        let is_stored = |index: u32| {
+            let header = self.slot(self.account(index).header);
+            !(self.stored.folds() && header.is_old && header.obstacle.is_none())
+        };
+        let (stored, folded): (Vec<_>, Vec<_>) = lacking.iter().partition(|(_, index)| is_stored(*index));
+        let mut slots = self.stored.entries(&Vec::from_iter(stored.iter().map(|(key, _)| key)))?;
+        for (key, index) in &folded {
             // The fold has paid for those that it made.
-            if let Some((_, value)) = account.folded_from(key).filter(|(folded, _)| folded == key) {
-                let body = Bytes::copy_from_slice(Item::parse(Range::Entries, key, value)?.body);
-                slot = Slot { body: Some(body), ..Slot::default() };
-            }
-            slot.obstacle = account.obstacle.or(slot.obstacle);
-            self.slots.push(slot);
+            slots.push(match self.account(*index).folded_from(key).filter(|(made, _)| made == key) {
+                Some((_, value)) => Slot::of(Item::parse(Range::Entries, key, value)?.body, 0),
+                None => Slot::absent(),
+            });
+        }
+        for ((key, index), slot) in stored.into_iter().chain(folded).zip(slots) {
+            let account = &mut self.accounts[*index as usize];
+            let loaded = &mut account.entries.get_or_insert_default().loaded;
+            loaded.insert(key[ENTRY_PREFIX_BYTES..].to_vec(), self.slots.len() as u32);
+            self.slots.push(Slot { obstacle: account.obstacle.or(slot.obstacle), ..slot });
         }
         Ok(())
     }
@@ -270,23 +307,27 @@ impl<'a> Ledger<'a> {
         &self.accounts[index as usize]
     }
 
+    fn slot(&self, index: u32) -> &Slot {
+        &self.slots[index as usize]
+    }
+
     /// Charges for a place, and stops the call unless it can be used.
-    fn usable(&mut self, place: &Place) -> Result<Spot, Halted> {
-        let spot = self.touch(&account_key(&place.account), place).map_err(Halted::Fault)?;
-        unless_blocked(self.slots[spot.slot].obstacle, &place.account).map(|()| spot)
+    fn usable(&mut self, place: PlaceRef<'_>) -> Result<Spot, Halted> {
+        let spot = self.touch(place.account.as_bytes(), place.entry).map_err(Halted::Fault)?;
+        unless_blocked(self.slot(spot.slot).obstacle, place.account).map(|()| spot)
     }
 
     fn entry_after(&mut self, id: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Halted> {
-        let Spot { account, .. } = self.touch_header(&account_key(id), id).map_err(Halted::Fault)?;
+        let Spot { account, .. } = self.touch_header(id.as_bytes()).map_err(Halted::Fault)?;
         unless_blocked(self.account(account).obstacle, id)?;
         let mut after = after.to_vec();
         // Each turn passes one entry that this block deleted.
         while let Some(sub_key) = self.sub_key_after(account, &after).map_err(Halted::Fault)? {
             self.weight += weight::RANDOM_READ;
             let Spot { slot, .. } = self.touch_entry(account, &sub_key).map_err(Halted::Fault)?;
-            unless_blocked(self.slots[slot].obstacle, id)?;
+            unless_blocked(self.slot(slot).obstacle, id)?;
             match self.body(slot) {
-                Some(body) => return Ok(Some((sub_key, body.clone()))),
+                Some(body) => return Ok(Some((sub_key, Bytes::copy_from_slice(body)))),
                 None => after = sub_key,
             }
         }
@@ -299,9 +340,9 @@ impl<'a> Ledger<'a> {
         let stored = self.stored.tree.items(Range::Entries, &from).next().transpose()?;
         let stored = stored.as_ref().and_then(|(key, _)| key.strip_prefix(&from[..ENTRY_PREFIX_BYTES]));
         let folded = account.folded_from(&from).map(|(key, _)| &key[ENTRY_PREFIX_BYTES..]);
-        let mut written =
-            account.written_entries.range::<[u8], _>((Bound::Excluded(after), Bound::Unbounded));
-        Ok([stored, folded, written.next().map(|(sub_key, _)| sub_key.as_slice())]
+        let later = (Bound::Excluded(after), Bound::Unbounded);
+        let written = account.entries.as_ref().and_then(|it| it.written.range::<[u8], _>(later).next());
+        Ok([stored, folded, written.map(|(sub_key, _)| sub_key.as_slice())]
             .into_iter()
             .flatten()
             .min()
@@ -324,17 +365,36 @@ fn unless_blocked(obstacle: Option<Obstacle>, account: &str) -> Result<(), Halte
 }
 
 impl Account {
+    fn slot_of(&self, sub_key: &[u8]) -> Option<u32> {
+        self.entries.as_ref()?.loaded.get(sub_key).copied()
+    }
+
     /// The first entry from `key` on among those that a fold has made in memory.
-    fn folded_from(&self, key: &[u8]) -> Option<&(Vec<u8>, Vec<u8>)> {
-        let entries = &self.restructured.as_ref()?.folded.entries;
-        entries.get(entries.partition_point(|(other, _)| &other[..] < key))
+    fn folded_from(&self, key: &[u8]) -> Option<(&[u8], &[u8])> {
+        let made = &self.entries.as_ref()?.restructured.entries;
+        let index = made.partition_point(0..made.len(), |other| other < key);
+        (index < made.len()).then(|| (made.key(index), made.value(index)))
+    }
+}
+
+impl Slot {
+    fn of(body: &[u8], load_weight: u64) -> Self {
+        Self { body: Some(Body::from_slice(body)), load_weight, ..Self::default() }
+    }
+
+    fn absent() -> Self {
+        Self { load_weight: weight::RANDOM_READ, ..Self::default() }
+    }
+
+    fn is_written(&self) -> bool {
+        self.version > 0
     }
 }
 
 impl stepwise_vm::Ledger for Ledger<'_> {
-    fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort> {
+    fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
         let spot = self.usable(place).map_err(|halted| self.abort(halted))?;
-        Ok(self.body(spot.slot).clone())
+        Ok(self.body(spot.slot).map(Cow::Borrowed))
     }
 
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {

@@ -1,6 +1,6 @@
 //! Reads stored items, and brings old ones to the current layout.
 
-use super::{Account, Slot, leading};
+use super::{Account, Entries, Id, Slot, leading};
 use crate::{
     Conversion, Converter, Fault,
     fold::{Obstacle, OldEntry},
@@ -9,7 +9,10 @@ use crate::{
 };
 use bytes::Bytes;
 use rayon::prelude::*;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{
+    mem::replace,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 use stepwise_state::{Range, Tree};
 use stepwise_types::{Hash, Layout};
 
@@ -32,79 +35,115 @@ pub(crate) struct Stored<'a> {
     pub step_weight: u64,
 }
 
-/// Accounts as they are stored, each with its header read and converted.
-pub(crate) struct Headers(pub(super) Vec<(Account, Slot)>);
+/// Accounts as they are stored, each with its header read and converted. Each list is one thread's work.
+pub(crate) struct Headers(pub(super) Vec<Vec<(Account, Slot)>>);
+
+/// What is stored of an account.
+struct Read<'i> {
+    id: &'i [u8],
+    key: Hash,
+    header: Option<Bytes>,
+    entries: OldEntries,
+}
 
 impl Headers {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.0.iter().map(Vec::len).sum()
     }
 }
 
 impl Stored<'_> {
-    /// Reads and converts the headers of these distinct accounts, on all cores.
-    pub fn headers(&self, mut accounts: Vec<(Hash, &str)>) -> Result<Headers, Fault> {
-        accounts.sort_unstable_by(|(a, _), (b, _)| leading(a).cmp(&leading(b)).then_with(|| a.cmp(b)));
-        let values =
-            self.tree.get_many(Range::Headers, &Vec::from_iter(accounts.iter().map(|(key, _)| &key.0)))?;
-        let items = accounts.into_par_iter().zip(values).with_min_len(PARALLEL_ITEMS);
-        let load = |converter: &mut _, (account, value)| self.account(account, value, None, converter);
-        Ok(Headers(items.map_init(|| None, load).collect::<Result<_, _>>()?))
+    pub fn folds(&self) -> bool {
+        self.conversion.is_some_and(Conversion::folds)
     }
 
-    /// The same in a fold, for distinct accounts in their order, until those read weigh more than `most`.
-    /// It reads the first `least` in any case.
-    pub fn first_headers(
-        &self,
-        accounts: &[(Hash, &str)],
-        least: usize,
-        most: u64,
-    ) -> Result<Headers, Fault> {
+    /// Reads and converts the headers of these distinct accounts in their order, on all cores. In a fold it ends
+    /// once those weigh more than `most`, but it reads the first `least` in any case.
+    pub fn headers(&self, ids: &[&[u8]], least: usize, most: u64) -> Result<Headers, Fault> {
+        let (width, most) = if self.folds() { (ACCOUNTS_PER_READ, most) } else { (usize::MAX, u64::MAX) };
         let is_due = |index: usize, spent: u64| index < least || spent <= most;
-        let (mut headers, mut weight) = (Vec::with_capacity(accounts.len()), 0);
-        for accounts in accounts.chunks(ACCOUNTS_PER_READ) {
-            let (start, spent) = (headers.len(), AtomicU64::new(weight));
-            if !is_due(start, weight) {
+        let (mut headers, mut count, mut weight) = (Vec::new(), 0, 0);
+        for ids in ids.chunks(width) {
+            if !is_due(count, weight) {
                 break;
             }
-            let load = |converter: &mut _, (index, (value, entries)): (usize, _)| {
-                let (account, slot) = self.account(accounts[index], value, entries, converter)?;
-                spent.fetch_add(slot.load_weight, Relaxed);
-                Ok((index, (account, slot)))
-            };
-            let read = self.read_accounts(accounts)?.into_iter().enumerate();
-            let due = read.take_while(|(index, _)| is_due(start + index, spent.load(Relaxed))).fuse();
-            let mut slots = due.par_bridge().map_init(|| None, load).collect::<Result<Vec<_>, Fault>>()?;
-            slots.sort_by_cached_key(|(index, _)| *index);
-            // Threads may have gone further, and the cut must not depend on them.
-            for (_, (account, slot)) in slots {
-                if !is_due(headers.len(), weight) {
-                    break;
+            let (mut read, spent) = (self.read(ids)?, AtomicU64::new(weight));
+            // A share starts from what earlier ones have spent so far, so it never ends before the cut.
+            let load = |converter: &mut _, (start, before, share): (usize, u64, &mut [Read<'_>])| {
+                let (mut loaded, mut own) = (Vec::with_capacity(share.len()), 0);
+                for read in share {
+                    if is_due(start + loaded.len(), before + own) {
+                        let (account, slot) = self.account(read, converter)?;
+                        own += slot.load_weight;
+                        loaded.push((account, slot));
+                    }
                 }
-                weight += slot.load_weight;
-                headers.push((account, slot));
+                spent.fetch_add(own, Relaxed);
+                Ok((start, loaded))
+            };
+            let (mut rest, mut start) = (&mut read[..], count);
+            let shares = std::iter::from_fn(|| {
+                let before = spent.load(Relaxed);
+                let share = rest
+                    .split_off_mut(..Self::share(rest))
+                    .filter(|it| !it.is_empty() && is_due(start, before))?;
+                start += share.len();
+                Some((start - share.len(), before, share))
+            });
+            let mut shares = match ids.len() {
+                1 => shares.map(|share| load(&mut None, share)).collect::<Result<Vec<_>, Fault>>(),
+                _ => shares.fuse().par_bridge().map_init(|| None, load).collect(),
+            }?;
+            shares.sort_unstable_by_key(|(start, _)| *start);
+            // Threads may have gone further, and the cut must not depend on them.
+            for (_, mut loaded) in shares {
+                loaded.retain(|(_, slot)| {
+                    is_due(count, weight)
+                        .then(|| (count, weight) = (count + 1, weight + slot.load_weight))
+                        .is_some()
+                });
+                headers.push(loaded);
             }
         }
         Ok(Headers(headers))
     }
 
-    /// Each account's stored header, and the entries of an old one unless they fill more than a page.
-    fn read_accounts(&self, accounts: &[(Hash, &str)]) -> Result<Vec<(Option<Bytes>, OldEntries)>, Fault> {
-        let mut sorted = Vec::from_iter(accounts.iter().enumerate().map(|(index, (key, _))| (key.0, index)));
-        sorted.sort_unstable();
-        let (keys, indexes): (Vec<_>, Vec<_>) = sorted.into_iter().unzip();
-        let (mut read, mut old, mut prefixes) = (vec![(None, None); keys.len()], Vec::new(), Vec::new());
-        for ((key, index), value) in keys.iter().zip(indexes).zip(self.tree.get_many(Range::Headers, &keys)?)
+    /// How many of these accounts a thread takes at a time.
+    fn share(read: &[Read<'_>]) -> usize {
+        let mut items = 0;
+        let fits = |it: &&Read<'_>| {
+            let with_it = items + 1 + it.entries.as_ref().map_or(PARALLEL_ITEMS, Vec::len);
+            replace(&mut items, with_it) < PARALLEL_ITEMS
+        };
+        read.iter().take_while(fits).count()
+    }
+
+    /// Each account's stored header. In a fold, also the entries of an old one unless they fill more than a page.
+    fn read<'i>(&self, ids: &[&'i [u8]]) -> Result<Vec<Read<'i>>, Fault> {
+        let unread = |&id: &&'i [u8]| Read { id, key: Hash::of(id), header: None, entries: Some(Vec::new()) };
+        let mut read: Vec<_> = ids.par_iter().with_min_len(8 * PARALLEL_ITEMS).map(unread).collect();
+        let mut order = Vec::from_iter(read.iter().map(|it| leading(&it.key)).zip(0..));
+        order.sort_unstable_by(|a: &(u64, usize), b| {
+            a.0.cmp(&b.0).then_with(|| read[a.1].key.cmp(&read[b.1].key))
+        });
+        let keys = Vec::from_iter(order.iter().map(|(_, index)| read[*index].key.0));
+        let (mut old, mut prefixes) = (Vec::new(), Vec::new());
+        for ((key, (_, index)), value) in
+            keys.iter().zip(order).zip(self.tree.get_many(Range::Headers, &keys)?)
         {
-            let header = value.as_ref().map(|value| Item::parse(Range::Headers, key, value)).transpose()?;
-            if let Some(header) = header.filter(|header| header.layout != self.layout) {
+            if let Some(value) = value.as_ref().filter(|_| self.folds())
+                && let header = Item::parse(Range::Headers, key, value)?
+                && header.layout != self.layout
+            {
                 old.push(index);
                 prefixes.push(header.entry_prefix(0)?);
             }
-            read[index].0 = value;
+            read[index].header = value;
         }
-        for (index, entries) in old.into_iter().zip(self.tree.few_under(Range::Entries, &prefixes)?) {
-            read[index].1 = entries;
+        if !old.is_empty() {
+            for (index, entries) in old.into_iter().zip(self.tree.few_under(Range::Entries, &prefixes)?) {
+                read[index].entries = entries;
+            }
         }
         Ok(read)
     }
@@ -122,30 +161,32 @@ impl Stored<'_> {
     /// An account, from its stored header. A fold converts all of an old one.
     fn account(
         &self,
-        (key, id): (Hash, &str),
-        value: Option<Bytes>,
-        entries: OldEntries,
+        read: &mut Read<'_>,
         converter: &mut Option<Converter>,
     ) -> Result<(Account, Slot), Fault> {
-        let mut account = Account { id: id.to_owned(), key, ..Account::default() };
+        let (key, value) = (read.key, read.header.take());
+        let mut account = Account { id: Id::from_slice(read.id), key, ..Account::default() };
         if let Some(value) = &value {
             let header = Item::parse(Range::Headers, &key.0, value)?;
             account.generation = header.account()?.1;
-            if header.layout != self.layout && self.conversion.is_some_and(Conversion::folds) {
-                let (weight, folded) = self.restructure(self.converter(converter)?, &header, entries)?;
-                let mut slot =
-                    Slot { is_old: true, load_weight: read_weight(value) + weight, ..Slot::default() };
+            if header.layout != self.layout && self.folds() {
+                let (weight, folded) =
+                    self.restructure(self.converter(converter)?, &header, read.entries.take())?;
+                let mut slot = Slot::default();
                 match folded {
-                    Ok(folded) => {
-                        let header = Item::parse(Range::Headers, &key.0, &folded.folded.header)?;
-                        slot.body = Some(Bytes::copy_from_slice(header.body));
-                        account.restructured = Some(Box::new(folded));
+                    Ok((header, restructured)) => {
+                        slot = Slot::of(Item::parse(Range::Headers, &key.0, &header)?.body, 0);
+                        account.entries = (!restructured.is_empty())
+                            .then(|| Entries { restructured, ..Entries::default() }.into());
                     }
                     Err(obstacle) => (account.obstacle, slot.obstacle) = (Some(obstacle), Some(obstacle)),
                 }
                 // No old entry is stored in the next generation, so none is ever loaded on its own.
                 account.generation = account.generation.wrapping_add(1);
-                return Ok((account, slot));
+                return Ok((
+                    account,
+                    Slot { is_old: true, load_weight: read_weight(value) + weight, ..slot },
+                ));
             }
         }
         Ok((account, self.slot(Range::Headers, &key.0, value, converter)?))
@@ -160,20 +201,20 @@ impl Stored<'_> {
         converter: &mut Option<Converter>,
     ) -> Result<Slot, Fault> {
         let Some(value) = value else {
-            return Ok(Slot { load_weight: weight::RANDOM_READ, ..Slot::default() });
+            return Ok(Slot::absent());
         };
         let (item, load_weight) = (Item::parse(range, key, &value)?, read_weight(&value));
         if item.layout == self.layout {
-            return Ok(Slot { body: Some(value.slice_ref(item.body)), load_weight, ..Slot::default() });
+            return Ok(Slot::of(item.body, load_weight));
         }
-        let mut new = Vec::new();
+        let mut new = Vec::with_capacity(2 * value.len());
         let converted = self.converter(converter)?.convert(&item, &mut new)?;
-        let new = Bytes::from(new);
-        let obstacle = converted.failure.map(|_| Obstacle::Parked);
-        let body =
-            if obstacle.is_some() { None } else { Some(new.slice_ref(Item::parse(range, key, &new)?.body)) };
         let load_weight = load_weight + converted.weight.min(self.step_weight);
-        Ok(Slot { body, is_old: true, obstacle, load_weight, ..Slot::default() })
+        let slot = match converted.failure {
+            Some(_) => Slot { obstacle: Some(Obstacle::Parked), load_weight, ..Slot::default() },
+            None => Slot::of(Item::parse(range, key, &new)?.body, load_weight),
+        };
+        Ok(Slot { is_old: true, ..slot })
     }
 
     /// A thread's converter, which it makes when it first meets an old item.

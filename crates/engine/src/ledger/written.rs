@@ -1,14 +1,14 @@
 //! Stores a block's writes.
 
-use super::{Account, Ledger, Slot, leading};
+use super::{Account, Entries, Ledger, Slot, Stored, leading};
 use crate::{
     Fault,
     fold::Restructured,
     item::{self, ENTRY_PREFIX_BYTES},
 };
 use rayon::prelude::*;
+use smallvec::SmallVec;
 use stepwise_state::{Change, Range, Tree};
-use stepwise_types::Layout;
 
 /// The accounts that a thread takes at a time.
 const SHARE: usize = 1024;
@@ -21,7 +21,7 @@ pub(crate) struct Written {
 
 /// An old item that a write replaced. In a fold it is a header, and stands for its account.
 pub(crate) struct Replaced {
-    pub key: Vec<u8>,
+    pub key: SmallVec<[u8; 32]>,
     pub items: u64,
     pub is_deleted: bool,
 }
@@ -38,13 +38,16 @@ impl Ledger<'_> {
     /// Stores the writes, on all cores.
     pub fn finish(self) -> Result<Written, Fault> {
         let Self { stored, mut accounts, slots, .. } = self;
-        let is_written = |it: &&mut Account| slots[it.header].is_written || !it.written_entries.is_empty();
+        let is_written = |it: &&mut Account| {
+            slots[it.header as usize].is_written()
+                || it.entries.as_ref().is_some_and(|it| !it.written.is_empty())
+        };
         let written = accounts.par_iter_mut().with_min_len(SHARE).filter(is_written);
         let mut written: Vec<_> = written.map(|account| (leading(&account.key), account)).collect();
         written.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.key.cmp(&b.1.key)));
         let share = |accounts: &mut [(u64, &mut Account)]| {
             let mut changes = Changes { headers: Vec::with_capacity(accounts.len()), ..Changes::default() };
-            accounts.iter_mut().for_each(|(_, account)| changes.add(stored.layout, account, &slots));
+            accounts.iter_mut().for_each(|(_, account)| changes.add(stored, account, &slots));
             changes
         };
         let mut all = Changes { headers: Vec::with_capacity(written.len()), ..Changes::default() };
@@ -62,30 +65,35 @@ impl Ledger<'_> {
 }
 
 impl Changes {
-    fn add(&mut self, layout: Layout, account: &mut Account, slots: &[Slot]) {
+    fn add(&mut self, stored: Stored<'_>, account: &mut Account, slots: &[Slot]) {
         let Self { headers, entries, old } = self;
         let mut change = |key: Vec<u8>, slot: &Slot, items: usize, value: Option<Vec<u8>>| {
             if slot.is_old {
-                old.push(Replaced { key: key.clone(), items: items as u64, is_deleted: value.is_none() });
+                old.push(Replaced {
+                    key: SmallVec::from_slice(&key),
+                    items: items as u64,
+                    is_deleted: value.is_none(),
+                });
             }
             (key, value)
         };
-        let (slot, restructured) = (&slots[account.header], account.restructured.take());
-        if slot.is_written || restructured.is_some() {
-            let value = slot.body.as_ref();
-            let value = value.map(|body| item::header_value(layout, account.generation, &account.id, body));
-            let items = 1 + restructured.as_ref().map_or(0, |it| it.old_keys.len());
-            headers.push(change(account.key.0.to_vec(), slot, items, value));
+        let (layout, slot) = (stored.layout, &slots[account.header as usize]);
+        let Entries { written, restructured, .. } =
+            account.entries.take().map(|boxed| *boxed).unwrap_or_default();
+        let Restructured { entries: made, old_keys } = restructured;
+        if slot.is_written() || slot.is_old && stored.folds() {
+            let id = str::from_utf8(&account.id).expect("the vm checks ids");
+            let value =
+                slot.body.as_ref().map(|body| item::header_value(layout, account.generation, id, body));
+            headers.push(change(account.key.0.to_vec(), slot, 1 + old_keys.len(), value));
         }
         let start = entries.len();
-        if let Some(Restructured { folded, old_keys }) = restructured.map(|boxed| *boxed) {
-            let is_kept = |key: &[u8]| !account.written_entries.contains_key(&key[ENTRY_PREFIX_BYTES..]);
-            let kept = folded.entries.into_iter().filter(|(key, _)| is_kept(key));
-            entries.extend(old_keys.into_iter().map(|key| (key, None)));
-            entries.extend(kept.map(|(key, value)| (key, Some(value))));
-        }
-        for (sub_key, slot) in &account.written_entries {
-            let (key, slot) = (item::entry_key(&account.key, account.generation, sub_key), &slots[*slot]);
+        let kept = made.iter().filter(|(key, _)| !written.contains_key(&key[ENTRY_PREFIX_BYTES..]));
+        entries.extend(old_keys.into_iter().map(|key| (key, None)));
+        entries.extend(kept.map(|(key, value)| (key.to_vec(), Some(value.to_vec()))));
+        for (sub_key, slot) in &written {
+            let (key, slot) =
+                (item::entry_key(&account.key, account.generation, sub_key), &slots[*slot as usize]);
             let value = slot.body.as_ref().map(|body| item::entry_value(layout, body));
             entries.push(change(key, slot, 1, value));
         }

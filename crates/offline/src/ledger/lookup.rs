@@ -2,13 +2,14 @@
 
 use crate::{Error, ledger::reader::Logic};
 use bytes::Bytes;
+use std::borrow::Cow;
 use stepwise_engine::{
     QueryError, State,
     item::{Item, account_key},
 };
 use stepwise_state::{Range, Tree};
 use stepwise_types::Layout;
-use stepwise_vm::{Abort, Block, Ledger, Place, Stop};
+use stepwise_vm::{Abort, Block, Ledger, PlaceRef, Stop};
 
 /// The answer to a query for one account or hold, or nothing if the runtime gives none.
 ///
@@ -45,10 +46,10 @@ struct OldItems<'a> {
 }
 
 impl OldItems<'_> {
-    fn stored(&self, place: &Place) -> Result<Option<(Layout, Bytes)>, Error> {
-        let (mut range, mut key) = (Range::Headers, account_key(&place.account).0.to_vec());
+    fn stored(&self, place: PlaceRef<'_>) -> Result<Option<(Layout, Bytes)>, Error> {
+        let (mut range, mut key) = (Range::Headers, account_key(place.account).0.to_vec());
         let mut value = self.tree.get(range, &key)?;
-        if let (Some(header), Some(sub_key)) = (&value, &place.entry) {
+        if let (Some(header), Some(sub_key)) = (&value, place.entry) {
             key = [&Item::parse(range, &key, header)?.entry_prefix(0)?[..], sub_key].concat();
             range = Range::Entries;
             value = self.tree.get(range, &key)?;
@@ -60,10 +61,10 @@ impl OldItems<'_> {
 }
 
 impl Ledger for OldItems<'_> {
-    fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort> {
+    fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
         match self.stored(place) {
             Ok(Some((layout, _))) if layout != self.layout => Err(Abort),
-            Ok(found) => Ok(found.map(|(_, body)| body)),
+            Ok(found) => Ok(found.map(|(_, body)| Vec::from(body).into())),
             Err(error) => {
                 self.error = Some(error);
                 Err(Abort)

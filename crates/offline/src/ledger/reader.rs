@@ -5,13 +5,14 @@ use crate::{
     ledger::scan::{Stored, Unit},
 };
 use bytes::Bytes;
+use std::borrow::Cow;
 use stepwise_engine::{
     Conversion, Converter, Folded, State, Unfolded,
     item::{ENTRY_PREFIX_BYTES, Item},
 };
 use stepwise_state::{Range, Tree};
 use stepwise_types::Layout;
-use stepwise_vm::{Abort, Block, Instance, Ledger, Manifest, Place, Runtime, Stop};
+use stepwise_vm::{Abort, Block, Instance, Ledger, Manifest, PlaceRef, Runtime, Stop};
 
 /// The headers that [`Names`] passes before it looks one up from the root instead.
 const NEAR_HEADERS: usize = 128;
@@ -237,13 +238,14 @@ impl OneUnit<'_> {
 }
 
 impl Ledger for OneUnit<'_> {
-    fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort> {
+    fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
         let first = self.unit.items().next().and_then(Result::ok).ok_or(Abort)?;
-        if place.account == self.account && place.entry.as_deref() == first.entry {
-            return Ok(Some(Bytes::copy_from_slice(first.body)));
+        if place.account == self.account && place.entry == first.entry {
+            return Ok(Some(first.body.to_vec().into()));
         }
-        let wanted = place.entry.as_deref().ok_or(Abort)?;
-        Ok(self.entry(&place.account, |key| key < wanted)?.filter(|(key, _)| key == wanted).map(|it| it.1))
+        let wanted = place.entry.ok_or(Abort)?;
+        let found = self.entry(place.account, |key| key < wanted)?.filter(|(key, _)| key == wanted);
+        Ok(found.map(|(_, body)| Vec::from(body).into()))
     }
 
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {

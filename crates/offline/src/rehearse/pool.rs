@@ -52,7 +52,7 @@ impl Pool {
             if trapped.iter().any(|start| reason.starts_with(start)) {
                 let places = instance.prepare(&transaction.call)?.result.unwrap_or_default();
                 let account =
-                    places.into_iter().map(|place| place.account).find(|account| !account.is_empty());
+                    places.iter().map(|place| place.account.to_owned()).find(|account| !account.is_empty());
                 let item = shortened(&transaction.call);
                 self.traps.push(Finding { account: account.unwrap_or_default(), item, reason });
             }

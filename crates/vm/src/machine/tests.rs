@@ -5,10 +5,11 @@ use super::{EntryPoint, Machine, impure};
 use crate::host::Host;
 use crate::instrument::cards;
 use crate::ledger::Session;
-use crate::{Abort, Failure, Ledger, Metered, Place, Runtime, Writes};
+use crate::{Abort, Failure, Ledger, Metered, PlaceRef, Runtime, Writes};
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use wasm_encoder::{CustomSection, Section};
@@ -17,7 +18,7 @@ use wasmtime::{Global, GlobalType, Mutability, Store, Val, ValType};
 struct OneBody;
 
 impl Ledger for OneBody {
-    fn get(&mut self, _: &Place) -> Result<Option<Bytes>, Abort> {
+    fn get(&mut self, _: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
         Ok(Some(vec![0xab; 700].into()))
     }
 
@@ -36,11 +37,12 @@ struct Trace {
 
 fn trace(machine: &mut Machine, input: &[u8]) -> Trace {
     let mut ledger = OneBody;
-    let mut session = Session::new(&mut ledger, true);
+    let mut writes = crate::WriteSet::default();
+    let mut session = Session::new(&mut ledger, Some(&mut writes));
     let Metered { gas, result } =
         machine.call(EntryPoint::Holdings, [&[], input], Some(&mut session)).unwrap();
     let outcome = Metered { gas, result: result.map(<[u8]>::to_vec) };
-    Trace { outcome, writes: session.into_writes(), memory: machine.parts().memory.to_vec() }
+    Trace { outcome, writes: writes.owned(), memory: machine.parts().memory.to_vec() }
 }
 
 fn random_module(seed: u64) -> (Vec<u8>, impl Iterator<Item = Vec<u8>>) {
@@ -174,10 +176,11 @@ fn run_original(module: &wasmtime::InstancePre<Host>, input: &[u8]) -> (Option<u
     memory.write(&mut store, address, input).unwrap();
     let main = instance.get_typed_func::<(u32, u32), u64>(&mut store, "holdings").unwrap();
     let mut ledger = OneBody;
-    let mut session = Session::new(&mut ledger, true);
+    let mut writes = crate::WriteSet::default();
+    let mut session = Session::new(&mut ledger, Some(&mut writes));
     let call = |store: &mut Store<Host>| main.call(store, (address as u32, input.len() as u32));
     let reply = crate::lent::lend(&mut store, Some(&mut session), call).ok();
-    (reply, session.into_writes(), memory.data(&store).to_vec())
+    (reply, writes.owned(), memory.data(&store).to_vec())
 }
 
 #[test]

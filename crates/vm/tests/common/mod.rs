@@ -3,9 +3,10 @@
 #![allow(dead_code, reason = "each test file uses a part")]
 
 use bytes::Bytes;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use stepwise_vm::{Abort, Failure, Instance, Ledger, Metered, Place, Runtime, Signer, Writes};
+use stepwise_vm::{Abort, Failure, Instance, Ledger, Metered, Place, PlaceRef, Runtime, Signer, Writes};
 use wasm_encoder::{CustomSection, Section};
 
 pub const MANIFEST: stepwise_abi::Manifest = stepwise_abi::Manifest {
@@ -90,8 +91,8 @@ impl Items {
 }
 
 impl Ledger for Items {
-    fn get(&mut self, place: &Place) -> Result<Option<Bytes>, Abort> {
-        Ok(self.0.get(place).cloned().map(Bytes::from))
+    fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
+        Ok(self.0.get(&place.into()).map(Cow::from))
     }
 
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {

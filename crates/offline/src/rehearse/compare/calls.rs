@@ -45,7 +45,8 @@ impl Comparison<'_> {
         for (call, (was, is)) in calls.iter().zip(before.applied.receipts.iter().zip(&after.applied.receipts))
         {
             let places = instance.prepare(&call.call)?.result.unwrap_or_default();
-            let named = places.into_iter().map(|place| place.account).filter(|account| !account.is_empty());
+            let named =
+                places.iter().map(|place| place.account.to_owned()).filter(|account| !account.is_empty());
             let named: Vec<String> = named.collect();
             if let Some((kind, reason)) = new_outcome(&was.outcome, &is.outcome) {
                 self.count(kind, 1);
