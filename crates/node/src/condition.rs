@@ -40,7 +40,7 @@ pub struct Condition {
     /// When the node caught up, unless it has fallen far behind since.
     pub caught_up: Option<Duration>,
     /// Whether it has caught up at any time since it started.
-    has_caught_up: bool,
+    pub has_caught_up: bool,
     pub halt: Option<Halt>,
     /// This node's own result of the finalized block that it could not reproduce.
     pub disputed: Option<State>,

@@ -11,6 +11,8 @@ pub struct Staging {
     /// Whether it has nothing to do before the next commit.
     pub is_idle: bool,
     was_migrating: bool,
+    /// Whether it has failed since the last commit.
+    has_failed: bool,
     rate: Rate,
     /// The processor time that it has taken since the last commit.
     spent: Duration,
@@ -37,6 +39,7 @@ impl Staging {
             stager,
             is_idle: !is_migrating(state),
             was_migrating: is_migrating(state),
+            has_failed: false,
             rate: Rate::default(),
             spent: Duration::ZERO,
             recovering_to: 0,
@@ -72,6 +75,11 @@ impl Staging {
         height <= self.recovering_to && !self.is_idle
     }
 
+    /// Notes that a block's draft has found nothing staged. An idle stager does not know that its files were damaged.
+    pub fn found_empty(&mut self) {
+        self.is_idle &= !self.was_migrating || self.has_failed;
+    }
+
     /// Takes in a piece, and gives its fault if it had one.
     pub fn finish(
         &mut self,
@@ -82,7 +90,9 @@ impl Staging {
     ) -> Option<Fault> {
         self.spent += piece.processor;
         let Ok(Worked::Piece { weight, .. }) = piece.worked else {
-            self.is_idle = piece.height == committed;
+            // The next block may be sized for the work that was lost. A second failure shows a lasting fault.
+            let tries_again = piece.worked.is_err() && !mem::replace(&mut self.has_failed, true);
+            self.is_idle = piece.height == committed && !tries_again;
             return piece.worked.err();
         };
         self.rate.observe(weight, (!was_interrupted).then_some(piece.wall));
@@ -95,6 +105,7 @@ impl Staging {
         // After the last block of a migration, the stager has its files to free.
         let was_migrating = mem::replace(&mut self.was_migrating, is_migrating(state));
         self.is_idle &= !(was_migrating || self.was_migrating);
+        self.has_failed = false;
         if !self.was_migrating {
             self.rate = Rate::default();
         }

@@ -6,7 +6,7 @@
 
 use super::{Data, Leases, reached};
 use crate::{
-    Disks, Error, Handover, Result, Snapshot,
+    Disks, Error, Handover, Past, Result, Snapshot,
     disks::{commit_state, holds, read_record, resume_download, wipe},
     epochs,
 };
@@ -43,14 +43,14 @@ impl Data {
         wipe(&*disks.state, &[])
     }
 
-    /// Gives up the state and the history, but not the archives.
-    fn discard(&self) -> Result<()> {
-        self.withdraw(LEFTOVERS)?;
+    /// Gives up the state, but not the archives.
+    fn discard(&self, past: Past) -> Result<()> {
+        self.withdraw(LEFTOVERS, past)?;
         wipe(&*self.0.disks.state, &[])
     }
 
     /// Marks the disks as having no state, and lets go of everything that could keep its files.
-    fn withdraw(&self, marker: &[u8]) -> Result<()> {
+    fn withdraw(&self, marker: &[u8], past: Past) -> Result<()> {
         if self.state().is_some() {
             let reached = self.0.disks.keep_reached()?;
             *self.0.discarded.lock() = reached;
@@ -58,7 +58,10 @@ impl Data {
         self.0.disks.history.replace(MARKER, marker)?;
         let _previous = self.0.current.write().take();
         *self.leases() = Leases::default();
-        self.0.history.clear()
+        match past {
+            Past::Dropped => self.0.history.clear(),
+            Past::Kept => Ok(()),
+        }
     }
 
     /// Starts this node's chain at height 0, on a copy of the snapshot's accounts.
@@ -90,7 +93,7 @@ impl Data {
                 "the snapshot's seal is not that of the validators of its height".into(),
             ));
         }
-        self.discard()?;
+        self.discard(Past::Dropped)?;
         self.keep_epochs(epochs)?;
         snapshot.store().copy_to(self.0.disks.state.clone())?;
         let store = Store::open(self.0.disks.state.clone())?;
@@ -104,9 +107,9 @@ impl Data {
         self.publish(store)
     }
 
-    /// Gives up the state and the history, and returns the store to download into. What it holds of the
+    /// Gives up the state, and returns the store to download into. What it holds of the
     /// old state or of an earlier download need not be fetched again, so that stays if there is room.
-    pub(crate) fn begin_download(&self) -> Result<Store> {
+    pub(crate) fn begin_download(&self, past: Past) -> Result<Store> {
         let _writing = self.0.archive.lock();
         let Disks { state: state_disk, history: marker_disk } = &self.0.disks;
         let free_bytes = state_disk.free_bytes()?;
@@ -118,9 +121,9 @@ impl Data {
             None => None,
         };
         if base.is_none() {
-            self.discard()?;
+            self.discard(past)?;
         }
-        self.withdraw(DOWNLOAD)?;
+        self.withdraw(DOWNLOAD, past)?;
         base.map_or_else(|| Ok(Store::create(state_disk.clone())?), Ok)
     }
 

@@ -102,11 +102,6 @@ impl Peers {
 
     /// The finalized blocks after `after`, in order, up to the peers' tip. Stop at the first error.
     pub fn blocks(&self, after: Header) -> BoxStream<'static, Result<(Block, Option<Seal>)>> {
-        let batches = stream::try_unfold((self.clone(), after), |(peers, after)| async move {
-            let headers = peers.headers(&after).await?;
-            let last = headers.last().map(|(header, _)| header.clone());
-            Ok::<_, Error>(last.map(|last| (stream::iter(headers).map(Ok), (peers, last))))
-        });
         let peers = self.clone();
         let fetch = move |next: Result<(Header, Option<Seal>)>| {
             let peers = peers.clone();
@@ -116,7 +111,17 @@ impl Peers {
                 Ok((Block { header, body }, seal))
             }
         };
-        batches.try_flatten().map(fetch).buffered(PREFETCHED_BLOCKS).boxed()
+        self.all_headers(after).map(fetch).buffered(PREFETCHED_BLOCKS).boxed()
+    }
+
+    /// The finalized headers after `after`, in order, up to the peers' tip.
+    pub(super) fn all_headers(&self, after: Header) -> BoxStream<'static, Result<(Header, Option<Seal>)>> {
+        let batches = stream::try_unfold((self.clone(), after), |(peers, after)| async move {
+            let headers = peers.headers(&after).await?;
+            let last = headers.last().map(|(header, _)| header.clone());
+            Ok::<_, Error>(last.map(|last| (stream::iter(headers).map(Ok), (peers, last))))
+        });
+        batches.try_flatten().boxed()
     }
 
     /// The receipts of a finalized block.

@@ -10,6 +10,9 @@ use stepwise_types::{Height, encode};
 /// Starts the stored form of [`Differences`], and names its version.
 const MAGIC: &[u8] = b"stepwise-differences-v1";
 
+/// The most of the peers' state that a comparison takes into memory.
+const MAX_BYTES: u64 = 256 << 20;
+
 /// One key whose value differs.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Difference {
@@ -63,7 +66,8 @@ impl Peers {
 
     async fn compare(&self, ours: &Tree, lease: Lease, limit: usize) -> Result<Differences> {
         let (ours, roots, height) = (ours.clone(), lease.offer.roots, lease.offer.height());
-        let theirs = self.import(&lease, Importer::new(ours.clone(), roots), None, &|_| {}).await?;
+        let theirs =
+            self.import(&lease, Importer::new(ours.clone(), roots), None, MAX_BYTES, &|_| {}).await?;
         let compare = move |_: &Self| {
             let mut listed = list(&ours, &theirs, limit.saturating_add(1))?;
             let is_complete = theirs.roots() == roots && listed.len() <= limit;

@@ -19,6 +19,16 @@ use stepwise_types::{Hash, Header, encode};
 /// The blocks whose receipts are on their way at once. Each may queue behind a peer's chunks.
 const PARALLEL_RECEIPTS: usize = 12;
 
+/// What becomes of a node's history when it takes a later state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Past {
+    /// It starts again with the new state's last blocks.
+    Dropped,
+    /// It goes on unbroken, with the blocks between, which are stored but not run. If the peers do not
+    /// give those, or the node crashes meanwhile, it is dropped after all.
+    Kept,
+}
+
 /// How much history goes with a state.
 #[derive(Clone, Copy)]
 enum Depth {
@@ -26,12 +36,14 @@ enum Depth {
     Window,
     /// Those, and the whole blocks that [`Peers::recall`] gets.
     Recall,
+    /// Every block after those that the history holds, or else as for `Recall`.
+    Gap,
 }
 
 impl Peers {
-    /// Replaces a node's state and history with a later finalized state. Nothing is given up before a peer
+    /// Replaces a node's state with a later finalized state. Nothing is given up before a peer
     /// has offered one. After [`Error::Retry`], call it again: it goes on from where it stopped.
-    pub async fn sync(&self, data: &Data, progress: &(dyn Fn(Transfer) + Sync)) -> Result<State> {
+    pub async fn sync(&self, data: &Data, past: Past, progress: &(dyn Fn(Transfer) + Sync)) -> Result<State> {
         self.learn_terms().await?;
         let disk = data.disks().state.clone();
         let interrupted = self.blocking(|_| interrupted_height(disk)).await;
@@ -40,8 +52,9 @@ impl Peers {
         lease.is_provisional = true;
         tracing::info!(height = lease.offer.height(), peers = lease.holders.len(), "leased a state");
         let (beginning, finishing) = (data.clone(), data.clone());
-        let store = self.blocking(move |_| beginning.begin_download()).await?;
-        self.download(&lease, &store, &data.history(), Depth::Recall, data.runtimes(), progress).await?;
+        let store = self.blocking(move |_| beginning.begin_download(past)).await?;
+        let depth = if past == Past::Kept { Depth::Gap } else { Depth::Recall };
+        self.download(&lease, &store, &data.history(), depth, data.runtimes(), progress).await?;
         self.blocking(move |peers| {
             finishing.learn(&Vec::from_iter(peers.epochs().handovers().cloned()))?;
             finishing.finish_download(store)
@@ -81,7 +94,7 @@ impl Peers {
         self.blocking(finish).await
     }
 
-    /// Commits the leased state to `store`, and fills the empty `history` with its window.
+    /// Commits the leased state to `store`, and brings `history` up to it.
     async fn download(
         &self,
         lease: &Lease,
@@ -96,11 +109,17 @@ impl Peers {
             // Nothing vouches for the system state at height 0, so it is made here.
             roots[Range::System as usize] = store.empty().root(Range::System);
         }
-        let import =
-            self.import(lease, Importer::new(store.latest().0, roots), Some(store.clone()), progress);
+        let import = self.import(
+            lease,
+            Importer::new(store.latest().0, roots),
+            Some(store.clone()),
+            u64::MAX,
+            progress,
+        );
         if let Some(sealed) = &lease.offer.sealed {
-            let (tree, ()) = try_join(import, self.fetch_history(sealed, &history, depth)).await?;
-            let note = encode(&sealed.header);
+            // A failed import lets the history end, or the next attempt could meet one of its writes.
+            let (tree, ()) = try_join(import.map(Ok), self.fetch_history(sealed, &history, depth)).await?;
+            let (tree, note) = (tree?, encode(&sealed.header));
             return self.blocking(move |_| Ok(store.commit(&tree, &note)?)).await;
         }
 
@@ -108,6 +127,7 @@ impl Peers {
         let found = move |peers: &Self| {
             let state = State::genesis(runtimes, tree, peers.genesis(), &code)?;
             commit_state(&store, &state)?;
+            history.clear()?;
             history.append_header(state.header(), &[], None)
         };
         self.blocking(found).await
@@ -128,6 +148,16 @@ impl Peers {
     }
 
     async fn fetch_history(&self, sealed: &Sealed, history: &History, depth: Depth) -> Result<()> {
+        if let Depth::Gap = depth {
+            match self.fill_gap(sealed, history).await {
+                Err(error @ (Error::Retry(_) | Error::Pruned(_))) => {
+                    tracing::warn!(%error, "the history starts again, with the state's last blocks");
+                    let history = history.clone();
+                    self.blocking(move |_| history.clear()).await?;
+                }
+                filled => return filled,
+            }
+        }
         let fetch = |header: Header| async move {
             self.receipts(&header).await.map(|receipts| Recalled { header, body: None, receipts })
         };
@@ -135,7 +165,7 @@ impl Peers {
             let mut window = self.window_headers(&sealed.header).await?;
             let whole = match depth {
                 Depth::Window => Vec::new(),
-                Depth::Recall => self.recall(&sealed.header).await,
+                Depth::Recall | Depth::Gap => self.recall(&sealed.header).await,
             };
             window.truncate(window.len().saturating_sub(whole.len()));
             let older = stream::iter(window).map(fetch).buffered(PARALLEL_RECEIPTS);

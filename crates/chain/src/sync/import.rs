@@ -27,9 +27,6 @@ const CHECKPOINT_BYTES: u64 = 32 << 20;
 /// Starts the note of a commit that holds part of a state. The height follows.
 const CHECKPOINT: &[u8] = b"stepwise-download-v1";
 
-/// The most that an import without a store takes in.
-const MAX_MEMORY_BYTES: u64 = 256 << 20;
-
 /// How far one attempt at a download has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transfer {
@@ -109,16 +106,16 @@ impl Import {
 }
 
 impl Peers {
-    /// Feeds `importer` until it is done. Without a store to commit to, it stops at a bound on memory.
+    /// Feeds `importer` until it is done, or has taken in `max_bytes`. Without a store to commit to, all stays in memory.
     pub(super) async fn import(
         &self,
         lease: &Lease,
         importer: Importer,
         store: Option<Store>,
+        max_bytes: u64,
         progress: &(dyn Fn(Transfer) + Sync),
     ) -> Result<Tree> {
         let height = lease.offer.height();
-        let max_bytes = if store.is_some() { u64::MAX } else { MAX_MEMORY_BYTES };
         let store = Arc::new(Mutex::new(store));
         let (flow, asked) = (Arc::new(Mutex::new(Flow::new(&lease.holders))), BTreeSet::new());
         let import =

@@ -294,6 +294,8 @@ impl Peers {
         let mut standing = self.0.standing.lock();
         standing.turn = standing.turn.wrapping_add(1);
         let turn = standing.turn % among.len().max(1);
+        // Neighbours in a list often fail together. Multiples of the golden ratio put them far apart.
+        among.sort_by_key(|&peer| (peer as u32).wrapping_mul(0x9e37_79b9));
         among.rotate_left(turn);
         among.sort_by_key(|&peer| standing.strikes[peer]);
         among
@@ -351,6 +353,10 @@ impl Peers {
             }
             let delay = self.0.standing.lock().timing.hedge_delay();
             let Some(finished) = self.0.host.timeout(delay, running.next()).await else {
+                // The question may end without them, and the next must not wait for them again.
+                for &(silent, _) in &asked {
+                    self.judge::<T>(silent, &Err(Miss::Failed(String::new())));
+                }
                 is_slow = true;
                 continue;
             };

@@ -58,7 +58,7 @@ impl Peers {
         Ok(())
     }
 
-    async fn recall_one(&self, header: Header) -> Result<Recalled> {
+    pub(super) async fn recall_one(&self, header: Header) -> Result<Recalled> {
         if header.height == 0 {
             return Ok(Recalled { header, body: None, receipts: Vec::new() });
         }

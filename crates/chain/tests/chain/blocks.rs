@@ -266,3 +266,23 @@ fn a_quorum_of_a_thousand_is_heard_over_a_crowded_line() {
         assert_eq!(peers(host, (0..999).map(crowded)).tip(666).await.unwrap().answers, 666);
     });
 }
+
+#[test]
+fn a_third_of_the_peers_falling_silent_together_delays_no_block_by_over_two_waits() {
+    for seed in 0..30 {
+        let source = Machine::at(1).open().unwrap();
+        simulate(seed, async |host| {
+            let sources =
+                (0..15).map(|index| if index < 5 { silent } else { honest }).map(|it| it(host, &source));
+            let (all, mut height) = (peers(host, sources), 1);
+            for next in [2, 4, 5] {
+                advance(&source, next).unwrap();
+                let start = host.elapsed();
+                all.blocks(CHAIN.header(height).clone()).try_next().await.unwrap().unwrap();
+                let took = host.elapsed() - start;
+                assert!(took < Duration::from_secs(5), "seed {seed}: block {next} after {took:?}");
+                height = follow(&all, height).await.unwrap();
+            }
+        });
+    }
+}

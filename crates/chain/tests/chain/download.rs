@@ -12,7 +12,9 @@ use std::{
     },
     time::{Duration, SystemTime},
 };
-use stepwise_chain::{Data, Error, Part, Peers, Request, Response, Server, Snapshot, Source, SourceError};
+use stepwise_chain::{
+    Data, Error, Part, Past, Peers, Request, Response, Server, Snapshot, Source, SourceError,
+};
 use stepwise_engine::{State, item};
 use stepwise_host::Host;
 use stepwise_state::{Disk, Range};
@@ -22,7 +24,7 @@ use tempfile::TempDir;
 const STATE_BYTES: u64 = 4_800_000;
 
 async fn sync(peers: &Peers, data: &Data) -> Result<State, Error> {
-    peers.sync(data, &|_| {}).await
+    peers.sync(data, Past::Dropped, &|_| {}).await
 }
 
 /// An honest peer that counts the bytes of its chunks, and loses its lease after `limit` of them.
@@ -99,6 +101,38 @@ fn an_old_disk_fetches_only_what_changed_unless_it_lacks_the_room() {
             assert_state(&sync(&peers(host, [source]), &machine.open().unwrap()).await.unwrap(), 100);
             assert_eq!(sent.load(Relaxed) < STATE_BYTES / 10, has_room);
         });
+    }
+}
+
+#[test]
+fn a_history_that_is_kept_goes_on_unbroken_unless_the_peers_lack_a_block() {
+    let source = Machine::at(MIGRATING).open().unwrap();
+    for (lacked, first) in [(0, 1), (3, 1), (9, 10)] {
+        let machine = Machine::at(4);
+        simulate(lacked, async |host| {
+            let pruning = peer(host, &source, move |request: &Request, response| match request {
+                Request::Piece { part: Part::Body, height, .. } if *height <= lacked => {
+                    Some(Response::Pruned)
+                }
+                _ => Some(response),
+            });
+            let data = machine.open().unwrap();
+            if lacked == 0 {
+                // This attempt loses its lease, and the next goes on from what it has stored.
+                let failed =
+                    peers(host, [metered(host, &source, 0).0]).sync(&data, Past::Kept, &|_| {}).await;
+                assert!(matches!(failed, Err(Error::Retry(_))));
+            }
+            assert_state(&peers(host, [pruning]).sync(&data, Past::Kept, &|_| {}).await.unwrap(), MIGRATING);
+        });
+        machine.history.crash(lacked);
+        let data = machine.open().unwrap();
+        assert_eq!(data.history().first(), Some(first));
+        for height in first..=MIGRATING {
+            assert_eq!(data.history().block(height).unwrap().unwrap(), CHAIN.block(height).0);
+            assert_eq!(data.history().receipts(height).unwrap(), source.history().receipts(height).unwrap());
+        }
+        advance(&data, LAST).unwrap();
     }
 }
 

@@ -85,7 +85,7 @@ impl Node {
                 // A follower has nobody to tell.
                 Output::Say(word) => drop(self.driver.words.send(word)),
                 Output::StagingFailed(fault) => {
-                    tracing::warn!(%fault, "staging failed, and starts again after the next block")
+                    tracing::warn!(%fault, "staging failed, and starts again")
                 }
                 Output::Committed { state, transactions, work } => self.account(state, transactions, work),
                 Output::Disagrees(block, disagreement) => self.disagree(&block.header, *disagreement),

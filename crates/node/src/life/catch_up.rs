@@ -1,11 +1,12 @@
 //! Brings a node level with its peers.
 
+use super::backlog::Replay;
 use crate::{Node, condition::stale_after};
-use futures::{StreamExt, future::join, stream::BoxStream};
+use futures::{StreamExt, future::join};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use stepwise_chain::{Data, Error, Peers, Result, Sealed, Transfer};
-use stepwise_types::{Block, Height, Seal, quorum};
+use stepwise_chain::{Data, Error, Past, Peers, Result, Sealed, Transfer};
+use stepwise_types::{Header, Height, quorum};
 
 /// The pause before peers are asked again. All may be asking all, so it grows with their number.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -13,6 +14,15 @@ const RETRY_PAUSE_PER_VALIDATOR: Duration = Duration::from_millis(2);
 
 /// The least time between two lines about a state sync's progress.
 const LOG_PAUSE: Duration = Duration::from_secs(5);
+
+/// Why no more blocks were applied.
+enum Stop {
+    /// The peers have no more, or this node cannot take them.
+    AtEnd,
+    NewTerm,
+    /// Taking the state at about this height is faster.
+    ForState(Height),
+}
 
 impl Node {
     pub(super) fn retry_pause(&self) -> Duration {
@@ -67,55 +77,60 @@ impl Node {
         }
     }
 
-    /// Applies the peers' blocks until they have no more, or takes their state if that is the only way.
+    /// Applies the peers' blocks until they have no more, or takes their state if that is the only way, or the faster.
     /// It returns with a state, however long that takes.
     pub(super) async fn fetch(&self, data: &Data, peers: &Peers) -> Result<()> {
         let before = self.condition.lock().height();
         loop {
             let header = self.condition.lock().state.as_ref().map(|state| state.header().clone());
+            let mut past = Past::Dropped;
             if let Some(header) = header {
                 peers.note_final(self.condition.lock().network_height);
-                let term = data.epochs().term();
-                // Seals that were checked before a handover was known may be those of a former set.
-                let is_same_term = || data.epochs().term() == term;
-                match self.apply_blocks(peers.blocks(header), is_same_term).await {
-                    Ok(()) if !is_same_term() => continue,
+                match self.apply_blocks(header, data, peers).await {
+                    Ok(Stop::AtEnd) => break,
+                    Ok(Stop::ForState(tip)) if self.give_up_state_below(tip).await => past = Past::Kept,
                     Err(Error::Pruned(height)) if self.give_up_state_below(height).await => {
                         tracing::warn!(height, "peers have pruned the next block");
                     }
-                    Err(Error::Pruned(_)) => continue,
+                    Ok(Stop::NewTerm | Stop::ForState(_)) | Err(Error::Pruned(_)) => continue,
                     Err(Error::Retry(reason)) => {
                         tracing::debug!(reason, "could not fetch blocks");
                         break;
                     }
-                    result => break result?,
+                    Err(error) => return Err(error),
                 }
             }
-            self.sync(data, peers).await?;
+            self.sync(data, peers, past).await?;
         }
         let mut condition = self.condition.lock();
         condition.has_fetched |= condition.height() > before;
         Ok(())
     }
 
-    async fn apply_blocks(
-        &self,
-        mut blocks: BoxStream<'_, Result<(Block, Option<Seal>)>>,
-        is_checked: impl Fn() -> bool,
-    ) -> Result<()> {
+    async fn apply_blocks(&self, after: Header, data: &Data, peers: &Peers) -> Result<Stop> {
+        let (term, mut replay) = (data.epochs().term(), Replay::default());
+        // Seals that were checked before a handover was known may be those of a former set.
+        let is_same_term = || data.epochs().term() == term;
+        let mut blocks = peers.blocks(after);
         let mut next = blocks.next().await;
         while let Some((block, seal)) = next.transpose()?
-            && is_checked()
+            && is_same_term()
         {
-            self.hear(block.header.height);
+            let header = block.header.clone();
+            self.hear(header.height);
             // The stream fetches and checks later blocks only while it is polled.
             let is_held;
             (is_held, next) = join(self.finalize(Arc::new(block), seal), blocks.next()).await;
             if !is_held {
                 break;
             }
+            if next.is_some()
+                && let Some(tip) = self.tip_to_skip_to(&mut replay, &header, data, peers).await?
+            {
+                return Ok(Stop::ForState(tip));
+            }
         }
-        Ok(())
+        Ok(if is_same_term() { Stop::AtEnd } else { Stop::NewTerm })
     }
 
     /// Gives up the state, unless consensus has brought the block at `height` meanwhile. A sync would
@@ -133,7 +148,7 @@ impl Node {
         .await
     }
 
-    async fn sync(&self, data: &Data, peers: &Peers) -> Result<()> {
+    async fn sync(&self, data: &Data, peers: &Peers, past: Past) -> Result<()> {
         tracing::info!("fetching the state from peers");
         let logged = Mutex::new(self.host.elapsed());
         let progress = |Transfer { done_bytes, total_bytes, height }| {
@@ -144,7 +159,7 @@ impl Node {
             }
         };
         let state = loop {
-            match peers.sync(data, &progress).await {
+            match peers.sync(data, past, &progress).await {
                 Err(error @ (Error::Retry(_) | Error::Pruned(_))) => {
                     tracing::debug!(%error, "state sync waits")
                 }

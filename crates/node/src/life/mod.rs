@@ -13,6 +13,7 @@ macro_rules! together {
     };
 }
 
+mod backlog;
 mod catch_up;
 mod cure;
 mod halt;

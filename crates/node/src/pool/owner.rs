@@ -39,8 +39,7 @@ impl Node {
     /// Runs the pool's jobs.
     pub(super) async fn own_pool(&self) -> Infallible {
         let mut mailbox = self.pool.mailbox.lock().await;
-        let queue = Queue::new(self.genesis.validators.len());
-        let mut owner = Owner { queue, forwarded: Forwarded::default(), state: None };
+        let mut owner = Owner { queue: Queue::new(), forwarded: Forwarded::default(), state: None };
         loop {
             let mut jobs = Vec::new();
             mailbox.recv_many(&mut jobs, usize::MAX).await;
@@ -104,7 +103,8 @@ impl Owner {
     fn follow(&mut self, state: State, calls: usize) {
         let calls =
             calls.min((state.system().block_weight / weight::of_typical_transaction(state.rules())) as usize);
-        self.queue.expect(BlockSize { calls, max_bytes: state.rules().max_transactions_bytes });
+        let (max_bytes, validators) = (state.rules().max_transactions_bytes, state.epoch().validators.len());
+        self.queue.expect(BlockSize { calls, max_bytes, validators });
 
         let before = self.state.as_ref().map(|it| (Obstacles::of(it), it.header().code_hash));
         let now = (Obstacles::of(&state), state.header().code_hash);

@@ -121,6 +121,8 @@ pub struct Cluster {
     pub accepted: Vec<Transaction>,
     /// What it takes a follower to fetch one block.
     pub fetch_time: Arc<Mutex<Duration>>,
+    /// Whether node 0 leaves its followers' calls unanswered until they time out.
+    pub is_silent: Arc<Mutex<bool>>,
     /// A transaction that is lost whenever it is forwarded.
     pub lost: Arc<Mutex<Option<Transaction>>>,
     nonce: u128,
@@ -163,8 +165,8 @@ pub fn simulate_from(
         .found(&snapshot)
         .unwrap();
     sim::run(seed, |sim| async move {
-        let (sites, accepted, fetch_time, lost) = Default::default();
-        let mut cluster = Cluster { sim, genesis, sites, accepted, fetch_time, lost, nonce: 0 };
+        let (sites, accepted, fetch_time, is_silent, lost) = Default::default();
+        let mut cluster = Cluster { sim, genesis, sites, accepted, fetch_time, is_silent, lost, nonce: 0 };
         for _ in 0..validators {
             cluster.add(seeded.copy());
         }
@@ -217,12 +219,15 @@ impl Cluster {
                 Role::Validator(Box::new(Validator { keys, network, links, failed_runs: site.failed_runs }))
             }
             None => {
-                let direct = |site: &Site| Direct {
+                let direct = |(index, site): (usize, &Site)| Direct {
                     running: site.running.clone(),
                     host: host.clone(),
                     fetch_time: self.fetch_time.clone(),
+                    is_silent: if index == 0 { self.is_silent.clone() } else { Arc::default() },
                 };
-                Role::Follower(self.sites[..2].iter().map(|site| Arc::new(direct(site)) as _).collect())
+                Role::Follower(
+                    self.sites[..2].iter().enumerate().map(|site| Arc::new(direct(site)) as _).collect(),
+                )
             }
         };
         *site.running.lock() = Some(node.clone());
@@ -388,10 +393,15 @@ struct Direct {
     running: Arc<Mutex<Option<Node>>>,
     host: Host,
     fetch_time: Arc<Mutex<Duration>>,
+    is_silent: Arc<Mutex<bool>>,
 }
 
 impl Direct {
-    fn node(&self) -> Result<Node, SourceError> {
+    async fn node(&self) -> Result<Node, SourceError> {
+        if *self.is_silent.lock() {
+            self.host.sleep(Duration::from_secs(10)).await;
+            return Err(SourceError("it timed out".to_owned()));
+        }
         self.running.lock().clone().ok_or_else(|| SourceError("it is off".to_owned()))
     }
 }
@@ -403,7 +413,7 @@ impl Source for Direct {
                 let time = *self.fetch_time.lock();
                 self.host.sleep(time).await;
             }
-            Ok(self.node()?.answer(request).await)
+            Ok(self.node().await?.answer(request).await)
         }
         .boxed()
     }
@@ -415,19 +425,22 @@ impl Source for Direct {
 
 impl Upstream for Direct {
     fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>> {
-        async move { self.node()?.serving().map(drop).map_err(|error| SourceError(error.to_string())) }
+        async move { self.node().await?.serving().map(drop).map_err(|error| SourceError(error.to_string())) }
             .boxed()
     }
 
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
         async move {
-            self.node()?.submit(transactions).await;
+            self.node().await?.submit(transactions).await;
             Ok(())
         }
         .boxed()
     }
 
     fn govern(&self, message: Message) -> BoxFuture<'_, Result<(), SourceError>> {
-        async move { self.node()?.govern(message).await.map(drop).map_err(|error| SourceError(error.to_string())) }.boxed()
+        async move {
+            self.node().await?.govern(message).await.map(drop).map_err(|error| SourceError(error.to_string()))
+        }
+        .boxed()
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stepwise_chain::Data;
 use stepwise_consensus::Committee;
 use stepwise_engine::{Applied, State, item::account_key};
-use stepwise_node::{Halt, Storage, Unavailable, recorded_differences};
+use stepwise_node::{Halt, Storage, TransactionStatus, Unavailable, recorded_differences};
 use stepwise_state::Range;
 use stepwise_types::Height;
 
@@ -54,6 +54,21 @@ fn a_follower_that_is_slower_than_the_chain_stops_answering() {
         }
         *cluster.fetch_time.lock() = Duration::ZERO;
         cluster.reach(cluster.height(0).unwrap(), &[follower]).await;
+    });
+}
+
+#[test]
+fn a_silent_upstream_node_holds_up_no_payment() {
+    simulate(4, async |cluster| {
+        let follower = add_follower(cluster).await;
+        *cluster.is_silent.lock() = true;
+        cluster.reach(cluster.height(1).unwrap() + 4, &[follower]).await;
+        for _ in 0..8 {
+            let (id, start) = (cluster.pay(follower).await, cluster.host().elapsed());
+            let status = || cluster.node(follower).transaction(&id);
+            cluster.until("final", || matches!(status(), Ok(TransactionStatus::Succeeded { .. }))).await;
+            assert!(cluster.host().elapsed() - start < 3 * BLOCK_TIME);
+        }
     });
 }
 

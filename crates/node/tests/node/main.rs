@@ -1,5 +1,6 @@
 //! Whole clusters of the real node, on simulated clocks, links and disks.
 
+mod backlog;
 mod clocks;
 mod cluster;
 mod faults;

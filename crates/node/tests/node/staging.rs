@@ -5,6 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_node::Work;
 use stepwise_producer::Effort;
+use stepwise_state::Disk;
 use stepwise_types::{Height, Phase, Protocol};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
@@ -182,6 +183,24 @@ fn a_validator_that_was_cut_off_stages_what_it_missed_outside_its_budget() {
         cluster.sim.heal();
         cluster.reach(enactment + 8, ALL).await;
         assert!(works(cluster, 3, enactment..enactment + 8).any(|work| !work.recovery.is_zero()));
+    });
+}
+
+#[test]
+fn a_validator_whose_staged_files_are_damaged_stages_again_in_time_for_the_next_block() {
+    migrate([100; 4], async |cluster, enactment| {
+        cluster.reach(enactment + 2, ALL).await;
+        let disk = &cluster.sites[3].folders.state;
+        let newest = || disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".segment")).unwrap();
+        // Between two commits only the stager makes files.
+        cluster.node(3).stored().await;
+        let committed = newest();
+        cluster.until("staged", || newest() != committed).await;
+        disk.remove(&newest()).unwrap();
+        cluster.reach(enactment + 5, ALL).await;
+        for work in works(cluster, 3, enactment + 3..enactment + 5) {
+            assert!(work.sweep < BLOCK_TIME / 20 && work.recovery.is_zero(), "{work:?}");
+        }
     });
 }
 

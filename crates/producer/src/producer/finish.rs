@@ -5,7 +5,7 @@ use crate::{
     Answer, Disagreement, Output, Request, Work,
     job::{Ahead, Executed, Outcome},
     pace::{Measured, Report, Staged, Step, Word},
-    staging::Piece,
+    staging::{Piece, Staging},
 };
 use std::sync::Arc;
 use stepwise_engine::{Fault, State};
@@ -22,6 +22,7 @@ impl Producer {
             (_, Ok(Outcome::Drafted(ahead))) => self.put_back(ahead),
             (_, Ok(Outcome::Prepared(ahead, staged))) => {
                 self.report(ahead.draft.parent().height() + 1, &ahead.steps, staged);
+                self.staging.iter_mut().filter(|_| staged == 0).for_each(Staging::found_empty);
                 if self.preparing.is_some_and(|it| it.parent == ahead.parent) {
                     self.stop_preparing(Answer::Prepared);
                 }

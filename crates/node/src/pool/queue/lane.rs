@@ -79,10 +79,10 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub fn new(validators: usize) -> Self {
+    pub fn new() -> Self {
         Self {
             height: 0,
-            room: Room::new(validators),
+            room: Room::new(),
             max_bytes: 0,
             outboxes: BTreeMap::new(),
             shelves: Default::default(),

@@ -37,6 +37,8 @@ pub struct BlockSize {
     pub calls: usize,
     /// The protocol's limit on transactions' bytes.
     pub max_bytes: usize,
+    /// How many validators share them.
+    pub validators: usize,
 }
 
 /// The waiting transactions.
@@ -56,15 +58,15 @@ fn size(transaction: &Transaction) -> usize {
 
 impl Queue {
     /// It takes nothing until it is told what to [`expect`](Self::expect).
-    pub fn new(validators: usize) -> Self {
-        Self { lanes: [Lane::new(validators), Lane::new(validators)], next_number: 0 }
+    pub fn new() -> Self {
+        Self { lanes: [Lane::new(), Lane::new()], next_number: 0 }
     }
 
     /// Sizes the room for the coming blocks.
-    pub fn expect(&mut self, BlockSize { calls, max_bytes }: BlockSize) {
+    pub fn expect(&mut self, BlockSize { calls, max_bytes, validators }: BlockSize) {
         let blocks = [max_bytes.min(calls.saturating_mul(COMMON_BYTES)), max_bytes];
         for (lane, block) in self.lanes.iter_mut().zip(blocks) {
-            lane.room.expect(block);
+            lane.room.expect(block, validators);
             lane.max_bytes = BLOCKS_IN_MEMORY * max_bytes;
         }
     }

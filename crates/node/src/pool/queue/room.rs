@@ -42,13 +42,13 @@ pub struct Room {
 }
 
 impl Room {
-    pub fn new(validators: usize) -> Self {
-        Self { validators, block: 1, recent: VecDeque::new(), overloaded: 0, share: 1 }
+    pub fn new() -> Self {
+        Self { validators: 1, block: 1, recent: VecDeque::new(), overloaded: 0, share: 1 }
     }
 
-    /// Takes the size of the coming blocks.
-    pub fn expect(&mut self, block: usize) {
-        self.block = block.max(1);
+    /// Takes the size of the coming blocks, and how many validators share them.
+    pub fn expect(&mut self, block: usize, validators: usize) {
+        (self.block, self.validators) = (block.max(1), validators);
     }
 
     pub fn observe(&mut self, block: Drained) {

@@ -35,7 +35,7 @@ fn copy(peer: u8, since: Height, number: u64) -> Admitted {
 }
 
 fn queue() -> Queue {
-    let mut queue = Queue::new(VALIDATORS);
+    let mut queue = Queue::new();
     queue.hold(CAPACITY);
     queue.run([]);
     queue
@@ -48,7 +48,7 @@ impl Queue {
 
     /// Expects blocks of so many calls.
     fn hold(&mut self, calls: usize) {
-        self.expect(BlockSize { calls, max_bytes: MAX_BYTES });
+        self.expect(BlockSize { calls, max_bytes: MAX_BYTES, validators: VALIDATORS });
     }
 
     /// A member's payment, signed now with the usual expiry.
