@@ -9,6 +9,7 @@ use stepwise_devnet::{
     judge::Pause,
     load::{self, Job},
 };
+use tokio::sync::oneshot;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,14 +37,17 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
         return print_report(&load::judge_records(&arguments.judge, &arguments.paused)?, output);
     }
     let mut interruptions = Interruptions::listen()?;
-    let (stop, stopped) = tokio::sync::oneshot::channel();
-    let second_interruption = async {
-        interruptions.next().await;
-        let _ = stop.send(());
+    let ((stop, stopped), (hurry, hurried)) = (oneshot::channel(), oneshot::channel());
+    let third_interruption = async {
+        for told in [stop, hurry] {
+            interruptions.next().await;
+            let _ = told.send(());
+        }
         interruptions.next().await;
     };
+    let run = arguments.job.run(async { drop(stopped.await) }, async { drop(hurried.await) });
     tokio::select! {
-        report = arguments.job.run(async { drop(stopped.await) }) => print_report(&report?, output),
-        () = second_interruption => anyhow::bail!("interrupted"),
+        report = run => print_report(&report?, output),
+        () = third_interruption => anyhow::bail!("interrupted"),
     }
 }

@@ -1,6 +1,6 @@
 //! Scripts, records, and traffic beside others'.
 
-use crate::harness::{Network, count};
+use crate::harness::{Network, count, signal};
 use serde_json::{Value, json};
 use std::fs;
 
@@ -90,4 +90,22 @@ fn a_pause_excuses_only_the_node_and_the_blocks_that_the_tester_names() {
     assert_eq!(judge(network.api(1), slow + 1, slow + 9).code, Some(3));
     assert_eq!(judge("http://127.0.0.1:1", slow, slow).code, Some(1));
     assert_eq!(judge(network.api(1), slow, slow - 1).code, Some(2));
+}
+
+#[test]
+fn a_second_signal_ends_the_wait_and_leaves_a_record_that_can_be_judged() {
+    let network = Network::up(200);
+    let mut load =
+        network.start("load --dir net --snapshot genesis --rate 100 --duration 1h --record record");
+    load.wait_for("block ");
+    // With no quorum, what it has sent cannot end.
+    assert!(signal(network.pid(0), "KILL") && signal(network.pid(1), "KILL"));
+    signal(load.0.id().into(), "INT");
+    load.wait_for("Waiting for the last transactions");
+    signal(load.0.id().into(), "INT");
+    let (ended, judged) = (load.wait(), network.start("load --judge record").wait());
+    assert_eq!(ended.code, Some(3), "{}", ended.stderr);
+    assert!(ended.json["problems"].to_string().contains("a second signal"), "{}", ended.json["problems"]);
+    assert_eq!(judged.json["writes"], ended.json["writes"]);
+    assert_eq!([&judged.json["writes"]["wrong"], &judged.json["writes"]["unchecked"]], [0, 0]);
 }

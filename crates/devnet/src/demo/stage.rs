@@ -106,7 +106,7 @@ impl Stage {
         };
         line.say("Waiting for the last transactions, then checking every answer against the books");
         drop(line);
-        let mut report = load.finish(trouble).await?;
+        let mut report = load.finish(trouble, std::future::pending()).await?;
         report.notes.splice(0..0, notes);
         demand_everything(&mut report);
         let mut processes = processes.into_inner();

@@ -22,6 +22,12 @@ pub const BATCH_BYTES: usize = MAX_BODY_BYTES / 64;
 /// no node could answer for it.
 const LAST_OFFER_BLOCKS: u64 = 10;
 
+/// The serving nodes that a batch is offered to between two rests. In an overload all would refuse it.
+const TRIES: usize = 2;
+
+/// The refusals of one transaction that the record holds. Further ones would tell the judge nothing.
+const RECORDED_REFUSALS: u64 = 2;
+
 /// How often the oldest transactions are offered while no node serves.
 const PROBE_PAUSE: Duration = Duration::from_millis(200);
 
@@ -30,7 +36,7 @@ pub type Batch = Vec<Arc<Signed>>;
 
 /// Offers transactions until each is taken, final, about to expire, or stranded.
 pub async fn deliver(session: Arc<Session>, batch: Batch) {
-    let refused = offer_to_each(&session, batch).await;
+    let refused = offer_around(&session, batch).await;
     insist(session, refused).await;
 }
 
@@ -41,22 +47,22 @@ async fn insist(session: Arc<Session>, mut batch: Batch) {
             return;
         }
         session.rest(round).await;
-        batch = offer_to_each(&session, still_wanted(&session, batch)).await;
+        batch = offer_around(&session, still_wanted(&session, batch)).await;
     }
 }
 
-/// Gives every node a try, and gives back what is left. If none of them serves, it strands that instead.
-async fn offer_to_each(session: &Session, mut batch: Batch) -> Batch {
-    let (mut node, mut is_any_serving) = (session.pick(), false);
+/// Tries one node after another, and gives back what is left. If none of them serves, it strands that instead.
+async fn offer_around(session: &Session, mut batch: Batch) -> Batch {
+    let (mut node, mut serving) = (session.pick(), 0);
     for _ in &session.nodes {
-        if batch.is_empty() {
+        if batch.is_empty() || serving == TRIES {
             break;
         }
         let (again, is_serving) = submit(session, node, batch).await;
-        is_any_serving |= is_serving;
+        serving += usize::from(is_serving);
         (node, batch) = (session.after(node), still_wanted(session, again));
     }
-    if !is_any_serving {
+    if serving == 0 {
         strand(session, mem::take(&mut batch));
     }
     batch
@@ -100,7 +106,7 @@ pub async fn rescue(session: Arc<Session>) {
         let session = session.clone();
         async move {
             let first = (batch[0].due, batch[0].id);
-            let refused = offer_to_each(&session, batch).await;
+            let refused = offer_around(&session, batch).await;
             session.requests.spawn(insist(session.clone(), refused));
             !session.stranded.lock().contains_key(&first)
         }
@@ -146,13 +152,17 @@ pub async fn submit(session: &Session, node: usize, batch: Batch) -> (Batch, boo
             Ok(given) => Answer::Rejected(format!("the node gave it the id {given}")),
             Err(error) => failure(&error),
         };
+        let is_old_news = matches!(answer, Answer::Refused(_))
+            && signed.refusals.fetch_add(1, Relaxed) >= RECORDED_REFUSALS;
         match (&answer, open.get_mut(&id)) {
             (Answer::Given(()), Some(entry)) => entry.holder = Some((node, outages)),
             (Answer::Rejected(_), Some(Open { holder: None, .. })) => drop(open.remove(&id)),
             (Answer::Refused(_) | Answer::Silent(_), Some(_)) => again.push(signed),
             _ => {}
         }
-        by_answer.entry(answer).or_default().push(id);
+        if !is_old_news {
+            by_answer.entry(answer).or_default().push(id);
+        }
     }
     drop(open);
     for (answer, ids) in by_answer {

@@ -61,8 +61,13 @@ struct Schedule {
 }
 
 impl Job {
-    /// Runs the job. If `stop` ends first, the run stops sending and still gives its report.
-    pub async fn run(self, stop: impl Future<Output = ()>) -> Result<Report> {
+    /// Runs the job. If `stop` ends first, the run stops sending and still gives its report. After `hurry`
+    /// it no longer waits for what it has sent.
+    pub async fn run(
+        self,
+        stop: impl Future<Output = ()>,
+        hurry: impl Future<Output = ()>,
+    ) -> Result<Report> {
         let mut stop = std::pin::pin!(stop);
         let scratch = tempfile::Builder::new().prefix("stepwise-load-").tempdir()?;
         let (clients, keys) = self.nodes_and_keys()?;
@@ -111,7 +116,7 @@ impl Job {
         let trouble = load.during(sending).await.flatten().err();
         line.say("Waiting for the last transactions, then checking every answer against the books");
         drop(line);
-        let mut report = load.finish(trouble).await?;
+        let mut report = load.finish(trouble, hurry).await?;
         report.notes.splice(0..0, notes);
         Ok(report)
     }

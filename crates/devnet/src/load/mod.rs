@@ -23,7 +23,7 @@ use crate::{
     record::{Event, FORMAT, Recorder, Recording, Start},
     report::{Check, Report},
 };
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use session::Session;
 use std::{
@@ -215,15 +215,30 @@ impl Load {
     }
 
     /// Stops sending, waits for what was sent, and judges the record. `trouble` is why the run was cut
-    /// short, if it was.
-    pub async fn finish(mut self, mut trouble: Option<anyhow::Error>) -> Result<Report> {
+    /// short, if it was. Once `hurry` ends, it judges what it has.
+    pub async fn finish(
+        mut self,
+        mut trouble: Option<anyhow::Error>,
+        hurry: impl Future<Output = ()>,
+    ) -> Result<Report> {
         let session = self.session.clone();
         session.stopping.store(true, Relaxed);
-        if !self.session.is_stalled() {
-            trouble = trouble.or(self.drain().await.err());
-        }
-        let height = *session.ordered.borrow();
-        join_all((0..session.nodes.len()).map(|node| self.take_leave(node, height))).await;
+        let ending = async {
+            if !session.is_stalled() {
+                let drained = self.drain().await;
+                trouble = trouble.take().or(drained.err());
+            }
+            let height = *session.ordered.borrow();
+            join_all((0..session.nodes.len()).map(|node| self.take_leave(node, height))).await;
+            height
+        };
+        let height = tokio::select! {
+            height = ending => height,
+            () = hurry => {
+                trouble = trouble.or(Some(anyhow!("a second signal ended the wait for its last transactions")));
+                *session.ordered.borrow()
+            }
+        };
         session.recorder.add(Event::End { at: session.now(), height });
 
         let recording = self.recording.take().expect("only finishing takes it");

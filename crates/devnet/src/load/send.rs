@@ -11,9 +11,10 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use std::{
     collections::HashMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    iter,
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use stepwise_types::{Hash, Nonce, PublicKey, SecretKey, Transaction, limits::PROMISED_EXPIRY};
 use tokio::runtime::Handle;
@@ -27,8 +28,28 @@ const SIGNED_PER_THREAD: usize = 32;
 /// One batch in this many also goes to a second node, to test that an id runs at most once.
 const REPEAT_EVERY: u64 = 100;
 
+/// The steps that are drawn together, and how many such chunks are kept ready.
+const CHUNK: usize = 256;
+const CHUNKS_AHEAD: usize = 64;
+
 /// Signs and sends `steps`, each when it is due. Blocks until they end or the run stops.
 pub fn play(
+    session: &Arc<Session>,
+    keys: &HashMap<PublicKey, SecretKey>,
+    mut steps: impl Iterator<Item = Step> + Send,
+) -> Result<()> {
+    // Drawing rare accounts reads the snapshot, which at high rates takes most of a thread.
+    let (drawn, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            let chunk = || Some(Vec::from_iter(steps.by_ref().take(CHUNK))).filter(|it| !it.is_empty());
+            iter::from_fn(chunk).try_for_each(|chunk| drawn.send(chunk))
+        });
+        follow(session, keys, chunks.into_iter().flatten())
+    })
+}
+
+fn follow(
     session: &Arc<Session>,
     keys: &HashMap<PublicKey, SecretKey>,
     steps: impl Iterator<Item = Step>,
@@ -38,8 +59,9 @@ pub fn play(
     for Step { after, action } in steps {
         let due = origin.saturating_add(after.as_micros().try_into().unwrap_or(Micros::MAX));
         while session.now() < due && !session.stopping.load(Relaxed) {
+            let began = Instant::now();
             outbox.flush();
-            thread::sleep(TICK);
+            thread::sleep(TICK.saturating_sub(began.elapsed()));
         }
         if session.stopping.load(Relaxed) {
             break;
@@ -89,7 +111,7 @@ impl<'a> Outbox<'a> {
         let (session, expires) = (self.session, self.session.height() + PROMISED_EXPIRY);
         let sign = |(key, call, due)| {
             let transaction = Transaction::sign(&session.chain_id, key, expires, Nonce(rand::random()), call);
-            Arc::new(Signed { id: transaction.id(&session.chain_id), due, transaction })
+            Arc::new(Signed { id: transaction.id(&session.chain_id), due, transaction, refusals: 0.into() })
         };
         let batch: Batch = self.calls.par_drain(..).with_min_len(SIGNED_PER_THREAD).map(sign).collect();
         for signed in &batch {

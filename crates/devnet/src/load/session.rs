@@ -107,6 +107,8 @@ pub struct Signed {
     /// When the schedule wanted it sent.
     pub due: Micros,
     pub transaction: Transaction,
+    /// How often a node has refused it.
+    pub refusals: AtomicU64,
 }
 
 pub struct Open {

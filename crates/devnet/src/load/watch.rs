@@ -80,10 +80,11 @@ pub async fn watch_devnet(session: Arc<Session>, dir: PathBuf) {
         // While the folder cannot be read, the run keeps the nodes that it has.
         let seats = Devnet::open(&dir).map(|devnet| devnet.nodes).unwrap_or_default();
         for (target, seat) in session.nodes.iter().zip(seats) {
-            if seat.api != target.client().url()
+            let mut successor = target.successor.lock();
+            if seat.api != successor.clone().unwrap_or_else(|| target.client()).url()
                 && let Ok(client) = Client::new(&seat.api)
             {
-                *target.successor.lock() = Some(client.with_timeout(REQUEST_TIMEOUT));
+                *successor = Some(client.with_timeout(REQUEST_TIMEOUT));
             }
         }
         sleep(REST).await;
