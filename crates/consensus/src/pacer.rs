@@ -33,6 +33,8 @@ struct Pace {
     entered: Duration,
     /// The highest view whose proposal we know of, and when that block's time began.
     proposal: (u64, Duration),
+    /// The same for the last view that we led, whose block may have left before its time.
+    own_proposal: (u64, Duration),
     /// When the next block is due.
     slot: Duration,
     failures: u32,
@@ -64,6 +66,12 @@ impl Pacer {
     pub fn stamped(&self, view: u64, time_ms: u64) {
         let ahead = Duration::from_millis(time_ms.saturating_sub(self.host.now_ms()));
         self.began(view, ahead.min(self.timeouts.view()));
+    }
+
+    /// Notes our own proposal's stamp. Only we can leave its view before that time.
+    pub fn proposed(&self, view: u64, time_ms: u64) {
+        let ahead = Duration::from_millis(time_ms.saturating_sub(self.host.now_ms()));
+        self.pace.lock().own_proposal = (view, self.host.elapsed() + ahead.min(self.timeouts.build / 2));
     }
 
     pub fn notarized(&self, view: u64) {
@@ -138,6 +146,7 @@ impl Pacer {
         }
         if after_block {
             let began = if pace.proposal.0 + 1 == view { pace.proposal.1.min(now) } else { now };
+            let began = if pace.own_proposal.0 + 1 == view { began.max(pace.own_proposal.1) } else { began };
             pace.slot = began + timeouts.block_time;
         }
         // A block that is executed too late still ends its view, but cannot become final in it.
@@ -153,7 +162,8 @@ impl Pacer {
         // After a block the slot is far off, so a slow leader can be given longer for nothing.
         let wait = if after_block { timeouts.grace.max(timeouts.build / 2) } else { timeouts.grace };
         pace.show_by = now + wait + patience;
-        self.clock.shift(timeouts.block_time.saturating_sub(allowed), patience);
+        let pause = patience + allowed.saturating_sub(timeouts.block_time);
+        self.clock.shift(timeouts.block_time.saturating_sub(allowed), pause);
         true
     }
 

@@ -10,6 +10,7 @@ use crate::{
     unit::Units,
     weight,
 };
+use std::iter;
 use stepwise_types::{Block, Body, Hash, Receipt, Transaction, governance::Message};
 use stepwise_vm::Runtime;
 
@@ -136,6 +137,19 @@ impl Draft {
         candidates: Vec<Transaction>,
         in_time: &(dyn Fn() -> bool + Sync),
     ) -> Result<Proposal, Fault> {
+        self.propose_with_late(steps, time_ms, governance, candidates, iter::empty(), in_time)
+    }
+
+    /// The same as [`Self::propose`]. Once the candidates have run it goes on to each `late` batch, while there is room and time.
+    pub fn propose_with_late(
+        &self,
+        steps: u32,
+        time_ms: u64,
+        governance: Vec<Message>,
+        candidates: Vec<Transaction>,
+        late: impl Iterator<Item = Vec<Transaction>>,
+        in_time: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Proposal, Fault> {
         let block_weight = self.last().system.block_weight;
         let wanted =
             weight::of_typical_transaction(self.parent.rules()).saturating_mul(candidates.len() as u64);
@@ -151,12 +165,19 @@ impl Draft {
             _ => true,
         };
         // The first batch runs whatever the time, so that a slow leader still makes progress.
-        let fates = execution.transactions(&candidates, has_room, in_time)?;
-        for (transaction, (id, fate)) in candidates.into_iter().zip(fates) {
-            match fate {
-                Ok(()) => body.transactions.push(transaction),
-                Err(LeftOut::Deferred(_)) if has_room(&fate) => set_aside.push(id),
-                Err(_) => {}
+        for batch in iter::once(candidates).chain(late.take_while(|_| in_time())) {
+            let fates = execution.transactions(&batch, has_room, in_time)?;
+            let is_whole = fates.len() == batch.len() && fates.last().is_none_or(|(_, fate)| has_room(fate));
+            body.transactions.reserve(fates.len());
+            for (transaction, (id, fate)) in batch.into_iter().zip(fates) {
+                match fate {
+                    Ok(()) => body.transactions.push(transaction),
+                    Err(LeftOut::Deferred(_)) if has_room(&fate) => set_aside.push(id),
+                    Err(_) => {}
+                }
+            }
+            if !is_whole {
+                break;
             }
         }
         // No call affects a demand, and no demand a call, so they may as well be added last.

@@ -1,7 +1,7 @@
 //! What goes into a producer, and what comes out.
 
 use crate::{Done, Job, Work, pace::Word};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc::Receiver};
 use stepwise_engine::{Fault, Stager, State};
 use stepwise_types::{Block, Hash, Header, PublicKey, Seal, Transaction, governance::Message};
 
@@ -55,6 +55,27 @@ pub struct Offer {
     pub governance: Vec<Message>,
     /// Transactions in order, with their signatures checked.
     pub transactions: Vec<Transaction>,
+    /// Those that arrive while the block is built.
+    pub late: Option<Late>,
+}
+
+/// Transactions that a block takes after the offered ones, if it has room. They would otherwise wait for a whole slot.
+pub struct Late {
+    /// How many the sweep should leave room for.
+    pub expected: u32,
+    /// In order, with their signatures checked. The leader never waits for one, and hangs up when it takes no more.
+    pub batches: Receiver<Vec<Transaction>>,
+}
+
+impl Late {
+    /// What has arrived each time, until nothing has or there are `most` in all.
+    pub(crate) fn up_to(self, mut most: usize) -> impl Iterator<Item = Vec<Transaction>> {
+        std::iter::from_fn(move || {
+            let batch = Vec::from_iter(self.batches.try_iter().flatten().take(most));
+            most -= batch.len();
+            Some(batch).filter(|batch| !batch.is_empty())
+        })
+    }
 }
 
 /// What a driver must do, or know.

@@ -200,12 +200,16 @@ impl Ahead {
     }
 
     fn build(self, offer: Offer, orders: Orders, machine: &dyn Machine) -> Result<Outcome, Fault> {
-        let Offer { time_ms, governance, mut transactions, .. } = offer;
+        let Offer { time_ms, governance, mut transactions, late, .. } = offer;
+        let most = orders.plan.transactions.max(orders.plan.room) as usize;
+        let late = late.filter(|_| transactions.len() <= orders.plan.transactions as usize);
         transactions.truncate(orders.plan.transactions as usize);
+        let late = late.map(|late| late.up_to(most - transactions.len())).into_iter().flatten();
         let steps = self.draft.leaving_room(orders.plan.steps, orders.weight);
         let start = machine.now();
         let in_time = || machine.now() < start + orders.deadline;
-        let proposal = self.draft.propose(steps, time_ms, governance, transactions, &in_time)?;
+        let proposal =
+            self.draft.propose_with_late(steps, time_ms, governance, transactions, late, &in_time)?;
         let calls = proposal.applied.receipts.len() as u64;
         machine.charge(Effort::Calls(calls));
         machine.charge(Effort::Roots(calls));

@@ -24,7 +24,7 @@ mod producer;
 mod staging;
 mod work;
 
-pub use event::{Answer, Built, Disagreement, Event, Offer, Output, Request, Ticket};
+pub use event::{Answer, Built, Disagreement, Event, Late, Offer, Output, Request, Ticket};
 pub use job::{Done, Job};
 pub use machine::{Commit, Effort, GiveWay, Machine};
 pub use producer::Producer;

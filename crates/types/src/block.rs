@@ -1,7 +1,8 @@
 //! Blocks and their results.
 
 use crate::{
-    Hash, Height, Progress, Transaction, encode, governance::Message, limits::MAX_GOVERNANCE_MESSAGES,
+    Hash, Height, Progress, Transaction, encode, encode_large, governance::Message,
+    limits::MAX_GOVERNANCE_MESSAGES,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -94,7 +95,7 @@ fn read_governance(reader: &mut impl io::Read) -> io::Result<Vec<Message>> {
 impl Body {
     /// Covers every byte of the body, signatures included.
     pub fn hash(&self) -> Hash {
-        encoded_body_hash(&encode(self))
+        encoded_body_hash(&encode_large(self))
     }
 }
 
@@ -134,7 +135,7 @@ pub struct Receipt {
 
 /// Covers a block's receipts, in order.
 pub fn receipts_hash(receipts: &[Receipt]) -> Hash {
-    encoded_receipts_hash(&encode(&receipts))
+    encoded_receipts_hash(&encode_large(&receipts))
 }
 
 /// [`receipts_hash`] of encoded receipts.

@@ -45,6 +45,13 @@ pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to memory cannot fail")
 }
 
+/// The same as [`encode`] for a value of many megabytes. It measures first, and so copies and touches no more memory than that.
+pub fn encode_large(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("counting cannot fail"));
+    value.serialize(&mut bytes).expect("writing to memory cannot fail");
+    bytes
+}
+
 /// An account in words. The one with the empty id holds no member's money, but the runtime's settings.
 pub fn account_in_words(id: &str) -> String {
     if id.is_empty() { "the runtime's settings".to_owned() } else { format!("account {id:?}") }

@@ -16,7 +16,9 @@ use log::Log;
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
 use stepwise_state::Disk;
-use stepwise_types::{Block, Hash, Header, Height, Receipt, Seal, encode, limits::EXPIRY_WINDOW};
+use stepwise_types::{
+    Block, Hash, Header, Height, Receipt, Seal, encode, encode_large, limits::EXPIRY_WINDOW,
+};
 
 /// Blocks kept beyond the expiry window, so that a peer can still get the window of a recent state.
 const WINDOW_SLACK: u64 = 16;
@@ -216,7 +218,7 @@ impl History {
 
     /// Adds the next block, durably.
     pub fn append(&self, block: &Block, receipts: &[Receipt], seal: Option<&Seal>) -> Result<()> {
-        self.write(&block.header, Some(&encode(&block.body)), receipts, seal, Durability::Now)
+        self.write(&block.header, Some(&encode_large(&block.body)), receipts, seal, Durability::Now)
     }
 
     /// Adds the next block without its body. Such blocks come before all whole ones.
@@ -264,7 +266,7 @@ impl History {
         if let Some(body) = body {
             self.0.bodies.append(height, body, file_bytes, durability)?;
         }
-        self.0.receipts.append(height, &encode(&receipts), file_bytes, durability)?;
+        self.0.receipts.append(height, &encode_large(&receipts), file_bytes, durability)?;
         self.0.headers.append(height, &encode(&(header, seal)), file_bytes, durability)?;
         *tail = Tail::Header(height, header.hash());
         Ok(())

@@ -58,6 +58,7 @@ impl Application<Context> for Adapter {
             }
             None => self.app.propose(ancestors, header.hash()).await?,
         };
+        self.shared.pacer.proposed(origin.round.view().get(), block.header.time_ms);
         let envelope = Envelope::new(origin, block, self.shared.committee.base()).and_then(|envelope| {
             match envelope.follows(parent.inner()) {
                 true => Ok(envelope),

@@ -18,7 +18,9 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{Digested, Digestible, Sha256, sha256::Digest};
 use std::sync::Arc;
-use stepwise_types::{Block, Body, Hash, Header, limits::MAX_BLOCK_BYTES};
+use stepwise_types::{
+    Block, Body, Hash, Header, encode, encode_large, encoded_body_hash, limits::MAX_BLOCK_BYTES,
+};
 
 pub type Code = ReedSolomon<Sha256>;
 /// What votes sign: the envelope's digest, the root of its shards, and the hash of its context.
@@ -72,7 +74,7 @@ pub fn bare_commitment(header: &Header) -> Commitment {
 impl Envelope {
     /// Wraps a block, or says why every peer would refuse it.
     pub fn new(origin: Origin, block: Block, base: u64) -> Result<Self, &'static str> {
-        let encoded = stepwise_types::encode(&block).into();
+        let encoded = encode_large(&block).into();
         Self::checked(origin, block, encoded, base)
     }
 
@@ -83,7 +85,7 @@ impl Envelope {
             Origin { round: Round::zero(), leader, parent: (View::zero(), bare_commitment(&header)) };
         let base = header.height;
         let block = Block { header, body: Body::default() };
-        Self { origin, encoded: stepwise_types::encode(&block).into(), block: Arc::new(block), base }
+        Self { origin, encoded: encode(&block).into(), block: Arc::new(block), base }
     }
 
     fn checked(origin: Origin, block: Block, encoded: Bytes, base: u64) -> Result<Self, &'static str> {
@@ -95,7 +97,8 @@ impl Envelope {
         }
         let body_matches = match block.header.height - base {
             0 => block.body == Body::default(),
-            _ => block.body.hash() == block.header.body_hash,
+            // A value has one encoding, and a block's is its header's and then its body's.
+            _ => encoded_body_hash(&encoded[encode(&block.header).len()..]) == block.header.body_hash,
         };
         if !body_matches {
             return Err("the body does not match the header");

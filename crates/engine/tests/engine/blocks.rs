@@ -157,6 +157,24 @@ fn a_leader_stops_for_good_once_it_was_out_of_time() {
 }
 
 #[test]
+fn late_calls_join_a_block_as_if_they_had_been_offered_at_once() {
+    let mut chain = Chain::with_params(&accounts(300, 0), Params::for_devnet(Duration::from_secs(6), 1));
+    chain.prepare("marrow-v2");
+    let pay = |index: u64| transfer(&format!("a{}", index % 7), &format!("a{}", index % 293 + 7), index);
+    let calls = Vec::from_iter((1..900).map(|index| chain.sign(&pay(index))));
+    let draft = chain.state.draft().unwrap();
+    let in_parts = |in_time: &(dyn Fn() -> bool + Sync)| {
+        // The batches overlap, and so repeat some calls.
+        let late = [&calls[190..600], &calls[590..]].map(<[_]>::to_vec).into_iter();
+        draft.propose_with_late(0, 0, Vec::new(), calls[..200].to_vec(), late, in_time).unwrap().block
+    };
+    assert_eq!(in_parts(&|| false).body.transactions, calls[..200]);
+    let block = in_parts(&|| true);
+    assert_eq!(block, draft.propose(0, 0, Vec::new(), calls.clone(), &|| true).unwrap().block);
+    assert_eq!(chain.finalize(block).len(), calls.len());
+}
+
+#[test]
 fn calls_see_earlier_writes_though_their_items_were_read_ahead() {
     let mut chain = Chain::with_params(&accounts(9000, 0), Params::for_devnet(Duration::from_secs(6), 1));
     chain.prepare("marrow-v2");

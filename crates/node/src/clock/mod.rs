@@ -58,9 +58,9 @@ impl Node {
         self.clock.clocks.lock().read(self.seen_now(self.host.now_ms()), parent_ms)
     }
 
-    /// Starts the block time that must pass after a block with this stamp.
-    pub(crate) fn accept_stamp(&self, time_ms: u64) {
-        self.clock.clocks.lock().accept(self.seen_now(time_ms));
+    /// Starts the block time that must pass after a block with this stamp, once `wait` is over.
+    pub(crate) fn accept_stamp_in(&self, time_ms: u64, wait: Duration) {
+        self.clock.clocks.lock().accept(Anchor { time_ms, seen: self.host.elapsed() + wait });
     }
 
     pub(crate) fn hear_clock(&self, peer: PublicKey, time_ms: u64) {
@@ -82,7 +82,7 @@ impl Node {
         loop {
             let left = self.read_clocks(parent_ms).until_accepted(header.time_ms);
             if left.is_some_and(|left| left.is_zero()) {
-                self.accept_stamp(header.time_ms);
+                self.accept_stamp_in(header.time_ms, Duration::ZERO);
                 return;
             }
             let (now, (current, height)) = (self.host.elapsed(), {

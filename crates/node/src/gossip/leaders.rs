@@ -9,6 +9,7 @@ use crate::{
 use borsh::BorshDeserialize;
 use std::{collections::BTreeMap, convert::Infallible, io, iter};
 use stepwise_consensus::Link;
+use stepwise_producer::Producer;
 use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
 
 /// The most messages that one blocking call takes from a link.
@@ -29,7 +30,9 @@ impl Node {
             let Some((head, committee)) = head.zip(self.committee()) else { continue };
             let late_at = self.slot(&head).saturating_add(self.genesis.params.block_time_ms / LATE_DIVISOR);
             sent_messages = sent_messages.split_off(&current);
-            for view in current..=current + u64::from(self.until(late_at).is_zero()) {
+            // A large block is still being run by then, and the next leader is as busy with it.
+            let is_late = self.until(late_at).is_zero() && !self.producer(Producer::is_busy);
+            for view in current..=current + u64::from(is_late) {
                 let leader = Some(committee.leader(view)).filter(|leader| Some(*leader) != self.identity);
                 if let Some(leader) = leader {
                     let sent = sent_messages.entry(view).or_default();

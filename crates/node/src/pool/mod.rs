@@ -7,6 +7,7 @@ mod admit;
 mod door;
 mod forwarded;
 mod messages;
+mod offer;
 mod outcomes;
 mod owner;
 mod queue;
@@ -14,6 +15,7 @@ mod shares;
 mod statuses;
 
 pub use messages::{MESSAGE_BATCH, Messages};
+pub use offer::Cursor;
 pub use outcomes::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes};
 pub use owner::{Owner, can_follow};
 pub use queue::{BATCH_COUNT, Batch, Queue, Recipient};
@@ -23,7 +25,7 @@ use door::Door;
 use owner::{Gauges, Job};
 use statuses::{Progress, Statuses};
 use std::{convert::Infallible, future::pending, sync::Arc};
-use stepwise_engine::{Applied, Checked, State};
+use stepwise_engine::{Applied, State};
 use stepwise_types::{Hash, Height, Receipt};
 use tokio::sync::{Mutex, Notify, mpsc, oneshot, watch};
 
@@ -80,11 +82,6 @@ impl Pool {
     pub fn jump(&self, state: State, outcomes: Outcomes) {
         self.statuses.note(state.height(), Progress::Jump(outcomes));
         self.tell(move |owner, node| owner.jump(&node.pool.statuses, state));
-    }
-
-    /// Up to `most` transactions for the block after `parent`, in order, with all that peers have sent so far.
-    pub async fn offer(&self, parent: State, most: usize) -> Vec<Arc<Checked>> {
-        self.ask(move |owner, node| owner.offer(node, &parent, most)).await
     }
 
     /// Rests transactions that this node's own proposal could not run.

@@ -145,7 +145,7 @@ impl Validator {
         staging += self.stage_until(slot, is_real_time)?;
 
         let time_ms = parent.header().time_ms + self.state.params().block_time_ms;
-        let offer = Offer { parent: hash, time_ms, governance: demands(parent), transactions };
+        let offer = Offer { parent: hash, time_ms, governance: demands(parent), transactions, late: None };
         let Answer::Built(built) = self.ask(Request::Build(offer))?.0 else { return Err(unserved()) };
         let Built { block, set_aside, .. } = *built;
         self.sample_memory();

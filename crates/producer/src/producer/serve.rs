@@ -78,7 +78,10 @@ impl Producer {
             return self.start(Running::Aside, Task::Prepare(ahead, self.pace.clone(), Unstaged::Floor));
         };
         let lag = parent.height() - self.committed().map_or(0, State::height);
-        let plan = limits.plan(offer.transactions.len() as u32, lag);
+        let waiting = offer.transactions.len() as u32;
+        // Calls that may yet come take room from the sweep, but never make the block count as full.
+        let expected = offer.late.as_ref().map_or(0, |late| late.expected);
+        let plan = limits.plan(waiting + expected.min(limits.most_calls().saturating_sub(waiting)), lag);
         self.held_by = limits.held_by(plan.transactions).filter(|_| !ahead.steps.is_empty());
         let orders = self.pace.orders(plan);
         self.start(Running::Building(ticket), Task::Build(ahead, offer, orders));

@@ -1,0 +1,58 @@
+//! What a leader is given for its block.
+
+use super::{Owner, Pool, can_follow};
+use crate::Node;
+use stepwise_engine::State;
+use stepwise_types::{Transaction, limits::MAX_CALL_BYTES};
+
+/// How far the pool has been offered to one block, and how much more that may hold.
+#[derive(Clone)]
+pub struct Cursor {
+    parent: State,
+    /// The last arrival number that was looked at.
+    after: u64,
+    calls: usize,
+    bytes: usize,
+}
+
+impl Cursor {
+    /// The start of the block after `parent`, which is offered so many `calls` at most.
+    pub fn new(parent: State, calls: usize) -> Self {
+        Self { bytes: parent.rules().max_transactions_bytes, parent, after: 0, calls }
+    }
+}
+
+impl Pool {
+    /// The transactions from `cursor` on, in order, with all that peers have sent so far. If it leaves none out, it
+    /// also gives the cursor for those that arrive later.
+    pub async fn offer(&self, cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
+        self.ask(move |owner, node| owner.offer_from(node, cursor)).await
+    }
+}
+
+impl Owner {
+    fn offer_from(&mut self, node: &Node, mut cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
+        if cursor.after == 0 {
+            let first = self.offer(node, &cursor.parent, cursor.calls);
+            let bytes: usize = first.iter().map(|checked| checked.encoded_size()).sum();
+            (cursor.calls, cursor.bytes) = (cursor.calls - first.len(), cursor.bytes - bytes);
+            let is_whole = cursor.calls > 0 && cursor.bytes > 2 * MAX_CALL_BYTES;
+            let next = is_whole.then(|| Cursor { after: self.queue.latest(), ..cursor });
+            return (first.iter().map(|checked| Transaction::clone(checked)).collect(), next);
+        }
+        while self.forwarded.count() > 0 {
+            self.check_forwarded(node);
+        }
+        let order = self.queue.in_order_after(cursor.after, |checked| can_follow(checked, &cursor.parent));
+        let mut offered = Vec::with_capacity(order.len().min(cursor.calls));
+        for checked in order {
+            if cursor.calls == 0 || cursor.bytes < checked.encoded_size() {
+                return (offered, None);
+            }
+            cursor.calls -= 1;
+            cursor.bytes -= checked.encoded_size();
+            offered.push(Transaction::clone(checked));
+        }
+        (offered, Some(Cursor { after: self.queue.latest(), ..cursor }))
+    }
+}
