@@ -88,10 +88,10 @@ impl<'a> Calls<'a> {
     }
 
     /// Takes in the next batch of a [`Preparer`] that serves this block alone.
-    pub fn load<'c>(&mut self, Batch { calls, headers }: Batch<'c>) -> Result<Loaded<'c>, Fault> {
+    pub fn load<'c>(&mut self, Batch { calls, headers, first }: Batch<'c>) -> Result<Loaded<'c>, Fault> {
         let entries =
             calls.iter().flat_map(Prepared::named).filter_map(|(number, _, entry)| Some((number, entry?)));
-        self.ledger.prefetch(headers, entries)?;
+        self.ledger.prefetch(first, headers, entries)?;
         let is_parallel = calls.len() > CALLS_PER_THREAD && rayon::current_num_threads() > 1;
         Ok(Loaded { ahead: is_parallel.then(|| Ahead::plan(&calls, &mut self.ledger)), calls, next: 0 })
     }

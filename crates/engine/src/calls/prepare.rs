@@ -17,7 +17,7 @@ pub(crate) const BATCH: usize = 4096;
 /// After a block's first batch, more threads take more calls, so that they wait less for each other.
 const BATCH_PER_THREAD: usize = 2048;
 
-/// Prepares the batches of one block.
+/// Prepares batches of one block, which must be loaded in order and with no other's between them.
 pub(crate) struct Preparer<'a> {
     pub runtime: &'a Runtime,
     stored: Stored<'a>,
@@ -31,6 +31,8 @@ pub(crate) struct Preparer<'a> {
 pub(crate) struct Batch<'c> {
     pub(super) calls: Vec<Prepared<'c>>,
     pub(super) headers: Headers,
+    /// The number of the first header's account.
+    pub(super) first: usize,
 }
 
 /// A call, and what it says that it will touch.
@@ -89,7 +91,7 @@ impl<'a> Preparer<'a> {
         let headers = self.stored.headers(&new, least, most)?;
         if !self.stored.folds() {
             self.width = BATCH.max(BATCH_PER_THREAD * rayon::current_num_threads().min(16));
-            return Ok(Batch { calls, headers });
+            return Ok(Batch { calls, headers, first: known });
         }
         for unread in &new[headers.len()..] {
             self.fetched.remove(*unread);
@@ -98,6 +100,6 @@ impl<'a> Preparer<'a> {
         let end = calls.iter().position(|call| call.accounts.iter().any(is_unread));
         self.width = (end.unwrap_or(self.width) * 2).min(BATCH);
         calls.truncate(end.unwrap_or(calls.len()));
-        Ok(Batch { calls, headers })
+        Ok(Batch { calls, headers, first: known })
     }
 }

@@ -49,7 +49,7 @@ pub(crate) struct Ledger<'a> {
     pub block: Block,
     /// Where each account's header is, by the account's id.
     headers: HashMap<Id, Spot, RandomState>,
-    /// The same for each account that was prefetched, in that order.
+    /// The same for each account that was prefetched, by its number.
     prefetched: Vec<Spot>,
     accounts: Vec<Account>,
     slots: Vec<Slot>,
@@ -135,13 +135,16 @@ impl<'a> Ledger<'a> {
         self.slots.reserve(accounts + accounts / 2);
     }
 
-    /// Takes more `headers`, which are numbered on from the earlier ones. Then it reads and converts `entries`,
+    /// Takes more `headers`, which are numbered from `first` on. Then it reads and converts `entries`,
     /// each under such a number, on all cores.
     pub fn prefetch<'p>(
         &mut self,
+        first: usize,
         Headers(headers): Headers,
         entries: impl Iterator<Item = (u32, &'p [u8])>,
     ) -> Result<(), Fault> {
+        self.prefetched.truncate(first);
+        assert_eq!(self.prefetched.len(), first, "a batch was passed over");
         for (account, slot) in headers.into_iter().flatten() {
             let header = self.add(account, slot);
             self.prefetched.push(header);
