@@ -3,11 +3,13 @@
 Set STEPWISE_SCREENSHOTS to a folder to keep pictures of each, as on a desk and on a phone.
 """
 
+import copy
 import json
 import os
 import re
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from contextlib import contextmanager
@@ -22,6 +24,7 @@ from harness import (
     fetch,
     follower,
     frozen,
+    own_ports,
     plant_disagreement,
     running,
     stop,
@@ -74,10 +77,14 @@ def alter(page, route, change):
     page.route(f"**/{route}", answer)
 
 
-def look(page, headline, saying=""):
-    """Waits for a banner, checks that the page fits a phone, and gives what a person sees from across the room."""
+def look(page, headline, saying="", recorded=None):
+    """Waits for a banner, checks that the page fits a phone, and gives what a person sees from across the room.
+
+    A state that passes quickly is shown from a `recorded` status.
+    """
 
     def overlook_incidents(status):
+        status.update(copy.deepcopy(recorded or {}))
         notices = status["node"]["notices"]
         kept = [it for it in notices if it["kind"] not in INCIDENTAL or it["headline"] == headline]
         status["node"]["notices"] = kept or notices
@@ -289,6 +296,91 @@ def test_a_change_of_operators_is_announced(devnet, page):
     newcomer = (devnet.folder / "newcomer/public.txt").read_text().strip()
     devnet.run("upgrade", "roster", "--add-operator", newcomer, "--height=100000", OPERATORS)
     look(page, "Roster change pending", "is due at height 100000")
+
+
+def decide_edited(devnet, action):
+    """Has the operators decide an action that no command would draft."""
+    path = devnet.folder / "motion.json"
+    path.unlink(missing_ok=True)
+    devnet.run("upgrade", "hold", "--out", path)
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"action": action}))
+    devnet.run("upgrade", "approve", path, OPERATORS)
+
+
+def soon(devnet):
+    return devnet.run("status")["height"] + 60
+
+
+def test_a_protocol_that_no_validator_has_fails_and_lapses(devnet, page):
+    terms = {"protocol": {"version": 99, "fingerprint": "ab" * 32}, "leave_behind": True}
+    decide_edited(devnet, {"protocol": terms | {"height": 100_000}})
+    look(page, "Protocol change failing", re.compile("0 of 4 validators are ready.* lacks protocol 99"))
+    devnet.run("upgrade", "cancel", OPERATORS)
+    decide_edited(devnet, {"protocol": terms | {"height": soon(devnet)}})
+    look(page, "Protocol change lapsed", re.compile("Protocol 99 lapsed at height .* Nothing has changed"))
+
+
+def test_a_newcomer_with_a_false_key_fails_and_lapses(devnet, page):
+    devnet.run("ceremony", "card", "--name=Fifth", f"--address=127.0.0.1:{own_ports(1)[0]}", "--out=fifth")
+    draft = devnet.run(
+        "upgrade", "roster", "--add-validator=fifth/card.json", "--height=100000", "--out=true"
+    )
+    terms = draft["action"]["roster"]
+    founder = json.loads((devnet.homes[0] / "genesis.json").read_text())["validators"][0]
+    terms["add_validators"][0]["validator"]["possession"] = founder["possession"]
+    decide_edited(devnet, {"roster": terms})
+    look(page, "Roster change failing", "proof of possession")
+    devnet.run("upgrade", "cancel", OPERATORS)
+    decide_edited(devnet, {"roster": terms | {"height": soon(devnet)}})
+    look(page, "Roster change lapsed", "Nothing has changed")
+
+
+# Preloaded, it sets one process's clock an hour ahead.
+FAST_CLOCK = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    time->tv_sec += clock == CLOCK_REALTIME ? 3600 : 0;
+    return result;
+}
+"""
+
+
+def test_a_wrong_clock_shows_until_it_is_right(devnet, page):
+    library, node = devnet.folder / "clock.so", [PROGRAM, "node", "--home", devnet.homes[0]]
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAST_CLOCK, text=True, check=True
+    )
+    stop(devnet.homes[0])
+    with running(node, devnet.folder / "log", env=os.environ | {"LD_PRELOAD": str(library)}):
+        look(page, "Wrong clocks", re.compile("This machine's clock is (59m|1h).* ahead of a quorum's"))
+    with running(node, devnet.folder / "log"):
+        look(page, "Serving")
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 200, "block_time": "1s", "validators": 7}], indirect=True)
+def test_a_validator_that_is_away_or_does_not_vote_yet_is_shown(devnet, page):
+    def restart():
+        """It abstains for two views, which may be over before it answers."""
+        stop(devnet.homes[0])
+        with running([PROGRAM, "node", "--home", devnet.homes[0]], devnet.folder / "log"):
+
+            def abstains(status):
+                return "not-voting" in [it["kind"] for it in status["node"]["notices"]]
+
+            status = devnet.status_when("its answer", lambda it: abstains(it) or it["node"]["voting"])
+        devnet.run("devnet", "up", "--dir=net")
+        return abstains(status) and status
+
+    look(page, "Serving")
+    stop(devnet.homes[6])
+    expect(notice(page, "validators-away")).to_contain_text(
+        "6 of 7 validators vote, and 5 must: 1 more may fail. Not voting: node6."
+    )
+    devnet.run("devnet", "up", "--dir=net")
+    look(page, "Not voting", "does not vote yet", recorded=eventually("an abstention", restart))
 
 
 def test_a_refusal_for_too_many_requests_is_not_taken_for_syncing_and_a_follower_goes_stale(devnet, page):

@@ -168,3 +168,26 @@ fn lines(path: &Path) -> io::Result<impl Iterator<Item = io::Result<String>> + S
         .map(|line| Ok(line?.text))
         .filter(|text: &io::Result<String>| !text.as_ref().is_ok_and(String::is_empty)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_types::Hash;
+
+    #[test]
+    fn the_file_is_pinned() {
+        let (dir, mut leaves) = (tempfile::tempdir().unwrap(), Leaves::default());
+        let path = dir.path().join("calls");
+        let mut writer = CorrectionWriter::create(&path).unwrap();
+        for call in ["a", "b"] {
+            leaves.push(call);
+            writer.push(call).unwrap();
+        }
+        let (code_hash, root) = (Hash([1; 32]), leaves.finish().root());
+        let terms = Correction { enactment_height: 7, code_hash, root, calls: 2 };
+        writer.finish(&terms).unwrap();
+        let last = format!(r#"{{"enactment_height":7,"code_hash":"{code_hash}","root":"{root}","calls":2}}"#);
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), format!("a\nb\n{last}\n"));
+        assert_eq!(CorrectionFile::open(&path).unwrap().terms, terms);
+    }
+}

@@ -1,7 +1,7 @@
 //! Pins the signed and hashed encodings. A change here forks every chain.
 
 use std::time::Duration;
-use stepwise_types::{governance::*, *};
+use stepwise_types::{correction::*, governance::*, *};
 
 fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
@@ -38,6 +38,10 @@ fn genesis() -> Genesis {
     }
 }
 
+fn approve(action: Action) -> Message {
+    Message::Approval(Motion { chain_id: hash(1), sequence: 3, expires: 8, action }.approve(&key(2)))
+}
+
 fn messages() -> Vec<Message> {
     let ceiling = Ceiling { steps: Some(4), items: None };
     let actions = [
@@ -51,9 +55,6 @@ fn messages() -> Vec<Message> {
         Action::RemoveMembers(vec![key(1).public()]),
         Action::Call("{}".into()),
     ];
-    let approve = |action| {
-        Message::Approval(Motion { chain_id: hash(1), sequence: 3, expires: 8, action }.approve(&key(2)))
-    };
     let report = Readiness::sign(&hash(1), &key(4), 3, Some("no".into()));
     [&actions.map(approve)[..], &[Message::Upload(vec![1, 2]), Message::Readiness(report)]].concat()
 }
@@ -112,6 +113,60 @@ fn demands_and_phases_are_pinned() {
 fn the_json_forms_are_pinned() {
     let (text, values) = (include_str!("golden.json"), (genesis(), messages(), transaction(1)));
     assert_eq!(serde_json::from_str::<(Genesis, Vec<Message>, Transaction)>(text).unwrap(), values);
+    assert_eq!(serde_json::to_value(values).unwrap(), text.parse::<serde_json::Value>().unwrap());
+}
+
+fn roster_change() -> RosterChange {
+    let validator = Validator { identity: key(8).public(), vote_key: vec![8], possession: vec![9] };
+    RosterChange {
+        height: 9,
+        remove_validators: vec![key(4).public()],
+        add_validators: vec![Newcomer { validator, address: "bank.example:8700".into() }],
+        remove_operators: vec![key(2).public()],
+        add_operators: vec![key(9).public()],
+    }
+}
+
+/// What 0.5.0 added: a genesis that names its protocol, the new messages, and the records of an epoch and a correction.
+#[test]
+fn the_forms_of_protocol_2_are_pinned() {
+    let protocol = Protocol { version: 2, fingerprint: hash(3) };
+    let founded = Genesis { params: Params { protocol, ..genesis().params }, ..genesis() };
+    let mut leaves = Leaves::default();
+    ["a", "b", "c"].into_iter().for_each(|call| leaves.push(call));
+    let tree = leaves.finish();
+    let terms =
+        Correction { enactment_height: 7, code_hash: hash(2), root: tree.root(), calls: tree.calls() };
+    let actions = [
+        Action::Protocol(ProtocolChange { protocol, height: 9, leave_behind: true }),
+        Action::Hold(Some("transfer".into())),
+        Action::Lift(None),
+        Action::Roster(roster_change()),
+        Action::Correct(terms),
+        Action::StopCorrection,
+    ];
+    let messages = [&actions.map(approve)[..], &[Message::Correction(tree.prove(2, "c".into()))]].concat();
+    let epoch = Epoch::first(&founded).changed(&roster_change()).unwrap();
+    let failure = Some(CorrectionFailure { index: 1, code_hash: hash(2), reason: "no".into() });
+    let correcting = Correcting { terms, next: 1, ahead: [2].into(), is_stopped: true, failure };
+    let hashes = [encode(&messages), encode(&epoch), encode(&correcting)].map(|bytes| Hash::of(&bytes));
+    assert_eq!(
+        [&[founded.chain_id(), tree.root()][..], &hashes]
+            .concat()
+            .iter()
+            .map(Hash::to_string)
+            .collect::<Vec<_>>(),
+        [
+            "f1b066db283d54a7613dc730f629d32a4b6c26c29e6aa844ade5f71d4e6f619b",
+            "710d06e5ab7966554a4332d7ec30604be4fa7c1428aad35f02e3ffbdf2b58189",
+            "9603bd6bc88871083d2b2188eb54841346d1aec4af20380e4d36e123a1f8c983",
+            "13356899f3196244997c057a633da5713d4635cfb17c5f854571bb92f8c6dada",
+            "865f08e8a57e00d5d342ee3dca0a72648ca0dd56559676b75bd004f8c9e37d6f"
+        ]
+    );
+
+    let (text, values) = (include_str!("golden-2.json"), (founded.params, messages));
+    assert_eq!(serde_json::from_str::<(Params, Vec<Message>)>(text).unwrap(), values);
     assert_eq!(serde_json::to_value(values).unwrap(), text.parse::<serde_json::Value>().unwrap());
 }
 

@@ -171,6 +171,16 @@ fn a_block_that_is_read_back_after_a_failed_sync_survives_a_later_power_cut() {
 }
 
 #[test]
+fn the_record_of_the_highest_sealed_block_is_pinned() {
+    let ((_dir, snapshot), machine) = (saved(2), Machine::at(5));
+    let data = machine.open().unwrap();
+    let sealed = data.sealed().map(|it| stepwise_types::encode(&(it.header, it.seal))).unwrap();
+    data.restore(&snapshot, true).unwrap();
+    let expected = [&sealed[..], &stepwise_types::Hash::of(&sealed).0].concat();
+    assert_eq!(stepwise_state::Disk::read(&machine.history, "reached").unwrap(), expected);
+}
+
+#[test]
 fn the_highest_sealed_block_is_remembered_through_restores_resets_and_crashes() {
     let (_dir, snapshot) = saved(2);
     let reached = |machine: &Machine| machine.open().unwrap().reached().unwrap().header;

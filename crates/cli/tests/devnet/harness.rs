@@ -198,6 +198,28 @@ impl Network {
         self.manifest["nodes"][node]["api"].as_str().unwrap()
     }
 
+    /// Every node, as `--node` takes them.
+    pub fn apis(&self) -> String {
+        [0, 1, 2, 3].map(|node| self.api(node)).join(",")
+    }
+
+    pub fn home(&self, node: usize) -> &Path {
+        Path::new(self.manifest["nodes"][node]["home"].as_str().unwrap())
+    }
+
+    /// Replaces each validator in turn.
+    pub fn replace_all(&mut self) {
+        for node in 0..4 {
+            let old = self.manifest["nodes"][node].take();
+            self.run(&format!("devnet replace --dir net --node {node}"));
+            self.manifest =
+                serde_json::from_slice(&fs::read(self.path().join("net/devnet.json")).unwrap()).unwrap();
+            for field in ["home", "api", "pid", "identity"] {
+                assert_ne!(self.manifest["nodes"][node][field], old[field]);
+            }
+        }
+    }
+
     pub fn pid(&self, node: usize) -> u64 {
         count(&self.manifest["nodes"][node]["pid"])
     }

@@ -2,39 +2,24 @@
 
 use crate::harness::{Network, count, eventually, own_address, signal};
 use std::fs;
-use stepwise_consensus::{Committee, Keys};
+use stepwise_consensus::{Committee, Keys, RecoveryFile};
 use stepwise_devnet::network::Devnet;
 use stepwise_home::Home;
 use stepwise_types::{
     Newcomer, Phase, RosterChange,
     api::{Ending, ProvenAnswer},
+    encode,
     governance::{Action, Message, Readiness},
 };
-
-fn reread(network: &mut Network) {
-    network.manifest =
-        serde_json::from_slice(&fs::read(network.path().join("net/devnet.json")).unwrap()).unwrap();
-}
-
-fn all_nodes(network: &Network) -> String {
-    Vec::from_iter((0..4).map(|node| network.api(node))).join(",")
-}
 
 #[test]
 fn every_validator_is_replaced_in_mid_migration_and_the_chain_id_still_proves_everything() {
     let mut network = Network::up(2000);
-    let (first, chain) =
-        (network.manifest.clone(), network.manifest["chain_id"].as_str().unwrap().to_owned());
+    let chain = network.manifest["chain_id"].as_str().unwrap().to_owned();
     network.run("devnet upgrade --dir net --items-per-block 1");
     network.status_when(0, "the migration", |status| status.migration.progress.phase == Phase::Migrating);
     let load = network.load();
-    for node in 0..4 {
-        network.run(&format!("devnet replace --dir net --node {node}"));
-        reread(&mut network);
-        for field in ["home", "api", "pid", "identity"] {
-            assert_ne!(network.manifest["nodes"][node][field], first["nodes"][node][field]);
-        }
-    }
+    network.replace_all();
     assert_eq!(network.status_when(3, "a status", |_| true).migration.progress.phase, Phase::Migrating);
     let notes = load.finish()["notes"].to_string();
     assert!((0..4).all(|node| notes.contains(&format!("followed it to {}", network.api(node)))), "{notes}");
@@ -47,7 +32,7 @@ fn every_validator_is_replaced_in_mid_migration_and_the_chain_id_still_proves_ev
     network.run("devnet up --dir net");
     network.run("devnet pace --dir net");
     network.status_when(0, "the finish", |status| status.migration.progress.phase == Phase::Finished);
-    let trust = format!("--node {} --chain-id {chain}", all_nodes(&network));
+    let trust = format!("--node {} --chain-id {chain}", network.apis());
     network.run(&format!(r#"proof get {{"account":{{"account":"nobody"}}}} {trust}"#));
     network.run(&format!("snapshot save --out after {trust}"));
 }
@@ -72,6 +57,11 @@ fn a_fifth_validator_joins_by_the_manual_and_the_former_set_cannot_fool_a_client
     eventually("its votes", || {
         (network.start("node ready --home fifth").wait().code == Some(0)).then_some(())
     });
+    let fifth = Home::open(&network.path().join("fifth")).unwrap().identity().unwrap();
+    let (peers, entry) =
+        (network.path().join("net/node0/peers"), encode(&(fifth, Some(address.to_string()))));
+    let peers = fs::read(peers).unwrap();
+    assert!(peers.starts_with(&encode(&5u32)) && peers.windows(entry.len()).any(|it| it == entry), "pinned");
     signal(network.pid(3), "KILL");
     let height = network.status_when(0, "a status", |_| true).height;
     network.status_when(0, "blocks that need the newcomer", |status| status.height > height + 3);
@@ -170,7 +160,7 @@ fn a_recovery_names_a_paused_node_and_keys_that_are_gone_and_changes_nothing() {
 #[test]
 fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes() {
     let network = Network::up(50);
-    let (chain, nodes) = (network.manifest["chain_id"].as_str().unwrap(), all_nodes(&network));
+    let (chain, nodes) = (network.manifest["chain_id"].as_str().unwrap(), network.apis());
     let refusal = |line: &str| {
         let ended = network.start(line).wait();
         assert_eq!(ended.code, Some(3), "{}", ended.stderr);
@@ -202,4 +192,7 @@ fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes()
     network.run(&format!("recover apply 0.json 1.json 2.json --node {}", network.api(1)));
     (0..4)
         .for_each(|node| drop(network.status_when(node, "more blocks", |status| status.height > height + 6)));
+    let read = |file| fs::read(network.path().join(file)).unwrap();
+    let signed: RecoveryFile = serde_json::from_slice(&read("0.json")).unwrap();
+    assert_eq!(read("net/node1/kept-blocks"), encode(&signed.blocks), "pinned");
 }

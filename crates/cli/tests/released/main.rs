@@ -30,6 +30,28 @@ release!(v0_2_0, "0.2.0", recorded_writes: 66);
 release!(v0_3_0, "0.3.0", recorded_writes: 66);
 release!(v0_4_0, "0.4.0", recorded_writes: 66);
 
+#[test]
+fn a_network_that_0_4_0_founded_takes_protocol_2_and_has_every_validator_replaced() {
+    let mut network = resume("0.4.0");
+    let load = network.load();
+    // On a slow machine a change may lapse, which changes nothing.
+    while network.status_when(0, "a status", |_| true).rules.protocol == 1 {
+        network.run(&format!("upgrade protocol --height +40 --key net/operators --node {}", network.api(0)));
+        network.status_when(0, "the change to end", |status| {
+            status.rules.protocol_change.as_ref().is_some_and(|change| change.ending.is_some())
+        });
+    }
+    network.replace_all();
+    finish_migration(&network);
+    assert!(count(&load.finish()["writes"]["final"]) > 0);
+
+    let chain = network.manifest["chain_id"].as_str().unwrap();
+    let trust = format!("--node {} --chain-id {chain}", network.apis());
+    let proven = network.run(&format!(r#"proof get {{"account":{{"account":"giant"}}}} {trust}"#));
+    assert_eq!(proven["result"]["account"], "giant");
+    assert_eq!(network.ask(0, async |client| client.governance().await).unwrap().epoch, 4);
+}
+
 fn unpack(version: &str, dir: &Path) {
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/released/{version}.tar.xz"));
     assert!(Command::new("tar").arg("xf").arg(archive).current_dir(dir).status().unwrap().success());
@@ -38,7 +60,8 @@ fn unpack(version: &str, dir: &Path) {
 /// The devnet's old ports may be taken.
 fn move_to_free_ports(dir: &Path) {
     let mut files = vec![dir.join("net/devnet.json")];
-    files.extend((0..4).map(|node| dir.join(format!("net/node{node}/config.toml"))));
+    let folders = fs::read_dir(dir.join("net")).unwrap().map(|entry| entry.unwrap().path());
+    files.extend(folders.map(|folder| folder.join("config.toml")).filter(|file| file.exists()));
     let mut texts: Vec<String> = files.iter().map(|file| fs::read_to_string(file).unwrap()).collect();
     let old: BTreeSet<String> = texts.concat().split("127.0.0.1:").skip(1).map(|it| it[..5].into()).collect();
     for port in old {
@@ -48,11 +71,22 @@ fn move_to_free_ports(dir: &Path) {
     files.iter().zip(texts).for_each(|(file, text)| fs::write(file, text).unwrap());
 }
 
-fn check_network(version: &str) {
-    let network = Network::with_genesis(|dir| {
+fn resume(version: &str) -> Network {
+    Network::with_genesis(|dir| {
         unpack(version, dir);
         move_to_free_ports(dir);
-    });
+    })
+}
+
+/// Few items are left, so it may have ended under its ceiling.
+fn finish_migration(network: &Network) {
+    let paced = network.start("devnet pace --dir net").wait();
+    assert!(paced.code == Some(0) || paced.stderr.contains("no migration is open"), "{}", paced.stderr);
+    network.status_when(0, "the finish", |status| status.migration.progress.phase == Phase::Finished);
+}
+
+fn check_network(version: &str) {
+    let network = resume(version);
     let last: Value = serde_json::from_slice(&fs::read(network.path().join("status.json")).unwrap()).unwrap();
     assert_eq!(last["migration"]["phase"], "migrating");
     for node in 0..4 {
@@ -61,8 +95,7 @@ fn check_network(version: &str) {
         assert_eq!(block.unwrap().state_root.to_string(), last["state_root"]);
     }
     let load = network.load();
-    network.run("devnet pace --dir net");
-    network.status_when(0, "the finish", |status| status.migration.progress.phase == Phase::Finished);
+    finish_migration(&network);
     load.finish();
     // The audit runs every block from the genesis on, the release's too, and holds each to its header.
     let audit = network.run(&format!(
@@ -73,7 +106,7 @@ fn check_network(version: &str) {
     assert_eq!(audit["offline_root_matches"], true);
     assert!(count(&audit["blocks_replayed"]) > count(&last["height"]));
     for node in 0..4 {
-        let log = fs::read_to_string(network.path().join(format!("net/node{node}/node.log"))).unwrap();
+        let log = fs::read_to_string(network.home(node).join("node.log")).unwrap();
         assert!(!log.contains("halted"), "node {node} could not use its own data:\n{log}");
     }
 }

@@ -70,17 +70,18 @@ fn among_sixty_the_pause_stays_short() {
 }
 
 #[test]
-fn a_roll_call_and_its_answer_are_pinned() {
+fn a_roll_call_and_its_answers_are_pinned() {
     use super::{Answer, Message, Testimony, encode};
     let nonce = [7; 32];
     assert_eq!(encode(&Message::Call { nonce }), [&[0], &nonce[..]].concat());
-    let testimony = Box::new(Testimony {
-        certificates: [Some(vec![8]), None, None, None],
-        votes: [None, Some(vec![9])],
-        tip: None,
-    });
-    assert_eq!(
-        encode(&Message::Answer(Answer { nonce, informed: true, stuck: false, testimony })),
-        [&[1], &nonce[..], b"\x01\0", b"\x01\x01\0\0\0\x08\0\0\0", b"\0\x01\x01\0\0\0\x09", b"\0"].concat()
-    );
+    let answer = || {
+        let (certificates, votes) = ([Some(vec![8]), None, None, None], [None, Some(vec![9])]);
+        let testimony = Box::new(Testimony { certificates, votes, tip: None });
+        Answer { nonce, informed: true, stuck: false, testimony }
+    };
+    let bytes = [&nonce[..], b"\x01\0", b"\x01\x01\0\0\0\x08\0\0\0", b"\0\x01\x01\0\0\0\x09", b"\0"].concat();
+    for (tag, kind) in (1..).zip([Message::Answer, Message::Restarted, Message::Doubtful]) {
+        assert_eq!(encode(&kind(answer())), [&[tag], &bytes[..]].concat());
+    }
+    assert_eq!(encode(&[Message::LostRecord, Message::Stopped]), [4, 5]);
 }

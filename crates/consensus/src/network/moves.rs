@@ -89,3 +89,19 @@ impl Moves {
         self.told = link.peers().into_iter().filter(is_told).collect();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_notice_is_pinned() {
+        let keys = Keys::from_seed([1; 32]);
+        let signed = [&b"stepwise-address-v1"[..], &[2; 32], b"\x07\0\0\0\0\0\0\0\x03\0\0\0a:1"].concat();
+        let (identity, signature) = (keys.identity.public(), keys.identity.sign(&signed));
+        assert_eq!(
+            encode(&Notice::sign(&Hash([2; 32]), &keys, "a:1", 7).unwrap()),
+            encode(&(identity, b"\x03\0\0\0a:1\x07\0\0\0\0\0\0\0", signature))
+        );
+    }
+}

@@ -63,3 +63,17 @@ impl Sorter {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Term;
+
+    #[test]
+    fn a_terms_tag_is_pinned() {
+        let term = Term { epoch: 2, recoveries: 3 }.number();
+        assert_eq!(tag(term).unwrap().as_ref(), b"\xffterm\xff\0\xff\0\0\0\0\0\0\x02\x03");
+        assert_eq!(untag(tag(term).unwrap()).0, term);
+        assert!(tag(0).is_none());
+    }
+}

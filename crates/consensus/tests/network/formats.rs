@@ -5,9 +5,9 @@ use crate::{
     toy,
 };
 use std::time::Duration;
-use stepwise_consensus::{Committee, Keys, Recovery};
+use stepwise_consensus::{Committee, Keys, Recovery, RecoveryFile, SignedRecovery};
 use stepwise_host::sim::DiskImage;
-use stepwise_types::{Genesis, Hash, Header, Seal, encode};
+use stepwise_types::{Block, Genesis, Hash, Header, Seal, SecretKey, encode};
 
 fn chain() -> (Vec<Keys>, Genesis) {
     let keys = toy::keys(4);
@@ -106,6 +106,39 @@ fn keys_and_seals_are_pinned() {
         (seal.0.len(), Hash::of(&seal.0).to_string().as_str()),
         (161, "7243b89609bbdca1affae0aaf38a91a2ca08950d39483ee0bc9bb83f0ff21220")
     );
+}
+
+/// The file is what `recover sign` writes. The seals are of a later epoch, and of its term after the recovery.
+#[test]
+fn a_recovery_and_the_seals_of_later_terms_are_pinned() {
+    let ((keys, genesis), operator) = (chain(), SecretKey::from_seed([9; 32]));
+    let (chain_id, last) = (genesis.chain_id(), Header { height: 8, ..toy::first_header(&genesis) });
+    let kept = Block { header: Header { height: 9, ..last.clone() }, body: Default::default() };
+    let recovery = Recovery {
+        chain_id,
+        epoch: 1,
+        number: 1,
+        last,
+        kept: vec![kept.header.hash()],
+        may_lose_payments: true,
+    };
+    let epoch = Committee::of_epoch(chain_id, genesis.params, 1, 9, &genesis.validators).unwrap();
+    let seals =
+        [epoch.recovered(&recovery).unwrap(), epoch].map(|it| it.seal(&keys[..3], &kept.header).unwrap());
+    let mut signed = SignedRecovery { recovery, approvals: Vec::new() };
+    signed.approve(&operator);
+    assert_eq!(
+        [encode(&signed), encode(&seals)].map(|bytes| Hash::of(&bytes).to_string()),
+        [
+            "237c497c793b0a7cdd694c5301d16f0f7ad515e46028d24061f95ae5f74f3e7a",
+            "5d82e4feee6238ec08b6499d5b0881ca0c73568d2fa47494b5253a270036a235"
+        ]
+    );
+
+    let file = RecoveryFile { signed, operators: vec![operator.public()], blocks: vec![kept] };
+    let text = include_str!("recovery.json");
+    assert_eq!(serde_json::from_str::<RecoveryFile>(text).unwrap(), file);
+    assert_eq!(serde_json::to_string_pretty(&file).unwrap(), text.trim_end());
 }
 
 /// The file holds the consensus storage of three validators that lost power after two blocks. They

@@ -1,10 +1,14 @@
 //! Whole chains with pinned headers, which commit to every system record, weight and counter. They take the
 //! paths that released data does not: lapses, pauses, parked items and repairs. A change here forks a chain.
 
-use crate::chain::*;
+use crate::{
+    chain::*,
+    motions::{replace_the_first, schedule},
+};
 use serde_json::json;
 use stepwise_types::{
     Hash, Params, Phase, Protocol,
+    correction::{Correction, Leaves},
     governance::{Action, Ceiling, Message, Readiness},
 };
 
@@ -118,6 +122,28 @@ fn a_fold_that_parks_accounts_and_its_repair_are_pinned() {
     check(&chain, "9fd14d2b533f3ce6c6f33a35750f0abb168d3adaef4a6500fd165dd5eb3ae819");
 }
 
+/// A chain of protocol 1 that takes the newest, fails and stops a correction, and changes its roster.
+fn reformed() -> Chain {
+    let mut chain = chain();
+    chain.prepare("../released/marrow-v2");
+    traffic(&mut chain, 1);
+    let height = schedule(&mut chain, Protocol::newest(), 4);
+    chain.idle_until(height);
+    traffic(&mut chain, 1);
+
+    let mut leaves = Leaves::default();
+    leaves.push("{}");
+    let (tree, system) = (leaves.finish(), chain.state.system());
+    let (enactment_height, code_hash) = (system.migration.as_ref().unwrap().enacted_at, system.code_hash);
+    let terms = Correction { enactment_height, code_hash, root: tree.root(), calls: 1 };
+    assert_eq!(chain.decide(Action::Correct(terms)), None);
+    assert_eq!(chain.govern(vec![Message::Correction(tree.prove(0, "{}".into()))]), 1);
+    assert_eq!(chain.decide(Action::StopCorrection), None);
+    replace_the_first(&mut chain, &[1, 2, 3, 4]);
+    assert_eq!(chain.state.system().epoch.number, 1);
+    chain
+}
+
 /// If only the header differs, a rule has changed that the fingerprint does not show: raise `revision`.
 #[test]
 fn the_newest_protocol_is_pinned_with_its_fingerprint() {
@@ -134,12 +160,14 @@ fn the_newest_protocol_is_pinned_with_its_fingerprint() {
         chain.prepare(&format!("../released/faulty/marrow-{repair}"));
         assert_eq!(chain.sweep(), Phase::Finished);
     }
-    let pins = [Protocol::newest().fingerprint, chain.state.header().hash()].map(|hash| hash.to_string());
+    let [founded, reformed] = [chain, reformed()].map(|chain| chain.state.header().hash());
+    let pins = [Protocol::newest().fingerprint, founded, reformed].map(|hash| hash.to_string());
     assert_eq!(
         pins,
         [
             "3f342ee2d0aa5f905873089b2dbaab9c6104ed95863f2186d730dd7ae5b86f47",
-            "2d086610416a22ec373469df96a5e86678d5f69d058de7c674ac21522252a3ba"
+            "2d086610416a22ec373469df96a5e86678d5f69d058de7c674ac21522252a3ba",
+            "7f8ee0272b7af5593049a76cdee3a9fccccc591520e817d9f4d5fbf277a92c5c"
         ]
     );
 }

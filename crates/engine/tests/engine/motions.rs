@@ -9,7 +9,7 @@ use stepwise_types::{
 };
 
 /// Authorizes a protocol, has some validators report ready, and gives its height.
-fn schedule(chain: &mut Chain, protocol: Protocol, ready: u8) -> u64 {
+pub fn schedule(chain: &mut Chain, protocol: Protocol, ready: u8) -> u64 {
     let (height, sequence) = (chain.state.height() + 6, chain.state.system().ballots.sequence);
     assert_eq!(
         chain.decide(Action::Protocol(ProtocolChange { protocol, height, leave_behind: false })),
@@ -125,7 +125,7 @@ fn the_newest_protocol_stores_a_lapse_as_a_code() {
 }
 
 /// Authorizes replacing validator 0 and operator 0 by number 4, has some report ready, and runs to its height.
-fn replace_the_first(chain: &mut Chain, ready: &[u8]) {
+pub fn replace_the_first(chain: &mut Chain, ready: &[u8]) {
     let (height, sequence) = (chain.state.height() + 6, chain.state.system().ballots.sequence);
     let keys = Validator { identity: validator(4).public(), vote_key: vec![4], possession: vec![] };
     let change = RosterChange {

@@ -1,9 +1,14 @@
 //! A node's folder.
 
 use crate::cluster::{genesis_folder, operators};
-use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
+    time::UNIX_EPOCH,
+};
 use stepwise_home::{self as home, Config, Home, HomeError, Site};
-use stepwise_types::Genesis;
+use stepwise_types::{Genesis, Names, PublicKey};
 use tempfile::TempDir;
 
 fn found(dir: &Path, accounts: &Genesis) -> Result<Vec<Home>, HomeError> {
@@ -61,4 +66,31 @@ fn the_settings_keep_their_format() {
          [peers]\n{peer} = \"bank:5\"\n"
     );
     assert_eq!(toml::to_string(&toml::from_str::<Config>(&text).unwrap()).unwrap(), text);
+}
+
+#[test]
+fn names_and_birthmarks_keep_their_format() {
+    let (dir, (_folder, snapshot)) = (TempDir::new().unwrap(), genesis_folder());
+    let home = found(dir.path(), snapshot.genesis()).unwrap().remove(0);
+    let (path, text) = (home.dir().join("names.toml"), format!("{} = \"Bänk\"\n", "01".repeat(32)));
+    fs::write(&path, &text).unwrap();
+    home.add_names(&Names::default()).unwrap();
+    assert_eq!(home.names().unwrap().0, [(PublicKey([1; 32]), "Bänk".to_owned())].into());
+    assert_eq!(fs::read_to_string(path).unwrap(), text);
+
+    home.mark_original().unwrap();
+    let mut kinds = Vec::new();
+    for mark in fs::read_dir(home.dir().join("consensus/birthmarks")).unwrap().map(Result::unwrap) {
+        let (name, metadata) = (mark.file_name().into_string().unwrap(), mark.metadata().unwrap());
+        let born = metadata.created().map(|time| time.duration_since(UNIX_EPOCH).unwrap().as_nanos());
+        kinds.push(name.replace(&born.unwrap_or(metadata.ino().into()).to_string(), "TIME"));
+    }
+    kinds.sort();
+    assert_eq!(kinds, ["first-TIME", "last-TIME"]);
+
+    let joined = format!("joined-{}", &home.genesis().chain_id().to_string()[..16]);
+    fs::write(dir.path().join(joined), "").unwrap();
+    assert!(!home.dir().join("served").exists());
+    home.inherit_from(dir.path()).unwrap();
+    assert!(home.dir().join("served").exists());
 }

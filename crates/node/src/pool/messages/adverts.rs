@@ -71,6 +71,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_advert_is_pinned() {
+        let second = Protocol::known()[1].fingerprint.0;
+        let list = [&b"\x02\0\0\0"[..], b"\x01\0\0\0", &[0; 32], b"\x02\0\0\0", &second].concat();
+        assert_eq!(Adverts::own(), [&[0xff; 4], &list[..]].concat());
+    }
+
+    #[test]
     fn a_peer_that_is_away_counts_and_one_that_returns_silent_does_not() {
         let (peer, seconds, mut adverts) = (PublicKey([1; 32]), Duration::from_secs, Adverts::default());
         assert!(!adverts.hear(peer, b"\x01\0\0\0", seconds(0)));
