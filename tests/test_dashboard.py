@@ -19,6 +19,7 @@ import pytest
 from harness import (
     HANG_SECONDS,
     PROGRAM,
+    ROOT,
     RUNTIMES,
     eventually,
     fetch,
@@ -240,27 +241,33 @@ def test_a_full_network_shows_as_slowed_payments(devnet, page):
         look(page, "Payments slowed", re.compile(r"This node refuses [1-9]\d+% of calls"))
 
 
-def stuttering(pid, stopped_seconds, running_seconds):
-    """Lets a process run only for a moment at a time, until the block ends."""
-
-    def stutter():
-        with frozen(pid):
-            time.sleep(stopped_seconds)
-        time.sleep(running_seconds)
-
-    return repeatedly(stutter)
-
-
-def test_a_node_that_keeps_freezing_is_slow(devnet, page):
-    look(page, "Serving")
-    with stuttering(devnet.pids[0], 0.11, 0.002):
-        look(page, "Slow", "longer than the budget")
+def restart_faulty(devnet, index, fault):
+    """Runs a node with a fault of faulty_machine.c, until the block ends."""
+    library = devnet.folder / "faulty.so"
+    source = ROOT / "tests/faulty_machine.c"
+    subprocess.run(["cc", "-shared", "-fPIC", f"-D{fault}", source, "-o", library], check=True)
+    stop(devnet.homes[index])
+    node = [PROGRAM, "node", "--home", devnet.homes[index]]
+    return running(node, devnet.folder / "log", env=os.environ | {"LD_PRELOAD": str(library)})
 
 
-@pytest.mark.parametrize("devnet", [{"accounts": 100_000, "block_time": "500ms"}], indirect=True)
+def test_a_node_whose_commits_outlast_the_budget_is_slow(devnet, page):
+    with restart_faulty(devnet, 0, "COMMIT_DELAY_MS=101"):
+        look(page, "Slow", "10 of the last 10 blocks took this node longer than the budget")
+
+
+# With one core's weight in a block, the sweep lasts over a hundred blocks on any machine.
+@pytest.mark.parametrize(
+    "devnet", [{"accounts": 100_000, "block_time": "500ms", "options": ["--cores=1"]}], indirect=True
+)
 def test_the_validator_that_limits_the_pace_is_named(devnet, page):
+    def stutter():
+        with frozen(devnet.pids[3]):
+            time.sleep(0.04)
+        time.sleep(0.01)
+
     enact(devnet, "marrow-v2-padded.wasm")
-    with stuttering(devnet.pids[3], 0.04, 0.01):
+    with repeatedly(stutter):
         look(page, "Migrating", "node3 limits the pace")
         expect(page.locator("#staged .limits")).to_contain_text("node3")
         expect(page.locator("#staged li")).to_have_count(4)
@@ -335,29 +342,11 @@ def test_a_newcomer_with_a_false_key_fails_and_lapses(devnet, page):
     look(page, "Roster change lapsed", "Nothing has changed")
 
 
-# Preloaded, it sets one process's clock an hour ahead.
-FAST_CLOCK = """
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = syscall(SYS_clock_gettime, clock, time);
-    time->tv_sec += clock == CLOCK_REALTIME ? 3600 : 0;
-    return result;
-}
-"""
-
-
 def test_a_wrong_clock_shows_until_it_is_right(devnet, page):
-    library, node = devnet.folder / "clock.so", [PROGRAM, "node", "--home", devnet.homes[0]]
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAST_CLOCK, text=True, check=True
-    )
-    stop(devnet.homes[0])
-    with running(node, devnet.folder / "log", env=os.environ | {"LD_PRELOAD": str(library)}):
+    with restart_faulty(devnet, 0, "CLOCK_AHEAD_SECONDS=3600"):
         look(page, "Wrong clocks", re.compile("This machine's clock is (59m|1h).* ahead of a quorum's"))
-    with running(node, devnet.folder / "log"):
-        look(page, "Serving")
+    devnet.run("devnet", "up", "--dir=net")
+    look(page, "Serving")
 
 
 @pytest.mark.parametrize("devnet", [{"accounts": 200, "block_time": "1s", "validators": 7}], indirect=True)

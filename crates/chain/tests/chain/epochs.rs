@@ -305,13 +305,15 @@ fn a_recovery_fences_off_the_old_term_but_for_the_blocks_that_it_keeps() {
 
 #[test]
 fn the_encoding_is_pinned() {
-    let (_, data) = after_changes(1);
+    let (machine, data) = after_changes(1);
     let Some(handover @ Handover::Epoch { last, proof, ledger, .. }) =
         &data.epochs().latest().handover.clone()
     else {
         panic!("the epoch did not change");
     };
     assert_eq!(encode(handover), encode(&(0u8, 1u64, &last.header, &last.seal, proof, ledger)));
+    let list = encode(&(1u32, handover));
+    assert_eq!(machine.history.read("handovers").unwrap(), [&list[..], &stepwise_types::Hash::of(&list).0].concat());
     let signed = recovery(&data, &[]);
     let response = Response::Handovers(vec![Handover::Recovery(signed.clone())]);
     assert_eq!(encode(&response), encode(&(9u8, 1u32, 1u8, signed)));

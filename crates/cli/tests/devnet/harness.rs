@@ -203,8 +203,9 @@ impl Network {
         [0, 1, 2, 3].map(|node| self.api(node)).join(",")
     }
 
-    pub fn home(&self, node: usize) -> &Path {
-        Path::new(self.manifest["nodes"][node]["home"].as_str().unwrap())
+    pub fn home(&self, node: usize) -> PathBuf {
+        let listed = self.manifest["nodes"][node]["home"].as_str();
+        listed.map_or_else(|| self.path().join(format!("net/node{node}")), PathBuf::from)
     }
 
     /// Replaces each validator in turn.
@@ -239,8 +240,7 @@ impl Drop for Network {
     fn drop(&mut self) {
         if thread::panicking() {
             for node in 0..4 {
-                let log = fs::read_to_string(self.path().join(format!("net/node{node}/node.log")))
-                    .unwrap_or_default();
+                let log = fs::read_to_string(self.home(node).join("node.log")).unwrap_or_default();
                 let lines: Vec<&str> = log.lines().collect();
                 eprintln!("--- node {node}\n{}", lines[lines.len().saturating_sub(6)..].join("\n"));
             }
