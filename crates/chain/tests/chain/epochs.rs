@@ -313,7 +313,10 @@ fn the_encoding_is_pinned() {
     };
     assert_eq!(encode(handover), encode(&(0u8, 1u64, &last.header, &last.seal, proof, ledger)));
     let list = encode(&(1u32, handover));
-    assert_eq!(machine.history.read("handovers").unwrap(), [&list[..], &stepwise_types::Hash::of(&list).0].concat());
+    assert_eq!(
+        machine.history.read("handovers").unwrap(),
+        [&list[..], &stepwise_types::Hash::of(&list).0].concat()
+    );
     let signed = recovery(&data, &[]);
     let response = Response::Handovers(vec![Handover::Recovery(signed.clone())]);
     assert_eq!(encode(&response), encode(&(9u8, 1u32, 1u8, signed)));
