@@ -73,7 +73,7 @@ impl Conversion {
             before: Vec::new(),
             after: Vec::new(),
             made: NewEntries::default(),
-            spare: Vec::new(),
+            spare: Default::default(),
         })
     }
 }
@@ -89,8 +89,8 @@ pub struct Converter {
     pub(crate) after: Vec<u8>,
     /// What the last call of a fold made.
     pub(crate) made: NewEntries,
-    /// The last fold's accumulator, kept to save an allocation.
-    pub(crate) spare: Vec<u8>,
+    /// The last fold's accumulator and header, kept to save allocations.
+    pub(crate) spare: [Vec<u8>; 2],
 }
 
 pub(crate) struct Attempt {

@@ -5,12 +5,12 @@ use crate::{
     calls::Deferred,
     execution::{Execution, Fate, LeftOut},
     ledger::Stored,
-    stager::Adopted,
+    stager::{Adopted, Census},
     sweep::{Stage, Sweep},
     unit::Units,
     weight,
 };
-use std::iter;
+use std::{iter, sync::Arc};
 use stepwise_types::{Block, Body, Hash, Receipt, Transaction, governance::Message};
 use stepwise_vm::Runtime;
 
@@ -154,7 +154,8 @@ impl Draft {
         let wanted =
             weight::of_typical_transaction(self.parent.rules()).saturating_mul(candidates.len() as u64);
         let steps = self.leaving_room(steps, wanted).min(self.intact_steps());
-        let mut execution = self.execution(steps, time_ms)?;
+        let census = self.census();
+        let mut execution = self.execution(steps, time_ms, census.as_deref())?;
         let (mut body, mut set_aside) = (Body::default(), Vec::new());
         body.governance = execution.accepted(governance)?;
 
@@ -229,7 +230,8 @@ impl Draft {
             }
             self.step()?;
         }
-        let mut execution = self.execution(header.sweep_steps, header.time_ms)?;
+        let census = self.census();
+        let mut execution = self.execution(header.sweep_steps, header.time_ms, census.as_deref())?;
         for message in &body.governance {
             let added = execution.message(message)?;
             added.map_err(|error| ApplyError::Invalid(format!("a governance message: {error}")))?;
@@ -255,13 +257,23 @@ impl Draft {
         self.stages.partition_point(|stage| stage.adopted.seal.check().is_ok()) as u32 - 1
     }
 
-    fn execution(&self, steps: u32, time_ms: u64) -> Result<Execution<'_>, Fault> {
+    fn census(&self) -> Option<Arc<Census>> {
+        self.stager.as_ref()?.census(&self.parent, &self.stages[0].system)
+    }
+
+    fn execution<'a>(
+        &'a self,
+        steps: u32,
+        time_ms: u64,
+        census: Option<&'a Census>,
+    ) -> Result<Execution<'a>, Fault> {
         let stage = &self.stages[steps as usize];
         let stored = Stored {
             tree: &stage.tree,
             layout: stage.system.layout,
             conversion: self.conversion.as_ref(),
             step_weight: self.parent.params().step_weight,
+            census,
         };
         Execution::new(&self.parent, stage, &self.runtime, stored, time_ms)
     }

@@ -8,6 +8,7 @@
 //! Layout and generation are 2 bytes each, big-endian. Only a runtime can read a body.
 
 use crate::Fault;
+use smallvec::SmallVec;
 use stepwise_state::Range;
 use stepwise_types::{Hash, Layout};
 
@@ -36,9 +37,25 @@ pub fn entry_key(account: &Hash, generation: Generation, sub_key: &[u8]) -> Vec<
 
 /// The stored value of a header. The id must be at most `MAX_ACCOUNT_ID_BYTES` long.
 pub fn header_value(layout: Layout, generation: Generation, account: &str, body: &[u8]) -> Vec<u8> {
+    short_header_value(layout, generation, account, body).to_vec()
+}
+
+/// A header's stored value, which is usually short.
+pub(crate) type HeaderValue = SmallVec<[u8; 112]>;
+
+/// The same as [`header_value`].
+pub(crate) fn short_header_value(
+    layout: Layout,
+    generation: Generation,
+    account: &str,
+    body: &[u8],
+) -> HeaderValue {
     let length = u8::try_from(account.len()).expect("the vm bounds account ids");
     let ([a, b], [c, d]) = (layout.to_be_bytes(), generation.to_be_bytes());
-    [&[a, b, c, d, length], account.as_bytes(), body].concat()
+    let mut value = HeaderValue::from_slice(&[a, b, c, d, length]);
+    value.extend_from_slice(account.as_bytes());
+    value.extend_from_slice(body);
+    value
 }
 
 /// The stored value of an entry.
@@ -86,19 +103,34 @@ impl<'a> Item<'a> {
         })
     }
 
+    /// A header's live generation.
+    pub(crate) fn generation(&self) -> Result<Generation, Fault> {
+        let generation = self.envelope.first_chunk().map(|bytes| Generation::from_be_bytes(*bytes));
+        generation.ok_or_else(|| self.no_account())
+    }
+
+    fn no_account(&self) -> Fault {
+        Fault::Inconsistent(format!("no account id at {}", hex::encode(self.account_key)))
+    }
+
     /// A header's account id and live generation.
     pub fn account(&self) -> Result<(&'a str, Generation), Fault> {
-        let read = || {
-            let id = str::from_utf8(self.envelope.get(3..)?).ok()?;
-            Some((id, Generation::from_be_bytes(*self.envelope.first_chunk()?)))
-        };
-        read()
-            .ok_or_else(|| Fault::Inconsistent(format!("no account id at {}", hex::encode(self.account_key))))
+        let id = self.envelope.get(3..).and_then(|id| str::from_utf8(id).ok());
+        Ok((id.ok_or_else(|| self.no_account())?, self.generation()?))
     }
 
     /// Of a header: the start of its entries' keys, this many generations on.
     pub fn entry_prefix(&self, later: Generation) -> Result<Vec<u8>, Fault> {
-        Ok(entry_key(&Hash(*self.account_key), self.account()?.1.wrapping_add(later), &[]))
+        self.entry_start(later).map(Vec::from)
+    }
+
+    /// The same with no allocation.
+    pub(crate) fn entry_start(&self, later: Generation) -> Result<[u8; ENTRY_PREFIX_BYTES], Fault> {
+        let mut prefix = [0; ENTRY_PREFIX_BYTES];
+        let (account, generation) = prefix.split_at_mut(self.account_key.len());
+        account.copy_from_slice(self.account_key);
+        generation.copy_from_slice(&self.generation()?.wrapping_add(later).to_be_bytes());
+        Ok(prefix)
     }
 
     /// Whether it belongs to the runtime's settings.

@@ -55,7 +55,7 @@ impl Replay {
         self.system.enact(height, 1);
         let tree = self.tree.tidy().map_err(Fault::from)?;
         let (layout, conversion) = (runtime.manifest().layout, self.conversion.as_ref());
-        let stored = Stored { tree: &tree, layout, conversion, step_weight: 0 };
+        let stored = Stored { tree: &tree, layout, conversion, step_weight: 0, census: None };
         let now = stepwise_vm::Block { height, time_ms: block.header.time_ms };
         let mut calls = Calls::new(runtime, stored, self.system.rules(), now, u64::MAX)?;
         let mut preparer = Preparer::new(runtime, stored);

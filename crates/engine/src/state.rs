@@ -327,7 +327,7 @@ impl State {
             Err(Rejection::Expired { next })
         } else if transaction.expires > next + EXPIRY_WINDOW {
             Err(Rejection::TooEarly { latest: next + EXPIRY_WINDOW })
-        } else if self.members.binary_search(&transaction.signer).is_err() {
+        } else if self.members.binary_search_by_key(&halves(&transaction.signer), halves).is_err() {
             Err(Rejection::NotMember(transaction.signer))
         } else {
             Ok(())
@@ -340,10 +340,17 @@ impl State {
             layout: self.system.layout,
             conversion,
             step_weight: self.params().step_weight,
+            census: None,
         }
     }
 
     pub(crate) fn next_governance(&self) -> Governance<'_> {
         Governance { chain_id: &self.chain_id, genesis: &self.genesis, height: self.height() + 1 }
     }
+}
+
+/// A key as numbers, which have its order and compare faster than bytes.
+fn halves(key: &PublicKey) -> (u128, u128) {
+    let halves = key.0.as_chunks().0;
+    (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
 }

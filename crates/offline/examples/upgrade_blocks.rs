@@ -111,7 +111,9 @@ fn main() -> Result<()> {
                 let file = disk.open_read_only(name)?;
                 file.uncache(0, file.size()?);
             }
-            (blocks, bench.spent) = (0, [0.0; 3]);
+            let (start, before) = (Instant::now() - bench.tail, processor_seconds()?);
+            pool.install(|| bench.stage(&state, start))?;
+            (blocks, bench.spent) = (0, [processor_seconds()? - before, 0.0, 0.0]);
         }
         let calls = runnable_calls(&state, &mut traffic, *calls)?;
         state = pool.install(|| bench.slot(&state, steps, calls))?;
@@ -149,6 +151,15 @@ fn runnable_calls(state: &State, traffic: &mut Traffic, count: usize) -> Result<
 }
 
 impl Bench {
+    /// Stages for the rest of the slot that began at `start`.
+    fn stage(&self, state: &State, start: Instant) -> Result<()> {
+        while self.options.mode == Mode::Staged
+            && start.elapsed() < Duration::from_millis(self.options.slot_ms)
+            && self.stager.work(state, &|| ())? != Worked::Idle
+        {}
+        Ok(())
+    }
+
     /// Runs a block and stages after it. It skips the rest of the slot.
     fn slot(&mut self, state: &State, most: u32, calls: Vec<Transaction>) -> Result<State> {
         let (mode, slot) = (self.options.mode, Duration::from_millis(self.options.slot_ms));
@@ -173,10 +184,7 @@ impl Bench {
         let execution = lap();
         self.store.commit(applied.state.tree(), &[])?;
         let (commit, after_block, header) = (lap(), processor_seconds()?, applied.state.header());
-        while mode == Mode::Staged
-            && start.elapsed() < slot
-            && self.stager.work(&applied.state, &|| ())? != Worked::Idle
-        {}
+        self.stage(&applied.state, start)?;
         self.tail = execution + commit;
         self.spent[0] += processor_seconds()? - after_block;
         self.spent[1] += after_steps - before_steps;

@@ -4,7 +4,7 @@ use super::{Accounts, OldEntry, Packed, Unfolded, Whole};
 use crate::{
     Converter, Fault, State,
     calls::for_each_call,
-    item::{Item, account_key},
+    item::{HeaderValue, Item, account_key},
     ledger::Stored,
     records, weight,
 };
@@ -19,7 +19,7 @@ pub(crate) struct Restructured {
 }
 
 /// The stored value of an account's new header, and its entries.
-type NewAccount = (Vec<u8>, Restructured);
+type NewAccount = (HeaderValue, Restructured);
 
 impl Restructured {
     pub fn is_empty(&self) -> bool {

@@ -31,7 +31,7 @@ impl<'a> Accounts<'a> {
     /// Converts the account of an old header, in memory. A giant is refused without reading much, since every query on it
     /// comes here.
     pub fn convert(&self, converter: &mut Converter, header: &Item<'_>) -> Result<Whole, Fault> {
-        let (prefix, mut read) = (header.entry_prefix(0)?, Read::new(self.limit));
+        let (prefix, mut read) = (header.entry_start(0)?, Read::new(self.limit));
         let mut totals = Ok(Totals::default());
         self.tree.scan_under(Range::Entries, &prefix, |key, value| {
             if read.entries.len() == MANY_ENTRIES {
@@ -112,7 +112,7 @@ impl<'a> InOrder<'a> {
     ) -> Result<(u64, Result<Packed, Unfolded>), Fault> {
         let (Self { scanner, limit, entries }, mut weight) = (self, 0);
         entries.clear();
-        scanner.under(&header.entry_prefix(0)?, |key, value| {
+        scanner.under(&header.entry_start(0)?, |key, value| {
             weight += size_weight(value);
             entries.push(key, value);
             weight <= *limit

@@ -111,7 +111,8 @@ impl Converter {
             let entries = turn.store(output, bookmark.entries)?;
             turn.end = End::Unfinished(Bookmark { begun: Some((fold, next)), entries, ..bookmark });
         } else {
-            let new_header = (header.account_key.to_vec(), Some(self.finish(fold, header, output)?));
+            let new_header =
+                (header.account_key.to_vec(), Some(self.finish(fold, header, output)?.into_vec()));
             turn.store(output, bookmark.entries)?;
             turn.tree =
                 turn.tree.without(Range::Entries, &old_prefix)?.apply(Range::Headers, vec![new_header])?;

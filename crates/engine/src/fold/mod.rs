@@ -44,7 +44,7 @@ struct Fold {
 /// What the calls of a fold have made, and what they weigh.
 struct Output {
     /// The start of the new entries' keys.
-    prefix: Vec<u8>,
+    prefix: [u8; ENTRY_PREFIX_BYTES],
     /// The keys and stored values of new entries.
     entries: Batch,
     weight: u64,
@@ -67,7 +67,7 @@ pub struct Folded {
 
 /// The same with its entries in one buffer.
 pub(crate) struct Packed {
-    pub header: Vec<u8>,
+    pub header: item::HeaderValue,
     pub entries: Batch,
     /// How many entries it had before.
     pub old_entries: u64,
@@ -92,7 +92,10 @@ impl Converter {
     ) -> Result<(u64, Result<Folded, Unfolded>), Fault> {
         let (weight, packed) =
             self.fold_packed(header, entries.iter().map(|(key, value)| (&key[..], &value[..])), limit)?;
-        let unpack = |Packed { header, entries, .. }| Folded { header, entries: owned(&entries).collect() };
+        let unpack = |Packed { header, entries, .. }| Folded {
+            header: header.into_vec(),
+            entries: owned(&entries).collect(),
+        };
         Ok((weight, packed.map(unpack)))
     }
 
@@ -148,7 +151,7 @@ impl Converter {
     fn begin(&mut self, converter: u32, header: &Item<'_>, output: &mut Output) -> Result<Fold, Broken> {
         self.check_layout(header)?;
         let (instance, mut accumulator) =
-            (&mut self.attempts[converter as usize].instance, take(&mut self.spare));
+            (&mut self.attempts[converter as usize].instance, take(&mut self.spare[0]));
         output.paid(
             Reason::InBegin,
             instance.fold_begin(header.is_settings(), header.body, &mut accumulator)?,
@@ -178,8 +181,14 @@ impl Converter {
     }
 
     /// Gives the new header's stored value.
-    fn finish(&mut self, mut fold: Fold, header: &Item<'_>, output: &mut Output) -> Result<Vec<u8>, Broken> {
-        let (instance, mut body) = (&mut self.attempts[fold.converter as usize].instance, Vec::new());
+    fn finish(
+        &mut self,
+        mut fold: Fold,
+        header: &Item<'_>,
+        output: &mut Output,
+    ) -> Result<item::HeaderValue, Broken> {
+        let (instance, mut body) =
+            (&mut self.attempts[fold.converter as usize].instance, take(&mut self.spare[1]));
         self.made.clear();
         output.paid(Reason::InFinish, instance.fold_finish(&fold.accumulator, &mut body, &mut self.made)?)?;
         self.replace(&mut fold, header, Some(&body), output)?;
@@ -188,8 +197,9 @@ impl Converter {
         }
         let (account, generation) = header.account()?;
         output.weight += weight::of_bytes(body.len());
-        self.spare = fold.accumulator;
-        Ok(item::header_value(self.to, generation.wrapping_add(1), account, &body))
+        let value = item::short_header_value(self.to, generation.wrapping_add(1), account, &body);
+        self.spare = [fold.accumulator, body];
+        Ok(value)
     }
 
     /// Takes what the last call made in place of `old`, and books the holdings of both.
@@ -253,7 +263,7 @@ impl Fold {
 
 impl Output {
     fn new(header: &Item<'_>) -> Result<Self, Fault> {
-        Ok(Self { prefix: header.entry_prefix(1)?, entries: Batch::default(), weight: 0 })
+        Ok(Self { prefix: header.entry_start(1)?, entries: Batch::default(), weight: 0 })
     }
 
     /// Forgets what a converter made before it failed.

@@ -5,6 +5,7 @@ use crate::{
     Conversion, Converter, Fault,
     fold::{Obstacle, OldEntry},
     item::Item,
+    stager::Census,
     weight,
 };
 use bytes::Bytes;
@@ -33,6 +34,8 @@ pub(crate) struct Stored<'a> {
     pub conversion: Option<&'a Conversion>,
     /// The most that one conversion weighs.
     pub step_weight: u64,
+    /// It spares reads in a fold. No result depends on it.
+    pub census: Option<&'a Census>,
 }
 
 /// Accounts as they are stored, each with its header read and converted. Each list is one thread's work.
@@ -134,9 +137,10 @@ impl Stored<'_> {
             if let Some(value) = value.as_ref().filter(|_| self.folds())
                 && let header = Item::parse(Range::Headers, key, value)?
                 && header.layout != self.layout
+                && !self.census.is_some_and(|census| census.is_empty(&Hash(*key)))
             {
                 old.push(index);
-                prefixes.push(header.entry_prefix(0)?);
+                prefixes.push(header.entry_start(0)?);
             }
             read[index].header = value;
         }
@@ -168,7 +172,7 @@ impl Stored<'_> {
         let mut account = Account { id: Id::from_slice(read.id), key, ..Account::default() };
         if let Some(value) = &value {
             let header = Item::parse(Range::Headers, &key.0, value)?;
-            account.generation = header.account()?.1;
+            account.generation = header.generation()?;
             if header.layout != self.layout && self.folds() {
                 let (weight, folded) =
                     self.restructure(self.converter(converter)?, &header, read.entries.take())?;

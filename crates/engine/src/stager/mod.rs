@@ -6,16 +6,18 @@
 //!
 //! Staged work is a cache. With any of it, with none, or with its files changed, a block has the same header.
 
+mod census;
 mod job;
 mod outlook;
 mod stretch;
 mod table;
 mod work;
 
+pub(crate) use census::Census;
 pub(crate) use table::{Adopted, Table};
 
 use crate::{Fault, State, System, unit::Units};
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use outlook::Outlook;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -32,6 +34,7 @@ struct Shared {
     store: Store,
     /// What is synced. Blocks read nothing else here, so they never wait for the stager.
     published: ArcSwap<Table>,
+    census: ArcSwapOption<Census>,
     work: Mutex<Option<Work>>,
 }
 
@@ -63,7 +66,12 @@ pub struct Staged {
 impl Stager {
     /// Starts with nothing staged.
     pub fn new(store: Store) -> Self {
-        Self(Arc::new(Shared { store, published: ArcSwap::default(), work: Mutex::default() }))
+        Self(Arc::new(Shared {
+            store,
+            published: ArcSwap::default(),
+            census: ArcSwapOption::empty(),
+            work: Mutex::default(),
+        }))
     }
 
     /// Does one piece of work ahead of `state`, on the current rayon pool: up to four steps, or about 8 MB.
@@ -79,8 +87,17 @@ impl Stager {
         if held.take_if(|work| work.table.terms != terms).is_some() {
             published.store(Arc::default());
         }
+        let census = self.0.census.load_full().filter(|census| census.terms == terms);
+        self.0.census.store(census.clone());
         let Some(migration) = system.open_migration() else { return Ok(Worked::Idle) };
         let (conversion, step_weight) = (&state.conversion_of(migration)?, state.params().step_weight);
+        if let Some((_, cursor)) = migration.cursor.position().filter(|_| conversion.folds())
+            && let Some(census) = census.or_else(|| Census::new(state, terms.clone(), cursor).map(Arc::new))
+            && let Some((census, bytes)) = census.further(state, give_way)?
+        {
+            self.0.census.store(Some(Arc::new(census)));
+            return Ok(Worked::Piece { weight: bytes, bytes: 0 });
+        }
         let mut work = held.take().map_or_else(|| Work::new(store, terms), Ok)?;
         let publish = |table: &Table| published.store(Arc::new(table.clone()));
         let worked = work.piece(state, migration, Units { conversion, step_weight, give_way }, &publish);
@@ -124,6 +141,15 @@ impl Stager {
         table.seal().check().ok()?;
         let Outlook { steps, bytes, gap, .. } = Outlook::of(&table, tree, migration, units, enough).ok()?;
         Some(Staged { steps, bytes, is_all: gap.is_none() && migration.progress.phase == Phase::Migrating })
+    }
+
+    /// What is known of the old accounts in the block after `parent`, which starts with `system`.
+    pub(crate) fn census(&self, parent: &State, system: &System) -> Option<Arc<Census>> {
+        let terms = Terms::of(system, parent.params().step_weight);
+        self.0
+            .census
+            .load_full()
+            .filter(|census| census.terms == terms && census.holds_after(parent.header()))
     }
 
     /// What is staged for the migration that is open in `system`.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use stepwise_engine::{Draft, Proposal, Staged, Stager, State, Worked};
 use stepwise_state::{Disk, Store};
 use stepwise_types::{
-    Params, Phase, Protocol, Transaction,
+    Outcome, Params, Phase, Protocol, Transaction,
     governance::{Action, Ceiling, Message},
 };
 
@@ -347,4 +347,17 @@ fn a_giant_is_staged_before_anyone_waits_for_it() {
     let draft = follower.block(20, &[transfer("a1", "a0", 1)], |_| ());
     assert_eq!(follower.chain.balance("a0"), 1001);
     assert!(draft.unstaged_weight() < follower.chain.state.params().step_weight);
+}
+
+#[test]
+fn what_a_later_state_shows_of_accounts_without_entries_is_not_used_for_an_earlier_one() {
+    let ledger = Vec::from_iter((0..ACCOUNTS).map(|index| (format!("a{index}"), 100, vec![5; index % 2])));
+    let mut follower = Follower::before("marrow-v3", &ledger, 1, Protocol::newest());
+    let parent = follower.chain.state.clone();
+    let releases = Vec::from_iter((0..ACCOUNTS).map(|index| release_hold(&format!("a{index}"), 0)));
+    follower.block(0, &releases, |_| ());
+    let (block, receipts, _) = follower.chain.history.last().unwrap();
+    assert_eq!(receipts.iter().filter(|it| it.outcome == Outcome::Succeeded).count(), ACCOUNTS / 2);
+    follower.stage_all();
+    parent.draft().unwrap().adopting(&follower.stager).apply(block).unwrap();
 }
