@@ -121,7 +121,8 @@ impl Pace {
         let (units, least) = (calls + commit_units(adopted, block.sweep_bytes), u64::from(MIN_CALLS / 2));
         (self.calls, self.sweep_bytes) = ([calls, self.calls[0]], block.sweep_bytes);
         if block.is_enactment {
-            [&mut self.call, &mut self.running, &mut self.writing].into_iter().for_each(Cost::warm_again);
+            // The disk is the same under new code.
+            [&mut self.call, &mut self.running].into_iter().for_each(Cost::warm_again);
         }
         if units >= least {
             // A sweep's long commit is the disk's own speed.
