@@ -62,6 +62,21 @@ The goal was 500, and is missed. These are the changes between the columns:
 Wasm is now 37% of a sweep's profile, and a third of that is the reset. A fold spends about 58% in its single calls. What is left to try is smaller cards,
 and less work in the SDK, which would change every module's hash.
 
+## Keeping both cores busy
+
+The stager used only 80% of two cores. It converted a stretch on both, and then cut it out, placed it, wrote it and waited for the device mostly on one.
+Now it converts the next stretch meanwhile. That alone, with `upgrade_blocks` on 10 million accounts and two separate 2-core machines, twice on each, alternately:
+
+| 20 million items | Wall time of staging | Core-ns an item | Cores in use |
+|---|---|---|---|
+| One after the other | 13.4 to 15.0 s | 1,103 to 1,214 | 80 to 84% |
+| **Side by side** | 10.5 to 11.9 s | 982 to 1,106 | 93 to 94% |
+
+Both were incremental builds, which run about a tenth slower. The stretch that was converted ahead is thrown away at each commit, which wastes about 70 ms a slot.
+
+A tenth of what is left is the kernel clearing new page cache, on hosts that take freed memory back. Freeing the old files' pages only just before
+new ones are written might save two thirds of that. It was not built.
+
 ## The allowance
 
 The heaviest block must fit a slot on the median machine with nothing staged. Here it takes 3.9 s, and 3.8 s in a fold. We first allowed two and a half block weights.
