@@ -83,7 +83,7 @@ parallel checks. Hex went to a vectorized library, since it was a tenth of the l
 |---|---|
 | One call into the runtime for a run of conversions | Of a sweep, the runtime's code is 35% and calling it about 20%. Batching could save half of the latter, and would need a second way to reset memory |
 | Syncing history's three logs at once | An empty block commits in 7 ms on the cloud machines, with every sync |
-| Link-time optimization | Whole blocks on 2-core machines, in 19 alternating pairs of runs: 6 to 12% faster in the first seven but one, and no faster in the other twelve, while equal runs differed by a third. Thin LTO and one code unit showed nothing. Tests would need a build of their own |
+| Link-time optimization | In four alternating series of three to six runs on 2-core machines, the median block was 12%, 4% and 10% faster, and 12% slower. Equal runs differed by a third. Thin LTO and one code unit showed nothing. Tests would need a build of their own |
 | Building the signature library without overflow checks | 2.53 µs against 2.55 |
 
 ## 15,000 transfers a second
