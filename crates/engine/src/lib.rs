@@ -57,7 +57,7 @@ pub use records::epoch_key;
 pub use replay::Replay;
 pub use runtimes::Runtimes;
 pub use schedule::{Reports, Scheduled};
-pub use signatures::{all_signed, survives_panic};
+pub use signatures::{Signatures, all_signed, survives_panic};
 pub use stager::{Staged, Stager, Worked};
 pub use state::State;
 pub use system::{Ended, Ending, Pending, Protocols, SinceV2, System};

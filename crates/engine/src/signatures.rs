@@ -9,19 +9,25 @@
     reason = "randomness only blinds a batch, and cannot change its verdict"
 )]
 
+use crate::Checked;
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use commonware_parallel::Sequential;
 use ed25519_zebra::{VerificationKeyBytes, batch::Verifier};
+use foldhash::fast::RandomState;
 use rayon::prelude::*;
 use std::{
     cell::Cell,
+    collections::HashMap,
     ops::RangeInclusive,
     panic::{self, UnwindSafe},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
-use stepwise_types::{Hash, Transaction};
+use stepwise_types::{Block, Hash, Transaction};
 
 /// The signatures checked together: each core gets an equal share, within these bounds.
 const BATCH: RangeInclusive<usize> = 256..=4096;
@@ -63,32 +69,107 @@ impl Fuse {
     }
 }
 
-/// Whether every signature holds, in a validator's block or in what it forwards.
-pub fn all_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
-    in_batches(transactions, |batch| {
-        let is_wide = batch.len() >= SMALLEST_WIDE_BATCH && has_wide_lanes();
-        is_wide && WIDE.accepts(|| is_signed(chain_id, batch, true)) || is_signed(chain_id, batch, false)
-    })
+/// A block's signatures. Each is checked once, by whoever gets to it first.
+pub struct Signatures {
+    chain_id: Hash,
+    block: Arc<Block>,
+    /// Whether each is known to hold.
+    holds: Box<[AtomicBool]>,
+    /// Whether [`Self::all_hold`] has taken over what is left.
+    is_closed: AtomicBool,
 }
 
-/// The same for what anybody may have sent.
+impl Signatures {
+    /// Checks nothing yet.
+    pub fn new(chain_id: Hash, block: Arc<Block>) -> Self {
+        let holds = block.body.transactions.iter().map(|_| false.into()).collect();
+        Self { chain_id, block, holds, is_closed: false.into() }
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.holds.len()
+    }
+
+    /// Passes those of transactions that this node has `checked` already. An id does not cover the signature, so
+    /// they must be equal in every byte.
+    pub fn recognize<'a>(&self, checked: impl Iterator<Item = &'a Checked>) {
+        let transactions = &self.block.body.transactions;
+        let start = |transaction: &Transaction| u64::from_le_bytes(transaction.signature.0.as_chunks().0[0]);
+        let places: HashMap<_, _, RandomState> = transactions.iter().map(start).zip(0usize..).collect();
+        for checked in checked {
+            if let Some(&place) = places.get(&start(checked))
+                && let (transaction, holds) = (&transactions[place], &self.holds[place])
+                && transaction == &**checked
+            {
+                holds.store(true, Relaxed);
+            }
+        }
+    }
+
+    /// Checks what it can until [`Self::all_hold`] is called, which never waits for it.
+    pub fn check_ahead(&self) {
+        let mut open = Vec::from_iter(self.open());
+        open.sort_by_cached_key(|(transaction, _)| by_signer(transaction));
+        open.par_chunks(*BATCH.end()).with_max_len(1).all(|open| {
+            let batch = Vec::from_iter(open.iter().map(|(transaction, _)| *transaction));
+            let all_hold = !self.is_closed.load(Relaxed) && is_vouched_batch_signed(&self.chain_id, &batch);
+            if all_hold {
+                open.iter().for_each(|(_, holds)| holds.store(true, Relaxed));
+            }
+            all_hold
+        });
+    }
+
+    /// Checks the rest, and says whether every signature holds.
+    pub fn all_hold(&self) -> bool {
+        self.is_closed.store(true, Relaxed);
+        let open = self.open().map(|(transaction, _)| transaction);
+        in_batches(open, |batch| is_vouched_batch_signed(&self.chain_id, batch))
+    }
+
+    fn open(&self) -> impl Iterator<Item = (&Transaction, &AtomicBool)> {
+        self.block.body.transactions.iter().zip(&self.holds).filter(|(_, holds)| !holds.load(Relaxed))
+    }
+}
+
+/// Whether every signature holds, in a validator's block or in what it forwards.
+pub fn all_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
+    in_batches(transactions, |batch| is_vouched_batch_signed(chain_id, batch))
+}
+
+fn is_vouched_batch_signed(chain_id: &Hash, batch: &[&Transaction]) -> bool {
+    let is_wide = batch.len() >= SMALLEST_WIDE_BATCH && has_wide_lanes();
+    is_wide && WIDE.accepts(|| is_signed(chain_id, batch, true)) || is_signed(chain_id, batch, false)
+}
+
+/// The same as [`all_signed`] for what anybody may have sent.
 pub(crate) fn all_submitted_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
     in_batches(transactions, |batch| is_signed(chain_id, batch, false))
 }
 
-fn in_batches(transactions: &[Transaction], holds: impl Fn(&[&Transaction]) -> bool + Send + Sync) -> bool {
-    // A batch pays once for each distinct key, so one signer's transactions go together.
-    let mut by_signer = Vec::from_iter(transactions);
-    let key = |transaction: &&Transaction| u64::from_be_bytes(transaction.signer.0.as_chunks().0[0]);
+/// A batch pays once for each distinct key, so one signer's transactions go together.
+fn by_signer(transaction: &Transaction) -> u64 {
+    u64::from_be_bytes(transaction.signer.0.as_chunks().0[0])
+}
+
+fn in_batches<'a>(
+    transactions: impl IntoIterator<Item = &'a Transaction>,
+    holds: impl Fn(&[&Transaction]) -> bool + Send + Sync,
+) -> bool {
+    let mut transactions = Vec::from_iter(transactions);
     // A client's few transactions must wake no other thread.
     if transactions.len() > *BATCH.end() {
-        by_signer.par_sort_by_cached_key(key);
+        transactions.par_sort_by_cached_key(|transaction| by_signer(transaction));
     } else {
-        by_signer.sort_by_cached_key(key);
+        transactions.sort_by_cached_key(|transaction| by_signer(transaction));
     }
     let threads = rayon::current_num_threads();
     let batches = transactions.len().div_ceil(*BATCH.end()).max(2 * threads).next_multiple_of(threads);
-    by_signer.par_chunks(transactions.len().div_ceil(batches).max(*BATCH.start())).with_max_len(1).all(holds)
+    transactions
+        .par_chunks(transactions.len().div_ceil(batches).max(*BATCH.start()))
+        .with_max_len(1)
+        .all(holds)
 }
 
 /// With these instructions the wide library is four times as fast as the other. Without them it is slower.
@@ -138,7 +219,7 @@ fn framed(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use stepwise_types::{Nonce, PublicKey, SecretKey};
+    use stepwise_types::{Body, Nonce, PublicKey, SecretKey};
 
     const CHAIN: Hash = Hash([1; 32]);
 
@@ -159,6 +240,37 @@ mod tests {
             Transaction::sign(&CHAIN, &key, index as u64, Nonce::default(), "x".repeat(index % 300))
         };
         (0..count).map(sign).collect()
+    }
+
+    fn of_block(transactions: Vec<Transaction>) -> Signatures {
+        let header = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+        Signatures::new(CHAIN, Block { header, body: Body { transactions, ..Body::default() } }.into())
+    }
+
+    #[test]
+    fn only_the_very_same_transaction_goes_unchecked_a_second_time() {
+        let good = transactions(40);
+        let checked = Vec::from_iter(good[..30].iter().map(|it| Checked::vouched(&CHAIN, it.clone())));
+        let changes: [fn(&mut Transaction); 3] =
+            [|_| (), |it| it.signature.0[40] ^= 1, |it| it.call.push('x')];
+        for (change, open) in changes.into_iter().zip([10, 11, 11]) {
+            let mut block = good.clone();
+            change(&mut block[7]);
+            let signatures = of_block(block);
+            signatures.recognize(checked.iter());
+            assert_eq!((signatures.open().count(), signatures.all_hold()), (open, open == 10));
+        }
+    }
+
+    #[test]
+    fn checking_ahead_leaves_nothing_but_a_batch_with_a_forgery() {
+        let mut block = transactions(40);
+        for open in [0, 40] {
+            let signatures = of_block(block.clone());
+            signatures.check_ahead();
+            assert_eq!((signatures.open().count(), signatures.all_hold()), (open, open == 0));
+            block[39].expires += 1;
+        }
     }
 
     #[test]

@@ -81,6 +81,29 @@ pub(crate) fn on_staging_threads(work: impl FnOnce() + Send) -> Duration {
     })
 }
 
+/// Starts `work` on a pool of threads that run only where a core has nothing else to do, so nothing may wait for it.
+/// A block keeps two cores busy. On a machine with no more, the work is dropped.
+pub(crate) fn on_idle_cores(work: impl FnOnce() + Send + 'static) {
+    static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+        let threads = rayon::current_num_threads().checked_sub(2).filter(|threads| *threads > 0)?;
+        let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "idle".to_owned());
+        Some(builder.start_handler(|_| give_way_to_all()).build().expect("threads can be started"))
+    });
+    if let Some(pool) = &*POOL {
+        pool.spawn(work);
+    }
+}
+
+/// Unlike niceness, this lets a thread that wakes take the core at once. If it is refused, the thread competes as an equal.
+#[allow(unsafe_code)]
+fn give_way_to_all() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: the parameters are integers, for which zero is valid, and the call only reads them.
+    unsafe {
+        libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &std::mem::zeroed());
+    }
+}
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;

@@ -9,7 +9,7 @@ use crate::{
     staging::Piece,
 };
 use std::{sync::Arc, time::Duration};
-use stepwise_engine::{Applied, ApplyError, Draft, Fault, Stager, State, Worked, all_signed};
+use stepwise_engine::{Applied, ApplyError, Draft, Fault, Signatures, Stager, State, Worked};
 use stepwise_types::{Block, Hash, Seal};
 
 /// A job that runs steps ahead ends after this long, so that a proposal does not wait for many.
@@ -224,7 +224,7 @@ impl Ahead {
         Ok(Outcome::Built(self, executed, built))
     }
 
-    fn run(mut self, block: &Block, is_final: bool, machine: &dyn Machine) -> Result<Outcome, Fault> {
+    fn run(mut self, block: &Arc<Block>, is_final: bool, machine: &dyn Machine) -> Result<Outcome, Fault> {
         let result = match self.execute(block, machine) {
             Ok(executed) => Ok(executed),
             Err(ApplyError::Fault(fault)) => return Err(fault),
@@ -237,15 +237,11 @@ impl Ahead {
         Ok(Outcome::Ran(self, result))
     }
 
-    fn execute(&mut self, block: &Block, machine: &dyn Machine) -> Result<Executed, ApplyError> {
-        let (transactions, calls) = (&block.body.transactions, block.body.transactions.len() as u64);
-        let (is_signed, signatures) = timed(machine, || {
-            machine.charge(Effort::Signatures(calls));
-            all_signed(self.draft.parent().chain_id(), transactions)
-        });
-        if !is_signed {
-            return Err(ApplyError::Invalid("a transaction's signature does not hold".to_owned()));
-        }
+    /// Signatures come last, so that cores which the calls leave idle can check them meanwhile.
+    fn execute(&mut self, block: &Arc<Block>, machine: &dyn Machine) -> Result<Executed, ApplyError> {
+        let calls = block.body.transactions.len() as u64;
+        let unchecked = Arc::new(Signatures::new(*self.draft.parent().chain_id(), block.clone()));
+        machine.foresee(&unchecked);
         while self.draft.steps() < block.header.sweep_steps && self.draft.can_step() {
             self.step(machine)?;
         }
@@ -253,10 +249,17 @@ impl Ahead {
         let applied = self.draft.apply_signed(block, || {
             machine.charge(Effort::Calls(calls));
             running = Some(machine.now().saturating_sub(start));
-        })?;
+        });
         machine.charge(Effort::Roots(calls));
         let execution = machine.now().saturating_sub(start);
-        Ok(self.account(applied, Work { signatures, execution, ..Work::default() }, running))
+        let (is_signed, signatures) = timed(machine, || {
+            machine.charge(Effort::Signatures(calls));
+            unchecked.all_hold()
+        });
+        if !is_signed && !matches!(applied, Err(ApplyError::Fault(_))) {
+            return Err(ApplyError::Invalid("a transaction's signature does not hold".to_owned()));
+        }
+        Ok(self.account(applied?, Work { signatures, execution, ..Work::default() }, running))
     }
 
     /// Charges a block for the steps that it took.

@@ -1,7 +1,7 @@
 //! What a job needs from whoever runs it.
 
-use std::time::Duration;
-use stepwise_engine::Applied;
+use std::{sync::Arc, time::Duration};
+use stepwise_engine::{Applied, Signatures};
 use stepwise_types::{Block, Seal};
 
 /// A clock and a disk: real ones, or models.
@@ -19,6 +19,9 @@ pub trait Machine: Sync {
         work(&|| ());
         self.now().saturating_sub(start)
     }
+
+    /// Hears of signatures that the job will check once it has run their block. It may spare the job some of them.
+    fn foresee(&self, _signatures: &Arc<Signatures>) {}
 
     /// Makes a block durable. It gives the part of its own time that went on other things, such as telling
     /// clients, or nothing after a fault, which it has reported itself.

@@ -2,7 +2,8 @@
 
 use crate::{Node, priority::on_staging_threads};
 use parking_lot::{Mutex, RwLock};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use stepwise_engine::Signatures;
 use stepwise_producer::{
     Answer, Commit, Effort, Event, GiveWay, Job, Machine, Output, Producer, Request, Ticket, pace::Word,
 };
@@ -146,6 +147,10 @@ impl Machine for OnNode<'_> {
     fn in_background(&self, work: &mut (dyn FnMut(GiveWay<'_>) + Send)) -> Duration {
         let spent = on_staging_threads(|| work(&|| drop(self.node.driver.right_of_way.read())));
         if self.node.driver.costs.lock().is_some() { *self.modelled.lock() } else { spent }
+    }
+
+    fn foresee(&self, signatures: &Arc<Signatures>) {
+        self.node.pool.foresee(signatures);
     }
 
     fn commit(&self, commit: Commit<'_>) -> Option<Duration> {

@@ -20,14 +20,17 @@ pub use outcomes::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes};
 pub use owner::{Owner, can_follow};
 pub use queue::{BATCH_COUNT, Batch, Queue, Recipient};
 
-use crate::{Node, TransactionStatus};
+use crate::{Node, TransactionStatus, priority::on_idle_cores};
 use door::Door;
 use owner::{Gauges, Job};
 use statuses::{Progress, Statuses};
 use std::{convert::Infallible, future::pending, sync::Arc};
-use stepwise_engine::{Applied, State};
+use stepwise_engine::{Applied, Signatures, State};
 use stepwise_types::{Hash, Height, Receipt};
 use tokio::sync::{Mutex, Notify, mpsc, oneshot, watch};
+
+/// Fewer signatures than this are checked in a few milliseconds anyway.
+const FORESEEN_SIGNATURES: usize = 1024;
 
 /// The way to the pool's owner. Only [`Self::status`] can block its thread.
 pub struct Pool {
@@ -82,6 +85,19 @@ impl Pool {
     pub fn jump(&self, state: State, outcomes: Outcomes) {
         self.statuses.note(state.height(), Progress::Jump(outcomes));
         self.tell(move |owner, node| owner.jump(&node.pool.statuses, state));
+    }
+
+    /// Passes those of a block's signatures that the pool has checked, and has idle cores start on the others.
+    pub fn foresee(&self, signatures: &Arc<Signatures>) {
+        let (count, signatures) = (signatures.count(), Arc::downgrade(signatures));
+        if count < FORESEEN_SIGNATURES {
+            return;
+        }
+        self.tell(move |owner, _| {
+            // Clients' oldest come first, so a long backlog need not be looked through.
+            signatures.upgrade().inspect(|it| it.recognize(owner.queue.transactions().take(2 * count)));
+            on_idle_cores(move || drop(signatures.upgrade().inspect(|it| it.check_ahead())));
+        });
     }
 
     /// Rests transactions that this node's own proposal could not run.

@@ -3,7 +3,7 @@
 use super::{Owner, Pool, can_follow};
 use crate::Node;
 use stepwise_engine::State;
-use stepwise_types::{Transaction, limits::MAX_CALL_BYTES};
+use stepwise_types::Transaction;
 
 /// How far the pool has been offered to one block, and how much more that may hold.
 #[derive(Clone)]
@@ -26,24 +26,16 @@ impl Pool {
     /// The transactions from `cursor` on, in order, with all that peers have sent so far. If it leaves none out, it
     /// also gives the cursor for those that arrive later.
     pub async fn offer(&self, cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
-        self.ask(move |owner, node| owner.offer_from(node, cursor)).await
+        self.ask(move |owner, node| owner.offer(node, cursor)).await
     }
 }
 
 impl Owner {
-    fn offer_from(&mut self, node: &Node, mut cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
-        if cursor.after == 0 {
-            let first = self.offer(node, &cursor.parent, cursor.calls);
-            let bytes: usize = first.iter().map(|checked| checked.encoded_size()).sum();
-            (cursor.calls, cursor.bytes) = (cursor.calls - first.len(), cursor.bytes - bytes);
-            let is_whole = cursor.calls > 0 && cursor.bytes > 2 * MAX_CALL_BYTES;
-            let next = is_whole.then(|| Cursor { after: self.queue.latest(), ..cursor });
-            return (first.iter().map(|checked| Transaction::clone(checked)).collect(), next);
-        }
+    fn offer(&mut self, node: &Node, mut cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
         while self.forwarded.count() > 0 {
             self.check_forwarded(node);
         }
-        let order = self.queue.in_order_after(cursor.after, |checked| can_follow(checked, &cursor.parent));
+        let order = self.queue.in_block_order(cursor.after, |checked| can_follow(checked, &cursor.parent));
         let mut offered = Vec::with_capacity(order.len().min(cursor.calls));
         for checked in order {
             if cursor.calls == 0 || cursor.bytes < checked.encoded_size() {

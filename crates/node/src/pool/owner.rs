@@ -7,7 +7,7 @@ use super::{
     queue::{BlockSize, Queue},
 };
 use crate::Node;
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
+use std::{collections::BTreeSet, convert::Infallible};
 use stepwise_engine::{Checked, State, weight};
 use stepwise_types::{PublicKey, Receipt};
 
@@ -118,20 +118,6 @@ impl Owner {
             self.queue.hold_back(waits);
         }
         self.state = Some(state);
-    }
-
-    /// Up to `most` transactions for the block after `parent`, in order.
-    pub(super) fn offer(&mut self, node: &Node, parent: &State, most: usize) -> Vec<Arc<Checked>> {
-        while self.forwarded.count() > 0 {
-            self.check_forwarded(node);
-        }
-        let mut bytes = 0;
-        let fits = |checked: &&Arc<Checked>| {
-            bytes += checked.encoded_size();
-            bytes <= parent.rules().max_transactions_bytes
-        };
-        let order = self.queue.in_block_order(|checked| can_follow(checked, parent));
-        order.into_iter().take(most).take_while(fits).cloned().collect()
     }
 }
 

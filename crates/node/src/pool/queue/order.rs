@@ -23,13 +23,9 @@ impl Queue {
         self.next_number
     }
 
-    /// What is on offer and `can_run`. Small and large transactions each get half of any block, by size.
-    pub fn in_block_order(&self, can_run: impl Fn(&Checked) -> bool) -> Vec<&Arc<Checked>> {
-        self.in_order_after(0, can_run)
-    }
-
-    /// The same for what has arrived `after` that number.
-    pub fn in_order_after(&self, after: u64, can_run: impl Fn(&Checked) -> bool) -> Vec<&Arc<Checked>> {
+    /// What has arrived `after` that number, is on offer and `can_run`. Small and large transactions each get half
+    /// of any block, by size.
+    pub fn in_block_order(&self, after: u64, can_run: impl Fn(&Checked) -> bool) -> Vec<&Arc<Checked>> {
         let [mut small, large] = self.lanes.each_ref().map(|lane| lane.offered(after, &can_run));
         // A few recent large ones delay nobody, so they stay in place among their senders' small ones.
         let lane = &self.lanes[0];

@@ -61,7 +61,7 @@ impl Queue {
     }
 
     fn offered(&self) -> Vec<u64> {
-        self.in_block_order(|_| true).into_iter().map(|checked| number(checked)).collect()
+        self.in_block_order(0, |_| true).into_iter().map(|checked| number(checked)).collect()
     }
 
     /// Finalizes a block that runs these transactions, and gives those that it left expired.
@@ -436,4 +436,14 @@ fn a_client_that_retries_slowly_gets_in_before_it_is_too_late() {
         queue.take(TAKEN);
     }
     assert!(!slow.is_empty(), "the door never closed");
+}
+
+#[test]
+fn a_block_is_topped_up_with_only_what_has_arrived_since() {
+    let mut queue = queue();
+    assert!(queue.pay(1, 1) && queue.insert(copy(1, 1, 2)));
+    let latest = queue.latest();
+    assert!(queue.insert(copy(1, FRONT, 3)) && queue.pay(1, 4) && queue.pay(1, 1));
+    assert!(queue.in_block_order(latest, |_| true).into_iter().map(|it| number(it)).eq([3, 4]));
+    assert!(queue.in_block_order(queue.latest(), |_| true).is_empty());
 }
