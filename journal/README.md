@@ -52,6 +52,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [bugs-found-by-simulation.md](bugs-found-by-simulation.md) | Simulating whole clusters from a seed |
 | [bugs-found-by-chaos.md](bugs-found-by-chaos.md) | Injecting faults into real processes |
 | [wide-area-faults.md](wide-area-faults.md) | Injecting faults on separate machines in four regions |
+| [steady-tests.md](steady-tests.md) | Reserving a devnet's ports, and making overload in tests certain |
 | [fuzzing.md](fuzzing.md) | Fuzzing the parsers and the rewriter, and testing the fuzzer with planted bugs |
 | [review-findings.md](review-findings.md) | A model's reading of code that it had not written |
 | [review-of-0.5.md](review-of-0.5.md) | A model's review of the change from 0.4.0: how time is counted, and which tests changed |

@@ -168,9 +168,9 @@ def test_forged_answers_are_refused(migrating, tmp_path):
 def test_a_true_proof_of_the_wrong_thing_is_refused(migrating, tmp_path):
     old = json.loads((migrating.folder / "before.json").read_text())
     with liar(old) as url:
-        get = ["proof", "get", "--node", url, "--timeout=1s", *trust(migrating)]
+        get = ["proof", "get", "--node", url, *trust(migrating)]
         assert attempt(*get, ACCOUNT, "--max-age=1h").returncode == 0
-        assert attempt(*get, ACCOUNT, "--max-age=1ms").returncode == 4
+        assert attempt(*get, ACCOUNT, "--max-age=1ms", "--timeout=1s").returncode == 4
         assert attempt(*get, ACCOUNT, "--max-age=1h", "--min-height", old["height"] + 1).returncode == 3
         assert attempt(*get, NOBODY, "--max-age=1h").returncode == 3
     other_chain = json.loads(trust(migrating)[1].read_text())

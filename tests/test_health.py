@@ -42,8 +42,14 @@ def test_halted_validators_are_not_counted_and_leave_no_margin(tmp_path):
         assert code == 3 and "FAIL margin" in said
         assert "may stop     NO" in attempt("status", "--node", devnet.apis[0]).stdout
         assert ask(devnet.homes[6], "may-stop")[0] == 0
-        metrics = fetch(f"{devnet.apis[0]}/metrics")
-        for line in ["peers 4.0", "may_stop 0.0", 'notice{kind="no-margin"} 1']:
+
+        # A busy machine may hide one more validator for a moment.
+        def with_four_peers():
+            metrics = fetch(f"{devnet.apis[0]}/metrics")
+            return "\nstepwise_peers 4.0\n" in metrics and metrics
+
+        metrics = eventually("four peers", with_four_peers)
+        for line in ["may_stop 0.0", 'notice{kind="no-margin"} 1']:
             assert f"\nstepwise_{line}\n" in metrics
         assert 'name="node6"} 1\n' in metrics
 

@@ -44,7 +44,18 @@ def test_the_manual_has_no_dead_link(prefixes):
 def test_the_python_client_installs_from_the_package(prefixes, tmp_path):
     client = prefixes[0] / "share/doc/stepwise/clients/python"
     subprocess.run(
-        [sys.executable, "-m", "pip", "install", "--no-deps", "--target", tmp_path, client], check=True
+        [
+            sys.executable,
+            "-m",
+            "pip",
+            "install",
+            "--no-deps",
+            "--no-build-isolation",
+            "--target",
+            tmp_path,
+            client,
+        ],
+        check=True,
     )
     script = "import stepwise_client as it; it.Client; print(it.__file__)"
     assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True).startswith(

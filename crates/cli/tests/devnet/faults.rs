@@ -127,7 +127,15 @@ fn a_wrong_conversion_that_every_validator_agrees_on_is_caught_by_the_books() {
     let load = network.load();
     network.code("faulty/marrow-v2-swap-owner");
     let height = count(&network.run("devnet upgrade --dir net --code code.wasm --skip-trial")["height"]);
-    network.status_when(0, "traffic on the new code", |status| status.height > height + 2);
+    let (mut next, mut calls) = (height, 0);
+    eventually("traffic on the new code", || {
+        calls += network
+            .ask(0, async |client| client.block(next, Duration::from_secs(1)).await)
+            .ok()?
+            .transactions;
+        next += 1;
+        (calls > 100).then_some(())
+    });
     signal(load.0.id().into(), "INT");
     let ended = load.wait();
     assert_eq!((ended.code, &ended.json["roots_agree"]), (Some(3), &true.into()));
