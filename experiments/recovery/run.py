@@ -21,7 +21,9 @@ parser.add_argument("--other-cores", required=True)
 parser.add_argument("--validators", type=int, default=4)
 parser.add_argument("--rate", type=int, default=3000)
 parser.add_argument("--seconds", type=int, default=45, help="that a fault lasts")
-parser.add_argument("--upgrades", nargs="+", default=[], help="modules; the faults meet the last one's migration")
+parser.add_argument(
+    "--upgrades", nargs="+", default=[], help="modules; the faults meet the last one's migration"
+)
 parser.add_argument("--steps", type=int, default=1000, help="a ceiling on that migration's steps in a block")
 parser.add_argument("--disk", type=Path, help="a folder on another device, for that validator's home")
 parser.add_argument("--cgroup", type=Path, help="a cgroup for that validator, which may cap the device")
