@@ -23,6 +23,12 @@ pub trait App: Send + Sync + 'static {
 
     /// Says that a view has begun, as [`crate::Committee::chain_view`] numbers it. It must not block.
     fn entered(&self, view: u64);
+
+    /// Returns once the next message that repairs a missed block may be handled. Each such block is erasure-coded
+    /// again and stored, which a node that is fetching it by itself has no use for. It must return in the end.
+    fn before_repair(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
 }
 
 /// A block's ancestors, parent first. They need not be final.

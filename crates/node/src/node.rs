@@ -32,6 +32,8 @@ pub struct Shared {
     pub(crate) opened: OnceLock<(Data, Server)>,
     pub(crate) clock: Clock,
     pub(crate) driver: Driver,
+    /// Held while a block that the node has fetched by itself is run and stored.
+    pub(crate) replaying: tokio::sync::Mutex<()>,
     pub(crate) pool: Pool,
     /// The latest durable height. It is also sent again when the node becomes available or halts.
     pub(crate) heights: watch::Sender<Height>,
@@ -59,6 +61,7 @@ impl Node {
             opened: OnceLock::new(),
             clock: Clock::new(&genesis),
             driver: Driver::new(&genesis, identity),
+            replaying: tokio::sync::Mutex::default(),
             pool: Pool::new(host.random()),
             heights: watch::Sender::new(0),
             head: watch::Sender::new(None),

@@ -38,6 +38,10 @@ impl App for Forger {
     fn entered(&self, view: u64) {
         self.node.entered(view);
     }
+
+    fn before_repair(&self) -> BoxFuture<'_, ()> {
+        self.node.before_repair()
+    }
 }
 
 fn forge(world: &World, mut block: Block) -> Block {

@@ -54,4 +54,8 @@ impl App for Watched {
     fn entered(&self, view: u64) {
         self.node.entered(view);
     }
+
+    fn before_repair(&self) -> BoxFuture<'_, ()> {
+        self.node.before_repair()
+    }
 }

@@ -7,6 +7,7 @@ mod ending;
 mod observer;
 mod outlet;
 mod relay;
+mod repair;
 
 use crate::{
     App,
@@ -50,6 +51,7 @@ use ending::{ENDLESS, Ending};
 use observer::Observer;
 use outlet::{Inlet, Outlet};
 use relay::Relay;
+use repair::Repairs;
 use std::{
     num::{NonZeroU64, NonZeroUsize},
     sync::Arc,
@@ -234,6 +236,7 @@ impl Parts {
             priority_requests: false,
             priority_responses: false,
         };
+        let channel = (channel.0, Repairs::new(channel.1, self.app.clone()));
         let resolver = marshal::resolver::p2p::init(context.child("repair"), config, channel);
         let delivery = Delivery::new(self.shared.clone());
         let task = actor.start(delivery.clone(), shards, resolver);

@@ -192,6 +192,22 @@ fn a_node_behind_its_peers_pruning_goes_on_from_a_raised_floor() {
 }
 
 #[test]
+fn missed_blocks_are_repaired_only_once_the_node_has_time() {
+    run_started(6, 4, async |cluster| {
+        cluster.partition(&[3], &[0, 1, 2]);
+        cluster.nodes[3].behaviour.lock().is_busy = true;
+        cluster.advance(3).await;
+        let held = cluster.nodes[3].ledger.lock().len();
+        cluster.sim.heal();
+        cluster.sim.host().sleep(BLOCK_TIME).await;
+        assert_eq!(cluster.nodes[3].ledger.lock().len(), held);
+        cluster.nodes[3].behaviour.lock().is_busy = false;
+        cluster.sim.host().sleep(BLOCK_TIME).await;
+        assert!(cluster.nodes[3].ledger.lock().len() >= held + 3);
+    });
+}
+
+#[test]
 fn either_store_may_be_older_than_the_other() {
     for (old_consensus, blocks) in [(false, 2), (false, 25), (true, 2), (true, 25)] {
         run_started(7, 4, async |cluster| {

@@ -91,6 +91,8 @@ pub struct Behaviour {
     pub provenance: Provenance,
     /// Builds on an epoch's last block, and votes for that.
     pub overruns: bool,
+    /// Has no time for repairs, nor to fetch blocks by itself.
+    pub is_busy: bool,
 }
 
 /// A term after the first. Toys know them all without asking.
@@ -152,7 +154,8 @@ impl Toy {
             let tip = voter.as_ref().and_then(|voter| voter.status().tip);
             let was_behind = std::mem::replace(&mut behind, tip > Some(self.height()));
             // Those who have gone on to a later term answer no roll call of this one.
-            if behind && was_behind || voter.is_none() || !coming.is_empty() && age > 2 * block_time {
+            let is_due = behind && was_behind && !self.behaviour.lock().is_busy;
+            if is_due || voter.is_none() || !coming.is_empty() && age > 2 * block_time {
                 links.sync.broadcast(encode(&(self.height() + 1, None::<()>)).into());
             }
             if tip.is_some() && !behind && !self.behaviour.lock().lagging {
@@ -296,4 +299,12 @@ impl App for Toy {
     }
 
     fn entered(&self, _: u64) {}
+
+    fn before_repair(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            while self.behaviour.lock().is_busy {
+                self.host.sleep(Duration::from_millis(100)).await;
+            }
+        })
+    }
 }

@@ -35,6 +35,12 @@ impl Node {
         .await
     }
 
+    /// The same for a block that the node has fetched by itself. Consensus repairs none meanwhile.
+    pub(crate) async fn replay(&self, block: Block, seal: Option<Seal>) -> bool {
+        let _replaying = self.replaying.lock().await;
+        self.finalize(Arc::new(block), seal).await
+    }
+
     /// Writes a block and its state, and gives the time that went on telling clients.
     pub(super) fn store(&self, commit: Commit<'_>) -> Option<Duration> {
         let (data, _) = self.opened.get().filter(|_| !self.is_halted())?;

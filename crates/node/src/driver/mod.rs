@@ -64,6 +64,16 @@ impl App for Node {
         let mut condition = self.condition.lock();
         condition.view = condition.view.max(view);
     }
+
+    /// Repairs wait until a replay ends, or has no block to run.
+    fn before_repair(&self) -> BoxFuture<'_, ()> {
+        async move {
+            while self.replaying.try_lock().is_err() {
+                self.host.sleep(self.tick()).await;
+            }
+        }
+        .boxed()
+    }
 }
 
 /// The node as one epoch's consensus sees it: it builds and accepts no block of another.
@@ -98,6 +108,10 @@ impl App for InEpoch {
 
     fn entered(&self, view: u64) {
         self.node.entered(view);
+    }
+
+    fn before_repair(&self) -> BoxFuture<'_, ()> {
+        self.node.before_repair()
     }
 }
 

@@ -4,7 +4,7 @@ use super::backlog::Replay;
 use crate::{Node, condition::stale_after};
 use futures::{StreamExt, future::join};
 use parking_lot::Mutex;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, time::Duration};
 use stepwise_chain::{Data, Error, Past, Peers, Result, Sealed, Transfer};
 use stepwise_types::{Header, Height, quorum};
 
@@ -120,7 +120,7 @@ impl Node {
             self.hear(header.height);
             // The stream fetches and checks later blocks only while it is polled.
             let is_held;
-            (is_held, next) = join(self.finalize(Arc::new(block), seal), blocks.next()).await;
+            (is_held, next) = join(self.replay(block, seal), blocks.next()).await;
             if !is_held {
                 break;
             }
