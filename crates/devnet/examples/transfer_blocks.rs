@@ -1,8 +1,8 @@
 //! Times a follower's whole work on blocks of standard traffic: signatures, calls, roots and a synced commit.
 //!
 //! `transfer_blocks make SNAPSHOT KEYS FILE CALLS BLOCKS PROTOCOL` signs and proposes the blocks once.
-//! `transfer_blocks run SNAPSHOT FILE THREADS` runs them, checks each header, and prints the means of all but
-//! the first few in microseconds a call. Both work on a copy of the state beside FILE.
+//! `transfer_blocks run SNAPSHOT FILE THREADS` runs them, checks each header, and prints the means of the
+//! later half in microseconds a call. Both work on a copy of the state beside FILE.
 
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -22,9 +22,6 @@ use stepwise_types::{Block, Genesis, Nonce, Params, Protocol, Transaction, encod
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// These blocks warm the caches.
-const WARMING_BLOCKS: usize = 4;
 
 const STAGES: [&str; 5] = ["cleaner", "signatures", "calls", "roots", "commit"];
 
@@ -112,7 +109,8 @@ fn run(store: &Store, mut state: State, blocks: &[Block]) -> Result<()> {
         store.commit(applied.state.tree(), &[])?;
         marks.push(now());
         state = applied.state;
-        if index >= WARMING_BLOCKS {
+        // The first half fills the caches and sets the cleaner to work.
+        if index >= blocks.len() / 2 {
             calls += applied.receipts.len();
             for ([wall, core], pair) in sums.iter_mut().zip(marks.windows(2)) {
                 (*wall, *core) = (*wall + (pair[1].0 - pair[0].0), *core + (pair[1].1 - pair[0].1));
