@@ -212,7 +212,7 @@ impl RangeBuilder {
         for (span, (summary, page)) in spans.into_iter().zip(pages) {
             let seam = self.seams[span.start];
             self.close_deeper_than(seam, sink)?;
-            let location = sink.add(Stream::of(self.range, 0, Heat::Cold), page)?;
+            let location = sink.add(Stream::of(self.range, 0, Heat::Cold, false), page)?;
             self.spine.push(Subtree { seam, summary, body: Body::Written(location) });
         }
         self.batch.remove_first(start);
@@ -264,7 +264,7 @@ impl RangeBuilder {
             Body::Open(children) => {
                 let record = record::branch(&subtree.summary.hash, &children);
                 sink.add(
-                    Stream::of(self.range, tier(self.range, subtree.summary.totals), Heat::Cold),
+                    Stream::of(self.range, tier(self.range, subtree.summary.totals), Heat::Cold, false),
                     record,
                 )?
             }

@@ -170,7 +170,7 @@ impl Tree {
         let mut tree = self.cleared(Range::System);
         for top in tree.tops.iter_mut().flatten() {
             let stored = top.stored()?;
-            *top = stored_top(top.summary.clone(), stored.location, stored.files.uncached());
+            *top = stored_top(top.summary.clone(), stored.address.location, stored.files.uncached());
         }
         Some(tree)
     }

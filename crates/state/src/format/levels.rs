@@ -1,6 +1,4 @@
 //! Hashes many branches at once.
-//!
-//! A changed record has all its ten or so branches hashed again, which makes this the store's hottest loop.
 
 use stepwise_types::Hash;
 
@@ -24,6 +22,7 @@ pub struct Levels {
     used: usize,
     /// Where each branch's hash goes in `bytes`.
     gaps: Vec<u32>,
+    hashes: Vec<Hash>,
     /// By height, then by length in blocks: the start of each message, and which branch it is.
     messages: Vec<[Vec<(u32, u32)>; ROOM / 64]>,
 }
@@ -42,6 +41,8 @@ pub struct Side<'a> {
 enum Top<'a> {
     /// The length of an encoded summary, and bytes that start with it.
     Known(u16, &'a [u8]),
+    /// A branch whose keys share so many bits, and its hash.
+    Hashed(u16, &'a [u8; 32]),
     Joined {
         index: u32,
         bits: u16,
@@ -54,6 +55,12 @@ impl<'a> Side<'a> {
     #[inline(always)]
     pub fn known(bytes: &'a [u8], length: usize, lowest: &'a [u8], totals: Totals) -> Self {
         Self { totals, lowest, top: Top::Known(length as u16, bytes) }
+    }
+
+    /// A branch whose hash is known, and whose keys share the first `bits` of `lowest`.
+    #[inline(always)]
+    pub fn hashed(lowest: &'a [u8], bits: u16, totals: Totals, hash: &'a [u8; 32]) -> Self {
+        Self { totals, lowest, top: Top::Hashed(bits, hash) }
     }
 }
 
@@ -76,7 +83,7 @@ impl Levels {
                     }
                     length += known;
                 }
-                Top::Joined { index, bits, height: below } => {
+                Top::Hashed(bits, _) | Top::Joined { bits, .. } => {
                     let mut push = |byte| {
                         message[length] = byte;
                         length += 1;
@@ -84,8 +91,13 @@ impl Levels {
                     Prefix::encode(lowest, bits, &mut push);
                     varint::encode(totals.items, &mut push);
                     varint::encode(totals.bytes, &mut push);
-                    self.gaps[index as usize] = (start + length) as u32;
-                    (length, height) = (length + size_of::<Hash>(), height.max(below + 1));
+                    if let Top::Joined { index, height: below, .. } = *top {
+                        self.gaps[index as usize] = (start + length) as u32;
+                        height = height.max(below + 1);
+                    } else if let Top::Hashed(_, hash) = *top {
+                        message[length..][..32].copy_from_slice(hash);
+                    }
+                    length += size_of::<Hash>();
                 }
             }
         }
@@ -105,29 +117,38 @@ impl Levels {
         }
     }
 
-    /// Hashes the branches so far and forgets them. Adds the summary of each joined one of `tops` to `out`.
-    pub fn finish<'a>(
-        &mut self,
-        tops: impl Iterator<Item = Option<Side<'a>>>,
-        out: &mut Vec<Option<Summary>>,
-    ) {
-        let Self { bytes, used, gaps, messages } = self;
+    /// Hashes the branches so far.
+    pub fn hash_all(&mut self) {
+        let Self { bytes, gaps, hashes: made, messages, .. } = self;
+        made.resize(gaps.len(), Hash::default());
         for (blocks, alike) in messages.iter_mut().flat_map(|level| level.iter_mut().enumerate()) {
             for alike in alike.chunks(hashes::AT_ONCE) {
                 let message = |at: usize| &bytes[alike[at].0 as usize..].as_chunks().0[..blocks];
                 for (hash, (_, index)) in hashes::padded(alike.len(), message).iter().zip(alike) {
                     bytes[gaps[*index as usize] as usize..][..32].copy_from_slice(&hash.0);
+                    made[*index as usize] = *hash;
                 }
             }
             alike.clear();
         }
-        out.extend(tops.map(|top| {
-            let Side { totals, lowest, top: Top::Joined { index, bits, .. } } = top? else { return None };
-            let hash = Hash(*bytes[gaps[index as usize] as usize..].first_chunk()?);
-            Some(Summary { prefix: Prefix::new(lowest, bits), totals, hash })
-        }));
-        *used = 0;
-        gaps.clear();
+    }
+
+    /// The hash of the branch that was joined after `index` others, once all are hashed.
+    #[inline(always)]
+    pub fn hash(&self, index: usize) -> &[u8; 32] {
+        &self.hashes[index].0
+    }
+
+    /// The summary of a joined branch, once all are hashed.
+    pub fn summary(&self, side: &Side) -> Option<Summary> {
+        let Side { totals, lowest, top: Top::Joined { index, bits, .. } } = *side else { return None };
+        Some(Summary { prefix: Prefix::new(lowest, bits), totals, hash: Hash(*self.hash(index as usize)) })
+    }
+
+    /// Forgets the hashed branches, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.used = 0;
+        self.gaps.clear();
     }
 
     /// Where the next message starts, with [`ROOM`] after that.

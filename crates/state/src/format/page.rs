@@ -104,17 +104,28 @@ pub fn find<'a>(page: &'a [u8], wanted: &[u8]) -> Option<&'a [u8]> {
     reader.next_item().filter(|(key, _)| *key == wanted).map(|(_, value)| value)
 }
 
-/// The items of a checked page after sorted `changes`, encoded as one page whatever their size.
-pub fn edited(page: &[u8], changes: &[Change]) -> Vec<u8> {
-    let added = changes.iter().filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len() + 6));
-    let mut edited = Vec::with_capacity(page.len() + added.sum::<usize>());
+/// Makes `changes` in a checked page if each only replaces a value by one as long, as a payment does. Then its
+/// prefix and size stay. Says whether that was so; if not, the page is left half changed.
+pub fn overwrite(page: &mut [u8], changes: &[Change]) -> bool {
+    // Each is looked for from the page's start.
+    changes.len() <= 4
+        && changes.iter().all(|(key, value)| {
+            let Some((old, new)) = find(page, key).zip(value.as_ref()) else { return false };
+            let start = old.as_ptr().addr() - page.as_ptr().addr();
+            let is_as_long = old.len() == new.len();
+            is_as_long.then(|| page[start..][..new.len()].copy_from_slice(new)).is_some()
+        })
+}
+
+/// Appends the items of a checked page after sorted `changes`, encoded as one page whatever their size.
+pub fn edit(page: &[u8], changes: &[Change], edited: &mut Vec<u8>) {
     // As much of the last key in `edited` as the next one can share.
     let (mut reader, mut previous) = (Reader::new(page), &[][..]);
     for (key, value) in changes {
         let kept = Reader { rest: &[], ..reader.clone() };
         let kept = Reader { rest: reader.skip_below(key), ..kept };
         if !kept.rest.is_empty() {
-            kept.append_to(&mut edited, previous);
+            kept.append_to(edited, previous);
             previous = &key[..reader.key_bytes];
         }
         let mut past = reader.clone();
@@ -122,12 +133,11 @@ pub fn edited(page: &[u8], changes: &[Change]) -> Vec<u8> {
             reader = past;
         }
         if let Some(value) = value {
-            put_item(&mut edited, previous, key, value);
+            put_item(edited, previous, key, value);
             previous = key;
         }
     }
-    reader.append_to(&mut edited, previous);
-    edited
+    reader.append_to(edited, previous);
 }
 
 /// The prefix and the size of encoded items, if they are one page of `range`.

@@ -1,25 +1,32 @@
-//! Checked records that payments have used lately.
+//! The [indexed](super::index) branches and the [pages](super::recent) that payments have used lately.
 //!
-//! A block looks up some 100,000 records that are not in the processor's caches, so a look-up costs
-//! what it waits for memory. Here that is one wait: a record can be in one small set only, which
+//! A block looks up some 50,000 branches that are not in the processor's caches, so a look-up costs
+//! what it waits for memory. Here that is one wait: a branch can be in one small set only, which
 //! holds its own lock.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
-use super::record::{Location, Record};
+use super::{
+    recent::Recent,
+    record::{Address, Record},
+};
 
 /// How many records a set holds.
 const WAYS: usize = 5;
 
-/// For each size of record: the longest, the number of sets, and the most bytes in a set.
-const CLASSES: [(u32, usize, usize); 2] = [(2 << 10, 32 << 10, 4 << 10), (24 << 10, 4 << 10, 32 << 10)];
+/// For each size of branch record: the longest, the number of sets, and the most bytes in a set.
+const TABLES: [(u32, usize, usize); 2] = [(2 << 10, 64 << 10, 9 << 10), (24 << 10, 2 << 10, 32 << 10)];
 
-/// A cache of at most 256 MiB. It allocates only as it fills.
+/// A branch is first asked for this much, which holds its reference count and its rows.
+const FIRST_BYTES: usize = 200;
+
+/// A cache of at most 640 MiB of branches, and 160 of pages. It allocates only as it fills.
 #[derive(Default)]
 pub struct Cache {
-    tables: [OnceLock<Box<[Set]>>; CLASSES.len()],
+    tables: [OnceLock<Box<[Set]>>; TABLES.len()],
+    pages: Recent,
     is_off: bool,
 }
 
@@ -33,40 +40,46 @@ type Ways = [(u64, Option<Record>); WAYS];
 impl Cache {
     /// A cache that holds nothing, and so takes no lock.
     pub fn off() -> Arc<Self> {
-        Arc::new(Self { is_off: true, ..Self::default() })
+        static OFF: LazyLock<Arc<Cache>> =
+            LazyLock::new(|| Arc::new(Cache { is_off: true, ..Cache::default() }));
+        OFF.clone()
     }
 
-    /// The record at `location`, if it is held.
-    pub fn get(&self, location: Location) -> Option<Record> {
-        let (mut ways, _) = self.set(location)?;
-        let index = find(&ways, location)?;
-        ways[..=index].rotate_right(1);
-        let record = ways[0].1.as_ref()?;
-        // Decoding would wait for each line in turn.
-        prefetch(&**record);
-        Some(record.clone())
-    }
-
-    /// Has the processor start loading the set of `location`, which is about to be used.
+    /// The pages.
     #[inline]
-    pub fn expect(&self, location: Location) {
-        if let Some((set, _)) = self.place(location) {
-            prefetch(set);
-        }
+    pub fn pages(&self) -> Option<&Recent> {
+        (!self.is_off).then_some(&self.pages)
     }
 
-    /// Whether the record at `location` could be held, and is not. If it is, the processor starts loading it.
-    pub fn lacks(&self, location: Location) -> bool {
-        let Some((ways, _)) = self.set(location) else { return false };
-        find(&ways, location).and_then(|index| ways[index].1.as_deref()).map(prefetch).is_none()
+    /// A branch, if it is held.
+    pub fn get(&self, key: Address) -> Option<Record> {
+        let mut ways = self.set(key)?.0.lock();
+        let index = find(&ways, key)?;
+        to_front(&mut ways, index);
+        ways[0].1.clone()
     }
 
-    /// Holds a record in place of those of its set that were used longest ago, unless it is very long.
-    pub fn insert(&self, location: Location, record: Record) {
-        let Some((mut ways, mut room)) = self.set(location) else { return };
-        let index = find(&ways, location).unwrap_or(WAYS - 1);
-        ways[index] = (key(location), Some(record));
-        ways[..=index].rotate_right(1);
+    /// Has the processor start loading the set of a branch, which is about to be used.
+    #[inline]
+    pub fn expect(&self, key: Address) {
+        self.set(key).into_iter().for_each(prefetch_lines);
+    }
+
+    /// Whether a branch could be held, and is not. If it is, the processor starts loading its start.
+    pub fn lacks(&self, key: Address) -> bool {
+        let Some(ways) = self.set(key).map(|set| set.0.lock()) else { return false };
+        find(&ways, key)
+            .and_then(|index| ways[index].1.as_deref())
+            .map(|it| prefetch(&it[..it.len().min(FIRST_BYTES)]))
+            .is_none()
+    }
+
+    /// Holds a branch in place of those of its set that were used longest ago, unless it is very long.
+    pub fn insert(&self, key: Address, record: Record) {
+        let Some(mut ways) = self.set(key).map(|set| set.0.lock()) else { return };
+        let (index, (.., mut room)) = (find(&ways, key).unwrap_or(WAYS - 1), TABLES[table(key)]);
+        ways[index] = (key.location.id(), Some(record));
+        to_front(&mut ways, index);
         for (_, record) in ways.iter_mut() {
             match room.checked_sub(record.as_ref().map_or(0, |record| record.len())) {
                 Some(left) => room = left,
@@ -75,51 +88,56 @@ impl Cache {
         }
     }
 
-    /// Drops a record that the latest commit no longer uses.
-    pub fn remove(&self, location: Location) {
-        if let Some((mut ways, _)) = self.set(location)
-            && let Some(index) = find(&ways, location)
-        {
-            ways[index].1 = None;
-            ways[index..].rotate_left(1);
-        }
+    /// Takes out a branch that the latest commit no longer uses.
+    pub fn remove(&self, key: Address) -> Option<Record> {
+        let mut ways = self.set(key)?.0.lock();
+        (find(&ways, key)? + 1..WAYS).for_each(|index| ways.swap(index - 1, index));
+        ways[WAYS - 1].1.take()
     }
 
-    /// The set for a record, and the most bytes that it may hold.
-    fn set(&self, location: Location) -> Option<(MutexGuard<'_, Ways>, usize)> {
-        self.place(location).map(|(set, bytes)| (set.0.lock(), bytes))
+    #[inline(always)]
+    fn set(&self, key: Address) -> Option<&Set> {
+        let (_, sets, _) = *TABLES.get(table(key)).filter(|_| !self.is_off)?;
+        let table =
+            self.tables[table(key)].get_or_init(|| std::iter::repeat_with(Set::default).take(sets).collect());
+        Some(&table[key.location.bucket(sets)])
     }
+}
 
-    #[inline]
-    fn place(&self, location: Location) -> Option<(&Set, usize)> {
-        if self.is_off {
-            return None;
-        }
-        let (table, &(_, sets, bytes)) =
-            self.tables.iter().zip(&CLASSES).find(|(_, (longest, ..))| location.size <= *longest)?;
-        let table = table.get_or_init(|| std::iter::repeat_with(Set::default).take(sets).collect());
-        let mixed = key(location).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
-        Some((&table[mixed as usize & (sets - 1)], bytes))
-    }
+#[inline(always)]
+fn table(Address { location, base }: Address) -> usize {
+    TABLES.iter().filter(|(longest, ..)| base.unwrap_or(location).size > *longest).count()
 }
 
 /// Has the processor start loading the first 2 KiB of a value, and the counts that an `Arc` keeps before it.
 #[inline]
-#[allow(unsafe_code)]
 pub fn prefetch<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>().wrapping_sub(16);
+    hint(start, start.addr() % 64 + 16 + size_of_val(value).min(2 << 10));
+}
+
+#[inline(always)]
+fn prefetch_lines(set: &Set) {
+    hint(std::ptr::from_ref(set).cast(), size_of::<Set>());
+}
+
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+fn hint(start: *const i8, length: usize) {
     #[cfg(target_arch = "x86_64")]
-    for offset in (0..size_of_val(value).min(2 << 10) + 80).step_by(64) {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        let address = std::ptr::from_ref(value).cast::<i8>().wrapping_sub(16).wrapping_add(offset);
+    for line in 0..length.div_ceil(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: a prefetch is only a hint, and is harmless at any address.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(address) }
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(64 * line)) }
     }
 }
 
-fn key(location: Location) -> u64 {
-    u64::from(location.segment) << 32 | u64::from(location.offset)
+#[inline(always)]
+fn to_front(ways: &mut Ways, index: usize) {
+    (0..index).rev().for_each(|index| ways.swap(index, index + 1));
 }
 
-fn find(ways: &Ways, location: Location) -> Option<usize> {
-    ways.iter().position(|(held, record)| *held == key(location) && record.is_some())
+#[inline(always)]
+fn find(ways: &Ways, key: Address) -> Option<usize> {
+    ways.iter().position(|(held, record)| *held == key.location.id() && record.is_some())
 }

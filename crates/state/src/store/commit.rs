@@ -13,7 +13,7 @@ use super::{
     cache::prefetch,
     files::Files,
     manifest::Manifest,
-    record::{Location, tier},
+    record::{Address, Location, tier},
     segment::{self, Segments, Stream},
     space::{Cleaning, Tally},
     spool::Pinned,
@@ -22,7 +22,7 @@ use crate::{
     Fault, Range, Result, Tree,
     trie::{
         Trie,
-        link::{Heat, Link, Node, Slot, Stored},
+        link::{Link, Node, Slot},
         tidy::{Mover, Round},
     },
 };
@@ -38,7 +38,7 @@ const PARALLEL_DEPTH: usize = 3;
 
 /// The nodes in memory with the sizes of their records: for each stream, lists that are in key order
 /// when put end to end.
-type Unwritten = BTreeMap<Stream, Vec<Vec<(usize, Arc<Slot>)>>>;
+type Unwritten = BTreeMap<Stream, Vec<Vec<(u32, Arc<Slot>)>>>;
 
 /// The nodes to write, and where.
 type Plan = Vec<(Location, Arc<Slot>)>;
@@ -55,7 +55,12 @@ impl Store {
             .extract_if(.., |_, segment| segment.usage.live == 0)
             .partition(|(number, _)| pinned.contains(*number));
         segments.heads.retain(|_, number| segments.all.contains_key(number));
-        segments.write(&plan, &bulk, |few| self.expect(few), |slot, buffer| self.encode(slot, buffer))?;
+        segments.write(
+            &plan,
+            &bulk,
+            |few| self.expect(few),
+            |slot, buffer| slot.put(buffer, &self.shared.cache),
+        )?;
         segments.sync(disk)?;
 
         let [page_cursor, branch_cursor] = tree.cursors.clone();
@@ -107,7 +112,7 @@ impl Store {
                 if let Some(top) = top
                     && let Some(moved) = mover.evacuate(Trie::cold(range), top)?
                 {
-                    *top = moved;
+                    *top = moved.into_root()?;
                 }
             }
             changes = self.tally(segments, &written)?;
@@ -159,7 +164,9 @@ impl Store {
         for (stream, lists) in unwritten {
             for (size, slot) in lists.into_iter().flatten() {
                 let location =
-                    segments.reserve(&*self.shared.disk, stream, size, full_size, || self.claim_segment())?;
+                    segments.reserve(&*self.shared.disk, stream, size as usize, full_size, || {
+                        self.claim_segment()
+                    })?;
                 if stream == Stream::ColdPages(Range::Entries) && bulk.last() != Some(&location.segment) {
                     bulk.push(location.segment);
                 }
@@ -178,39 +185,19 @@ impl Store {
 
     /// Starts loading all that encoding these nodes will wait for.
     fn expect(&self, nodes: &[(Location, Arc<Slot>)]) {
+        nodes.iter().for_each(|(_, slot)| prefetch(&**slot));
         for (location, slot) in nodes {
-            prefetch(&**slot);
-            self.shared.cache.expect(*location);
-        }
-        nodes.iter().for_each(|(_, slot)| slot.expect());
-    }
-
-    /// Appends a node's record, and caches it if the next block is likely to read it.
-    pub(super) fn encode(&self, slot: &Slot, buffer: &mut Vec<u8>) {
-        let is_hot = slot.heat == Heat::Hot;
-        let start = buffer.len();
-        let record = match &*slot.node() {
-            Node::Page(page) => {
-                buffer.extend_from_slice(page);
-                is_hot.then(|| page.clone())
-            }
-            Node::Branch(hash, branch) => {
-                let unchanged = branch.put(buffer, hash);
-                is_hot.then(|| unchanged.cloned().unwrap_or_else(|| buffer[start..].into()))
-            }
-            Node::Stored(_) | Node::Exhibit(_) => unreachable!("only one commit runs at a time"),
-        };
-        if let Some((record, location)) = record.zip(slot.planned.get()) {
-            self.shared.cache.insert(*location, record);
+            self.shared.cache.expect(Address { location: *location, base: slot.base });
+            slot.expect();
         }
     }
 }
 
 /// Adds a node and those under it to `out` if they are still in memory, children first.
 fn list_unwritten(range: Range, slot: &Arc<Slot>, depth: usize, out: &mut Unwritten) {
-    let size = match &*slot.node() {
+    match &*slot.node() {
         Node::Stored(_) | Node::Exhibit(_) => return,
-        Node::Page(page) => page.len(),
+        Node::Page(_) => {}
         Node::Branch(_, branch) if depth < PARALLEL_DEPTH => {
             let lists = Vec::from_iter(branch.slots()).into_par_iter().map(|child| {
                 let mut list = Unwritten::new();
@@ -220,17 +207,16 @@ fn list_unwritten(range: Range, slot: &Arc<Slot>, depth: usize, out: &mut Unwrit
             for (stream, lists) in lists.collect::<Vec<_>>().into_iter().flatten() {
                 out.entry(stream).or_default().extend(lists);
             }
-            branch.size()
         }
         Node::Branch(_, branch) => {
             branch.slots().for_each(|child| list_unwritten(range, child, depth + 1, out));
-            branch.size()
         }
-    };
-    let lists = out.entry(Stream::of(range, tier(range, slot.totals), slot.heat)).or_default();
+    }
+    let stream = Stream::of(range, tier(range, slot.totals), slot.heat, slot.base.is_some());
+    let lists = out.entry(stream).or_default();
     match lists.last_mut() {
-        Some(list) => list.push((size, slot.clone())),
-        None => lists.push(vec![(size, slot.clone())]),
+        Some(list) => list.push((slot.size, slot.clone())),
+        None => lists.push(vec![(slot.size, slot.clone())]),
     }
 }
 
@@ -247,7 +233,7 @@ fn top_slot(top: &Link) -> &Arc<Slot> {
 fn settle(plan: Plan, tree: &Tree, manifest: &Manifest, files: &Arc<Files>) {
     settle_all(plan, files);
     for (top, (_, location)) in tree.tops.iter().flatten().zip(manifest.tops.iter().flatten()) {
-        top_slot(top).settle(Stored::whole(*location, files.clone()));
+        top_slot(top).settle(*location, files.clone());
     }
 }
 
@@ -255,6 +241,6 @@ fn settle(plan: Plan, tree: &Tree, manifest: &Manifest, files: &Arc<Files>) {
 pub(super) fn settle_all(plan: Plan, files: &Arc<Files>) {
     plan.into_par_iter().with_min_len(PARALLEL_NODES).for_each_init(
         || Arc::new(Files::clone(files)),
-        |files, (location, slot)| slot.settle(Stored::whole(location, files.clone())),
+        |files, (location, slot)| slot.settle(location, files.clone()),
     );
 }

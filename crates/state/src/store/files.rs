@@ -6,8 +6,8 @@ use stepwise_types::Hash;
 
 use super::{
     cache::Cache,
-    patch,
-    record::{self, Location, Record},
+    delta, index, patch,
+    record::{self, Address, Location, Record},
     segment::file_name,
     spool::Seal,
 };
@@ -53,22 +53,62 @@ impl Files {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
-    /// The record at `location`, which must pass `check` unless it is cached.
-    pub fn checked(
+    /// The bytes of the branch whose hash is `hash`, and whether they are cached.
+    pub fn branch(&self, address: Address, hash: &Hash, heat: Heat) -> Result<(Record, bool)> {
+        if let Some(bytes) = self.0.cache.get(address) {
+            return Ok((bytes, true));
+        }
+        let (record, base) =
+            (self.read(address.location)?, address.base.map(|base| self.read(base)).transpose()?);
+        Ok((self.take_branch(address, hash, heat, record, base)?, heat == Heat::Hot))
+    }
+
+    /// Caches a branch if that needs no wait for the device, and says so. Otherwise the device starts reading.
+    pub fn cache_at_once(&self, address: Address, hash: &Hash) -> Result<bool> {
+        let read = |location| {
+            let mut record = blank(location);
+            self.read_at_once(location, Arc::make_mut(&mut record)).map(|is_read| is_read.then_some(record))
+        };
+        match (read(address.location)?, address.base.map(read).transpose()?) {
+            (None, _) | (_, Some(None)) => Ok(false),
+            (Some(record), base) => {
+                self.take_branch(address, hash, Heat::Hot, record, base.flatten()).map(|_| true)
+            }
+        }
+    }
+
+    /// Checks the records that were read from a branch's address, and caches the branch if it is hot. The
+    /// result is indexed if it is hot or has a base.
+    fn take_branch(
         &self,
-        location: Location,
+        address: Address,
+        hash: &Hash,
         heat: Heat,
-        check: impl Fn(&[u8]) -> Result<()>,
+        record: Record,
+        base: Option<Record>,
     ) -> Result<Record> {
-        if let Some(record) = self.0.cache.get(location) {
-            return Ok(record);
-        }
-        let record = self.read(location)?;
-        check(&record)?;
+        let bytes = match base.zip(address.base) {
+            Some((base, at)) => {
+                let whole = delta::apply(&record, &base).filter(|(whole, _)| record::is_branch(whole, hash));
+                let problem = || {
+                    format!(
+                        "and its base at byte {} of {} do not match their hash",
+                        at.offset,
+                        file_name(at.segment)
+                    )
+                };
+                let (whole, changed) = whole.ok_or_else(|| damaged(address.location, &problem()))?;
+                index::indexed(&whole, &changed)
+            }
+            None => {
+                matches(address.location, record::is_branch(&record, hash))?;
+                if heat == Heat::Hot { index::indexed(&record, &[]) } else { record }
+            }
+        };
         if heat == Heat::Hot {
-            self.0.cache.insert(location, record.clone());
+            self.0.cache.insert(address, bytes.clone());
         }
-        Ok(record)
+        Ok(bytes)
     }
 
     /// The store's checked records.
@@ -77,16 +117,20 @@ impl Files {
     }
 
     /// Reads bytes, unchecked, if that needs no wait for the device. Otherwise the device starts reading.
-    pub fn read_at_once(&self, location: Location) -> Result<Option<Record>> {
-        let (file, mut record) = (self.file(location)?, blank(location));
-        Ok(file.read_if_cached(location.offset.into(), Arc::make_mut(&mut record)).then_some(record))
+    pub fn read_at_once(&self, location: Location, out: &mut [u8]) -> Result<bool> {
+        Ok(self.file(location)?.read_if_cached(location.offset.into(), out))
     }
 
     /// Reads bytes from disk, unchecked.
     pub fn read(&self, location: Location) -> Result<Record> {
         let mut record = blank(location);
-        match self.file(location)?.read_at(location.offset.into(), Arc::make_mut(&mut record)) {
-            Ok(()) => Ok(record),
+        self.read_into(location, Arc::make_mut(&mut record)).map(|()| record)
+    }
+
+    /// The same into a buffer of their length.
+    pub fn read_into(&self, location: Location, out: &mut [u8]) -> Result<()> {
+        match self.file(location)?.read_at(location.offset.into(), out) {
+            Ok(()) => Ok(()),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 Err(damaged(location, "is cut short"))
             }
@@ -117,11 +161,6 @@ fn blank(location: Location) -> Record {
     std::iter::repeat_n(0, location.size as usize).collect()
 }
 
-/// Checks the bytes that were read from a branch's location.
-pub fn check_branch(location: Location, hash: &Hash, record: &[u8]) -> Result<()> {
-    matches(location, record::is_branch(record, hash))
-}
-
 /// The page that `patch` makes of the bytes that were read from `location`, if they are intact.
 pub fn checked_page<'a>(
     location: Location,
@@ -129,7 +168,7 @@ pub fn checked_page<'a>(
     hash: &Hash,
     base: &'a [u8],
 ) -> Result<Cow<'a, [u8]>> {
-    matches(location, patch::fits(patch, base))?;
+    check_base(location, patch, base)?;
     let page = patched(location, patch, base)?;
     matches(location, page::hash(&page) == *hash).map(|()| page)
 }
@@ -137,20 +176,38 @@ pub fn checked_page<'a>(
 /// The same for several pages, given each one's location, patch, hash and base.
 pub fn check_pages<'a>(pages: &[(Location, &[u8], &Hash, &'a [u8])]) -> Result<Vec<Cow<'a, [u8]>>> {
     let patched = pages.iter().map(|&(location, patch, _, base)| {
-        matches(location, patch::fits(patch, base)).and_then(|()| patched(location, patch, base))
+        check_base(location, patch, base).and_then(|()| patched(location, patch, base))
     });
     let patched = patched.collect::<Result<Vec<_>>>()?;
-    let hashes = page::hash_all(&Vec::from_iter(patched.iter().map(|page| &**page)));
-    pages
-        .iter()
-        .zip(hashes)
-        .try_for_each(|((location, _, wanted, _), hash)| matches(*location, **wanted == hash))?;
+    check_hashes(
+        pages.iter().zip(&patched).map(|((location, _, hash, _), page)| (*location, *hash, &**page)),
+    )?;
     Ok(patched)
 }
 
-/// The page that `patch` makes of a checked base.
+/// Checks that the bytes that were read from `location` are those that `patch` was made for.
+pub fn check_base(location: Location, patch: &[u8], base: &[u8]) -> Result<()> {
+    matches(location, patch::fits(patch, base))
+}
+
+/// Checks several pages, given each one's location and hash.
+pub fn check_hashes<'a>(pages: impl Iterator<Item = (Location, &'a Hash, &'a [u8])> + Clone) -> Result<()> {
+    let hashes = page::hash_all(&Vec::from_iter(pages.clone().map(|(.., page)| page)));
+    pages.zip(hashes).try_for_each(|((location, wanted, _), hash)| matches(location, *wanted == hash))
+}
+
+/// The page that `patch` makes of a checked base. An empty patch changes nothing.
 pub fn patched<'a>(location: Location, patch: &[u8], base: &'a [u8]) -> Result<Cow<'a, [u8]>> {
-    patch::apply(patch, base).ok_or_else(|| damaged(location, "does not fit its patch"))
+    if patch.is_empty() {
+        return Ok(base.into());
+    }
+    let mut page = Vec::with_capacity(base.len() + patch.len());
+    patch_into(location, patch, base, &mut page).map(|()| page.into())
+}
+
+/// Appends the page that a patch makes of a checked base.
+pub fn patch_into(location: Location, patch: &[u8], base: &[u8], out: &mut Vec<u8>) -> Result<()> {
+    patch::apply(patch, base, out).ok_or_else(|| damaged(location, "does not fit its patch"))
 }
 
 fn matches(location: Location, is_intact: bool) -> Result<()> {

@@ -20,7 +20,7 @@ use crate::{Disk, Fault, Result, format::Summary, trie::tidy::Cursor};
 /// The name of the file.
 pub const NAME: &str = "manifest";
 const MAGIC: &[u8] = b"stepwise-state";
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 
 /// One commit.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -66,7 +66,8 @@ impl Manifest {
             1 => {
                 parse(&[body, &stepwise_types::encode(&(Cursor::default(), BTreeSet::<u32>::new()))].concat())
             }
-            VERSION => parse(body),
+            // Format 2 has no deltas.
+            2 | VERSION => parse(body),
             other => {
                 let message =
                     format!("the store has format {other}, and this program reads formats up to {VERSION}");

@@ -2,9 +2,12 @@
 
 pub mod cache;
 mod commit;
+pub mod delta;
 pub mod files;
+pub mod index;
 mod manifest;
 pub mod patch;
+pub mod recent;
 pub mod record;
 pub mod segment;
 pub mod space;

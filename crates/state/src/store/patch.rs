@@ -6,9 +6,14 @@
 //! A patch is the base's CRC-32 and then a list of edits. Each is three LEB128 numbers (how many bytes
 //! of the base to keep, how many to drop, how many to add) and the added bytes. The rest is kept.
 
-use std::{borrow::Cow, cmp::Ordering};
+use std::cmp::Ordering;
+
+use smallvec::SmallVec;
 
 use crate::format::{Range, Totals, page::Reader, shared_bytes, varint};
+
+/// A patch, or nothing. That of a few payments needs no allocation.
+pub type Patch = SmallVec<[u8; 32]>;
 
 /// Items of this size on average are mostly bulk.
 const BULKY_ITEM_BYTES: u64 = 256;
@@ -25,19 +30,19 @@ const fn max_bytes(range: Range) -> usize {
     }
 }
 
-/// The patch that turns `base` into `page`, unless it would be too long.
-pub fn between(range: Range, base: &[u8], page: &[u8]) -> Option<Vec<u8>> {
-    let mut patch = Vec::with_capacity(max_bytes(range));
+/// The patch that turns `base` into `page`, unless it would be too long. `patch` is room to work in.
+pub fn between(range: Range, base: &[u8], page: &[u8], patch: &mut Vec<u8>) -> Option<Patch> {
+    patch.clear();
     patch.extend(crc32fast::hash(base).to_le_bytes());
-    if base.len() == page.len() && overwrite(base, page, max_bytes(range), &mut patch) {
-        return Some(patch);
+    if base.len() == page.len() && overwrite(base, page, max_bytes(range), patch) {
+        return Some(Patch::from_slice(patch));
     }
     patch.truncate(4);
     let (mut old, mut new, mut kept) = (Reader::new(base), Reader::new(page), 0);
     loop {
         let equal = shared_bytes(old.rest(), new.rest());
         if equal == old.rest().len() && equal == new.rest().len() {
-            return Some(patch);
+            return Some(Patch::from_slice(patch));
         }
         kept += old.skip_beside(&mut new, equal);
         let [mut past_old, mut past_new] = [old.clone(), new.clone()];
@@ -49,7 +54,7 @@ pub fn between(range: Range, base: &[u8], page: &[u8]) -> Option<Vec<u8>> {
         let (dropped, added) = (&dropped[start..], &added[start..]);
         let end = dropped.iter().rev().zip(added.iter().rev()).take_while(|(a, b)| a == b).count();
         for number in [kept + start, dropped.len() - end, added.len() - end] {
-            varint::put(&mut patch, number as u64);
+            varint::put(patch, number as u64);
         }
         if patch.len() + added.len() - end > max_bytes(range) {
             return None;
@@ -141,10 +146,9 @@ pub fn fits(patch: &[u8], base: &[u8]) -> bool {
     patch.first_chunk().is_none_or(|checksum| *checksum == crc32fast::hash(base).to_le_bytes())
 }
 
-/// The page that `patch` makes of `base`. An empty patch changes nothing.
-pub fn apply<'a>(patch: &[u8], mut base: &'a [u8]) -> Option<Cow<'a, [u8]>> {
-    let Some((_, mut edits)) = patch.split_first_chunk::<4>() else { return Some(base.into()) };
-    let mut page = Vec::with_capacity(base.len() + edits.len());
+/// Appends the page that `patch` makes of `base`.
+pub fn apply(patch: &[u8], mut base: &[u8], page: &mut Vec<u8>) -> Option<()> {
+    let (_, mut edits) = patch.split_first_chunk::<4>()?;
     while !edits.is_empty() {
         let mut number = || usize::try_from(varint::take(&mut edits)?).ok();
         let (kept, dropped, added) = (number()?, number()?, number()?);
@@ -153,5 +157,5 @@ pub fn apply<'a>(patch: &[u8], mut base: &'a [u8]) -> Option<Cow<'a, [u8]>> {
         page.extend_from_slice(edits.split_off(..added)?);
     }
     page.extend_from_slice(base);
-    Some(page.into())
+    Some(())
 }

@@ -3,7 +3,8 @@
 //! A page's record is the page, and its hash checks it. A branch record stands for about four
 //! levels of the binary trie. It lists the summary and location of each subtree below those levels,
 //! and ends with a checksum, since no Merkle hash covers locations. If the top bit of a location is
-//! set, it is that of a page's base, and a [patch](super::patch) follows with its LEB128 length.
+//! set, it is that of a page's base, and a [patch](super::patch) follows with its LEB128 length. If the next bit is
+//! set, it is that of a branch's [delta](super::delta), and the location of its base follows.
 
 use std::{ops::Range as Span, sync::Arc};
 
@@ -19,6 +20,9 @@ const LOCATION_BYTES: usize = 12;
 
 /// In the last byte of a location: a patch follows.
 const PATCHED: u8 = 0x80;
+
+/// In the same byte: the location of a base follows.
+const BASED: u8 = 0x40;
 
 /// Few branches have more children.
 pub const USUAL_CHILDREN: usize = 24;
@@ -43,6 +47,32 @@ pub struct Location {
     pub size: u32,
 }
 
+/// The records of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Address {
+    /// Its own, which no other version of a branch has.
+    pub location: Location,
+    /// The one to which that is a branch's [delta](super::delta).
+    pub base: Option<Location>,
+}
+
+impl Address {
+    /// Of a node that has one record.
+    pub fn whole(location: Location) -> Self {
+        Self { location, base: None }
+    }
+
+    /// Its one or two records.
+    pub fn locations(self) -> impl Iterator<Item = Location> {
+        std::iter::once(self.location).chain(self.base)
+    }
+}
+
+/// The most that a branch of the tier below `tier` holds, or a page.
+pub fn floor(range: Range, tier: u32) -> u64 {
+    range.page_bytes() << (4 * (tier - 1))
+}
+
 /// The size class of a subtree: 0 for a page, then one more for each factor of sixteen.
 ///
 /// A branch shares its parent's record exactly when they are in the same tier. Counting from the
@@ -52,6 +82,18 @@ pub fn tier(range: Range, totals: Totals) -> u32 {
 }
 
 impl Location {
+    /// A number that no other record of its store has.
+    #[inline(always)]
+    pub fn id(self) -> u64 {
+        u64::from(self.segment) << 32 | u64::from(self.offset)
+    }
+
+    /// Its place in a hash table of `count` places.
+    #[inline(always)]
+    pub fn bucket(self, count: usize) -> usize {
+        (((self.id().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * count as u64) >> 32) as usize
+    }
+
     /// Which bytes of `outer` these are, if they are all inside it.
     pub fn within(self, outer: Self) -> Option<Span<usize>> {
         let start = self.offset.checked_sub(outer.offset)? as usize;
@@ -62,11 +104,17 @@ impl Location {
     fn encode(self) -> [[u8; 4]; 3] {
         [self.segment, self.offset, self.size].map(u32::to_le_bytes)
     }
+
+    #[inline(always)]
+    fn decode(bytes: &[u8; LOCATION_BYTES]) -> Self {
+        let field = |index: usize| u32::from_le_bytes(bytes.as_chunks().0[index]);
+        Self { segment: field(0), offset: field(1), size: field(2) & !(u32::from(PATCHED | BASED) << 24) }
+    }
 }
 
 /// One child in a branch record. Its fields are decoded only when they are asked for.
 pub struct Encoded<'a> {
-    /// Its summary, location and patch.
+    /// Its summary, its location, and its patch or base.
     pub bytes: &'a [u8],
     /// Where those start in the record.
     pub start: usize,
@@ -81,13 +129,21 @@ pub struct Encoded<'a> {
     bits: u16,
     summary: &'a [u8],
     location: &'a [u8; LOCATION_BYTES],
+    base: Option<&'a [u8; LOCATION_BYTES]>,
 }
 
-impl Encoded<'_> {
+impl<'a> Encoded<'a> {
     /// Whether `key` starts with its prefix.
     #[inline(always)]
     pub fn covers(&self, key: &[u8]) -> bool {
         first_difference(self.lowest, key) >= self.bits
+    }
+
+    /// How many of the first of some sorted things have keys that it covers. They are usually few.
+    #[inline(always)]
+    pub fn covered<T>(&self, sorted: &[T], key: impl Fn(&T) -> &[u8]) -> usize {
+        let few = sorted.iter().take(4).take_while(|it| self.covers(key(it))).count();
+        if few < 4 { few } else { few + sorted[few..].partition_point(|it| self.covers(key(it))) }
     }
 
     /// Whether every key that it covers is above `key`.
@@ -103,15 +159,32 @@ impl Encoded<'_> {
         Summary {
             prefix: Prefix::from_fields(self.lowest, self.bits),
             totals: self.totals,
-            hash: Hash(*self.summary.last_chunk().expect("a summary ends with its hash")),
+            hash: Hash(*self.hash()),
         }
     }
 
+    /// Its hash.
+    #[inline(always)]
+    pub fn hash(&self) -> &'a [u8; 32] {
+        self.summary.last_chunk().expect("a summary ends with its hash")
+    }
+
     /// Where the record says it is.
-    #[inline]
-    pub fn location(&self) -> Location {
-        let field = |index: usize| u32::from_le_bytes(self.location.as_chunks().0[index]);
-        Location { segment: field(0), offset: field(1), size: field(2) & !(u32::from(PATCHED) << 24) }
+    #[inline(always)]
+    pub fn address(&self) -> Address {
+        Address { location: Location::decode(self.location), base: self.base.map(Location::decode) }
+    }
+
+    /// Itself as one side of a branch, given the record that it is in.
+    #[inline(always)]
+    pub fn side(&self, record: &'a [u8]) -> Side<'a> {
+        Side::known(&record[self.start..], self.summary.len(), self.lowest, self.totals)
+    }
+
+    /// The size that decides its tier. A single item is a page however long it is.
+    #[inline(always)]
+    pub fn splittable_bytes(&self) -> u64 {
+        if self.totals.items > 1 { self.totals.bytes } else { 0 }
     }
 }
 
@@ -119,7 +192,7 @@ impl Encoded<'_> {
 pub fn branch(hash: &Hash, children: &[(Summary, Location)]) -> Vec<u8> {
     let mut record = Vec::with_capacity(USUAL_BYTES);
     for (summary, location) in children {
-        put_child(&mut record, summary, *location, &[]);
+        put_child(&mut record, summary, Address::whole(*location), &[]);
     }
     record.extend(checksum(hash, &record));
     record
@@ -127,11 +200,14 @@ pub fn branch(hash: &Hash, children: &[(Summary, Location)]) -> Vec<u8> {
 
 /// Appends one child to a branch record, and returns where its location ends.
 #[inline]
-pub fn put_child(out: &mut Vec<u8>, summary: &Summary, location: Location, patch: &[u8]) -> usize {
+pub fn put_child(out: &mut Vec<u8>, summary: &Summary, address: Address, patch: &[u8]) -> usize {
     summary.put(out);
-    out.extend_from_slice(location.encode().as_flattened());
+    out.extend_from_slice(address.location.encode().as_flattened());
     let end = out.len();
-    if !patch.is_empty() {
+    if let Some(base) = address.base {
+        out[end - 1] |= BASED;
+        out.extend_from_slice(base.encode().as_flattened());
+    } else if !patch.is_empty() {
         out[end - 1] |= PATCHED;
         varint::put(out, patch.len() as u64);
         out.extend_from_slice(patch);
@@ -143,9 +219,9 @@ pub fn put_child(out: &mut Vec<u8>, summary: &Summary, location: Location, patch
 pub fn seal(record: &mut [u8], hash: &Hash, locations: impl Iterator<Item = (usize, Location)>) {
     let (body, sum) = record.split_at_mut(record.len() - CHECKSUM_BYTES);
     for (end, location) in locations {
-        let patched = body[end - 1] & PATCHED;
+        let marks = body[end - 1] & (PATCHED | BASED);
         body[end - LOCATION_BYTES..end].copy_from_slice(location.encode().as_flattened());
-        body[end - 1] |= patched;
+        body[end - 1] |= marks;
     }
     sum.copy_from_slice(&checksum(hash, body));
 }
@@ -158,7 +234,13 @@ pub fn is_branch(record: &[u8], hash: &Hash) -> bool {
 /// The children in a checked branch record.
 #[inline]
 pub fn children(record: &[u8]) -> Children<'_> {
-    Children { body: &record[..record.len() - CHECKSUM_BYTES], start: 0 }
+    children_in(&record[..record.len() - CHECKSUM_BYTES])
+}
+
+/// The children in a record without its checksum. They end early at malformed bytes.
+#[inline]
+pub fn children_in(body: &[u8]) -> Children<'_> {
+    Children { body, start: 0 }
 }
 
 /// Decodes a record's children in order.
@@ -178,8 +260,9 @@ impl<'a> Iterator for Children<'a> {
     }
 }
 
+/// The child that begins at `start`, unless it is malformed.
 #[inline(always)]
-fn child_at(body: &[u8], start: usize) -> Option<Encoded<'_>> {
+pub fn child_at(body: &[u8], start: usize) -> Option<Encoded<'_>> {
     let mut rest = &body[start..];
     let [low, high, length] = take_array(&mut rest)?;
     let (lowest, bits) = (rest.split_off(..usize::from(length))?, u16::from_le_bytes([low, high]));
@@ -189,36 +272,21 @@ fn child_at(body: &[u8], start: usize) -> Option<Encoded<'_>> {
     let is_patched = location[LOCATION_BYTES - 1] & PATCHED != 0;
     let patch_bytes = if is_patched { varint::take(&mut rest)? as usize } else { 0 };
     let patch = rest.split_off(..patch_bytes)?;
-    let (bytes, summary) = (&body[start..body.len() - rest.len()], &body[start..end - LOCATION_BYTES]);
-    Some(Encoded { bytes, start, end, patch, totals, lowest, bits, summary, location })
-}
-
-/// Hashes the levels above the children in each of `bodies`, which are records without their checksums. It gives
-/// `None` unless those levels are all in one tier, with the children below it, as they must be in a record.
-pub fn summarize(range: Range, bodies: &[&[u8]]) -> Vec<Option<Summary>> {
-    let (mut levels, mut stack, mut summaries) =
-        (Levels::default(), Vec::new(), Vec::with_capacity(bodies.len()));
-    let mut tops = Vec::new();
-    // So many fill the hashes' lanes, and their messages stay near the processor.
-    for bodies in bodies.chunks(48) {
-        tops.extend(bodies.iter().map(|body| lay(range, body, &mut levels, &mut stack)));
-        levels.finish(tops.drain(..), &mut summaries);
+    let mut base = None;
+    if location[LOCATION_BYTES - 1] & BASED != 0 {
+        (base, rest) = rest.split_first_chunk().map(|(base, rest)| (Some(base), rest))?;
     }
-    summaries
+    let (bytes, summary) = (&body[start..body.len() - rest.len()], &body[start..end - LOCATION_BYTES]);
+    Some(Encoded { bytes, start, end, patch, totals, lowest, bits, summary, location, base })
 }
 
-/// Adds the branches of one record. `stack` holds the subtrees that wait for a sibling, each with the bit in
-/// which it first differs from the one before.
-#[inline(always)]
-fn lay<'a>(
-    range: Range,
-    body: &'a [u8],
-    levels: &mut Levels,
-    stack: &mut Vec<(u16, Side<'a>)>,
-) -> Option<Side<'a>> {
-    let (mut children, mut previous) = (Children { body, start: 0 }, &[][..]);
+/// Hashes the levels above the children in `body`, which is a record without its checksum. It gives `None`
+/// unless those levels are all in one tier, with the children below it, as they must be in a record.
+pub fn summarize(range: Range, body: &[u8]) -> Option<Summary> {
+    // The subtrees that wait for a sibling, each with the bit in which it first differs from the one before.
+    let (mut levels, mut stack) = (Levels::default(), Vec::<(u16, Side)>::with_capacity(USUAL_CHILDREN));
+    let (mut children, mut previous) = (children_in(body), &[][..]);
     let (mut largest_child, mut smallest_branch) = (0, u64::MAX);
-    stack.clear();
     loop {
         let child = children.next();
         let seam = child.as_ref().map(|child| first_difference(previous, child.lowest));
@@ -229,15 +297,14 @@ fn lay<'a>(
             smallest_branch = smallest_branch.min(left.totals.bytes);
             stack.pop();
         }
-        let Some((Encoded { start, summary, lowest, totals, .. }, seam)) = child.zip(seam) else { break };
-        stack.push((seam, Side::known(&body[start..], summary.len(), lowest, totals)));
-        (largest_child, previous) =
-            (largest_child.max(if totals.items > 1 { totals.bytes } else { 0 }), lowest);
+        let Some((child, seam)) = child.zip(seam) else { break };
+        stack.push((seam, child.side(body)));
+        (largest_child, previous) = (largest_child.max(child.splittable_bytes()), child.lowest);
     }
     let (_, top) = stack.pop()?;
-    // The most that a branch of the tier below holds.
-    let floor = range.page_bytes() << (4 * tier(range, top.totals).checked_sub(1)?);
-    (largest_child <= floor && floor < smallest_branch).then_some(top)
+    let floor = floor(range, Some(tier(range, top.totals)).filter(|tier| *tier > 0)?);
+    levels.hash_all();
+    levels.summary(&top).filter(|_| largest_child <= floor && floor < smallest_branch)
 }
 
 fn checksum(hash: &Hash, body: &[u8]) -> [u8; CHECKSUM_BYTES] {

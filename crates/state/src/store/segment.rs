@@ -20,27 +20,27 @@ const PARALLEL_BYTES: u64 = 2 << 20;
 /// Records that tend to die at the same time. Each stream appends to segments of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Stream {
-    /// The lowest branch records, written in key order.
+    /// The lowest branch records that are whole.
     Branches(Range),
     /// Pages that transactions wrote.
     HotPages(Range),
     /// Pages written in key order, which the next sweep frees file by file.
     ColdPages(Range),
-    /// The lowest branch records that transactions wrote.
-    HotBranches(Range),
+    /// Their deltas, which die with the next change. In format 2, the whole ones that transactions wrote.
+    Deltas(Range),
     /// The branch records above those, which die whenever anything below them changes.
     UpperBranches(Range),
 }
 
 impl Stream {
     /// The stream for a record of some [tier](super::record::tier). The small system range has just one.
-    pub fn of(range: Range, tier: u32, heat: Heat) -> Self {
+    pub fn of(range: Range, tier: u32, heat: Heat, is_delta: bool) -> Self {
         match (tier, heat) {
             _ if range == Range::System => Self::HotPages(range),
             (0, Heat::Hot) => Self::HotPages(range),
             (0, Heat::Cold) => Self::ColdPages(range),
-            (1, Heat::Hot) => Self::HotBranches(range),
-            (1, Heat::Cold) => Self::Branches(range),
+            (1, _) if is_delta => Self::Deltas(range),
+            (1, _) => Self::Branches(range),
             _ => Self::UpperBranches(range),
         }
     }

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use super::{
     cache::{Cache, prefetch},
     manifest::Manifest,
-    record::{Location, tier},
+    record::{Address, Location, tier},
     segment::Usage,
 };
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
     format::Prefix,
     trie::{
         branch::Branch,
-        link::{Heat, Link},
+        link::{Heat, Link, Node, Slot},
         tidy::Round,
     },
 };
@@ -90,8 +90,8 @@ impl Cleaning {
 
 /// How the live bytes of each segment change from one tree to another.
 ///
-/// It compares the trees and skips the records that they share. No edit has to report what it
-/// replaced, so none can get the count wrong. Records that are still in memory are not counted.
+/// It compares the trees and skips the records that they share, so no edit has to report what it replaced.
+/// Where a node does say so, the two are not opened. Records that are still in memory are not counted.
 pub struct Tally<'a> {
     /// Sorted by segment number.
     changes: Vec<(u32, AtomicI64)>,
@@ -100,7 +100,7 @@ pub struct Tally<'a> {
 }
 
 impl<'a> Tally<'a> {
-    /// Starts at zero for each of the sorted `segments`. Dead records are dropped from `cache`.
+    /// Starts at zero for each of the sorted `segments`. Dead branches are dropped from `cache`.
     pub fn new(segments: impl Iterator<Item = u32>, cache: &'a Cache) -> Self {
         let changes = segments.map(|number| (number, AtomicI64::new(0))).collect();
         Self { changes, met_removed_segment: AtomicBool::new(false), cache }
@@ -115,12 +115,8 @@ impl<'a> Tally<'a> {
     /// Counts the records under `old`, which must all be on disk, as dead and those under `new` as live, unless under both.
     pub fn compare<'b>(&self, range: Range, mut old: &'b [Link], mut new: &'b [Link]) -> Result<()> {
         let mut large = Vec::new();
-        old.iter().filter_map(Link::location).for_each(|location| self.cache.expect(location));
         new.iter().filter_map(Link::slot).for_each(|slot| prefetch(&**slot));
-        if old.first().is_some_and(|link| tier(range, link.summary.totals) > 1) {
-            old.iter().filter_map(Link::location).for_each(|location| _ = self.cache.lacks(location));
-            new.iter().filter_map(Link::slot).for_each(|slot| slot.expect());
-        }
+        let mut replaced = Vec::new();
         loop {
             let widest = match (old.first(), new.first()) {
                 (None, None) => break,
@@ -138,10 +134,18 @@ impl<'a> Tally<'a> {
             });
             if tier(range, widest.totals) >= PARALLEL_TIER {
                 large.push((widest, sides));
-            } else {
+                continue;
+            }
+            let known = replaced.len();
+            let is_listed = matches!(sides, [[old], [new]] if new.slot().is_some_and(|slot| {
+                slot.replaces == old.address() && list_replaced(range, slot, &mut replaced)
+            }));
+            if !is_listed {
+                replaced.truncate(known);
                 self.open(range, &widest.prefix, sides)?;
             }
         }
+        self.count_replaced(&replaced);
         if large.is_empty() {
             return Ok(());
         }
@@ -151,12 +155,6 @@ impl<'a> Tally<'a> {
     /// Counts the records that have the widest prefix here, and compares what is below them. A
     /// record's descendants all have narrower prefixes, so the other side cannot share these two.
     fn open(&self, range: Range, widest: &Prefix, mut sides: [&[Link]; 2]) -> Result<()> {
-        if let [[old], [new]] = sides
-            && new.is_only_patched(old.location())
-        {
-            self.count(old.location(), SIGNS[0]);
-            return Ok(());
-        }
         let mut branches = [None, None];
         for ((side, branch), sign) in sides.iter_mut().zip(&mut branches).zip(SIGNS) {
             if let [link] = *side
@@ -166,7 +164,10 @@ impl<'a> Tally<'a> {
                 if !range.is_page(link.summary.totals) {
                     *branch = Some(link.branch(Heat::Cold)?);
                 }
-                self.count(link.location(), sign);
+                match link.address() {
+                    Some(address) => self.count_node(address, branch.is_none(), sign),
+                    None => self.count(link.slot().and_then(|slot| slot.base), sign),
+                }
             }
         }
         let children = self.count_pages(range, &branches);
@@ -183,26 +184,64 @@ impl<'a> Tally<'a> {
         loop {
             let pair = match [old.as_mut().and_then(Iterator::next), new.as_mut().and_then(Iterator::next)] {
                 [None, None] => return others,
-                [Some(old), Some(new)] if old.location() == new.location() => continue,
+                [Some(old), Some(new)] if old.address() == new.address() => continue,
                 pair => pair,
             };
             for ((child, others), sign) in pair.into_iter().zip(&mut others).zip(SIGNS) {
                 match child {
-                    Some(page) if range.is_page(page.encoded.totals) => self.count(page.location(), sign),
+                    Some(page) if range.is_page(page.encoded.totals) => {
+                        page.address().into_iter().for_each(|it| self.count_node(it, true, sign))
+                    }
                     branch => others.extend(branch.map(|branch| branch.link())),
                 }
             }
         }
     }
 
+    fn count_node(&self, address: Address, is_page: bool, sign: i64) {
+        if sign < 0 && !is_page {
+            self.cache.remove(address);
+        }
+        address.locations().for_each(|location| self.count(Some(location), sign));
+    }
+
+    fn count_replaced(&self, replaced: &[Replaced]) {
+        let branches = replaced.iter().filter(|it| !it.is_page);
+        branches.clone().for_each(|it| self.cache.expect(it.old));
+        let dead = Vec::from_iter(branches.filter_map(|it| self.cache.remove(it.old)));
+        dead.iter().for_each(|record| prefetch(&record[..0]));
+        for Replaced { old, base, .. } in replaced {
+            old.locations().filter(|it| Some(*it) != *base).for_each(|it| self.count(Some(it), SIGNS[0]));
+        }
+    }
+
     fn count(&self, location: Option<Location>, sign: i64) {
         let Some(location) = location else { return };
-        if sign < 0 {
-            self.cache.remove(location);
-        }
         match self.changes.binary_search_by_key(&location.segment, |(number, _)| *number) {
             Ok(index) => _ = self.changes[index].1.fetch_add(sign * i64::from(location.size), Relaxed),
             Err(_) => self.met_removed_segment.store(true, Relaxed),
         }
+    }
+}
+
+/// A node on disk, in whose place the new tree has one in memory.
+struct Replaced {
+    old: Address,
+    is_page: bool,
+    /// The one of its records that the new node goes on using.
+    base: Option<Location>,
+}
+
+/// Lists what a node and those under it replace, and says whether that is all that differs.
+fn list_replaced(range: Range, slot: &Slot, out: &mut Vec<Replaced>) -> bool {
+    let Some(old) = slot.replaces else { return false };
+    out.push(Replaced { old, is_page: range.is_page(slot.totals), base: slot.base });
+    match &*slot.node() {
+        Node::Page(_) => true,
+        Node::Branch(_, branch) => {
+            branch.slots().for_each(|slot| prefetch(&**slot));
+            branch.slots().all(|slot| list_replaced(range, slot, out))
+        }
+        Node::Stored(_) | Node::Exhibit(_) => false,
     }
 }

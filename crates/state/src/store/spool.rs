@@ -97,7 +97,7 @@ impl Spool {
         let mut seal = Seal(numbers.iter().map(|number| self.pins[number].clone()).collect());
         seal.check()?;
         seal.0.iter().for_each(|spooled| spooled.set_version(BEING_WRITTEN));
-        let written = self.open.write(&plan, &[], |_| (), |slot, buffer| self.store.encode(slot, buffer));
+        let written = self.open.write(&plan, &[], |_| (), |slot, buffer| slot.put(buffer, &Cache::off()));
         for spooled in &seal.0 {
             spooled.set_version(spooled.file.version().unwrap_or(SPOILED));
         }

@@ -3,12 +3,14 @@
 use std::ops::Range as Span;
 
 use rayon::prelude::*;
-use smallvec::{SmallVec, smallvec};
+use stepwise_types::Hash;
 
 use super::{
     Trie,
-    branch::{Branch, BranchWriter},
-    link::{Heat, Link, Node, Place, Stored},
+    branch::Branch,
+    desk::Desk,
+    link::{Heat, Link, Node, Place, Slot, Stored},
+    revise::Revision,
 };
 use crate::{
     Range, Result, Tree,
@@ -16,7 +18,7 @@ use crate::{
         Change, Summary, bit_at, check_item, first_difference,
         page::{self, Batch},
     },
-    store::{patch, record::Record},
+    store::{cache::prefetch, patch},
 };
 
 /// Fewer changes than this are not worth handing to another thread.
@@ -31,9 +33,6 @@ struct Edit<'a> {
     changes: &'a [Change],
 }
 
-/// What an edit gives. Nearly always one subtree stays one.
-type Pieces = SmallVec<[Link; 1]>;
-
 /// A branch whose changes all go to its children.
 struct Opened {
     /// Which edit it is.
@@ -41,7 +40,6 @@ struct Opened {
     branch: Branch,
     /// Which edits of the level below are its children's.
     below: Span<usize>,
-    has_only_pages: bool,
 }
 
 impl Tree {
@@ -86,93 +84,82 @@ impl Trie {
             [link]
                 if self.is_page(link) || [first, last].iter().all(|key| link.summary.prefix.covers(key)) =>
             {
-                pieces.extend(self.edit_all(&[Edit { link: link.clone(), changes }])?.into_iter().flatten());
+                let mut result = [None];
+                self.edit_all(&[Edit { link: link.clone(), changes }], &mut result)?;
+                pieces.extend(result.into_iter().flatten());
             }
             _ => self.edit_halves(links, changes, pieces)?,
         }
         Ok(())
     }
 
-    /// The result of each edit. They go down and up together, a level at a time, so that their records are
+    /// Fills in the result of each edit, which is `None` if no item is left. They go down and up together, a level at a time, so that their records are
     /// fetched and hashed side by side.
-    fn edit_all(self, edits: &[Edit]) -> Result<Vec<Pieces>> {
+    fn edit_all(self, edits: &[Edit], results: &mut [Option<Link>]) -> Result<()> {
         if edits.len() > 1 && edits.iter().map(|edit| edit.changes.len()).sum::<usize>() > self.group_keys() {
-            let (left, right) = edits.split_at(edits.len() / 2);
-            let (left, right) = rayon::join(|| self.edit_all(left), || self.edit_all(right));
-            return Ok(left?.into_iter().chain(right?).collect());
+            let (edits, results) = (edits.split_at(edits.len() / 2), results.split_at_mut(edits.len() / 2));
+            let (left, right) =
+                rayon::join(|| self.edit_all(edits.0, results.0), || self.edit_all(edits.1, results.1));
+            return left.and(right);
         }
-        if self.heat == Heat::Hot {
-            self.fetch(&Vec::from_iter(edits.iter().map(|edit| &edit.link)), |_, _| true)?;
-        }
-        let mut results = vec![Pieces::new(); edits.len()];
         let (pages, branches): (Vec<_>, _) = (0..edits.len()).partition(|at| self.is_page(&edits[*at].link));
         if !pages.is_empty() {
-            self.edit_pages(edits, &pages, &mut results)?;
+            Desk::with(|desk| self.edit_pages(edits, &pages, results, desk))?;
         }
         if !branches.is_empty() {
-            self.edit_branches(edits, &branches, &mut results)?;
+            self.edit_branches(edits, &branches, results)?;
         }
-        Ok(results)
+        Ok(())
     }
 
-    /// Nearly always each child stays one child, and those that do not change are copied undecoded.
-    /// [`Trie::join`] deals with all else.
-    fn edit_branches(self, edits: &[Edit], indexes: &[usize], results: &mut [Pieces]) -> Result<()> {
+    /// Nearly always a branch keeps its shape, and is only [revised](Trie::revise). [`Trie::join`] deals with all else.
+    fn edit_branches(self, edits: &[Edit], indexes: &[usize], results: &mut [Option<Link>]) -> Result<()> {
         let room = indexes.iter().map(|at| edits[*at].changes.len()).sum::<usize>().min(self.group_keys());
-        let (mut below, mut spans) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        let (mut below, mut positions) = (Vec::with_capacity(room), Vec::with_capacity(room));
         let mut opened = Vec::with_capacity(indexes.len());
-        for &index in indexes {
-            let Edit { link, changes } = &edits[index];
-            let (branch, start, mut rest, mut has_only_pages) =
-                (link.branch(self.heat)?, below.len(), *changes, true);
-            for child in branch.children() {
-                has_only_pages &= self.range.is_page(child.encoded.totals);
-                if rest.first().is_some_and(|(key, _)| child.encoded.covers(key)) {
-                    let changes;
-                    (changes, rest) =
-                        rest.split_at(1 + rest[1..].partition_point(|(key, _)| child.encoded.covers(key)));
-                    below.push(Edit { link: child.link(), changes });
-                    spans.push(child.span());
-                }
+        let wanted =
+            Vec::from_iter(indexes.iter().map(|at| (&edits[*at].link, &edits[*at].changes[0].0[..])));
+        for (&index, branch) in indexes.iter().zip(self.open_branches(&wanted, true)?.into_iter().flatten()) {
+            let changes = edits[index].changes;
+            let (start, mut rest) = (below.len(), changes);
+            while let Some((first, _)) = rest.first() {
+                let position = branch.index().route(first);
+                let child = branch.child(position);
+                let covered @ 1.. = child.encoded.covered(rest, |(key, _)| key) else { break };
+                below.push(Edit { link: child.link(), changes: &rest[..covered] });
+                positions.push(position);
+                rest = &rest[covered..];
             }
             if rest.is_empty() {
-                opened.push(Opened { index, branch, below: start..below.len(), has_only_pages });
+                opened.push(Opened { index, branch, below: start..below.len() });
             } else {
                 // A change falls between the children.
                 below.truncate(start);
-                spans.truncate(start);
-                let mut pieces = Vec::new();
-                self.edit(
-                    &Vec::from_iter(branch.children().map(|child| child.link())),
-                    changes,
-                    &mut pieces,
-                )?;
-                results[index].extend(self.join(&pieces)?);
+                positions.truncate(start);
+                let (children, mut pieces) = (branch.children().map(|child| child.link()), Vec::new());
+                self.edit(&Vec::from_iter(children), changes, &mut pieces)?;
+                results[index] = self.join(&pieces)?;
             }
         }
-        let edited = self.edit_all(&below)?;
-        let keeps_children = |it: &Opened| edited[it.below.clone()].iter().all(|pieces| pieces.len() == 1);
-        let writers =
-            opened.iter().filter(|it| keeps_children(it)).map(|Opened { branch, below, .. }| {
-                branch.replacing(below.clone().map(|at| (spans[at].clone(), &edited[at][0])))
-            });
-        let mut written = BranchWriter::summarize(self.range, writers.collect());
-        for it @ Opened { index, branch, below, has_only_pages } in &opened {
-            if keeps_children(it)
-                && let Some((summary, branch)) = written.next().flatten()
-            {
-                let branch = branch.made_from(edits[*index].link.location().filter(|_| *has_only_pages));
-                results[*index].push(Link::of_branch(summary, branch, self.heat));
-                continue;
+        let mut edited = vec![None; below.len()];
+        self.edit_all(&below, &mut edited)?;
+        let mut intact = opened.iter().filter(|it| edited[it.below.clone()].iter().all(Option::is_some));
+        let revisions = Vec::from_iter(intact.clone().map(|Opened { index, branch, below }| Revision {
+            link: &edits[*index].link,
+            branch,
+            positions: &positions[below.clone()],
+            children: &edited[below.clone()],
+        }));
+        self.revise(&revisions, |link| results[intact.next().expect("each has a revision").index] = link);
+        for Opened { index, branch, below } in &opened {
+            if results[*index].is_none() {
+                let mut below = below.clone().peekable();
+                let pieces = branch.children().enumerate().filter_map(|(position, child)| {
+                    let at = below.next_if(|at| positions[*at] == position);
+                    at.map_or_else(|| Some(child.link()), |at| edited[at].take())
+                });
+                results[*index] = self.join(&Vec::from_iter(pieces))?;
             }
-            let (mut pieces, mut below) = (Vec::new(), below.clone().peekable());
-            for child in branch.children() {
-                match below.next_if(|at| spans[*at] == child.span()) {
-                    Some(at) => pieces.extend_from_slice(&edited[at]),
-                    None => pieces.push(child.link()),
-                }
-            }
-            results[*index].extend(self.join(&pieces)?);
         }
         Ok(())
     }
@@ -199,41 +186,62 @@ impl Trie {
     }
 
     /// A page that is on disk and changes little stays there, with a patch.
-    fn edit_pages(self, edits: &[Edit], indexes: &[usize], results: &mut [Pieces]) -> Result<()> {
-        let mut whole = Vec::with_capacity(indexes.len());
-        for &index in indexes {
-            let (Edit { link, changes }, mut trie) = (&edits[index], self);
-            let (edited, base) = match link.stored().filter(|_| self.heat == Heat::Hot) {
+    fn edit_pages(
+        self,
+        edits: &[Edit],
+        indexes: &[usize],
+        results: &mut [Option<Link>],
+        desk: &mut Desk,
+    ) -> Result<()> {
+        let Desk { fetched, made, patch, .. } = desk;
+        let values = indexes.iter().filter_map(|at| edits[*at].changes[0].1.as_deref());
+        values.for_each(prefetch);
+        fetched.fetch(&Vec::from_iter(indexes.iter().map(|at| &edits[*at].link)), true)?;
+        made.clear();
+        let mut unhashed = Vec::with_capacity(indexes.len());
+        for (at, &index) in indexes.iter().enumerate() {
+            let (Edit { link, changes }, start) = (&edits[index], made.len());
+            let page = fetched.page(at).expect("it was waited for");
+            let stored = link.stored().filter(|_| self.heat == Heat::Hot);
+            // A page that the sweep has just made stays beside its neighbours.
+            let is_swept = stored.is_none() && link.slot().is_some_and(|slot| slot.heat == Heat::Cold);
+            let trie = if is_swept { Self::cold(self.range) } else { self };
+            made.extend_from_slice(page);
+            let extent = if page::overwrite(&mut made[start..], changes) {
+                Some((link.summary.prefix.clone(), link.summary.totals))
+            } else {
+                made.truncate(start);
+                page::edit(page, changes, made);
+                page::extent(self.range, &made[start..])
+            };
+            let edited = &made[start..];
+            let Some((prefix, totals)) = extent else {
+                let mut batch = Batch::default();
+                batch.push_page(edited, |_| true);
+                results[index] = trie.build(&batch)?;
+                continue;
+            };
+            let patched = stored.and_then(|stored| {
+                Some(Stored {
+                    patch: patch::between(self.range, fetched.record(at), edited, patch)?,
+                    ..stored
+                })
+            });
+            let place = match patched {
                 Some(stored) => {
-                    let base = stored.base(&link.summary.hash, self.heat)?;
-                    (page::edited(&stored.page(&base)?, changes), Some((stored, base)))
+                    fetched.keep(at, link);
+                    Place::Stored(stored)
                 }
                 None => {
-                    // A page that the sweep has just made stays beside its neighbours.
-                    trie.heat =
-                        link.slot().filter(|_| self.heat == Heat::Hot).map_or(self.heat, |slot| slot.heat);
-                    (page::edited(&link.page(self.heat)?, changes), None)
+                    Place::Shared(Slot::new(Node::Page(edited.into()), totals, trie.heat, link.address()))
                 }
             };
-            if let Some(extent) = page::extent(self.range, &edited) {
-                let patched = base.and_then(|(stored, base): (Stored, Record)| {
-                    Some(Stored { patch: Some(patch::between(self.range, &base, &edited)?.into()), ..stored })
-                });
-                whole.push((edited, (index, extent, patched, trie.heat)));
-            } else {
-                let (mut batch, mut pieces) = (Batch::default(), Vec::new());
-                batch.push_page(&edited, |_| true);
-                trie.paginate(&batch, 0..batch.len(), &mut pieces);
-                results[index] = pieces.into();
-            }
+            results[index] = Some(Link { summary: Summary { prefix, totals, hash: Hash::default() }, place });
+            unhashed.push((index, start..made.len()));
         }
-        let hashes = page::hash_all(&Vec::from_iter(whole.iter().map(|(page, _)| &page[..])));
-        for ((page, (index, (prefix, totals), patched, heat)), hash) in whole.into_iter().zip(hashes) {
-            let summary = Summary { prefix, totals, hash };
-            results[index] = smallvec![match patched {
-                Some(stored) => Link { summary, place: Place::Stored(stored) },
-                None => Link::shared(summary, Node::Page(page.into()), heat),
-            }];
+        let hashes = page::hash_all(&Vec::from_iter(unhashed.iter().map(|(_, span)| &made[span.clone()])));
+        for ((index, _), hash) in unhashed.into_iter().zip(hashes) {
+            results[index].as_mut().expect("it is one page").summary.hash = hash;
         }
         Ok(())
     }

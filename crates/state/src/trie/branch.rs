@@ -4,7 +4,7 @@
 //! Most children of a changed branch are on disk and unchanged, so a commit copies their bytes and
 //! looks only at the few others.
 
-use std::{ops::Range as Span, sync::Arc};
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 use stepwise_types::Hash;
@@ -13,23 +13,45 @@ use super::link::{Heat, Link, Node, Place, Slot, Stored};
 use crate::{
     format::{Range, Summary},
     store::{
+        cache::prefetch,
+        delta,
         files::Files,
-        record::{self, Encoded, Location, Record},
+        index::{self, Index},
+        patch::Patch,
+        record::{self, Address, Encoded, Location, Record},
     },
 };
-
-/// The children that are not simply where the record says, by where their location ends. Sorted.
-type Slots = SmallVec<[(usize, Arc<Slot>); 2]>;
 
 /// The children of one branch record.
 #[derive(Clone)]
 pub struct Branch {
-    record: Record,
+    /// The record, alone or in its [index](index).
+    bytes: Record,
+    is_indexed: bool,
+    /// Whether it, or the branch that it was made from, is in the cache.
+    is_cached: bool,
+    outside: Outside,
+    origin: Origin,
+}
+
+/// How a branch is related to the records on disk.
+#[derive(Clone, Copy)]
+enum Origin {
+    /// It was read from there.
+    Read(Address),
+    /// It is to be written as a [delta] on this record, which takes so many bytes.
+    Based(Location, u32),
+    /// It is to be written whole.
+    New,
+}
+
+/// What a record needs to lead to its children.
+#[derive(Clone, Default)]
+pub struct Outside {
     /// The commit that holds the children without a slot.
     files: Option<Arc<Files>>,
-    slots: Slots,
-    /// A record from which this one differs only in patches. Both have nothing but pages below them.
-    patches: Option<Location>,
+    /// The children that are not simply where the record says, by where their location ends. Sorted.
+    pub slots: SmallVec<[(usize, Arc<Slot>); 2]>,
 }
 
 /// One child of a [`Branch`]. It is much cheaper than a [`Link`], and can become one.
@@ -62,94 +84,128 @@ impl<'a> Iterator for Children<'a> {
 /// Makes a branch from its children in key order.
 pub struct BranchWriter {
     record: Vec<u8>,
-    files: Option<Arc<Files>>,
-    slots: Slots,
+    outside: Outside,
 }
 
 impl Branch {
-    /// A checked record that was read from `files`.
-    pub fn stored(record: Record, files: Arc<Files>) -> Self {
-        Self { record, files: Some(files), slots: Slots::new(), patches: None }
+    /// The checked bytes that were read from `address`. Those that the cache holds, or that have a base, are indexed.
+    pub fn stored(bytes: Record, is_cached: bool, address: Address, files: Arc<Files>) -> Self {
+        let outside = Outside { files: Some(files), slots: SmallVec::new() };
+        let is_indexed = is_cached || address.base.is_some();
+        Self { bytes, is_indexed, is_cached, outside, origin: Origin::Read(address) }
+    }
+
+    /// A later version of this branch, from its index. It may be a delta of some size on a base.
+    pub fn revised(&self, bytes: Record, outside: Outside, delta: Option<(Location, usize)>) -> Self {
+        let origin = delta.map_or(Origin::New, |(base, size)| Origin::Based(base, size as u32));
+        Self { bytes, is_indexed: true, is_cached: self.is_cached, outside, origin }
+    }
+
+    /// The same branch, ready for [`Self::index`] and [`Self::child`].
+    #[inline]
+    pub fn indexed(mut self) -> Self {
+        if !std::mem::replace(&mut self.is_indexed, true) {
+            self.bytes = index::indexed(&self.bytes, &[]);
+        }
+        self
+    }
+
+    /// The same branch, to be written whole.
+    pub fn without_base(mut self) -> Self {
+        if self.is_indexed && self.base().is_some() {
+            index::forget_changes(Arc::make_mut(&mut self.bytes));
+        }
+        Self { origin: Origin::New, ..self }
+    }
+
+    /// The index of an [indexed](Self::indexed) branch.
+    #[inline(always)]
+    pub fn index(&self) -> Index<'_> {
+        assert!(self.is_indexed);
+        Index::of(&self.bytes)
+    }
+
+    /// One child of an [indexed](Self::indexed) branch.
+    #[inline(always)]
+    pub fn child(&self, position: usize) -> Child<'_> {
+        let (encoded, Outside { files, slots }) = (self.index().child(position), &self.outside);
+        let slot = slots.binary_search_by_key(&encoded.end, |(end, _)| *end).ok().map(|at| &slots[at].1);
+        Child { encoded, slot, files }
     }
 
     /// The children in key order.
     #[inline]
     pub fn children(&self) -> Children<'_> {
-        Children { encoded: record::children(&self.record), slots: &self.slots, files: &self.files }
+        let Outside { files, slots } = &self.outside;
+        Children { encoded: record::children(&self.bytes[self.record_span()]), slots, files }
     }
 
     /// The children that may still be in memory.
     pub fn slots(&self) -> impl ExactSizeIterator<Item = &Arc<Slot>> {
-        self.slots.iter().map(|(_, slot)| slot)
+        self.outside.slots.iter().map(|(_, slot)| slot)
     }
 
-    /// Whether it is known to use the same page records as the branch at `other`, and no others.
-    pub fn only_patches(&self, other: Option<Location>) -> bool {
-        self.patches.is_some() && self.patches == other
+    /// What leads to its children.
+    pub fn outside(&self) -> &Outside {
+        &self.outside
     }
 
-    /// Says that this branch was made from the record of pages at `original`, each child from the one
-    /// in the same position.
-    pub fn made_from(self, original: Option<Location>) -> Self {
-        Self { patches: original.filter(|_| self.slots.is_empty()), ..self }
+    /// Where it was read from, unless it has changed.
+    pub fn address(&self) -> Option<Address> {
+        if let Origin::Read(address) = self.origin { Some(address) } else { None }
     }
 
-    /// This branch's children with some replaced, which are given by their ascending [spans](Child::span).
-    /// The others are copied undecoded.
-    pub fn replacing<'a>(&self, replaced: impl Iterator<Item = (Span<usize>, &'a Link)>) -> BranchWriter {
-        let record = Vec::with_capacity(self.record.len() + record::USUAL_BYTES / 4);
-        let mut writer = BranchWriter { record, files: self.files.clone(), slots: Slots::new() };
-        let (mut copied, mut slots) = (0, self.slots.iter().peekable());
-        let mut copy = |writer: &mut BranchWriter, Span { start, end }| {
-            while let Some((at, slot)) = slots.next_if(|(at, _)| *at <= end) {
-                if *at <= start {
-                    writer.slots.push((at - copied + writer.record.len(), slot.clone()));
-                }
-            }
-            writer.record.extend_from_slice(&self.record[copied..start]);
-            copied = end;
-        };
-        for (span, link) in replaced {
-            copy(&mut writer, span);
-            writer.push(link);
+    /// The whole record from which it differs only in the children that its index marks as changed.
+    pub fn base(&self) -> Option<Location> {
+        match self.origin {
+            Origin::Read(Address { location, base }) => base.or(Some(location)),
+            Origin::Based(base, _) => Some(base),
+            Origin::New => None,
         }
-        let end = self.record.len() - record::CHECKSUM_BYTES;
-        copy(&mut writer, end..end);
-        writer
     }
 
-    /// Its record, which lacks the locations of the children in memory.
-    pub fn record(&self) -> &[u8] {
-        &self.record
+    /// Has the processor start loading about as much as its rows and its record take.
+    #[inline]
+    pub fn expect(&self) {
+        prefetch(&self.bytes[..self.bytes.len().min(5 * record::USUAL_BYTES / 4)]);
     }
 
-    /// The length of its record.
+    /// The same for all of it.
+    #[inline]
+    pub fn expect_all(&self) {
+        prefetch(&*self.bytes);
+    }
+
+    /// The length of what [`Self::put`] appends.
     pub fn size(&self) -> usize {
-        self.record.len()
+        if let Origin::Based(_, size) = self.origin { size as usize } else { self.record_span().len() }
     }
 
-    /// Appends its record, once every child has a place. Returns the record if it was complete before.
-    pub fn put(&self, out: &mut Vec<u8>, hash: &Hash) -> Option<&Record> {
-        let start = out.len();
-        out.extend_from_slice(&self.record);
-        if self.slots.is_empty() {
-            return Some(&self.record);
+    /// Appends its record or its delta, once every child has a place. Gives its index if that is worth caching.
+    pub fn put(&mut self, out: &mut Vec<u8>, hash: &Hash, heat: Heat) -> Option<Record> {
+        let record = self.record_span();
+        if !self.outside.slots.is_empty() {
+            let locations = self.outside.slots.iter().map(|(end, slot)| (*end, slot.destination()));
+            record::seal(&mut Arc::make_mut(&mut self.bytes)[record.clone()], hash, locations);
         }
-        let locations = self.slots.iter().map(|(end, slot)| (*end, slot.destination()));
-        record::seal(&mut out[start..], hash, locations);
-        None
+        match self.origin {
+            Origin::Based(..) => delta::put(self.index(), out),
+            Origin::Read(_) | Origin::New => out.extend_from_slice(&self.bytes[record]),
+        }
+        let indexed = || if self.is_indexed { self.bytes.clone() } else { index::indexed(&self.bytes, &[]) };
+        (self.is_cached || heat == Heat::Hot).then(indexed)
+    }
+
+    #[inline(always)]
+    fn record_span(&self) -> std::ops::Range<usize> {
+        if self.is_indexed { index::record_span(&self.bytes) } else { 0..self.bytes.len() }
     }
 }
 
 impl Child<'_> {
-    /// Which bytes of its parent's record it takes.
-    pub fn span(&self) -> Span<usize> {
-        self.encoded.start..self.encoded.start + self.encoded.bytes.len()
-    }
-
     /// Where it is on disk, if it has been committed.
-    pub fn location(&self) -> Option<Location> {
-        self.slot.map_or_else(|| Some(self.encoded.location()), |slot| slot.location())
+    pub fn address(&self) -> Option<Address> {
+        self.slot.map_or_else(|| Some(self.encoded.address()), |slot| slot.address())
     }
 
     /// The subtree.
@@ -158,8 +214,8 @@ impl Child<'_> {
         let place = match (self.slot, self.files) {
             (Some(slot), _) => Place::Shared(slot.clone()),
             (None, Some(files)) => {
-                let patch = (!self.encoded.patch.is_empty()).then(|| self.encoded.patch.into());
-                Place::Stored(Stored { location: self.encoded.location(), patch, files: files.clone() })
+                let patch = Patch::from_slice(self.encoded.patch);
+                Place::Stored(Stored { address: self.encoded.address(), patch, files: files.clone() })
             }
             (None, None) => unreachable!("a child without a slot is on disk"),
         };
@@ -167,52 +223,59 @@ impl Child<'_> {
     }
 }
 
-impl BranchWriter {
-    /// Starts without children.
-    pub fn new() -> Self {
-        Self { record: Vec::with_capacity(record::USUAL_BYTES), files: None, slots: Slots::new() }
+impl Outside {
+    /// The same commit, with no slots yet.
+    pub fn without_slots(&self) -> Self {
+        Self { files: self.files.clone(), slots: SmallVec::new() }
     }
 
-    /// Adds the next child. One that was reached from another commit than the others gets a slot,
-    /// which keeps its own files open.
-    pub fn push(&mut self, child: &Link) {
-        let Self { record, files, slots } = self;
+    /// Appends a child to the record that begins at `start` of `out`. One that was reached from another
+    /// commit than the others gets a slot, which keeps its own files open.
+    pub fn push(&mut self, out: &mut Vec<u8>, start: usize, child: &Link) {
+        let Self { files, slots } = self;
         match &child.place {
             Place::Shared(slot) => {
-                let node = slot.node();
-                let patch = if let Node::Stored(stored) = &*node { stored.patch() } else { &[] };
-                slots.push((
-                    record::put_child(record, &child.summary, Location::default(), patch),
-                    slot.clone(),
-                ));
+                let (node, address) =
+                    (slot.node(), Address { location: Location::default(), base: slot.base });
+                let patch = if let Node::Stored(stored) = &*node { &stored.patch[..] } else { &[] };
+                slots.push((record::put_child(out, &child.summary, address, patch) - start, slot.clone()));
             }
             Place::Stored(stored) => {
-                let end = record::put_child(record, &child.summary, stored.location, stored.patch());
+                let end = record::put_child(out, &child.summary, stored.address, &stored.patch) - start;
                 if !files.get_or_insert_with(|| stored.files.clone()).is_same_commit(&stored.files) {
-                    slots.push((
-                        end,
-                        Slot::new(Node::Stored(stored.clone()), child.summary.totals, Heat::Cold),
-                    ));
+                    let node = Node::Stored(stored.clone());
+                    slots.push((end, Slot::new(node, child.summary.totals, Heat::Cold, None)));
                 }
             }
         }
+    }
+}
+
+impl BranchWriter {
+    /// Starts without children.
+    pub fn new() -> Self {
+        Self { record: Vec::with_capacity(record::USUAL_BYTES), outside: Outside::default() }
+    }
+
+    /// Adds the next child.
+    pub fn push(&mut self, child: &Link) {
+        self.outside.push(&mut self.record, 0, child);
     }
 
     /// The branch of the children so far, whose hash is known.
     pub fn finish(mut self, hash: &Hash) -> Branch {
         self.record.extend([0; record::CHECKSUM_BYTES]);
-        if self.slots.is_empty() {
+        if self.outside.slots.is_empty() {
             record::seal(&mut self.record, hash, std::iter::empty());
         }
-        Branch { record: self.record.into(), files: self.files, slots: self.slots, patches: None }
+        let (bytes, outside) = (self.record.into(), self.outside);
+        Branch { bytes, is_indexed: false, is_cached: false, outside, origin: Origin::New }
     }
 
-    /// The branch of each writer's children, unless they do not belong in one record.
-    pub fn summarize(range: Range, writers: Vec<Self>) -> impl Iterator<Item = Option<(Summary, Branch)>> {
-        let summaries = record::summarize(range, &Vec::from_iter(writers.iter().map(|it| &it.record[..])));
-        writers.into_iter().zip(summaries).map(|(writer, summary)| {
-            let branch = writer.finish(&summary.as_ref()?.hash);
-            Some((summary?, branch))
-        })
+    /// The branch of the children so far, which must belong in one record.
+    pub fn summarize(self, range: Range) -> (Summary, Branch) {
+        let summary = record::summarize(range, &self.record).expect("they belong in one record");
+        let branch = self.finish(&summary.hash);
+        (summary, branch)
     }
 }

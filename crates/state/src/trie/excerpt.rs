@@ -49,7 +49,8 @@ impl Tree {
         while let Some(link) = ahead.pop() {
             match link.stored() {
                 Some(page) => {
-                    drop(borrowed.insert(page.location.segment, page.files.file(page.location)?.clone()))
+                    let location = page.address.location;
+                    borrowed.insert(location.segment, page.files.file(location)?.clone());
                 }
                 None if trie.is_page(&link) => {}
                 None => ahead.extend(link.children(trie.heat)?),
@@ -77,9 +78,9 @@ impl Trie {
     fn sift(self, link: Link, own: &mut Vec<Link>, stored: &mut Vec<Link>) -> Result<()> {
         let is_small = self.is_page(&link) && link.summary.totals.bytes <= COPIED_BYTES;
         match link.stored() {
-            Some(record) if self.borrows(record.patch(), link.summary.totals) => own.push(link),
+            Some(record) if self.borrows(&record.patch, link.summary.totals) => own.push(link),
             // A patch may be the fork's own.
-            Some(record) if is_small || record.patch.is_some() => {
+            Some(record) if is_small || !record.patch.is_empty() => {
                 let page = Node::Page(link.page(self.heat)?);
                 own.push(Link::shared(link.summary, page, Heat::Cold));
             }
@@ -101,7 +102,9 @@ impl Trie {
                 let stored = branch
                     .children()
                     .filter(|child| !self.borrows(child.encoded.patch, child.encoded.totals));
-                stored.count() == branch.slots().len() && branch.slots().all(|slot| self.is_own(&slot.node()))
+                branch.base().is_none()
+                    && stored.count() == branch.slots().len()
+                    && branch.slots().all(|slot| self.is_own(&slot.node()))
             }
             Node::Stored(_) | Node::Exhibit(_) => false,
         }

@@ -3,71 +3,181 @@
 //! A block's records are all over memory and the disk. Asked for together, their waits overlap, and the
 //! pages are checked sixteen at a time.
 
+use std::{borrow::Cow, ops::Range as Span};
+
 use super::{
     Trie,
-    link::{Link, Place},
+    branch::Branch,
+    link::{Heat, Link, Place, Stored},
 };
 use crate::{
     Result,
     format::Range,
-    store::files::{check_branch, check_pages},
+    store::{
+        cache::prefetch,
+        files::{check_base, check_hashes, patch_into},
+    },
 };
 
-/// What became of a node.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Fetched {
-    /// It can be read without waiting.
-    AtHand,
-    /// It is a page that has just been read.
-    Shown,
-    /// The device has started reading it.
+/// Some pages, in the order in which they were asked for.
+#[derive(Default)]
+pub struct Fetched {
+    records: Vec<u8>,
+    /// The pages that are not simply their records.
+    others: Vec<u8>,
+    pages: Vec<Page>,
+}
+
+#[derive(Clone, Default)]
+struct Page {
+    source: Source,
+    record: Span<usize>,
+    other: Option<Span<usize>>,
+}
+
+/// Where a page came from.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Source {
+    /// A fork's memory, or the cache.
+    Memory,
+    /// The cache, which is about to drop it.
+    Fading,
+    /// A file.
+    Read,
+    /// Nowhere yet. The device has started reading it.
+    #[default]
     OnDevice,
+}
+
+impl Fetched {
+    /// A page, unless it needs a wait for the device.
+    pub fn page(&self, at: usize) -> Option<&[u8]> {
+        let Page { source, other, .. } = &self.pages[at];
+        (*source != Source::OnDevice)
+            .then(|| other.clone().map_or(self.record(at), |span| &self.others[span]))
+    }
+
+    /// The record of a page that is on disk.
+    pub fn record(&self, at: usize) -> &[u8] {
+        &self.records[self.pages[at].record.clone()]
+    }
+
+    /// Has the cache hold a page for a while, given its link.
+    pub fn keep(&self, at: usize, link: &Link) {
+        if matches!(self.pages[at].source, Source::Read | Source::Fading)
+            && let Some(stored) = stored(link)
+            && let Some(mut ring) = stored.ring(&link.summary)
+        {
+            ring.insert(stored.address.location, self.record(at));
+        }
+    }
+
+    /// The memory that it holds.
+    pub fn capacity(&self) -> usize {
+        self.records.capacity() + self.others.capacity()
+    }
+
+    /// Reads and checks some pages. Unless it `waits`, it leaves out those that need the device.
+    pub fn fetch(&mut self, links: &[&Link], waits: bool) -> Result<()> {
+        let Self { records, others, pages } = self;
+        records.clear();
+        others.clear();
+        pages.clear();
+        pages.resize(links.len(), Page::default());
+        let stored = Vec::from_iter(links.iter().map(|link| stored(link)));
+        let on_disk =
+            || (0..links.len()).filter_map(|at| Some((at, &links[at].summary, stored[at].as_deref()?)));
+        for (_, summary, stored) in on_disk() {
+            stored.ring(summary).inspect(|ring| ring.expect(stored.address.location));
+        }
+        for (_, summary, stored) in on_disk() {
+            stored
+                .ring(summary)
+                .and_then(|ring| ring.get(stored.address.location).map(|(it, _)| prefetch(it)));
+        }
+        for (at, summary, stored) in on_disk() {
+            let (location, start) = (stored.address.location, records.len());
+            let held = stored.ring(summary).and_then(|ring| {
+                let (record, is_fading) = ring.get(location)?;
+                records.extend_from_slice(record);
+                Some(if is_fading { Source::Fading } else { Source::Memory })
+            });
+            records.resize(start + location.size as usize, 0);
+            let source = match held {
+                Some(source) => source,
+                None if stored.files.read_at_once(location, &mut records[start..])? => Source::Read,
+                None => Source::OnDevice,
+            };
+            pages[at] = Page { source, record: start..records.len(), other: None };
+        }
+        for ((page, link), stored) in pages.iter_mut().zip(links).zip(&stored) {
+            let (start, record) = (others.len(), &mut records[page.record.clone()]);
+            let Some(stored) = stored else {
+                others.extend_from_slice(&link.page(Heat::Hot)?);
+                (page.source, page.other) = (Source::Memory, Some(start..others.len()));
+                continue;
+            };
+            let location = stored.address.location;
+            if page.source == Source::OnDevice && waits {
+                stored.files.read_into(location, record)?;
+                page.source = Source::Read;
+            }
+            if page.source == Source::Read {
+                check_base(location, &stored.patch, record)?;
+            }
+            if page.source != Source::OnDevice && !stored.patch.is_empty() {
+                patch_into(location, &stored.patch, record, others)?;
+                page.other = Some(start..others.len());
+            }
+        }
+        let read = on_disk().filter(|(at, ..)| self.pages[*at].source == Source::Read);
+        check_hashes(
+            read.filter_map(|(at, summary, it)| Some((it.address.location, &summary.hash, self.page(at)?))),
+        )
+    }
+}
+
+fn stored(link: &Link) -> Option<Cow<'_, Stored>> {
+    if let Place::Stored(stored) = &link.place {
+        Some(Cow::Borrowed(stored))
+    } else {
+        link.stored().map(Cow::Owned)
+    }
 }
 
 impl Trie {
     /// The keys that one thread takes down the trie together. Their records fit its own cache.
     pub(super) fn group_keys(self) -> usize {
         match self.range {
-            Range::Headers => 192,
-            Range::Entries | Range::System => 48,
+            Range::Headers => 128,
+            Range::Entries | Range::System => 32,
         }
     }
 
-    /// Caches each node if that needs no wait for the device. A page that it reads goes to `show` with its
-    /// index, and is cached only if that says so.
-    pub(super) fn fetch(
-        self,
-        links: &[&Link],
-        mut show: impl FnMut(usize, &[u8]) -> bool,
-    ) -> Result<Vec<Fetched>> {
-        let stored = links.iter().enumerate().filter_map(|(index, link)| match &link.place {
-            Place::Stored(stored) => Some((index, &link.summary, stored)),
-            Place::Shared(_) => None,
+    /// Each branch, indexed, given with the first key that will be looked for in it. Unless it `waits`, it
+    /// leaves out those that need the device.
+    pub(super) fn open_branches(self, wanted: &[(&Link, &[u8])], waits: bool) -> Result<Vec<Option<Branch>>> {
+        let stored = wanted.iter().enumerate().filter_map(|(at, (link, _))| match &link.place {
+            Place::Stored(stored) if self.heat == Heat::Hot => Some((at, &link.summary.hash, stored)),
+            _ => None,
         });
-        stored.clone().for_each(|(.., stored)| stored.files.cache().expect(stored.location));
+        stored.clone().for_each(|(.., stored)| stored.files.cache().expect(stored.address));
         let lacking =
-            Vec::from_iter(stored.filter(|(.., stored)| stored.files.cache().lacks(stored.location)));
-        let (mut fetched, mut pages) =
-            (vec![Fetched::AtHand; links.len()], Vec::with_capacity(lacking.len()));
-        for (index, summary, stored) in lacking {
-            match stored.files.read_at_once(stored.location)? {
-                None => fetched[index] = Fetched::OnDevice,
-                Some(base) if self.range.is_page(summary.totals) => pages.push((index, stored, base)),
-                Some(record) => {
-                    check_branch(stored.location, &summary.hash, &record)?;
-                    stored.files.cache().insert(stored.location, record);
-                }
+            Vec::from_iter(stored.filter(|(.., stored)| stored.files.cache().lacks(stored.address)));
+        let mut on_device = Vec::new();
+        for (at, hash, stored) in lacking {
+            if !stored.files.cache_at_once(stored.address, hash)? && !waits {
+                on_device.push(at);
             }
         }
-        let read = pages
-            .iter()
-            .map(|(index, it, base)| (it.location, it.patch(), &links[*index].summary.hash, &**base));
-        for ((index, stored, base), page) in pages.iter().zip(check_pages(&Vec::from_iter(read))?) {
-            fetched[*index] = Fetched::Shown;
-            if show(*index, &page) {
-                stored.files.cache().insert(stored.location, base.clone());
-            }
+        let mut branches = Vec::with_capacity(wanted.len());
+        for (at, (link, key)) in wanted.iter().enumerate() {
+            let branch = on_device.binary_search(&at).is_err().then(|| link.branch(self.heat)).transpose()?;
+            branches.push(branch.map(Branch::indexed).inspect(|branch| {
+                let index = branch.index();
+                prefetch(&index.record[index.span(index.route(key))]);
+            }));
         }
-        Ok(fetched)
+        Ok(branches)
     }
 }

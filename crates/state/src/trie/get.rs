@@ -7,11 +7,7 @@
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{
-    Trie,
-    fetch::Fetched,
-    link::{Heat, Link},
-};
+use super::{Trie, branch::Branch, desk::Desk, link::Link};
 use crate::{Fault, Range, Result, Tree, format::page};
 
 /// Some keys, the subtree that would hold them, and where what is found for each goes.
@@ -23,11 +19,8 @@ pub struct Search<'a, T> {
 
 /// What a kind of search finds for each key.
 pub trait Found: Send + Sized {
-    /// Whether a page that was waited for is cached.
-    const HEAT: Heat;
-
-    /// Adds a search for each child of a branch that some of the keys need.
-    fn share_out<'a>(trie: Trie, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>) -> Result<()>;
+    /// Adds a search for each child of its indexed branch that some of the keys need.
+    fn share_out<'a>(branch: &Branch, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>);
 
     /// Fills in the values from a page, and says whether that is worth caching.
     fn read(trie: Trie, page: &[u8], keys: &[&[u8]], values: &mut [Self]) -> bool;
@@ -52,7 +45,8 @@ impl Tree {
 
     /// Runs a search from the top, then those that it put off, and so on.
     pub(super) fn search<T: Found>(&self, range: Range, keys: &[&[u8]], values: &mut [T]) -> Result<()> {
-        let mut searches = Vec::from_iter(self.top(range).clone().map(|link| Search { link, keys, values }));
+        let top = self.top(range).clone().filter(|_| !keys.is_empty());
+        let mut searches = Vec::from_iter(top.map(|link| Search { link, keys, values }));
         while !searches.is_empty() {
             let later = Mutex::default();
             Trie::hot(range).descend(searches, true, &later)?;
@@ -78,50 +72,54 @@ impl Trie {
                 rayon::join(|| self.descend(searches, waits, later), || self.descend(right, waits, later));
             return left.and(right);
         }
-        let (links, mut wanted): (Vec<_>, Vec<_>) =
-            searches.iter_mut().map(|Search { link, keys, values }| (&*link, (*keys, values))).unzip();
-        let fetched = self.fetch(&links, |at, page| T::read(self, page, wanted[at].0, wanted[at].1))?;
-        let mut below = Vec::new();
-        for (search, fetched) in searches.into_iter().zip(fetched) {
-            match fetched {
-                Fetched::Shown => {}
-                Fetched::OnDevice if !waits => later.lock().push(search),
-                _ if self.is_page(&search.link) => {
-                    search.link.with_page(T::HEAT, |page| T::read(self, page, search.keys, search.values))?;
-                }
-                _ => {
-                    below.reserve(keys.min(self.group_keys()).saturating_sub(below.len()));
-                    T::share_out(self, search, &mut below)?;
-                }
+        let pages = Vec::from_iter(searches.extract_if(.., |search| self.is_page(&search.link)));
+        if !pages.is_empty() {
+            Desk::with(|desk| self.read_found(pages, waits, later, desk))?;
+        }
+        let wanted = Vec::from_iter(searches.iter().map(|search| (&search.link, search.keys[0])));
+        let branches = self.open_branches(&wanted, waits)?;
+        let mut below = Vec::with_capacity(if branches.is_empty() { 0 } else { keys.min(self.group_keys()) });
+        for (search, branch) in searches.into_iter().zip(branches) {
+            match branch {
+                Some(branch) => T::share_out(&branch, search, &mut below),
+                None => later.lock().push(search),
             }
         }
         if below.is_empty() { Ok(()) } else { self.descend(below, false, later) }
     }
-}
 
-impl Found for Option<Bytes> {
-    const HEAT: Heat = Heat::Hot;
-
-    fn share_out<'a>(trie: Trie, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>) -> Result<()> {
-        let Search { link, mut keys, mut values } = search;
-        for child in link.branch(trie.heat)?.children() {
-            let absent = keys.iter().take_while(|key| child.encoded.is_above(key)).count();
-            let end = absent + keys[absent..].iter().take_while(|key| child.encoded.covers(key)).count();
-            let share;
-            (share, values) = std::mem::take(&mut values).split_at_mut(end);
-            if end > absent {
-                below.push(Search {
-                    link: child.link(),
-                    keys: &keys[absent..end],
-                    values: &mut share[absent..],
-                });
-            }
-            keys = &keys[end..];
-            if keys.is_empty() {
-                break;
+    fn read_found<'a, T: Found>(
+        self,
+        searches: Vec<Search<'a, T>>,
+        waits: bool,
+        later: &Mutex<Vec<Search<'a, T>>>,
+        Desk { fetched, .. }: &mut Desk,
+    ) -> Result<()> {
+        fetched.fetch(&Vec::from_iter(searches.iter().map(|search| &search.link)), waits)?;
+        for (at, search) in searches.into_iter().enumerate() {
+            match fetched.page(at).map(|page| T::read(self, page, search.keys, search.values)) {
+                Some(true) => fetched.keep(at, &search.link),
+                Some(false) => {}
+                None => later.lock().push(search),
             }
         }
         Ok(())
+    }
+}
+
+impl Found for Option<Bytes> {
+    fn share_out<'a>(branch: &Branch, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>) {
+        let Search { mut keys, mut values, .. } = search;
+        while let Some(first) = keys.first() {
+            let child = branch.child(branch.index().route(first));
+            let covered = child.encoded.covered(keys, |key| key);
+            let (own, share);
+            (own, keys) = keys.split_at(covered.max(1));
+            (share, values) = std::mem::take(&mut values).split_at_mut(own.len());
+            if covered > 0 {
+                below.push(Search { link: child.link(), keys: own, values: share });
+            }
+        }
     }
 
     fn read(_: Trie, page: &[u8], keys: &[&[u8]], values: &mut [Self]) -> bool {

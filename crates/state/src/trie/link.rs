@@ -5,18 +5,20 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{MutexGuard, RwLock, RwLockReadGuard};
 use stepwise_types::Hash;
 
 use super::branch::Branch;
 use crate::{
     Result,
-    format::{Summary, Totals},
+    format::{Summary, Totals, page::Reader},
     proof::Exhibits,
     store::{
-        cache::prefetch,
-        files::{Files, check_branch, checked_page, patched},
-        record::{Location, Record, USUAL_CHILDREN},
+        cache::{Cache, prefetch},
+        files::{Files, checked_page, patched},
+        patch::Patch,
+        recent::Ring,
+        record::{Address, Location, Record, USUAL_CHILDREN},
     },
 };
 
@@ -57,6 +59,13 @@ pub struct Slot {
     pub heat: Heat,
     /// The size of the subtree, which decides that too.
     pub totals: Totals,
+    /// The length of its record, until it is written.
+    pub size: u32,
+    /// The record to which that is, or will be, a branch's delta.
+    pub base: Option<Location>,
+    /// The node that it was made from. Then each child with a slot replaces one of that node's in the same
+    /// way, and the others have the same records.
+    pub replaces: Option<Address>,
     /// Where the commit that is under way will put it.
     pub planned: OnceLock<Location>,
     node: RwLock<Node>,
@@ -78,9 +87,9 @@ pub enum Node {
 #[derive(Clone)]
 pub struct Stored {
     /// Where the record is.
-    pub location: Location,
-    /// How a page differs from that record.
-    pub patch: Option<Record>,
+    pub address: Address,
+    /// How a page differs from that record, if it does.
+    pub patch: Patch,
     /// The commit that it was reached from. The children of each large branch get a copy of
     /// their own, so that threads do not fight over one reference count.
     pub files: Arc<Files>,
@@ -89,36 +98,41 @@ pub struct Stored {
 impl Stored {
     /// A record that needs no patch.
     pub fn whole(location: Location, files: Arc<Files>) -> Self {
-        Self { location, patch: None, files }
+        Self { address: Address::whole(location), patch: Patch::new(), files }
     }
 
-    /// The patch, which is empty if there is none.
-    pub fn patch(&self) -> &[u8] {
-        self.patch.as_deref().unwrap_or_default()
-    }
-
-    /// The checked record of the page whose hash is `hash`.
-    pub fn base(&self, hash: &Hash, heat: Heat) -> Result<Record> {
-        self.files.checked(self.location, heat, |base| self.check(true, hash, base))
-    }
-
-    fn check(&self, is_page: bool, hash: &Hash, record: &[u8]) -> Result<()> {
-        match is_page {
-            true => checked_page(self.location, self.patch(), hash, record).map(drop),
-            false => check_branch(self.location, hash, record),
+    /// The checked record of the page that has this summary.
+    pub fn base(&self, summary: &Summary, heat: Heat) -> Result<Record> {
+        let location = self.address.location;
+        if let Some(record) = self.ring(summary).and_then(|ring| Some(ring.get(location)?.0.into())) {
+            return Ok(record);
         }
+        let record = self.files.read(location)?;
+        checked_page(location, &self.patch, &summary.hash, &record)?;
+        if heat == Heat::Hot
+            && let Some(mut ring) = self.ring(summary)
+        {
+            ring.insert(location, &record);
+        }
+        Ok(record)
+    }
+
+    /// Where the cache would hold the record of the page that has this summary.
+    #[inline]
+    pub fn ring(&self, summary: &Summary) -> Option<MutexGuard<'_, Ring>> {
+        self.files.cache().pages()?.ring(summary.prefix.lowest(), self.address.location)
     }
 
     /// The page, given that record.
     pub fn page<'a>(&self, base: &'a [u8]) -> Result<Cow<'a, [u8]>> {
-        patched(self.location, self.patch(), base)
+        patched(self.address.location, &self.patch, base)
     }
 }
 
 impl Link {
     /// A link that a commit can redirect.
     pub fn shared(summary: Summary, node: Node, heat: Heat) -> Self {
-        Self { place: Place::Shared(Slot::new(node, summary.totals, heat)), summary }
+        Self { place: Place::Shared(Slot::new(node, summary.totals, heat, None)), summary }
     }
 
     /// A link to a new branch.
@@ -130,10 +144,12 @@ impl Link {
     /// Makes this the top of a tree. Each commit points the top at its own files, so that a range
     /// which does not change keeps no removed file open.
     ///
-    /// A top has no parent to hold a patch, so a patched page is written again.
+    /// A top has no parent to hold a patch or to name a base, so a node that has one is written whole.
     pub fn into_root(self) -> Result<Self> {
+        let base = self.slot().map_or_else(|| self.address()?.base, |slot| slot.base);
         let node = match self.stored() {
-            Some(Stored { patch: Some(_), .. }) => Node::Page(self.page(Heat::Hot)?),
+            _ if base.is_some() => Node::Branch(self.summary.hash, self.branch(Heat::Hot)?.without_base()),
+            Some(stored) if !stored.patch.is_empty() => Node::Page(self.page(Heat::Hot)?),
             Some(stored) if self.slot().is_none() => Node::Stored(stored),
             _ => return Ok(self),
         };
@@ -160,44 +176,34 @@ impl Link {
     }
 
     /// Where the node is on disk, if it has been committed.
-    pub fn location(&self) -> Option<Location> {
+    pub fn address(&self) -> Option<Address> {
         match &self.place {
-            Place::Stored(stored) => Some(stored.location),
-            Place::Shared(slot) => slot.location(),
+            Place::Stored(stored) => Some(stored.address),
+            Place::Shared(slot) => slot.address(),
         }
     }
 
-    /// Whether it is an unwritten branch that uses the same records as the one at `other`.
-    pub fn is_only_patched(&self, other: Option<Location>) -> bool {
-        self.slot().is_some_and(
-            |slot| matches!(&*slot.node(), Node::Branch(_, branch) if branch.only_patches(other)),
-        )
+    /// Where its own record is, if it has been committed.
+    pub fn location(&self) -> Option<Location> {
+        self.address().map(|address| address.location)
     }
 
     /// The bytes of a page.
     pub fn page(&self, heat: Heat) -> Result<Record> {
         let read = |stored: &Stored| {
-            let base = stored.base(&self.summary.hash, heat)?;
-            Ok(if stored.patch.is_some() { stored.page(&base)?.into() } else { base })
+            let base = stored.base(&self.summary, heat)?;
+            Ok(if stored.patch.is_empty() { base } else { stored.page(&base)?.into() })
         };
         self.open(read, |node| if let Node::Page(page) = node { Some(page) } else { None })
     }
 
-    /// What `read` makes of a page, which is not copied to be kept.
-    pub fn with_page<T>(&self, heat: Heat, read: impl FnOnce(&[u8]) -> T) -> Result<T> {
-        match &self.place {
-            Place::Stored(stored) => Ok(read(&stored.page(&stored.base(&self.summary.hash, heat)?)?)),
-            Place::Shared(_) => Ok(read(&self.page(heat)?)),
-        }
-    }
-
     /// The branch at the top of a subtree that is no page.
     pub fn branch(&self, heat: Heat) -> Result<Branch> {
-        let read = |Stored { location, files, .. }: &Stored| {
-            let record = files
-                .checked(*location, heat, |record| check_branch(*location, &self.summary.hash, record))?;
+        let read = |Stored { address, files, .. }: &Stored| {
+            let (bytes, is_cached) = files.branch(*address, &self.summary.hash, heat)?;
             let is_large = self.summary.totals.bytes > ONE_THREAD_BYTES;
-            Ok(Branch::stored(record, if is_large { Arc::new(Files::clone(files)) } else { files.clone() }))
+            let files = if is_large { Arc::new(Files::clone(files)) } else { files.clone() };
+            Ok(Branch::stored(bytes, is_cached, *address, files))
         };
         self.open(read, |node| if let Node::Branch(_, branch) = node { Some(branch) } else { None })
     }
@@ -238,28 +244,45 @@ impl AsRef<Summary> for Link {
 
 impl Slot {
     /// A slot that no commit has planned for.
-    pub fn new(node: Node, totals: Totals, heat: Heat) -> Arc<Self> {
-        Arc::new(Self { heat, totals, planned: OnceLock::new(), node: RwLock::new(node) })
+    pub fn new(node: Node, totals: Totals, heat: Heat, replaces: Option<Address>) -> Arc<Self> {
+        let (size, base) = match &node {
+            Node::Page(page) => (page.len() as u32, None),
+            Node::Branch(_, branch) => (branch.size() as u32, branch.base()),
+            Node::Stored(stored) => (0, stored.address.base),
+            Node::Exhibit(_) => (0, None),
+        };
+        Arc::new(Self {
+            heat,
+            totals,
+            size,
+            base,
+            replaces,
+            planned: OnceLock::new(),
+            node: RwLock::new(node),
+        })
     }
 
     /// Where the node is on disk, if it has been committed.
-    pub fn location(&self) -> Option<Location> {
+    pub fn address(&self) -> Option<Address> {
         match &*self.node() {
-            Node::Stored(stored) => Some(stored.location),
+            Node::Stored(stored) => Some(stored.address),
             Node::Page(_) | Node::Branch(..) | Node::Exhibit(_) => None,
         }
     }
 
     /// Where the node is, or will be after the commit that is under way.
     pub fn destination(&self) -> Location {
-        self.location().or_else(|| self.planned.get().copied()).expect("every node has a place by now")
+        self.address()
+            .map(|it| it.location)
+            .or_else(|| self.planned.get().copied())
+            .expect("every node has a place by now")
     }
 
-    /// Has the processor start loading an unwritten node, which is about to be used.
+    /// Has the processor start loading what [`Self::put`] needs first.
     pub fn expect(&self) {
         match &*self.node() {
             Node::Page(record) => prefetch(&**record),
-            Node::Branch(_, branch) => prefetch(branch.record()),
+            Node::Branch(_, branch) => branch.expect(),
             Node::Stored(_) | Node::Exhibit(_) => {}
         }
     }
@@ -269,8 +292,32 @@ impl Slot {
         self.node.read()
     }
 
+    /// Appends the record of a planned node whose children all have a place, and caches it if the next block is
+    /// likely to read it.
+    pub fn put(&self, out: &mut Vec<u8>, cache: &Cache) {
+        let location = *self.planned.get().expect("it has a place");
+        match &mut *self.node.write() {
+            Node::Page(page) => {
+                out.extend_from_slice(page);
+                if let Some(pages) = cache.pages().filter(|_| self.heat == Heat::Hot)
+                    && let Some((key, _)) = Reader::new(page).next_item()
+                    && let Some(mut ring) = pages.ring(key, location)
+                {
+                    ring.insert(location, page);
+                }
+            }
+            Node::Branch(hash, branch) => {
+                if let Some(bytes) = branch.put(out, hash, self.heat) {
+                    cache.insert(Address { location, base: self.base }, bytes);
+                }
+            }
+            Node::Stored(_) | Node::Exhibit(_) => unreachable!("only one commit runs at a time"),
+        }
+    }
+
     /// Replaces the node with a durable record of the same content.
-    pub fn settle(&self, stored: Stored) {
+    pub fn settle(&self, location: Location, files: Arc<Files>) {
+        let stored = Stored { address: Address { location, base: self.base }, patch: Patch::new(), files };
         // The old node is dropped after the lock is released.
         let _old = std::mem::replace(&mut *self.node.write(), Node::Stored(stored));
     }

@@ -7,12 +7,14 @@
 
 pub mod apply;
 pub mod branch;
+mod desk;
 pub mod difference;
 pub mod excerpt;
 mod fetch;
 pub mod get;
 pub mod link;
 pub mod pages;
+mod revise;
 pub mod rewrite;
 pub mod spans;
 pub mod splice;
@@ -96,8 +98,7 @@ impl Trie {
         }
         let mut children = BranchWriter::new();
         self.gather(pieces, tier(self.range, totals), &mut children)?;
-        let branch = BranchWriter::summarize(self.range, vec![children]).next().flatten();
-        let (summary, branch) = branch.expect("they were gathered by tier");
+        let (summary, branch) = children.summarize(self.range);
         Ok(Link::of_branch(summary, branch, self.heat))
     }
 

@@ -50,12 +50,11 @@ impl Trie {
     /// Reads pages past the cache.
     pub fn read_pages(self, links: &[Link]) -> Result<Pages> {
         let is_near = |a: &Link, b: &Link| {
-            on_disk(a).zip(on_disk(b)).is_some_and(
-                |(Stored { location: a, .. }, Stored { location: b, .. })| {
-                    a.segment == b.segment
-                        && b.offset.checked_sub(a.offset + a.size).is_some_and(|gap| gap <= GAP_BYTES)
-                },
-            )
+            let [a, b] = [a, b].map(|link| on_disk(link).map(|stored| stored.address.location));
+            a.zip(b).is_some_and(|(a, b)| {
+                a.segment == b.segment
+                    && b.offset.checked_sub(a.offset + a.size).is_some_and(|gap| gap <= GAP_BYTES)
+            })
         };
         let mut read = Pages { pages: Vec::with_capacity(links.len()), buffers: Vec::new() };
         for run in links.chunk_by(is_near) {
@@ -65,14 +64,15 @@ impl Trie {
                 read.pages.push((run[0].clone(), buffer, 0..read.buffers[buffer].len()));
                 continue;
             };
-            let size = last.location.offset + last.location.size - first.location.offset;
-            let all = Location { size, ..first.location };
+            let (start, end) = (first.address.location, last.address.location);
+            let all = Location { size: end.offset + end.size - start.offset, ..start };
             read.buffers.push(first.files.read(all)?);
             let span = |link: &Link| link.location().and_then(|it| it.within(all)).expect("it is in its run");
             read.pages.extend(run.iter().map(|link| (link.clone(), buffer, span(link))));
         }
         let stored = read.iter().filter_map(|(link, record)| {
-            on_disk(link).map(|stored| (stored.location, stored.patch(), &link.summary.hash, record))
+            on_disk(link)
+                .map(|stored| (stored.address.location, &stored.patch[..], &link.summary.hash, record))
         });
         check_pages(&Vec::from_iter(stored))?;
         Ok(read)

@@ -390,9 +390,9 @@ impl<R: Rewriter> Worker<'_, R> {
             let stored = on_disk(link).filter(|_| trie.range == Range::Entries);
             stored
                 .filter(|_| self.uncaches)
-                .map_or(Ok(()), |stored| stored.files.sweep_past(stored.location))?;
+                .map_or(Ok(()), |stored| stored.files.sweep_past(stored.address.location))?;
             // One patched page would keep a whole file of the old layout on the disk.
-            if part.replaced == replaced && link.stored().is_none_or(|stored| stored.patch.is_none()) {
+            if part.replaced == replaced && link.stored().is_none_or(|stored| stored.patch.is_empty()) {
                 kept.push(link.clone());
                 continue;
             }
@@ -403,7 +403,7 @@ impl<R: Rewriter> Worker<'_, R> {
         }
         let made = trie.pages(&self.batch, &spans, |index, page| {
             let (stored, base) = bases[index]?;
-            Some(Stored { patch: Some(patch::around_bulk(base, page)?.into()), ..stored.clone() })
+            Some(Stored { patch: patch::around_bulk(base, page)?.into(), ..stored.clone() })
         });
         let (start, is_mixed) = (pieces.len(), !kept.is_empty());
         pieces.extend(made.into_iter().chain(kept));

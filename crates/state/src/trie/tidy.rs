@@ -15,11 +15,14 @@ use rayon::prelude::*;
 
 use super::{
     Trie,
-    branch::Branch,
     link::{Link, Node},
+    revise::Revision,
     splice::Graft,
 };
-use crate::{Range, Result, Tree, store::record::tier};
+use crate::{
+    Range, Result, Tree,
+    store::record::{Location, tier},
+};
 
 /// How many parts run between two looks at the limits.
 const WAVE_PARTS: usize = 64;
@@ -138,34 +141,45 @@ impl<F: Fn(u32) -> bool> Mover<F> {
 
     /// An equal subtree with no record in those segments, or `None` if `link` already is one.
     pub fn evacuate(&self, trie: Trie, link: &Link) -> Result<Option<Link>> {
-        let location = link.location();
-        let must_move = location.is_some_and(|location| (self.is_leaving)(location.segment));
-        let node = if trie.is_page(link) {
-            must_move.then(|| link.page(trie.heat)).transpose()?.map(Node::Page)
-        } else {
-            self.evacuate_branch(trie, link, must_move)?.map(|branch| Node::Branch(link.summary.hash, branch))
+        let must_move = link.location().is_some_and(|location| self.leaves(location));
+        let moved = match trie.is_page(link) {
+            true if must_move => {
+                Link::shared(link.summary.clone(), Node::Page(link.page(trie.heat)?), trie.heat)
+            }
+            true => return Ok(None),
+            false => match self.evacuate_branch(trie, link, must_move)? {
+                Some(moved) => moved,
+                None => return Ok(None),
+            },
         };
-        Ok(node.map(|node| {
-            self.moved_bytes.fetch_add(location.map_or(0, |location| location.size.into()), Relaxed);
-            Link::shared(link.summary.clone(), node, trie.heat)
-        }))
+        self.moved_bytes.fetch_add(moved.slot().map_or(0, |slot| slot.size.into()), Relaxed);
+        Ok(Some(moved))
     }
 
-    fn evacuate_branch(&self, trie: Trie, link: &Link, must_move: bool) -> Result<Option<Branch>> {
-        let branch = link.branch(trie.heat)?;
-        let mut moved = Vec::new();
-        for child in branch.children() {
+    fn evacuate_branch(&self, trie: Trie, link: &Link, must_move: bool) -> Result<Option<Link>> {
+        let (mut branch, mut positions, mut children) = (link.branch(trie.heat)?, Vec::new(), Vec::new());
+        for (position, child) in branch.children().enumerate() {
             let stays = tier(trie.range, child.encoded.totals) <= self.round.tier()
-                && child.location().is_some_and(|location| !(self.is_leaving)(location.segment));
-            if !stays {
-                moved.extend(self.evacuate(trie, &child.link())?.map(|link| (child.span(), link)));
+                && child.address().is_some_and(|address| !address.locations().any(|it| self.leaves(it)));
+            if !stays && let Some(moved) = self.evacuate(trie, &child.link())? {
+                positions.push(position);
+                children.push(Some(moved));
             }
         }
-        if moved.is_empty() {
-            return Ok(must_move.then_some(branch));
+        if branch.base().is_some_and(|base| self.leaves(base)) {
+            branch = branch.without_base();
+        } else if !must_move && children.is_empty() {
+            return Ok(None);
         }
-        let writer = branch.replacing(moved.iter().map(|(span, link)| (span.clone(), link)));
-        Ok(Some(writer.finish(&link.summary.hash)))
+        let (branch, mut moved) = (&branch.indexed(), None);
+        trie.revise(&[Revision { link, branch, positions: &positions, children: &children }], |it| {
+            moved = it
+        });
+        Ok(Some(moved.expect("no child has changed its size")))
+    }
+
+    fn leaves(&self, location: Location) -> bool {
+        (self.is_leaving)(location.segment)
     }
 
     fn has_room(&self) -> bool {

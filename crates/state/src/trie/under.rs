@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::{
     Trie,
+    branch::Branch,
     get::{Found, Search},
     link::{Heat, Link},
 };
@@ -72,11 +73,8 @@ impl Trie {
 }
 
 impl Found for Few {
-    const HEAT: Heat = Heat::Cold;
-
-    fn share_out<'a>(trie: Trie, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>) -> Result<()> {
-        let Search { link, mut keys, mut values } = search;
-        let branch = link.branch(trie.heat)?;
+    fn share_out<'a>(branch: &Branch, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>) {
+        let Search { mut keys, mut values, .. } = search;
         let mut children = branch.children().peekable();
         while let Some(child) = children.next().filter(|_| !keys.is_empty()) {
             let is_inside = |key: &[u8]| child.encoded.lowest.starts_with(key);
@@ -101,7 +99,6 @@ impl Found for Few {
                 });
             }
         }
-        Ok(())
     }
 
     /// A page is worth caching if it holds any of the items.

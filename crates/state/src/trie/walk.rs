@@ -86,14 +86,14 @@ impl Walk {
     /// The bytes of the page that was handed out last. Its neighbours on disk come with it.
     pub fn read(&mut self, page: &Link) -> Result<&[u8]> {
         if let Place::Stored(stored) = &page.place {
-            let location = stored.location;
+            let location = stored.address.location;
             if location.within(self.stretch.0).is_none()
                 && let Some(stretch) = self.stretch_from(location)
             {
                 self.stretch = (stretch, stored.files.read(stretch)?);
             }
             if let Some(span) = location.within(self.stretch.0) {
-                match checked_page(location, stored.patch(), &page.summary.hash, &self.stretch.1[span])? {
+                match checked_page(location, &stored.patch, &page.summary.hash, &self.stretch.1[span])? {
                     Cow::Borrowed(bytes) => return Ok(bytes),
                     Cow::Owned(patched) => self.page = patched.into(),
                 }

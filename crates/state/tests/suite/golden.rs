@@ -89,7 +89,7 @@ fn the_files_are_pinned() {
         disk.list().unwrap().into_iter().map(|name| (disk.read(&name).unwrap(), name)).collect();
     assert_eq!(
         Hash::of(&encode(&files)).to_string(),
-        "5c5446d1accd7b2ef3340fb2d4c1d8c7a2ce7486934c8d55b34bc34226da0026"
+        "0a8e20f0f997579a41073c09c7d89467acb6b8c0f36558e762a2be3c64905eac"
     );
 }
 
@@ -127,10 +127,10 @@ fn a_folder_of_format_1_opens_and_goes_on() {
 #[test]
 fn a_later_format_is_refused_and_not_taken_for_damage() {
     let disk = MemDisk::new();
-    let body = b"stepwise-state\x03\x00";
+    let body = b"stepwise-state\x04\x00";
     disk.replace("manifest", &[&body[..], &Hash::of(body).0].concat()).unwrap();
     let Err(fault @ Fault::Disk(_)) = Store::open(Arc::new(disk)) else {
         panic!("the format was not refused")
     };
-    assert!(fault.to_string().contains("format 3"));
+    assert!(fault.to_string().contains("format 4"));
 }

@@ -1,0 +1,118 @@
+//! The checked records of the pages that payments have used lately.
+//!
+//! A block reads each of its pages for the calls and again for the edit, and later blocks need few of them.
+//! So they are copied end to end into rings, where the newest overwrite the oldest. That allocates and frees nothing,
+//! and writes memory in order. The first bits of a page's keys choose its ring, so a thread stays with one for a while.
+
+use parking_lot::{Mutex, MutexGuard};
+
+use super::{cache::prefetch, record::Location};
+
+/// The rings for each size of page.
+const RINGS: usize = 64;
+
+/// For each size: the longest record, the bytes of a ring, and its number of buckets. That is 160 MiB in all.
+const SIZES: [(u32, usize, usize); 2] = [(2 << 10, 1 << 20, 512), (24 << 10, 3 << 19, 64)];
+
+/// Pages by their location. It allocates only as it fills.
+pub struct Recent([[Shared; RINGS]; SIZES.len()]);
+
+#[repr(align(128))]
+struct Shared(Mutex<Ring>);
+
+/// Some of the pages.
+pub struct Ring {
+    bytes: Vec<u8>,
+    capacity: usize,
+    /// How many bytes it has ever taken or skipped.
+    written: u64,
+    buckets: Vec<Bucket>,
+}
+
+/// Four records, each with its [number](Location::id) and what `written` was at its end.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket([(u64, u64); 4]);
+
+impl Default for Recent {
+    fn default() -> Self {
+        let ring = |capacity| Ring { bytes: Vec::new(), capacity, written: 0, buckets: Vec::new() };
+        Self(SIZES.map(|(_, capacity, _)| std::array::from_fn(|_| Shared(Mutex::new(ring(capacity))))))
+    }
+}
+
+impl Recent {
+    /// The ring for a record whose page's keys start as `key` does, unless it is very long.
+    #[inline]
+    pub fn ring(&self, key: &[u8], location: Location) -> Option<MutexGuard<'_, Ring>> {
+        let size = SIZES.iter().position(|(longest, ..)| location.size <= *longest)?;
+        let mut ring = self.0[size][usize::from(*key.first().unwrap_or(&0)) * RINGS / 256].0.lock();
+        if ring.buckets.is_empty() {
+            ring.buckets = vec![Bucket::default(); SIZES[size].2];
+        }
+        Some(ring)
+    }
+}
+
+impl Ring {
+    /// Has the processor start loading what a look-up reads first.
+    #[inline]
+    pub fn expect(&self, location: Location) {
+        prefetch(&self.buckets[location.bucket(self.buckets.len())]);
+    }
+
+    /// A record if it is held, and whether it is soon to be overwritten.
+    #[inline]
+    pub fn get(&self, location: Location) -> Option<(&[u8], bool)> {
+        let Bucket(bucket) = &self.buckets[location.bucket(self.buckets.len())];
+        let (_, end) = bucket.iter().find(|(id, end)| *id == location.id() && *end > 0)?;
+        let (start, capacity) = (end - u64::from(location.size), self.capacity as u64);
+        let (age, record) = (self.written - start, &self.bytes[(start % capacity) as usize..]);
+        (age <= capacity).then(|| (&record[..location.size as usize], age > capacity / 2))
+    }
+
+    /// Holds a record in place of the oldest.
+    pub fn insert(&mut self, location: Location, record: &[u8]) {
+        let mut start = (self.written % self.capacity as u64) as usize;
+        if start + record.len() > self.capacity {
+            (self.written, start) = (self.written + (self.capacity - start) as u64, 0);
+        }
+        let end = start + record.len();
+        if self.bytes.len() < end {
+            let length = (2 * end).min(self.capacity);
+            self.bytes.reserve_exact(length - self.bytes.len());
+            self.bytes.resize(length, 0);
+        }
+        self.bytes[start..end].copy_from_slice(record);
+        prefetch(&self.bytes[end..(end + (1 << 10)).min(self.bytes.len())]);
+        self.written += record.len() as u64;
+        let bucket = location.bucket(self.buckets.len());
+        let ways = self.buckets[bucket].0.iter_mut();
+        let way = ways.min_by_key(|(id, end)| (*id != location.id(), *end)).expect("a bucket has ways");
+        *way = (location.id(), self.written);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ring_gives_a_record_as_it_was_put_or_not_at_all() {
+        let recent = Recent::default();
+        for longest in [2 << 10, 24 << 10] {
+            let location =
+                |at: u32| Location { segment: longest, offset: at, size: longest - at * at % 1999 };
+            let record = |at: u32| vec![at as u8; location(at).size as usize];
+            let mut ring = recent.ring(&[], location(0)).unwrap();
+            for at in 0..3000 {
+                ring.insert(location(at), &record(at));
+                assert!(ring.get(location(at)).is_some());
+                for old in (0..at).filter(|old| (old + at) % 50 == 0) {
+                    assert!(ring.get(location(old)).is_none_or(|(held, _)| held == record(old)));
+                }
+            }
+            assert!(ring.get(location(0)).is_none());
+        }
+    }
+}
