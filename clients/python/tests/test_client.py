@@ -27,9 +27,9 @@ SEND, QUERY = "POST /v1/transactions", "POST /v1/query"
 
 
 @pytest.fixture
-def nodes():
+def nodes(request):
     ran = {}
-    nodes = [MockNode(ran), MockNode(ran)]
+    nodes = [MockNode(ran) for _ in range(getattr(request, "param", 2))]
     yield nodes
     for node in nodes:
         node.close()
@@ -145,6 +145,41 @@ def test_the_blocks_decide_a_forgotten_payment(nodes, ran_at, first_blocks, outc
     for node, first_block in zip(nodes, first_blocks):
         node.forgetful, node.first_block = True, first_block
     assert connect(nodes).settle(sent) == outcome
+
+
+@pytest.mark.parametrize("nodes", [4], indirect=True)
+@pytest.mark.parametrize(
+    ("path", "lie"),
+    [
+        (SEND, problem(403, "not-member")),
+        ("GET /v1/transactions", (200, {"status": "expired"}, {})),
+        ("GET /v1/transactions", (200, {"status": "failed", "height": 200, "error": "no"}, {})),
+        ("GET /v1/transactions", (200, {"status": "succeeded", "height": 9000}, {})),
+    ],
+    ids=["refused", "expired", "failed", "height"],
+)
+def test_one_liar_of_four_cannot_fake_an_outcome(nodes, path, lie):
+    nodes[0].faults[path] = lie
+    client = connect(nodes)
+    assert client.settle(payment(), never_sent=True) == Succeeded(200)
+    assert client.height == 200
+
+
+@pytest.mark.parametrize("nodes", [4], indirect=True)
+def test_one_liar_of_four_cannot_hide_a_payment_in_the_blocks(nodes):
+    sent = payment(expires=150)
+    nodes[0].ran[sent.id] = 60
+    for node in nodes:
+        node.forgetful = True
+    nodes[0].faults["GET /v1/blocks"] = (200, {"results": []}, {})
+    assert connect(nodes).settle(sent) == Succeeded(60)
+
+
+@pytest.mark.parametrize("nodes", [4], indirect=True)
+def test_two_of_four_settle_a_refusal_and_an_expiry(nodes):
+    assert connect(nodes).settle(payment(expires=150)) == Expired()
+    nodes[0].faults[SEND] = nodes[1].faults[SEND] = problem(403, "not-member")
+    assert isinstance(connect(nodes).settle(payment(), never_sent=True), Rejected)
 
 
 def test_a_payment_that_may_still_run_is_not_expired(nodes):

@@ -15,7 +15,7 @@ BUGS = {
     "fixed nonce": ("signing.py", "os.urandom(16)", "bytes(16)", "distinct"),
     "takes floats": ("calls.py", "type(number) is not int", "False", "amounts"),
     "rounds": ("answers.py", 'int(row["balance"])', 'int(float(row["balance"]))', "amounts"),
-    "forgets a lost copy": ("nodes.py", "sent > 1", "False", "after_a_lost_answer"),
+    "forgets a lost copy": ("nodes.py", "sent > refused", "False", "after_a_lost_answer"),
     "forgets an accepted copy": ("client.py", "never_sent = False", "pass", "after_an_acceptance"),
     "gives up as expired": ("client.py", 'Unknown(f"no final', 'Expired() or (f"no final', "no_answer"),
     "expires early": ("client.py", ">= transaction.expires", ">= transaction.expires - 1", "may_still_run"),
@@ -26,9 +26,13 @@ BUGS = {
     "ignores Retry-After": ("nodes.py", "max(rest, REST_SECONDS)", "REST_SECONDS", "retry_after"),
     "stalls on a parked item": ("nodes.py", "setback.type in ABOUT_THE_REQUEST", "False", "parked"),
     "absent by default": ("client.py", 'body["result"] is None', 'body.get("result") is None', "absent"),
-    "goes back": ("client.py", 'body["height"] < floor', "False", "never_go_back"),
+    "goes back": ("client.py", 'body["height"] < newest', "False", "never_go_back"),
     "any chain": ("nodes.py", "chain_id != self._chain_id", "False", "another_chain"),
     "one node's end": ("client.py", "complete >= self.height", 'complete >= body["height"]', "lagging"),
+    "one witness": ("nodes.py", "// 3 + 1 if", "// 4 + 1 if", "one_liar"),
+    "believes a status": ("client.py", "self._nodes.witnesses > 1", "False", "one_liar"),
+    "believes a block": ("client.py", "find, deadline, self._nodes.witnesses", "find, deadline", "one_liar"),
+    "believes a refusal": ("nodes.py", "refused >= self.witnesses", "True", "one_liar"),
     "one page": ("client.py", "if after is None", "if True", "paged"),
 }
 

@@ -23,6 +23,9 @@ class Client:
 
     A read raises Unavailable after `timeout` seconds. A node that is silent for `patience` seconds is
     left for the next. No read is older than `min_height`. `http` can carry certificates.
+
+    It checks no validator's signature. A payment's outcome counts once `witnesses` nodes agree on it: by
+    default enough that fewer than a third of `urls` cannot fake one. A read believes the node that answers.
     """
 
     def __init__(
@@ -34,11 +37,12 @@ class Client:
         patience: float = 5,
         min_height: int = 0,
         http: urllib3.PoolManager | None = None,
+        witnesses: int | None = None,
     ) -> None:
         self.chain_id = bytes.fromhex(chain_id).hex()
         self._timeout = timeout
         self._nodes = Nodes(
-            urls, self.chain_id, patience, min_height, http or urllib3.PoolManager(maxsize=32)
+            urls, self.chain_id, patience, min_height, http or urllib3.PoolManager(maxsize=32), witnesses
         )
 
     @property
@@ -75,6 +79,8 @@ class Client:
                     refused = f"; a copy was refused with {refusal}"
                 never_sent = False
                 if outcome := self._await_outcome(transaction, deadline):
+                    if isinstance(outcome, Succeeded | Failed):
+                        self._nodes.saw(outcome.height)
                     return outcome
                 self._nodes.move_on()  # The node that holds it may be cut off.
         except (Unavailable, Pruned, Refused) as error:
@@ -130,11 +136,11 @@ class Client:
 
     def _ask_current(self, request: Request, parse: Callable[[Json], T], deadline: float) -> T:
         """Takes only an answer that is as new as every one that came before the request."""
-        floor = self.height
+        newest = self.height
 
         def parse_current(body: Json) -> T:
-            if body["height"] < floor:
-                raise Behind(f"it is at height {body['height']}, short of {floor}")
+            if body["height"] < newest:
+                raise Behind(f"it is at height {body['height']}, short of {newest}")
             answer = parse(body)
             self._nodes.saw(body["height"])
             return answer
@@ -158,6 +164,8 @@ class Client:
         wait = 0 if too_late else RESEND_BLOCKS * status.block_time_ms / 1000
         request = Request(f"/v1/transactions/{transaction.id}", wait=wait)
         outcome = self._nodes.ask(request, self._outcome, deadline)
+        if outcome and self._nodes.witnesses > 1:
+            outcome = self._nodes.ask(request, self._outcome, deadline, self._nodes.witnesses)
         if outcome is None and too_late:
             return self._search(transaction, deadline)
         return outcome
@@ -173,8 +181,9 @@ class Client:
             )
 
         for height in range(max(transaction.expires - WINDOW_BLOCKS, 1), transaction.expires + 1):
+            request = Request(f"/v1/blocks/{height}/results")
             try:
-                if outcome := self._nodes.ask(Request(f"/v1/blocks/{height}/results"), find, deadline):
+                if outcome := self._nodes.ask(request, find, deadline, self._nodes.witnesses):
                     return outcome
             except Pruned:
                 gone = height
@@ -185,7 +194,6 @@ class Client:
             return Expired()
         if body["status"] not in ("succeeded", "failed"):
             return None
-        self._nodes.saw(body["height"])
         return (
             Succeeded(body["height"])
             if body["status"] == "succeeded"

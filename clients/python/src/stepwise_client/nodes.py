@@ -67,15 +67,27 @@ class _Node:
 
 
 class Nodes:
-    """Keeps to one node until it fails. `height` is the highest that any answer has shown."""
+    """Keeps to one node until it fails. `height` is the highest that any answer has shown.
+
+    `witnesses` is how many nodes must agree where one's lie could cost money.
+    """
 
     def __init__(
-        self, urls: Sequence[str], chain_id: str, patience: float, height: int, http: urllib3.PoolManager
+        self,
+        urls: Sequence[str],
+        chain_id: str,
+        patience: float,
+        height: int,
+        http: urllib3.PoolManager,
+        witnesses: int | None,
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("give a list of URLs, each starting with http:// or https://")
         self.height = height
-        self._nodes = [_Node(url.rstrip("/")) for url in urls]
+        self._nodes = [_Node(url) for url in dict.fromkeys(url.rstrip("/") for url in urls)]
+        self.witnesses = (len(self._nodes) - 1) // 3 + 1 if witnesses is None else witnesses
+        if not 1 <= self.witnesses <= len(self._nodes):
+            raise ValueError("witnesses must be from 1 to the number of nodes")
         self._chain_id, self._patience, self._http = chain_id, patience, http
         self._lock = threading.Lock()
 
@@ -90,16 +102,19 @@ class Nodes:
             last = node or self._nodes[0]
             self._nodes = [other for other in self._nodes if other is not last] + [last]
 
-    def ask(self, request: Request, parse: Callable[[Json], T], deadline: float) -> T:
-        """Sends the same bytes to one node after another, until one gives an answer that `parse` takes."""
+    def ask(self, request: Request, parse: Callable[[Json], T], deadline: float, agreeing: int = 1) -> T:
+        """Sends the same bytes to one node after another, until `agreeing` of them give one answer.
+
+        It raises Refused only once `witnesses` nodes have refused.
+        """
         not_before = dict.fromkeys(self._nodes, 0.0)
-        pruned: set[_Node] = set()
-        sent = 0
-        while (now := time.monotonic()) < deadline:
+        answers: list[T] = []
+        sent = refused = pruned = 0
+        while not_before and (now := time.monotonic()) < deadline:
             free_at = {
                 node: max(now, node.rests_until, not_before[node])
                 for node in self._nodes
-                if node not in pruned
+                if node in not_before
             }
             node = min(free_at, key=free_at.__getitem__)
             if free_at[node] > now:
@@ -108,22 +123,32 @@ class Nodes:
             try:
                 self._check_chain(node, deadline)
                 sent += 1
-                return self._exchange(node, request, parse, deadline)
+                answer = self._exchange(node, request, parse, deadline)
+                answers.append(answer)
+                if answers.count(answer) >= agreeing:
+                    return answer
+                node.trouble = f"too few nodes confirm its answer, {answer}"
+                del not_before[node]
             except Refused as refusal:
-                refusal.repeated = sent > 1
-                raise
+                refused += 1
+                if refused >= self.witnesses:
+                    refusal.repeated = sent > refused
+                    raise
+                node.trouble = f"too few nodes confirm its refusal, {refusal}"
+                del not_before[node]
             except _Setback as setback:
                 node.trouble = str(setback)
                 if setback.type == PROBLEM + "pruned":
-                    pruned.add(node)
+                    pruned += 1
+                    del not_before[node]
                 elif setback.type in ABOUT_THE_REQUEST:
                     not_before[node] = time.monotonic() + setback.rest
                 else:
                     node.rests_until = max(node.rests_until, time.monotonic() + setback.rest)
                     node.chain_checked = False  # What comes back at this address may be another node.
                 self.move_on(node)
-            if len(pruned) == len(self._nodes):
-                raise Pruned(self._troubles())
+        if pruned and not not_before:
+            raise Pruned(self._troubles())
         raise Unavailable(self._troubles())
 
     def _troubles(self) -> str:
