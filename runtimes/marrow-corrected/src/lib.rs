@@ -13,6 +13,7 @@
 
 extern crate alloc;
 
+pub mod call;
 pub mod v2;
 pub mod v3;
 

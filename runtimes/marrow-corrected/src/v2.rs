@@ -1,30 +1,15 @@
 //! The wrong conversion to layout 2, and its correction.
 
+use crate::call::Call;
 use alloc::string::String;
-use marrow_common::calls::{Open, PlaceHold, ReleaseHold, Transfer};
 use marrow_common::rows::Row;
 use marrow_v1::LayoutV1;
-use marrow_v2::{Account, AddCurrency, Currency, Hold, Issue, LayoutV2, MarrowV2, Query};
-use serde::Deserialize;
-use stepwise_sdk::{Correct, Correction, Imported, Ledger, Places, Record, Result, Runtime, Signer};
+use marrow_v2::{Account, Currency, Hold, LayoutV2, MarrowV2, Query};
+use stepwise_sdk::{Correct, Imported, Ledger, Places, Record, Result, Runtime, Signer};
 use stepwise_sdk::{Text, Upgrade, Versions, require};
 
 const IS_WRONG: bool = cfg!(feature = "v2-wrong");
 const MERGES: bool = !cfg!(feature = "v2-no-merge");
-
-/// v2's calls, and one more.
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "each variant is the type that it holds")]
-pub enum Call {
-    Open(Open),
-    Transfer(Transfer<LayoutV2>),
-    PlaceHold(PlaceHold<LayoutV2>),
-    ReleaseHold(ReleaseHold<LayoutV2>),
-    AddCurrency(AddCurrency),
-    Issue(Issue),
-    Correct(Correction),
-}
 
 /// v2, with whatever the enabled feature changes.
 pub struct Rules;
@@ -36,30 +21,20 @@ impl Runtime for Rules {
         _ => "marrow-v2-no-merge",
     };
     type Layout = LayoutV2;
-    type Call = Call;
+    type Call = Call<marrow_v2::Call>;
     type Query = Query;
     type Row = Row;
 
-    fn prepare(call: &Call, places: &mut Places) -> Result<()> {
+    fn prepare(call: &Self::Call, places: &mut Places) -> Result<()> {
         match call {
-            Call::Open(call) => call.prepare(places),
-            Call::Transfer(call) => call.prepare(places),
-            Call::PlaceHold(call) => call.prepare(places),
-            Call::ReleaseHold(call) => call.prepare(places),
-            Call::AddCurrency(call) => call.prepare(places),
-            Call::Issue(call) => call.prepare(places),
+            Call::Usual(call) => MarrowV2::prepare(call, places),
             Call::Correct(_) => require(!IS_WRONG, "this module corrects nothing"),
         }
     }
 
-    fn execute(ledger: &mut Ledger<LayoutV2>, signer: Signer, call: Call) -> Result<()> {
+    fn execute(ledger: &mut Ledger<LayoutV2>, signer: Signer, call: Self::Call) -> Result<()> {
         match call {
-            Call::Open(call) => call.execute(ledger, signer),
-            Call::Transfer(call) => call.execute(ledger, signer),
-            Call::PlaceHold(call) => call.execute(ledger, signer),
-            Call::ReleaseHold(call) => call.execute(ledger, signer),
-            Call::AddCurrency(call) => call.execute(ledger, signer),
-            Call::Issue(call) => call.execute(ledger, signer),
+            Call::Usual(call) => MarrowV2::execute(ledger, signer, call),
             Call::Correct(call) => call.execute::<Self>(ledger, signer),
         }
     }

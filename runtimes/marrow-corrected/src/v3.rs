@@ -1,31 +1,14 @@
 //! The wrong fold to layout 3, and its correction.
 
+use crate::call::Call;
 use alloc::string::String;
-use marrow_common::batch::Batch;
-use marrow_common::calls::{Open, PlaceHold, ReleaseHold, Transfer};
 use marrow_common::rows::Row;
-use marrow_v2::{AddCurrency, Code, Currency, Hold, Issue, LayoutV2};
+use marrow_v2::{Code, Currency, Hold, LayoutV2};
 use marrow_v3::{Account, LayoutV3, MarrowV3, Query};
-use serde::Deserialize;
-use stepwise_sdk::{Correct, Correction, Entries, Fold, Imported, Integer, Ledger, Places, Record, Result};
+use stepwise_sdk::{Correct, Entries, Fold, Imported, Integer, Ledger, Places, Record, Result};
 use stepwise_sdk::{Runtime, Signer, Text, Versions, require};
 
 const IS_WRONG: bool = cfg!(feature = "v3-wrong");
-
-/// v3's calls, and one more.
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "each variant is the type that it holds")]
-pub enum Call {
-    Open(Open),
-    Transfer(Transfer<LayoutV3>),
-    PlaceHold(PlaceHold<LayoutV3>),
-    ReleaseHold(ReleaseHold<LayoutV3>),
-    AddCurrency(AddCurrency),
-    Issue(Issue),
-    Batch(Batch<LayoutV3>),
-    Correct(Correction),
-}
 
 /// v3, with whatever the enabled feature changes.
 pub struct Rules;
@@ -33,32 +16,20 @@ pub struct Rules;
 impl Runtime for Rules {
     const NAME: &str = if IS_WRONG { "marrow-v3-wrong" } else { "marrow-v3-correction" };
     type Layout = LayoutV3;
-    type Call = Call;
+    type Call = Call<marrow_v2_1::Call<LayoutV3>>;
     type Query = Query;
     type Row = Row;
 
-    fn prepare(call: &Call, places: &mut Places) -> Result<()> {
+    fn prepare(call: &Self::Call, places: &mut Places) -> Result<()> {
         match call {
-            Call::Open(call) => call.prepare(places),
-            Call::Transfer(call) => call.prepare(places),
-            Call::PlaceHold(call) => call.prepare(places),
-            Call::ReleaseHold(call) => call.prepare(places),
-            Call::AddCurrency(call) => call.prepare(places),
-            Call::Issue(call) => call.prepare(places),
-            Call::Batch(call) => call.prepare(places),
+            Call::Usual(call) => MarrowV3::prepare(call, places),
             Call::Correct(_) => require(!IS_WRONG, "this module corrects nothing"),
         }
     }
 
-    fn execute(ledger: &mut Ledger<LayoutV3>, signer: Signer, call: Call) -> Result<()> {
+    fn execute(ledger: &mut Ledger<LayoutV3>, signer: Signer, call: Self::Call) -> Result<()> {
         match call {
-            Call::Open(call) => call.execute(ledger, signer),
-            Call::Transfer(call) => call.execute(ledger, signer),
-            Call::PlaceHold(call) => call.execute(ledger, signer),
-            Call::ReleaseHold(call) => call.execute(ledger, signer),
-            Call::AddCurrency(call) => call.execute(ledger, signer),
-            Call::Issue(call) => call.execute(ledger, signer),
-            Call::Batch(call) => call.execute(ledger, signer),
+            Call::Usual(call) => MarrowV3::execute(ledger, signer, call),
             Call::Correct(call) => call.execute::<Self>(ledger, signer),
         }
     }
