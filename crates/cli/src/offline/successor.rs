@@ -98,7 +98,13 @@ impl Witness {
         let theirs = read_genesis(&home.join("genesis.json"))?.chain_id();
         ensure!(theirs == chain_id, "{} is of chain {theirs}, not {chain_id}", home.display());
         let disks = Disks::existing(home);
-        Ok(Self::new(home.display().to_string(), disks.last_height().unwrap_or(0), disks.reached()?))
+        let (height, sealed) = (disks.last_height(), disks.reached()?);
+        ensure!(
+            height.is_some() || sealed.is_some(),
+            "{} holds no block that can be read, so it cannot show where the chain ended. Leave it out if it is empty",
+            home.display()
+        );
+        Ok(Self::new(home.display().to_string(), height.unwrap_or(0), sealed))
     }
 
     fn new(name: String, height: Height, sealed: Option<Sealed>) -> Self {

@@ -61,6 +61,9 @@ fn a_parked_item_needs_a_repair_and_a_stopped_home_rules_out_an_older_snapshot()
     network.code("faulty/marrow-v2-repair");
     let older = refusal("--code code.wasm --home net/node1");
     assert!(matches!(older, (Some(3), text) if text.contains("would revert payments")));
+    shell(network.path(), "rm -r net/node1/state net/node1/history");
+    let unreadable = refusal("--code code.wasm --home net/node1");
+    assert!(matches!(unreadable, (Some(1), text) if text.contains("holds no block that can be read")));
 
     let founded = network.run("genesis from-snapshot stuck --out new --code code.wasm");
     let migrated = network.run("migrate --snapshot genesis --code code.wasm --out migrated");
