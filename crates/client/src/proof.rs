@@ -52,6 +52,11 @@ impl Verifier {
         }
         Ok(())
     }
+
+    /// The compiled modules of the proofs that it has checked.
+    pub fn runtimes(&self) -> &Runtimes {
+        &self.runtimes
+    }
 }
 
 /// The bytes of valid JSON text, without what a pretty-printer adds.

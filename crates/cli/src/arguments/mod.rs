@@ -12,7 +12,7 @@ use stepwise_types::governance::Ceiling;
 
 #[derive(clap::Args)]
 #[group(skip)]
-pub struct Pace {
+pub struct CeilingOptions {
     /// The most items that the sweep may pass in one block
     #[arg(long, value_name = "N", value_parser = positive())]
     items_per_block: Option<u64>,
@@ -21,8 +21,8 @@ pub struct Pace {
     steps_per_block: Option<u32>,
 }
 
-impl Pace {
-    pub fn ceiling(&self) -> Ceiling {
+impl CeilingOptions {
+    pub fn get(&self) -> Ceiling {
         Ceiling { steps: self.steps_per_block, items: self.items_per_block }
     }
 }

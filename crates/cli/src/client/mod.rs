@@ -1,6 +1,7 @@
 //! Commands that talk to a node as a member or an operator.
 
 mod correction;
+mod hold;
 mod keys;
 mod motion;
 mod proof;

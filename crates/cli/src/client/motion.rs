@@ -36,7 +36,7 @@ pub struct Draft {
     #[arg(long, short)]
     yes: bool,
     #[command(flatten)]
-    connection: Connection,
+    pub connection: Connection,
 }
 
 impl Draft {
@@ -148,11 +148,5 @@ pub async fn submit(approvals: &[Approval], connection: &Connection, output: Out
         }
         None => format!("not decided yet: {} of {} approvals are on chain", tally.approvals, tally.threshold),
     };
-    if let Some(Action::Hold(Some(kind))) = tally.decision.as_ref().map(|decision| &decision.motion.action) {
-        eprintln!(
-            "note: the chain does not check that any call is named {kind:?}, and a misspelt kind holds nothing. Send a \
-             harmless call of the kind that you mean with `stepwise tx send`: it must be refused as held"
-        );
-    }
     output.print(&tally, words)
 }

@@ -1,11 +1,12 @@
 //! `upgrade`: governance from the command line.
 
 use super::{
+    hold::{Calls, Hold},
     motion::{self, Approve, Draft},
     roster::Roster,
 };
 use crate::{
-    arguments::{Connection, Pace},
+    arguments::{CeilingOptions, Connection},
     files::{read_code, read_json},
     output::{Exit, Output, text},
 };
@@ -64,14 +65,14 @@ pub enum Command {
     /// Draft a motion to let the sweep go on
     Resume(Draft),
     /// Draft a motion to keep members' calls out of blocks, from the next block on
-    Hold(Kind),
+    Hold(Hold),
     /// Draft a motion to let held calls run again
-    Lift(Kind),
+    Lift(Calls),
     /// Draft a motion to replace the open migration's ceiling
     #[command(group = clap::ArgGroup::new("ceiling").required(true).multiple(true).args(["items_per_block", "steps_per_block", "unlimited"]))]
     Pace {
         #[command(flatten)]
-        pace: Pace,
+        ceiling: CeilingOptions,
         /// Leave the pace to the block's budget alone
         #[arg(long, conflicts_with_all = ["items_per_block", "steps_per_block"])]
         unlimited: bool,
@@ -103,11 +104,11 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Cancel(draft) => (draft, Action::Cancel),
         Command::Pause(draft) => (draft, Action::Pause),
         Command::Resume(draft) => (draft, Action::Resume),
-        Command::Hold(Kind { kind, draft }) => (draft, Action::Hold(kind)),
-        Command::Lift(Kind { kind, draft }) => (draft, Action::Lift(kind)),
+        Command::Hold(hold) => return hold.run(output).await,
+        Command::Lift(Calls { kind, draft }) => (draft, Action::Lift(kind)),
         Command::Protocol(change) => return change.run(output).await,
         Command::Roster(roster) => return roster.run(output).await,
-        Command::Pace { pace, draft, .. } => (draft, Action::Pace(pace.ceiling())),
+        Command::Pace { ceiling, draft, .. } => (draft, Action::Pace(ceiling.get())),
         Command::BlockWeight { weight, draft } => (draft, Action::BlockWeight(weight)),
         Command::AddMembers(Members { members, draft }) => (draft, Action::AddMembers(members)),
         Command::RemoveMembers(Members { members, draft }) => (draft, Action::RemoveMembers(members)),
@@ -149,15 +150,6 @@ pub struct Members {
     /// Public keys, as 64 hex digits each
     #[arg(required = true, value_name = "MEMBER")]
     members: Vec<PublicKey>,
-    #[command(flatten)]
-    draft: Draft,
-}
-
-#[derive(clap::Args)]
-pub struct Kind {
-    /// Only calls of this kind, such as `transfer`, also inside a batch. Without it, all
-    #[arg(long)]
-    kind: Option<String>,
     #[command(flatten)]
     draft: Draft,
 }
@@ -215,7 +207,7 @@ pub struct Propose {
     #[arg(long, value_parser = parse_height)]
     height: Target,
     #[command(flatten)]
-    pace: Pace,
+    ceiling: CeilingOptions,
     /// Have validators report ready even if the module fails their trial on real items
     #[arg(long)]
     unsafe_skip_trial: bool,
@@ -252,7 +244,7 @@ impl Propose {
         let choose = |chain: &Governance| {
             check_follows(chain, &manifest)?;
             let height = self.height.on(chain)?;
-            let (ceiling, skip_trial) = (self.pace.ceiling(), self.unsafe_skip_trial);
+            let (ceiling, skip_trial) = (self.ceiling.get(), self.unsafe_skip_trial);
             Ok(Action::Upgrade(Upgrade { code_hash, height, layout: manifest.layout, ceiling, skip_trial }))
         };
         self.draft.run(output, choose).await

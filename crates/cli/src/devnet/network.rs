@@ -1,6 +1,6 @@
 //! `stepwise devnet`.
 
-use crate::{arguments::Pace, files::read_code, output::Output};
+use crate::{arguments::CeilingOptions, files::read_code, output::Output};
 use anyhow::{Context, Result};
 use serde_json::json;
 use std::{
@@ -30,7 +30,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         code: Option<PathBuf>,
         #[command(flatten)]
-        pace: Pace,
+        ceiling: CeilingOptions,
         /// Have validators report ready even if the module fails their trial on real items
         #[arg(long)]
         skip_trial: bool,
@@ -61,7 +61,7 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
         #[command(flatten)]
-        pace: Pace,
+        ceiling: CeilingOptions,
     },
 }
 
@@ -79,10 +79,10 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let stopped = Devnet::open(&folder.dir)?.stop()?;
             return output.print(&json!({ "stopped": stopped }), format_args!("Stopped {stopped} nodes."));
         }
-        Command::Upgrade { folder, code, pace, skip_trial } => {
+        Command::Upgrade { folder, code, ceiling, skip_trial } => {
             let code = code.as_deref().map_or(Ok(MARROW_V2.to_vec()), read_code)?;
             let devnet = Devnet::open(&folder.dir)?;
-            let terms = devnet.upgrade(&devnet.connect()?, &code, pace.ceiling(), skip_trial).await?;
+            let terms = devnet.upgrade(&devnet.connect()?, &code, ceiling.get(), skip_trial).await?;
             let text =
                 format!("Authorized and uploaded {}. It starts at height {}.", terms.code_hash, terms.height);
             return output.print(&terms, text);
@@ -109,7 +109,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::Pause(folder) => (folder, Action::Pause, "Paused"),
         Command::Resume(folder) => (folder, Action::Resume, "Resumed"),
-        Command::Pace { folder, pace } => (folder, Action::Pace(pace.ceiling()), "The ceiling changed"),
+        Command::Pace { folder, ceiling } => (folder, Action::Pace(ceiling.get()), "The ceiling changed"),
     };
     let height = Devnet::open(&folder.dir)?.decide(action).await?.height;
     output.print(&json!({ "height": height }), format_args!("{done} at height {height}."))

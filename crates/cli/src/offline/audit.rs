@@ -1,7 +1,7 @@
 //! `migrate`, `rehearse` and `verify`.
 
 use crate::{
-    arguments::{NodeUrls, Pace},
+    arguments::{CeilingOptions, NodeUrls},
     files::read_code,
     output::{Exit, Output},
 };
@@ -33,7 +33,7 @@ pub struct Rehearse {
     #[command(flatten)]
     options: RehearseOptions,
     #[command(flatten)]
-    pace: Pace,
+    ceiling: CeilingOptions,
 }
 
 #[derive(clap::Args)]
@@ -53,7 +53,7 @@ pub fn migrate(Migrate { snapshot, code, out }: Migrate, output: Output) -> anyh
 }
 
 pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
-    let options = RehearseOptions { ceiling: command.pace.ceiling(), ..command.options };
+    let options = RehearseOptions { ceiling: command.ceiling.get(), ..command.options };
     let report = stepwise_offline::rehearse(&command.snapshot, &read_code(&command.code)?, &options)?;
     conclude(output, &report, report.passed, &report.problems)
 }
