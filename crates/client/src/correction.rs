@@ -98,7 +98,8 @@ impl CorrectionFile {
     ) -> Result<Correcting, Failure> {
         let unreadable = |error: io::Error| Failure::RuledOut(format!("cannot read the calls: {error}"));
         let mut rest = self.messages().map_err(unreadable)?.zip(0..);
-        // The calls in reach that have not run, and the height at which each was last sent.
+        // The calls that the chain would accept now and that have not run, each with the height at which it was
+        // last sent.
         let mut window = BTreeMap::<u64, (Message, Option<Height>)>::new();
         let nodes = &connect()?;
         let (mut read, mut latest) = (0, nodes.retry(|client| self.standing(nodes, client)).await?.1);

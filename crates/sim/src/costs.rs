@@ -33,7 +33,7 @@ impl Costs {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
         Self {
             step_weight: params.step_weight,
-            // From the cost that a step is sized for to 20 times that.
+            // A step is sized to take 1/128 of the budget. Some runs make it up to 20 times as dear.
             step: params.budget() / pick(random, &[128, 128, 24, 6]),
             commit: params.budget() / pick(random, &[50, 10]),
             percents: (0..machines).map(|_| pick(random, &[100, 100, 130, 200])).collect(),

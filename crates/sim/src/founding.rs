@@ -28,7 +28,7 @@ pub const MARKED_HOLD: u64 = 70;
 pub struct Founding {
     pub genesis: Genesis,
     pub validators: Vec<Keys>,
-    /// The last is not an operator at first.
+    /// The operators' keys. The last is a spare, which replaces one of the others in some runs.
     pub operators: Vec<SecretKey>,
     pub members: Vec<SecretKey>,
     pub books: Books,

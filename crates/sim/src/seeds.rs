@@ -52,7 +52,7 @@ async fn play(sim: Sim, seed: u64) -> Record {
     };
     let stall = healing::recover(&mut cluster, operators, settled).await.err();
 
-    // A liar's node holds the world.
+    // A liar's node holds a reference to the world, and that cycle must be broken.
     world.processes.lock().fill(None);
     let mut record = world.record.lock().clone();
     record.is_past_bound = stall.is_some() && cluster.is_past_bound();

@@ -37,7 +37,7 @@ pub struct Rules {
     pub allowance_quarters: u64,
     /// The same in a fold, where a unit of weight takes longer.
     pub fold_allowance_quarters: u64,
-    /// Those are above zero, which relies on every validator staging.
+    /// Whether the sweep has the allowances above. They are safe only if every validator stages.
     pub chunk_has_own_allowance: bool,
     /// A large account's turn may weigh a whole step even in the middle of one, so it can be staged.
     pub turns_are_whole: bool,

@@ -1,8 +1,8 @@
 //! Old versions of the state that a node keeps readable while peers download them.
 //!
-//! A lease stops the store from freeing what later blocks replace. So leases are few and mortal, and all
-//! end before half of the free space is gone. A bound for each would not do: a lease that began when half
-//! was gone would take half of the rest, and so on.
+//! While a peer leases a state, the store cannot free what later blocks replace. So there are few leases, each
+//! expires, and all end before half of the free space is gone. That bound is shared: with one for each lease, a
+//! lease that began when half was gone would take half of the rest, and so on.
 
 use super::Version;
 use std::{

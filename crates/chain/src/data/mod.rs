@@ -56,7 +56,7 @@ struct Shared {
     archive: Mutex<Option<Archive>>,
     current: RwLock<Option<Current>>,
     leases: Mutex<Leases>,
-    /// The highest sealed block of any history that was given up.
+    /// The highest sealed block that the node held before a restore or a state sync replaced its history.
     discarded: Mutex<Option<Sealed>>,
     epochs: RwLock<Epochs>,
     _lock: DiskLock,
@@ -186,7 +186,8 @@ impl Data {
         if let Some(named) = self.epochs().contradiction(header) {
             return Err(terms::conflict(header, Some(named), header));
         }
-        // First, so that no crash leaves a node in an epoch for which it has no evidence.
+        // The handover is stored before the block, so that no crash leaves the node in an epoch that it cannot
+        // prove.
         self.keep_epochs(self.epochs().through(&applied.state, seal)?)?;
         self.0.history.append(block, &applied.receipts, seal)?;
         self.step(&mut archive, applied.state.clone(), seal.cloned(), announce)

@@ -68,7 +68,7 @@ impl Data {
     }
 }
 
-/// A block of this node's, where the chain that `evidence` belongs to has another or none.
+/// The error for a final block of `ours` at whose height the chain of `evidence` has another block, or none.
 pub(super) fn conflict(ours: &Header, theirs: Option<Hash>, evidence: &Header) -> Error {
     Error::Conflict { height: ours.height, ours: ours.hash(), theirs, evidence: evidence.clone().into() }
 }

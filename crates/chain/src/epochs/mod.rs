@@ -33,7 +33,7 @@ pub struct Tenure {
 }
 
 impl Tenure {
-    /// Whether a recovery began it, and says that `header` stays.
+    /// Whether this term began with a recovery that lists `header` among the blocks to keep.
     fn keeps(&self, header: &Header) -> bool {
         self.kept_at(header.height).is_some_and(|hash| hash == header.hash())
     }
@@ -109,7 +109,7 @@ impl Epochs {
             if tenure.committee.verify(header, seal) {
                 return self.contradiction(header).is_none();
             }
-            // A node that had finalized a kept block has only the former term's seal for it.
+            // A block that a recovery kept may have been sealed in the term before, so that term is tried too.
             if !tenure.keeps(header) {
                 break;
             }

@@ -8,13 +8,15 @@ use std::{collections::BTreeMap, time::Duration};
 
 const FIRST_WINDOW: usize = 4;
 
-/// A node lets one peer have half as many again waiting, which leaves room for receipts.
+/// The most chunks on their way from one peer. A server queues one and a half times as many requests from each
+/// peer, which leaves room to ask for receipts.
 const MAX_WINDOW: usize = 32;
 
 /// The chunks on their way from all peers, up to a megabyte each.
 pub const MAX_CHUNKS: usize = 96;
 
-/// A later answer has waited in a queue. It is half of the least time after which another peer is asked too.
+/// An answer that takes longer than this has waited in a queue. It is half of the shortest time after which a
+/// second peer is asked.
 const PROMPT: Duration = Duration::from_secs(1);
 
 /// How long a peer that failed is asked only for what the others fail on.

@@ -16,8 +16,8 @@ const ASKED_PEERS: usize = 16;
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Peers {
-    /// Asks several peers for later terms than those known. A seal that fails makes its sender be asked anyway.
-    /// This also finds a recovery that no block has followed, and a change that one peer keeps quiet about.
+    /// Asks several peers for later terms than those known. Checking a seal asks only its sender, and only if
+    /// it fails. This also finds a recovery that no block has followed, and a change that one peer hides.
     pub async fn learn_terms(&self) -> Result<()> {
         let asked = self.ranked(self.everyone()).into_iter().filter(|&peer| self.is_reachable(peer));
         let ask = |peer| async move { (peer, self.learn_from(peer).await) };

@@ -107,7 +107,7 @@ async fn tell_systemd(node: Node) {
 async fn keep_marked(host: Host, node: Node, home: Home) {
     let (home, mut heights) = (Arc::new(home), node.heights());
     while heights.changed().await.is_ok() {
-        // The borrow is a lock, so it ends before the node is asked anything.
+        // Borrowing the watch channel locks it, so the borrow must end before the node is asked anything.
         let has_begun = *heights.borrow() > 0;
         let (home, is_original) = (home.clone(), !node.is_rejoining());
         let marked = host.blocking(move || {

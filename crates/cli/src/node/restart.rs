@@ -59,7 +59,8 @@ pub fn on_panic(home: &Home) {
     }));
 }
 
-/// Whether a source file is one that consensus runs on. Curves also serve transactions, and touch no storage.
+/// Whether a panic in this source file is a failure of consensus. The cryptography crate does not count: it
+/// also checks transactions, and touches no storage.
 fn is_consensus(file: &str) -> bool {
     ["commonware-", "crates/consensus/", "crates/host/"].iter().any(|part| file.contains(part))
         && !file.contains("commonware-cryptography")

@@ -209,7 +209,7 @@ impl RollCall {
 
     fn take(&mut self, index: usize, answer: Answer, standing: Standing) {
         let Answer { nonce, informed, stuck, testimony } = answer;
-        // Once we have voted, a vote of ours in an answer may be a new one.
+        // Answers count only until we vote again. After that, a vote of ours in one may be from this run.
         if nonce == self.nonce && !self.shared.gate.is_settled() && self.weigh(*testimony).is_some() {
             let stuck_at = stuck.then(|| self.situation().now);
             self.rules.reply(index, Reply { informed, standing, stuck_at });

@@ -1,5 +1,5 @@
-//! Whether enough validators have answered to rule out that the chain is further on than those present
-//! know. No clock, disk or socket.
+//! The muster counts the answers to a starting validator's roll call. It is complete once enough have come to
+//! rule out that a silent validator holds later final blocks. It uses no clock, disk or socket.
 
 use std::{collections::BTreeMap, time::Duration};
 use stepwise_types::{faults, quorum};
@@ -49,7 +49,7 @@ impl Muster {
         Self { validators, own, peers: BTreeMap::new(), quorum_at: None }
     }
 
-    /// Completes it unheard, for a process that was checked in the term before.
+    /// Completes the muster without any answers, because this process completed it in the term before.
     pub fn waive(&mut self) {
         self.own = Standing::Checked;
     }
@@ -114,7 +114,8 @@ mod tests {
 
     const LIMIT: Duration = Duration::from_secs(15);
 
-    /// When the muster of one of seven is complete: at once, at the limit, or never.
+    /// How long one of seven validators waits for its muster, given these answers: not at all, until the limit,
+    /// or for ever (`None`).
     fn complete_after(provenance: Provenance, peers: &[Standing]) -> Option<Duration> {
         let mut muster = Muster::new(7, provenance, true);
         peers.iter().enumerate().for_each(|(peer, standing)| muster.note(peer, *standing));

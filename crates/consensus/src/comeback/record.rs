@@ -29,7 +29,7 @@ const COMPLETE_FROM: U64 = U64::new(1);
 /// The term that the mark speaks of. Without it, the first.
 const TERM: U64 = U64::new(2);
 
-/// One term's journal ends so.
+/// The suffix of the folder that holds one term's journal of votes.
 const JOURNAL: &str = "-votes";
 
 pub struct Record {

@@ -50,7 +50,8 @@ const SMALL: usize = 32 << 10;
 /// Peers beyond those known at the start, for whom the library's queues have room.
 const SPARE_PEERS: usize = 64;
 
-/// Notices of addresses share the roll call's channel, as a term that never comes.
+/// Announcements of new addresses share the roll call's channel, tagged with this number, which no term
+/// reaches.
 const MOVES: u64 = u64::MAX;
 
 type Handshake = Cups<Sake<ed25519::PrivateKey>, ChaCha20Poly1305>;
@@ -63,7 +64,7 @@ pub struct Network {
     /// The validators of the genesis document.
     pub(crate) founders: Committee,
     pub(crate) oracle: lookup::Oracle<Peer>,
-    /// As the validator was started with.
+    /// The peers' addresses in the validator's settings.
     addresses: BTreeMap<PublicKey, String>,
     census: Census,
     /// For votes, certificates, their repair, shards, blocks' repair and the roll call.

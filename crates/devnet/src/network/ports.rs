@@ -67,7 +67,7 @@ impl Claim {
             fs::create_dir_all(dir.join(FOLDER))?;
             fs::write(&file, "")?;
             fs::create_dir_all(links())?;
-            // A deleted devnet leaves one that leads nowhere.
+            // A deleted devnet leaves a dangling link behind.
             let _ = fs::remove_file(&link);
             symlink(&file, &link)
         };

@@ -46,7 +46,7 @@ enum Backend {
     Simulated(deterministic::Context, Arc<sim::Boot>),
 }
 
-/// What children inherit.
+/// The settings that a context passes on to the tasks that it spawns.
 #[derive(Clone)]
 struct Settings {
     silence: Duration,

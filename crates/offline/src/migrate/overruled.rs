@@ -143,7 +143,8 @@ impl Rivals {
         let old = state.compiled(&migration.old_code)?;
         let alone = |code: &Runtime| {
             let conversion = Conversion::new(old.clone(), code.clone());
-            // A module that audits the old layout itself does so only behind another converter.
+            // A module's own holdings for the old layout are used only when it is a repair, so it is also put
+            // behind itself as one.
             if code.manifest().audits_previous { conversion.repaired_by(code.clone()) } else { conversion }
         };
         let is_done =

@@ -66,7 +66,8 @@ impl Bench {
         *reading = time.max(*reading);
     }
 
-    /// Makes sure that there is a signed twin for each of these.
+    /// Makes sure that each transaction has a twin: a copy signed with a stand-in key, on which signature
+    /// checks are timed.
     pub fn sign_twins(&mut self, transactions: &[Transaction]) {
         if let Some(more) = transactions.get(self.twins.len()..) {
             self.twins.extend(twins(&self.chain_id, more));

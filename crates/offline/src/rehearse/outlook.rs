@@ -15,7 +15,7 @@ const SLOWDOWN: f64 = 2.0;
 /// Less is thin. The slowest of those machines needed up to this many times as long as a quiet one.
 const SOUND_HEADROOM: f64 = 4.0;
 
-/// More headroom than this is not told apart.
+/// The most headroom that is reported.
 const MOST_HEADROOM: f64 = 20.0;
 
 /// One rehearsed block.
@@ -72,8 +72,8 @@ fn headroom(slots: &[Slot]) -> Option<f64> {
     ratios.get(ratios.len() / 4).map(|ratio| (ratio.min(MOST_HEADROOM) * 10.0).floor() / 10.0)
 }
 
-/// The blocks that the slow validator needs, beside no more calls than leave a sound headroom. Beside
-/// more, its sweep would get the small difference of two large and noisy times.
+/// The blocks that the migration takes with a slow validator. Traffic is first cut to what leaves enough
+/// headroom: with more, the time left for the sweep would be a small difference of two large, noisy times.
 fn planning_blocks(slots: &[Slot], params: &Params) -> u64 {
     let stretched = |slot: &Slot| {
         let calls = slot.room(SOUND_HEADROOM).min(slot.arriving.into());

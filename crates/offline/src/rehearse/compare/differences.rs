@@ -7,7 +7,7 @@ const SHOWN_CHARACTERS: usize = 120;
 
 /// One way in which two answers or rows differ.
 pub struct Difference {
-    /// The end of its kind.
+    /// The last part of the name that `--accept` takes, such as `.memo` or `-gone`.
     pub suffix: String,
     pub reason: String,
 }

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_engine::{State, item::SETTINGS};
 use stepwise_vm::Block;
 
-/// Marrow has no setting for it.
+/// Marrow's first currency, which unlike added ones has no stored setting.
 const ORIGINAL_CURRENCY: &str = "MRW";
 
 /// One unit under one of the two logics.
