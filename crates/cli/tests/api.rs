@@ -239,6 +239,9 @@ fn bad_requests_get_problems(net: &Net) {
     net.get("/v1/status?min_height=soon").refused(400, "malformed");
     net.get("/v1/status?min_height=1&cache=9").json(200);
     net.post("/v1/transactions", &json!(vec![0; 10_001])).refused(413, "too-large");
+    // A recovery that keeps a full block has it in hex, and must get as far as the parser.
+    let full_block = "0".repeat(2 * stepwise_types::limits::MAX_BLOCK_BYTES);
+    net.http(0, "POST", "/v1/recovery", &full_block).refused(400, "malformed");
     net.post("/v1/governance", &json!({ "upload": "00" })).refused(400, "bad-message");
     net.get("/v1/transactions/%ff").refused(400, "malformed");
     net.get("/v1/blocks/-1").refused(400, "malformed");

@@ -9,8 +9,9 @@ use stepwise_consensus::{RecoveryFile, Testimony};
 use stepwise_types::{
     Genesis, Hash, Height, Transaction,
     api::{
-        Accepted, Answer, BlockResults, BlockSummary, Cause, Cursor, FeedPage, Governance, MAX_WAIT_SECONDS,
-        NodeStatus, ParkedItems, Problem, ProvenAnswer, Status, Submitted, TransactionStatus,
+        Accepted, Answer, BlockResults, BlockSummary, Cause, Cursor, FeedPage, Governance,
+        MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, NodeStatus, ParkedItems, Problem, ProvenAnswer, Status,
+        Submitted, TransactionStatus,
     },
     governance::{Decision, Message},
 };
@@ -21,8 +22,11 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the server's patience, so that a request never races the closing of its connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Twice the largest block, which is the largest thing that a node sends.
+/// The largest answer, apart from a testimony. A full block's results come nearest.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// A recovery or a testimony can hold hundreds of megabytes.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Asks one node, once per call. Clones share their connections.
 #[derive(Clone, Debug)]
@@ -193,12 +197,14 @@ impl Client {
 
     /// What the node knows of the end of a stopped chain.
     pub async fn testimony(&self) -> Result<Testimony, Error> {
-        self.json(self.get("/v1/recovery")).await
+        self.parse(
+            &self.receive(self.get("/v1/recovery").timeout(RECOVERY_TIMEOUT), MAX_RECOVERY_BYTES).await?,
+        )
     }
 
     /// Gives the node a recovery that the operators have signed.
     pub async fn recover(&self, file: &RecoveryFile) -> Result<(), Error> {
-        self.send(self.post("/v1/recovery", file)).await.map(drop)
+        self.send(self.post("/v1/recovery", file).timeout(RECOVERY_TIMEOUT)).await.map(drop)
     }
 
     fn get(&self, path: &str) -> RequestBuilder {
@@ -226,15 +232,23 @@ impl Client {
     }
 
     async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        serde_json::from_slice(&self.send(request).await?).map_err(|error| self.unexpected(error.to_string()))
+        self.parse(&self.send(request).await?)
+    }
+
+    fn parse<T: DeserializeOwned>(&self, answer: &[u8]) -> Result<T, Error> {
+        serde_json::from_slice(answer).map_err(|error| self.unexpected(error.to_string()))
     }
 
     pub(crate) async fn send(&self, request: RequestBuilder) -> Result<Bytes, Error> {
+        self.receive(request, MAX_ANSWER_BYTES).await
+    }
+
+    async fn receive(&self, request: RequestBuilder, max_bytes: usize) -> Result<Bytes, Error> {
         let mut response = request.send().await.map_err(|error| self.unreachable(&error))?;
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(|error| self.unreachable(&error))? {
-            if body.len() + chunk.len() > MAX_ANSWER_BYTES {
-                return Err(self.unexpected(format!("its answer is over {MAX_ANSWER_BYTES} bytes")));
+            if body.len() + chunk.len() > max_bytes {
+                return Err(self.unexpected(format!("its answer is over {max_bytes} bytes")));
             }
             body.extend_from_slice(&chunk);
         }

@@ -11,10 +11,7 @@ use serde_json::json;
 use std::path::{Path, PathBuf};
 use stepwise_client::{files::read_text, keys};
 use stepwise_consensus::{Recovery, RecoveryFile};
-use stepwise_types::Hash;
-
-/// A file holds a few whole blocks, in hex.
-const MAX_FILE_BYTES: usize = 64 << 20;
+use stepwise_types::{Hash, api::MAX_RECOVERY_BYTES};
 
 const LOSS: &str =
     "too few vote records are intact to rule out that later blocks were final, so payments may be lost";
@@ -81,7 +78,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 }
 
 fn read(path: &Path) -> Result<RecoveryFile> {
-    serde_json::from_str(&read_text(path, MAX_FILE_BYTES)?)
+    serde_json::from_str(&read_text(path, MAX_RECOVERY_BYTES)?)
         .with_context(|| format!("{} is not a recovery", path.display()))
 }
 

@@ -25,7 +25,7 @@ use axum::{
 use bytes::Bytes;
 use std::{num::NonZeroU32, sync::Arc};
 use stepwise_types::{
-    api::{Cause, MAX_BODY_BYTES, Problem},
+    api::{Cause, MAX_BODY_BYTES, MAX_RECOVERY_BYTES, Problem},
     limits::MAX_CALL_BYTES,
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -43,9 +43,8 @@ const PROVING: Limits = Limits { requests: 64, ..QUERYING };
 const FEEDING: Limits = Limits { requests: 1024, ..FOLLOWING };
 const COPYING: Limits = Limits { requests: 128, body_bytes: stepwise_chain::MAX_REQUEST_BYTES, ..FOLLOWING };
 const GOVERNING: Limits = Limits { requests: 256, memory_bytes: 32 << 20, reserved: true, ..SUBMITTING };
-/// A recovery holds a few whole blocks, in hex.
 const RECOVERING: Limits =
-    Limits { requests: 4, body_bytes: 60 << 20, memory_bytes: 128 << 20, reserved: true };
+    Limits { requests: 4, body_bytes: MAX_RECOVERY_BYTES, memory_bytes: MAX_RECOVERY_BYTES, reserved: true };
 const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
 
 pub fn router(app: Arc<App>, requests_per_second: NonZeroU32, hosts: Hosts) -> Router {

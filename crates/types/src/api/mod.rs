@@ -28,6 +28,9 @@ pub const MAX_BATCH: usize = 10_000;
 /// The largest body of a request that carries transactions or a governance message.
 pub const MAX_BODY_BYTES: usize = 8 << 20;
 
+/// A recovery, or a node's testimony for one. It holds whole blocks in hex, and two of the largest must fit.
+pub const MAX_RECOVERY_BYTES: usize = 4 * crate::limits::MAX_BLOCK_BYTES + (1 << 20);
+
 /// The longest that a node holds a request open for `?wait=`. A larger value is cut to this.
 pub const MAX_WAIT_SECONDS: u64 = 60;
 
