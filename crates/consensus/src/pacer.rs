@@ -23,12 +23,12 @@ pub struct Pacer {
     timeouts: Timeouts,
     /// Our place in the committee.
     index: usize,
-    pace: Mutex<Pace>,
+    deadlines: Mutex<Deadlines>,
 }
 
 /// Times are on the host's steady clock.
 #[derive(Default)]
-struct Pace {
+struct Deadlines {
     view: u64,
     entered: Duration,
     /// The highest view whose proposal we know of, and when that block's time began.
@@ -52,14 +52,20 @@ struct Pace {
 impl Pacer {
     pub fn new(host: Host, timeouts: Timeouts, index: usize) -> Self {
         let now = host.elapsed();
-        let pace = Pace { entered: now, slot: now + timeouts.block_time, ..Pace::default() };
-        Self { clock: Arc::new(ViewClock::new(host.clone())), host, timeouts, index, pace: Mutex::new(pace) }
+        let deadlines = Deadlines { entered: now, slot: now + timeouts.block_time, ..Deadlines::default() };
+        Self {
+            clock: Arc::new(ViewClock::new(host.clone())),
+            host,
+            timeouts,
+            index,
+            deadlines: Mutex::new(deadlines),
+        }
     }
 
     /// The current view, and for how long it has lasted.
     pub fn view(&self) -> (u64, Duration) {
-        let pace = self.pace.lock();
-        (pace.view, self.host.elapsed().saturating_sub(pace.entered))
+        let deadlines = self.deadlines.lock();
+        (deadlines.view, self.host.elapsed().saturating_sub(deadlines.entered))
     }
 
     /// Notes a proposal's stamp. If it is ahead of our clock, the next slot is later too.
@@ -71,97 +77,101 @@ impl Pacer {
     /// Notes our own proposal's stamp. Only we can leave its view before that time.
     pub fn proposed(&self, view: u64, time_ms: u64) {
         let ahead = Duration::from_millis(time_ms.saturating_sub(self.host.now_ms()));
-        self.pace.lock().own_proposal = (view, self.host.elapsed() + ahead.min(self.timeouts.build / 2));
+        self.deadlines.lock().own_proposal = (view, self.host.elapsed() + ahead.min(self.timeouts.build / 2));
     }
 
     pub fn notarized(&self, view: u64) {
         self.began(view, Duration::ZERO);
-        let mut pace = self.pace.lock();
-        pace.decided = pace.decided.max(view);
+        let mut deadlines = self.deadlines.lock();
+        deadlines.decided = deadlines.decided.max(view);
     }
 
     pub fn gave_up(&self, view: u64, validator: usize) {
-        let mut pace = self.pace.lock();
-        if (pace.view..=pace.view + 1).contains(&view) {
-            pace.given_up.entry(view).or_default().insert(validator);
+        let mut deadlines = self.deadlines.lock();
+        if (deadlines.view..=deadlines.view + 1).contains(&view) {
+            deadlines.given_up.entry(view).or_default().insert(validator);
         }
     }
 
     /// Ends the view if more validators have given it up than a quorum can `spare`.
     pub fn end_if_hopeless(&self, spare: usize) {
-        let mut pace = self.pace.lock();
-        let hopeless = pace.given_up.get(&pace.view).is_some_and(|lost| lost.len() > spare);
+        let mut deadlines = self.deadlines.lock();
+        let hopeless = deadlines.given_up.get(&deadlines.view).is_some_and(|lost| lost.len() > spare);
         if hopeless {
-            self.end_early(&mut pace);
+            self.end_early(&mut deadlines);
         }
     }
 
     pub fn heard(&self, view: u64, validator: usize) {
-        let mut pace = self.pace.lock();
-        let highest = pace.heard.entry(validator).or_default();
+        let mut deadlines = self.deadlines.lock();
+        let highest = deadlines.heard.entry(validator).or_default();
         *highest = view.max(*highest);
     }
 
     /// Ends `view` if its leader has not proposed, and is disconnected or has said nothing about the view
     /// before. A live one has at least passed on that view's certificate.
     pub fn end_if_leaderless(&self, view: u64, leader: usize, is_connected: bool) {
-        let mut pace = self.pace.lock();
-        let heard = pace.heard.get(&leader).copied().unwrap_or(0);
-        let is_silent = heard < view.saturating_sub(1) && self.host.elapsed() >= pace.show_by;
+        let mut deadlines = self.deadlines.lock();
+        let heard = deadlines.heard.get(&leader).copied().unwrap_or(0);
+        let is_silent = heard < view.saturating_sub(1) && self.host.elapsed() >= deadlines.show_by;
         let is_absent = leader != self.index && heard < view && (!is_connected || is_silent);
-        if pace.view == view && is_absent && !self.have_given_up(&pace) {
-            self.end_early(&mut pace);
+        if deadlines.view == view && is_absent && !self.have_given_up(&deadlines) {
+            self.end_early(&mut deadlines);
         }
     }
 
-    fn have_given_up(&self, pace: &Pace) -> bool {
-        pace.given_up.get(&pace.view).is_some_and(|lost| lost.contains(&self.index))
+    fn have_given_up(&self, deadlines: &Deadlines) -> bool {
+        deadlines.given_up.get(&deadlines.view).is_some_and(|lost| lost.contains(&self.index))
     }
 
-    fn end_early(&self, pace: &mut Pace) {
-        if pace.decided < pace.view && pace.early_ends < EARLY_ENDS {
-            pace.decided = pace.view;
-            pace.early_ends += 1;
+    fn end_early(&self, deadlines: &mut Deadlines) {
+        if deadlines.decided < deadlines.view && deadlines.early_ends < EARLY_ENDS {
+            deadlines.decided = deadlines.view;
+            deadlines.early_ends += 1;
             self.expire();
         }
     }
 
     fn began(&self, view: u64, ahead: Duration) {
-        let mut pace = self.pace.lock();
-        pace.proposal = pace.proposal.max((view, self.host.elapsed() + ahead));
+        let mut deadlines = self.deadlines.lock();
+        deadlines.proposal = deadlines.proposal.max((view, self.host.elapsed() + ahead));
     }
 
     pub fn finalized(&self) {
-        let mut pace = self.pace.lock();
-        pace.failures = pace.failures.saturating_sub(1);
-        pace.early_ends = 0;
+        let mut deadlines = self.deadlines.lock();
+        deadlines.failures = deadlines.failures.saturating_sub(1);
+        deadlines.early_ends = 0;
     }
 
     /// Sets the deadlines of `view`, which the library has just entered, unless it is an old one.
     pub fn enter(&self, view: u64, after_block: bool) -> bool {
         let (now, timeouts) = (self.host.elapsed(), &self.timeouts);
-        let mut pace = self.pace.lock();
-        if view <= pace.view {
+        let mut deadlines = self.deadlines.lock();
+        if view <= deadlines.view {
             return false;
         }
         if after_block {
-            let began = if pace.proposal.0 + 1 == view { pace.proposal.1.min(now) } else { now };
-            let began = if pace.own_proposal.0 + 1 == view { began.max(pace.own_proposal.1) } else { began };
-            pace.slot = began + timeouts.block_time;
+            let began = if deadlines.proposal.0 + 1 == view { deadlines.proposal.1.min(now) } else { now };
+            let began = if deadlines.own_proposal.0 + 1 == view {
+                began.max(deadlines.own_proposal.1)
+            } else {
+                began
+            };
+            deadlines.slot = began + timeouts.block_time;
         }
         // A block that is executed too late still ends its view, but cannot become final in it.
-        let we_gave_up = self.have_given_up(&pace);
-        let was_skipped = now.saturating_sub(pace.entered) < timeouts.build + timeouts.grace;
+        let we_gave_up = self.have_given_up(&deadlines);
+        let was_skipped = now.saturating_sub(deadlines.entered) < timeouts.build + timeouts.grace;
         if (we_gave_up || !after_block) && !was_skipped {
-            pace.failures = pace.failures.saturating_add(1);
+            deadlines.failures = deadlines.failures.saturating_add(1);
         }
-        (pace.view, pace.entered) = (view, now);
-        pace.given_up = pace.given_up.split_off(&view);
-        let allowed = pace.slot.saturating_sub(now).max(timeouts.build);
-        let patience = timeouts.leader() * pace.failures.saturating_sub(FREE_FAILURES);
+        (deadlines.view, deadlines.entered) = (view, now);
+        deadlines.given_up = deadlines.given_up.split_off(&view);
+        let allowed = deadlines.slot.saturating_sub(now).max(timeouts.build);
+        let patience = timeouts.leader() * deadlines.failures.saturating_sub(FREE_FAILURES);
         // After a block the slot is far off, so a slow leader can be given longer for nothing.
         let wait = if after_block { timeouts.grace.max(timeouts.build / 2) } else { timeouts.grace };
-        pace.show_by = now + wait + patience;
+        deadlines.show_by = now + wait + patience;
         let pause = patience + allowed.saturating_sub(timeouts.block_time);
         self.clock.shift(timeouts.block_time.saturating_sub(allowed), pause);
         true

@@ -30,7 +30,8 @@ pub struct Subjects {
     pub from: u64,
     /// The decision's number, and the height after which it may be forgotten.
     decided: BTreeMap<Subject, (u64, Height)>,
-    /// Single actions that were drafted before this many decisions are void, since a rival may be forgotten.
+    /// A call or a change of members is void if it was drafted before this many decisions. The decision that
+    /// would have voided it may have been dropped from `decided`.
     forgotten: u64,
 }
 

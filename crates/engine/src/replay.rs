@@ -17,7 +17,7 @@ pub struct Replay {
     tree: Tree,
     chain_id: Hash,
     genesis: Arc<Genesis>,
-    /// Followed for its motions and rules. Its migration never moves.
+    /// The system state, of which only motions and rules are kept up to date. Its migration never advances.
     system: System,
     conversion: Option<Conversion>,
 }

@@ -169,7 +169,8 @@ impl System {
 
     fn start_epoch(&mut self, epoch: Arc<Epoch>) {
         if epoch.operators != self.epoch.operators {
-            // Those who still govern can send their approvals again.
+            // The operators have changed, so open motions lose their approvals. Those who remain can send
+            // theirs again.
             self.ballots.open.clear();
         }
         self.pending.iter_mut().for_each(|pending| pending.reports.keep(&epoch));

@@ -55,7 +55,7 @@ pub struct Waiting {
 /// the places that operators need. Other parameters are ignored, because monitors add their own.
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
-pub struct Floor {
+pub struct MinHeight {
     /// Refuse, retryably, rather than show a state older than this block.
     #[param(value_type = Option<u64>)]
     #[serde(default)]

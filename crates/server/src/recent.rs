@@ -15,7 +15,7 @@ pub struct Recent(Mutex<VecDeque<RecentBlock>>);
 
 /// How fast the migration has been going.
 #[derive(Debug, PartialEq)]
-pub struct Pace {
+pub struct Projection {
     pub items_per_block: u64,
     pub seconds_left: Option<u64>,
 }
@@ -65,7 +65,7 @@ impl Recent {
 
     /// The pace since the sweep last started or resumed, once it has run for two blocks. Parked items are
     /// not progress, but work that is left.
-    pub fn pace(&self) -> Option<Pace> {
+    pub fn projection(&self) -> Option<Projection> {
         let blocks = self.0.lock();
         let mut running = blocks.iter().rev().take_while(|block| block.migration.phase == Phase::Migrating);
         let (last, first) = (running.next()?, running.take(PACE_BLOCKS).last()?);
@@ -73,7 +73,7 @@ impl Recent {
         let elapsed_ms = last.time_ms.saturating_sub(first.time_ms);
         let left_ms = (u128::from(last.migration.remaining + last.migration.parked) * u128::from(elapsed_ms))
             .checked_div(items.into());
-        Some(Pace {
+        Some(Projection {
             items_per_block: items.div_ceil(last.height - first.height),
             seconds_left: left_ms.and_then(|left_ms| left_ms.div_ceil(1000).try_into().ok()),
         })
@@ -85,23 +85,26 @@ mod tests {
     use super::*;
     use stepwise_types::Progress;
 
-    fn pace(blocks: &[(Phase, u64)]) -> Option<Pace> {
+    fn projection(blocks: &[(Phase, u64)]) -> Option<Projection> {
         let recent = Recent::default();
         for (height, &(phase, remaining)) in (1..).zip(blocks) {
             let migration = Progress { phase, remaining, swept: 1000 - remaining, ..Progress::default() };
             recent.push(RecentBlock { height, time_ms: height * 6000, migration, work: None });
         }
-        recent.pace()
+        recent.projection()
     }
 
     #[test]
     fn time_left_ignores_a_pause_and_is_not_guessed() {
         use Phase::{Migrating, Paused};
         let resumed = [(Migrating, 900), (Paused, 500), (Paused, 500), (Migrating, 400), (Migrating, 300)];
-        assert_eq!(pace(&resumed), Some(Pace { items_per_block: 100, seconds_left: Some(18) }));
-        assert_eq!(pace(&resumed[..4]), None);
-        assert_eq!(pace(&resumed[..3]), None);
-        assert_eq!(pace(&[(Migrating, 7); 200]), Some(Pace { items_per_block: 0, seconds_left: None }));
+        assert_eq!(projection(&resumed), Some(Projection { items_per_block: 100, seconds_left: Some(18) }));
+        assert_eq!(projection(&resumed[..4]), None);
+        assert_eq!(projection(&resumed[..3]), None);
+        assert_eq!(
+            projection(&[(Migrating, 7); 200]),
+            Some(Projection { items_per_block: 0, seconds_left: None })
+        );
     }
 
     #[test]
@@ -112,6 +115,6 @@ mod tests {
             let migration = Progress { phase: Phase::Migrating, parked, remaining, ..Progress::default() };
             recent.push(RecentBlock { height, time_ms: height * 6000, migration, work: None });
         }
-        assert_eq!(recent.pace(), Some(Pace { items_per_block: 0, seconds_left: None }));
+        assert_eq!(recent.projection(), Some(Projection { items_per_block: 0, seconds_left: None }));
     }
 }

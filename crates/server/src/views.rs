@@ -28,7 +28,7 @@ pub fn abridged(mut upgrade: api::PendingUpgrade, own: Option<PublicKey>) -> api
 pub fn migration(app: &App, state: &State) -> api::Migration {
     let Some(migration) = &state.system().migration else { return api::Migration::default() };
     let progress = migration.progress;
-    let pace = app.recent.pace().filter(|_| progress.phase == Phase::Migrating);
+    let projection = app.recent.projection().filter(|_| progress.phase == Phase::Migrating);
     let Staging { held_by, mut staged } =
         if migration.is_open() { app.node.staging() } else { Staging::default() };
     let held_by = held_by.filter(|_| progress.phase == Phase::Migrating);
@@ -58,8 +58,8 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
         held_by,
         held_by_name: held_by.map(|identity| app.names.of(&identity)),
         staged: staged.into_iter().take(LISTED_IN_STATUS).map(named).collect(),
-        items_per_block: pace.as_ref().map(|pace| pace.items_per_block),
-        seconds_left: pace.and_then(|pace| pace.seconds_left),
+        items_per_block: projection.as_ref().map(|it| it.items_per_block),
+        seconds_left: projection.and_then(|it| it.seconds_left),
     }
 }
 

@@ -18,7 +18,7 @@ const MARKER: &str = "installing";
 const LEFTOVERS: &[u8] = b"1 leftovers\n";
 const DOWNLOAD: &[u8] = b"1 download\n";
 
-/// What outlives a history.
+/// The files in the history's folder that stay when its blocks are cleared away.
 const SPARED: &[&str] = &[MARKER, reached::FILE, epochs::FILE];
 
 /// Clears away the history of an interrupted install, and says whether the disks hold a state.

@@ -86,7 +86,8 @@ impl History {
     /// Opens or starts a history, and drops a block that a crash left half written.
     pub fn open(disk: Arc<dyn Disk>, retention: Retention) -> Result<Self> {
         let history = Self::load(disk, retention, true)?;
-        // It may be that of a commit whose sync failed. The other logs were synced before it was written.
+        // The last header may come from a commit whose sync failed, so it is written again. The other logs were
+        // synced before it.
         history.0.headers.newest().map_or(Ok(()), |newest| newest.rewrite_last())?;
         history.logs().into_iter().try_for_each(Log::settle)?;
         history.0.disk.sync()?;

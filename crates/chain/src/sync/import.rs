@@ -53,7 +53,7 @@ struct Import {
     committed_bytes: u64,
     /// The chunks that have been asked for, and not accepted.
     asked: BTreeSet<ChunkId>,
-    /// Also locked alone, by the task that may not block.
+    /// It has its own lock, so that the async task, which may not block, can use it while a chunk is written.
     flow: Arc<Mutex<Flow>>,
 }
 
@@ -196,7 +196,8 @@ impl Peers {
         };
         let attempt = |peer| async move {
             if let Some(marks) = held.marks() {
-                // A refusal may come from an older release, and a false answer from a false match.
+                // If this fails, the whole chunk is asked for. The peer need not be lying: an older release
+                // refuses the request, and a page of ours may have matched by chance.
                 match ask(peer, Request::Changes(height, id.clone(), marks)).await {
                     Err(Miss::Failed(_) | Miss::False(_)) => {}
                     result => return result,

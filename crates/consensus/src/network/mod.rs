@@ -27,7 +27,7 @@ use commonware_stream::{
 use commonware_utils::{NZU32, NZUsize};
 use directory::Directory;
 use link::Wire;
-use moves::{Moves, Notice};
+use moves::{Announcement, Moves};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 use stepwise_host::{Host, runtime::Context};
@@ -140,8 +140,8 @@ impl Network {
         let context =
             host.context().ok_or_else(|| Error("a network needs a host from Host::run".to_owned()))?;
         let (founders, chain_id) = (Committee::new(genesis)?, genesis.chain_id());
-        let notice =
-            address.map(|address| Notice::sign(&chain_id, keys, address, host.now_ms())).transpose()?;
+        let announcement =
+            address.map(|address| Announcement::sign(&chain_id, keys, address, host.now_ms())).transpose()?;
         let known = founders.members().iter().chain(peers.keys());
         let known: BTreeMap<_, _> = known.map(|peer| (*peer, peers.get(peer).cloned())).collect();
         let (timeouts, room) = (Timeouts::new(&founders), known.len() + SPARE_PEERS);
@@ -178,7 +178,7 @@ impl Network {
         };
         let [.., roll_calls] = &channels;
         let moves = link(roll_calls.open(MOVES, SMALL), &census.all);
-        host.spawn("moves", Moves::run(host.clone(), moves, chain_id, notice));
+        host.spawn("moves", Moves::run(host.clone(), moves, chain_id, announcement));
         builder.start(6, census.clone());
         let network = Self {
             host: host.clone(),

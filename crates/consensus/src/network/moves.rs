@@ -1,7 +1,7 @@
 //! How a validator that has moved tells the others its address.
 //!
 //! It signs the address at every start, and dials anybody until one peer has it. Every validator passes all
-//! the notices that it has to each peer that connects, so nobody stores or restarts anything.
+//! the announcements that it has to each peer that connects, so nobody stores or restarts anything.
 
 use super::{CENSUS_PERIOD, Link, directory::parse_address};
 use crate::{Error, Keys};
@@ -10,25 +10,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_host::Host;
 use stepwise_types::{Hash, PublicKey, Signature, encode};
 
-/// The notices in one message, and the longest address, so that a message fits its link.
+/// The announcements in one message, and the longest address, so that a message fits its link.
 const AT_ONCE: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 260;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Notice {
+pub struct Announcement {
     identity: PublicKey,
     address: String,
-    /// A later notice replaces an earlier one.
+    /// A later announcement replaces an earlier one.
     time_ms: u64,
     signature: Signature,
 }
 
-impl Notice {
+impl Announcement {
     pub fn sign(chain_id: &Hash, keys: &Keys, address: &str, time_ms: u64) -> Result<Self, Error> {
         let identity = keys.identity.public();
         parse_address(&identity, address)?;
-        let notice = Self { identity, address: address.to_owned(), time_ms, signature: Signature::default() };
-        Ok(Self { signature: keys.identity.sign(&notice.signed_bytes(chain_id)), ..notice })
+        let announcement =
+            Self { identity, address: address.to_owned(), time_ms, signature: Signature::default() };
+        Ok(Self { signature: keys.identity.sign(&announcement.signed_bytes(chain_id)), ..announcement })
     }
 
     fn signed_bytes(&self, chain_id: &Hash) -> Vec<u8> {
@@ -39,18 +40,19 @@ impl Notice {
 pub struct Moves {
     link: Link,
     chain_id: Hash,
-    notices: BTreeMap<PublicKey, Notice>,
+    announcements: BTreeMap<PublicKey, Announcement>,
     /// The connected peers that have been sent them all.
     told: BTreeSet<PublicKey>,
 }
 
 impl Moves {
-    pub async fn run(host: Host, link: Link, chain_id: Hash, own: Option<Notice>) {
+    pub async fn run(host: Host, link: Link, chain_id: Hash, own: Option<Announcement>) {
         let has_moved = own.is_some();
-        let notices = own.into_iter().map(|notice| (notice.identity, notice)).collect();
-        let mut moves = Self { link, chain_id, notices, told: BTreeSet::new() };
+        let announcements =
+            own.into_iter().map(|announcement| (announcement.identity, announcement)).collect();
+        let mut moves = Self { link, chain_id, announcements, told: BTreeSet::new() };
         loop {
-            if moves.notices.is_empty() {
+            if moves.announcements.is_empty() {
                 let (_, message) = moves.link.recv().await;
                 moves.take(&message);
             }
@@ -63,17 +65,17 @@ impl Moves {
         }
     }
 
-    /// The first false notice ends the message, so that a liar costs one check.
+    /// The first false announcement ends the message, so that a liar costs one check.
     fn take(&mut self, message: &[u8]) -> Option<()> {
-        for notice in borsh::from_slice::<Vec<Notice>>(message).ok()? {
-            let Notice { identity, address, time_ms, signature } = &notice;
-            let is_news = self.notices.get(identity).is_none_or(|held| held.time_ms < *time_ms);
+        for announcement in borsh::from_slice::<Vec<Announcement>>(message).ok()? {
+            let Announcement { identity, address, time_ms, signature } = &announcement;
+            let is_news = self.announcements.get(identity).is_none_or(|held| held.time_ms < *time_ms);
             if is_news && self.link.directory.lock().peer(identity).is_some() {
-                let is_signed = identity.signed(&notice.signed_bytes(&self.chain_id), signature);
+                let is_signed = identity.signed(&announcement.signed_bytes(&self.chain_id), signature);
                 (is_signed && address.len() <= MAX_ADDRESS_BYTES).then_some(())?;
                 self.link.directory.lock().note_move(*identity, parse_address(identity, address).ok()?);
                 tracing::info!(validator = %identity, address, "a validator gave its address");
-                self.notices.insert(*identity, notice);
+                self.announcements.insert(*identity, announcement);
                 self.told.clear();
             }
         }
@@ -81,10 +83,10 @@ impl Moves {
     }
 
     fn tell(&mut self) {
-        let (link, notices) = (&self.link, Vec::from_iter(self.notices.values()));
+        let (link, announcements) = (&self.link, Vec::from_iter(self.announcements.values()));
         let is_told = |peer: &PublicKey| {
             self.told.contains(peer)
-                || notices.chunks(AT_ONCE).all(|some| link.send(*peer, encode(&some).into()))
+                || announcements.chunks(AT_ONCE).all(|some| link.send(*peer, encode(&some).into()))
         };
         self.told = link.peers().into_iter().filter(is_told).collect();
     }
@@ -100,7 +102,7 @@ mod tests {
         let signed = [&b"stepwise-address-v1"[..], &[2; 32], b"\x07\0\0\0\0\0\0\0\x03\0\0\0a:1"].concat();
         let (identity, signature) = (keys.identity.public(), keys.identity.sign(&signed));
         assert_eq!(
-            encode(&Notice::sign(&Hash([2; 32]), &keys, "a:1", 7).unwrap()),
+            encode(&Announcement::sign(&Hash([2; 32]), &keys, "a:1", 7).unwrap()),
             encode(&(identity, b"\x03\0\0\0a:1\x07\0\0\0\0\0\0\0", signature))
         );
     }

@@ -51,7 +51,7 @@ pub(super) struct Ahead {
 
 struct Turn {
     items: Items,
-    /// Its forerunners that have not run, and one more until it is offered.
+    /// How many earlier calls it still waits for, plus one until a round has offered it.
     waits: AtomicU32,
     guess: OnceLock<Guess>,
 }

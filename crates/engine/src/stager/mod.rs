@@ -102,7 +102,7 @@ impl Stager {
         let publish = |table: &Table| published.store(Arc::new(table.clone()));
         let worked = work.piece(state, migration, Units { conversion, step_weight, give_way }, &publish);
         match worked {
-            // That lets go of the files that it was appending to.
+            // Nothing is staged or left to do. Dropping `work` closes the files that it was appending to.
             Ok(Worked::Idle) if work.table.bytes() == 0 => {}
             Ok(_) => *held = Some(work),
             Err(_) => published.store(Arc::default()),
@@ -114,7 +114,7 @@ impl Stager {
     pub fn staged(&self, state: &State) -> Staged {
         let look = || {
             let (system, step_weight) = (state.next_system(), state.params().step_weight);
-            // Without a table it compiles nothing.
+            // With nothing staged, return before the conversion has to be compiled.
             self.table(&system, step_weight)?;
             let conversion = &state.conversion_of(system.open_migration()?).ok()?;
             self.ahead_of(

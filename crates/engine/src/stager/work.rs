@@ -215,7 +215,8 @@ impl Piece<'_> {
         let convert = |from: &[u8]| Converted::new(units, &base, range, from, weight);
         let following = self.work.following.take().filter(|it| it.range == range && it.from == from);
         let converted = following.map_or_else(|| convert(from), Ok)?;
-        // Storing keeps one core busy at most, so the others convert on. A fault there counts when it comes again.
+        // Storing keeps one core busy at most, so the others convert the next piece meanwhile. A fault in that
+        // is ignored here, and reported when the piece is converted again.
         let next = converted.pass.next.clone();
         let (stored, following) = rayon::join(|| self.store(converted), || convert(&next?).ok());
         self.work.following = following;

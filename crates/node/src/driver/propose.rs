@@ -47,7 +47,7 @@ impl Node {
 
     /// Builds the block, which should take about so much `time`.
     async fn build(&self, parent: State, time: Duration) -> Option<Built> {
-        // More than fit show that the block is full.
+        // A quarter more calls are asked for than fit, so that the producer can tell when the block is full.
         let cursor = Cursor::new(parent.clone(), self.most_calls() * 5 / 4);
         let (transactions, cursor) = self.pool.offer(cursor).await;
         let governance = self.blocking(|node| node.messages.lock().candidates()).await;

@@ -30,7 +30,8 @@ impl Node {
             let Some((head, committee)) = head.zip(self.committee()) else { continue };
             let late_at = self.slot(&head).saturating_add(self.genesis.params.block_time_ms / LATE_DIVISOR);
             sent_messages = sent_messages.split_off(&current);
-            // A large block is still being run by then, and the next leader is as busy with it.
+            // A proposal does not count as late while this node still runs a large block, since the next leader
+            // is as busy with that.
             let is_late = self.until(late_at).is_zero() && !self.producer(Producer::is_busy);
             for view in current..=current + u64::from(is_late) {
                 let leader = Some(committee.leader(view)).filter(|leader| Some(*leader) != self.identity);

@@ -73,7 +73,7 @@ impl Node {
         condition.anchor = Some(Anchor { time_ms: state.header().time_ms, seen: self.host.elapsed() });
         condition.state = Some(state.clone());
         drop(condition);
-        // Only now can a commit follow.
+        // The producer starts last, so that no commit can come before the condition has this state.
         self.tell(Event::Start(state.clone(), Stager::new(data.store().expect("it has a state"))));
         self.heights.send_replace(state.height());
         Ok(())

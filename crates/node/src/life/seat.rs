@@ -86,7 +86,8 @@ impl Node {
             (condition.voting, condition.dependable, condition.is_coming_back) = (false, false, true);
             (condition.peers, condition.connected, condition.voters) = Default::default();
             condition.wait = (!has_seat).then_some(Wait::NoSeat);
-            // A listener may ask for the condition while it borrows the height.
+            // Unlocked before listeners are woken: one may lock the condition while it holds the heights' lock,
+            // which would deadlock.
             drop(condition);
             self.heights.send_modify(|_| ());
         }

@@ -31,7 +31,7 @@ const MAX_INVALID: usize = 64;
 /// The peer that sent a transaction, and the height since which it waits.
 type Origin = (PublicKey, Height);
 
-/// Transactions that are not checked yet, and whose are not taken.
+/// Peers' transactions that wait to be checked, and the peers whose transactions are being ignored.
 #[derive(Default)]
 pub struct Forwarded {
     unchecked: VecDeque<(Origin, Transaction)>,

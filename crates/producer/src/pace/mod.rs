@@ -116,7 +116,8 @@ impl Pace {
             (block.transactions, block.signatures.unwrap_or_default() + block.execution + block.commit);
         let filling = nanos(self.share(SMALL_PERCENT).saturating_sub(spent))
             / (self.call.assumed() + self.writing.assumed());
-        // Some steps cost the commit nothing, so they may halve what a call seems to cost, and no more.
+        // The commit's time is shared out over calls and adopted steps. Some steps cost it nothing, so their
+        // count is capped: they can at most halve what a call seems to cost.
         let adopted = block.adopted_steps.min(calls / STEP_CALLS);
         let (units, least) = (calls + commit_units(adopted, block.sweep_bytes), u64::from(MIN_CALLS / 2));
         (self.calls, self.sweep_bytes) = ([calls, self.calls[0]], block.sweep_bytes);
@@ -156,7 +157,8 @@ impl Pace {
             .last()
             .and_then(room)
             .is_some_and(|room| u64::from(room) >= self.calls[0].min(self.calls[1]));
-        // The first step also starts the converters, so it says little about an adopted second.
+        // The first step's time includes starting the converters, so after an adopted first step a second is
+        // always tried.
         matches!(done, [first] if first.is_adopted)
             || self.floor_wants_step(done)
             || fits && done.len() < MAX_STEPS

@@ -19,7 +19,8 @@ const DOUBT_PERCENT: u64 = 80;
 /// The percent that is trusted of a silent validator's calls.
 const SILENT_PERCENT: u64 = 95;
 
-/// A slow validator and a liar look alike. So the lowest f count only down to the next one's calls and steps over these.
+/// A slow validator and a liar look alike. So the lowest f reports are raised to at least the next lowest one's
+/// calls and steps, divided by these.
 const CALLS_BOUND: u32 = 2;
 const STEPS_BOUND: u32 = 4;
 
@@ -301,7 +302,7 @@ impl Limit<'_> {
         if self.basis != Basis::Assumed {
             return steps;
         }
-        // Payments may wait for the floor, so that is not doubted.
+        // The floor is not discounted, since payments may be waiting for those steps.
         let floor = part(self.capacity.floor, self.percent);
         part(steps, DOUBT_PERCENT).max(floor).min(part(self.rate, DOUBT_PERCENT))
     }

@@ -18,7 +18,7 @@ use stepwise_types::{Block, Genesis, Hash, Height, Params, PublicKey};
 pub struct Producer {
     params: Params,
     forks: Forks,
-    /// It is here whenever a state is.
+    /// Present whenever the producer has a state.
     staging: Option<Staging>,
     pace: Pace,
     peers: Peers,
@@ -51,9 +51,9 @@ struct Preparing {
     parent: Hash,
 }
 
-/// Whom the job that is out works for.
+/// Which request, if any, gets the result of the running job.
 enum Running {
-    /// Nobody, or a request that is looked at again afterwards.
+    /// None directly. A request that needed the job is looked at again when it ends.
     Aside,
     /// The first waiting request, which has this block run after waiting so long for staging.
     Executing(Arc<Block>, Duration),

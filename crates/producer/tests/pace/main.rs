@@ -75,7 +75,7 @@ fn set(machine: &mut model::Machine, setting: &str) {
         "slowness" => &mut machine.slowness,
         "noise" => &mut machine.noise,
         "call_us" => &mut machine.call_us,
-        "door_us" => &mut machine.door_us,
+        "admission_us" => &mut machine.admission_us,
         "step_ms" => &mut machine.step_ms,
         "step_mib" => &mut machine.step_mib,
         "adopt_us" => &mut machine.adopt_us,
@@ -178,7 +178,7 @@ fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
         "step_mib=1",
         "step_ms=100 step_mib=1",
         "step_mib=1 \n await",
-        "adopt_us=1500 door_us=20",
+        "adopt_us=1500 admission_us=20",
     ];
     for (step, waiting) in steps.iter().flat_map(|step| (0..72_000).step_by(3000).map(move |it| (step, it))) {
         // In the first block, the faster machines' floor of awaited steps is short, since their disks are unproven.

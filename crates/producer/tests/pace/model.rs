@@ -41,7 +41,7 @@ pub struct Machine {
     pub noise: u32,
     /// What a call and its part of the roots take, and what it takes outside blocks.
     pub call_us: u32,
-    pub door_us: u32,
+    pub admission_us: u32,
     /// What sweeping a step takes and writes.
     pub step_ms: u32,
     pub step_mib: u32,
@@ -97,7 +97,7 @@ impl Machine {
             slowness,
             noise: 0,
             call_us: 20,
-            door_us: 0,
+            admission_us: 0,
             step_ms: 30,
             step_mib: 0,
             adopt_us: 0,
@@ -136,7 +136,7 @@ impl Machine {
     fn stage(&mut self) -> u32 {
         let idle = SLOT.saturating_sub(self.busy);
         let (own, each) =
-            (idle.saturating_sub(self.time(self.door_us * self.calls)), self.time(1000 * self.step_ms));
+            (idle.saturating_sub(self.time(self.admission_us * self.calls)), self.time(1000 * self.step_ms));
         if self.stages() {
             let steps = (1000 * own.as_nanos() / each.as_nanos()) as u32;
             self.staged = (self.staged + steps).min(1000 * LOOKAHEAD);

@@ -61,7 +61,7 @@ impl Chain<'_> {
         Some(match &correction.failure {
             Some(failure) => Kind::CorrectionStopped
                 .because(format!("{count}, and call {} failed: {}", failure.index, failure.reason))
-                .then("Enact a module that can run it, and send the calls again (docs/correction.md)."),
+                .then("Enact a module that can run it, and send the calls again (docs/runbook.md)."),
             None if correction.is_stopped => Kind::CorrectionStopped
                 .because(format!("{count}, and the operators have stopped it."))
                 .then("`stepwise correction propose` with the same file lets it go on."),

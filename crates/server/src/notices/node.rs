@@ -16,7 +16,7 @@ pub fn findings(node: &NodeStatus, names: &Names) -> impl Iterator<Item = Findin
     let clocks = node
         .clock_trouble
         .as_deref()
-        .map(|it| Kind::Clocks.because(sentence(it)).then("See docs/clocks.md."));
+        .map(|it| Kind::Clocks.because(sentence(it)).then("See \"Clocks\" in docs/operations.md."));
     [condition(node, names), clocks, node.voters.as_ref().and_then(margin), idle].into_iter().flatten()
 }
 

@@ -2,7 +2,7 @@
 
 use super::Shared;
 use crate::{
-    extract::{self, Floor, Parameters, Segment},
+    extract::{self, MinHeight, Parameters, Segment},
     refusal::Refusal,
     views,
 };
@@ -28,13 +28,13 @@ pub async fn govern(State(app): Shared, body: Bytes) -> Result<(StatusCode, Json
 }
 
 /// Get the open motions, the pending upgrade, who is ready for it, and the latest decisions
-#[utoipa::path(get, path = "/v1/upgrade", params(Floor),
+#[utoipa::path(get, path = "/v1/upgrade", params(MinHeight),
     responses((status = 200, description = "The state of governance", body = Governance)))]
 pub async fn upgrade(
     State(app): Shared,
-    Parameters(floor): Parameters<Floor>,
+    Parameters(wanted): Parameters<MinHeight>,
 ) -> Result<Json<Governance>, Refusal> {
-    let state = app.state_from(floor.min_height)?;
+    let state = app.state_from(wanted.min_height)?;
     let (latest, source) = ((0..state.system().ballots.sequence).rev().take(LISTED_DECISIONS), state.clone());
     let decisions = app.system.read(&app.node, move || {
         latest.filter_map(|it| source.decision(it).transpose()).collect::<Result<_, _>>()
@@ -43,27 +43,27 @@ pub async fn upgrade(
 }
 
 /// Get a decided motion with its approvals
-#[utoipa::path(get, path = "/v1/decisions/{sequence}", params(("sequence" = u64, Path), Floor),
+#[utoipa::path(get, path = "/v1/decisions/{sequence}", params(("sequence" = u64, Path), MinHeight),
     responses((status = 200, description = "The decision", body = Decision)))]
 pub async fn decision(
     State(app): Shared,
     Segment(sequence): Segment<u64>,
-    Parameters(floor): Parameters<Floor>,
+    Parameters(wanted): Parameters<MinHeight>,
 ) -> Result<Json<Decision>, Refusal> {
-    let state = app.state_from(floor.min_height)?;
+    let state = app.state_from(wanted.min_height)?;
     let absent =
         Problem::new(Cause::NotFound, format!("motion {sequence} is undecided at height {}", state.height()));
     Ok(Json(app.system.read(&app.node, move || state.decision(sequence)).await?.ok_or(absent)?))
 }
 
 /// List the items whose conversion failed, up to 2,000
-#[utoipa::path(get, path = "/v1/parked", params(Floor),
+#[utoipa::path(get, path = "/v1/parked", params(MinHeight),
     responses((status = 200, description = "The items", body = ParkedItems)))]
 pub async fn parked(
     State(app): Shared,
-    Parameters(floor): Parameters<Floor>,
+    Parameters(wanted): Parameters<MinHeight>,
 ) -> Result<Json<ParkedItems>, Refusal> {
-    let state = app.state_from(floor.min_height)?;
+    let state = app.state_from(wanted.min_height)?;
     let height = state.height();
     let parked = app
         .system

@@ -2,7 +2,7 @@
 
 use super::Shared;
 use crate::{
-    extract::{Floor, Parameters},
+    extract::{MinHeight, Parameters},
     metrics::CONTENT_TYPE,
     overview,
     refusal::Refusal,
@@ -34,14 +34,14 @@ const POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
 /// Get the latest finalized block, the migration's progress and the pending upgrade
 ///
 /// A node that is syncing, stale or halted refuses, and describes itself in the problem's `node`.
-#[utoipa::path(get, path = "/v1/status", params(Floor),
+#[utoipa::path(get, path = "/v1/status", params(MinHeight),
     responses((status = 200, description = "The chain", body = Status)))]
 pub async fn status(
     State(app): Shared,
-    Parameters(floor): Parameters<Floor>,
+    Parameters(wanted): Parameters<MinHeight>,
 ) -> Result<Json<Status>, Refusal> {
     let state = app
-        .state_from(floor.min_height)
+        .state_from(wanted.min_height)
         .map_err(|Refusal(problem)| Problem { node: Some(Box::new(overview::node(&app))), ..problem })?;
     Ok(Json(overview::status(&app, &state)))
 }

@@ -81,7 +81,8 @@ impl Room {
     fn measure_share(&self) -> usize {
         let sum = |part: fn(&Drained) -> usize| self.recent.iter().map(part).sum::<usize>();
         let latest = self.recent.iter().take(2).map(|block| block.calls).max().unwrap_or(0);
-        // Waits that pass the memory show that the share is too high, and all nodes see the same waits.
+        // A wait of over `MEMORY_BLOCKS` shows that the share is too high, so it is scaled down. All nodes see
+        // the same waits, and scale alike.
         let longest = self.recent.iter().map(|it| it.waited as usize).fold(MEMORY_BLOCKS, usize::max);
         (sum(|block| block.own) * latest * MEMORY_BLOCKS).div_ceil(sum(|block| block.calls) * longest)
     }
