@@ -53,7 +53,7 @@ Test: `engine/src/signatures.rs` compares both libraries, now also with a point 
 
 hyper drops a handler when its client closes (`proto/h1/conn.rs`, `mid_message_detect_eof`). The handler held a submission's share of
 the door's 32 MiB, while the transactions stayed in a queue of 16,384 requests. So clients that timed out and retried on a busy node
-were bounded only by the network. The share now travels with the transactions. Test: `node/src/pool/door.rs`.
+were bounded only by the network. The share now travels with the transactions. Test: `node/src/pool/intake.rs`.
 
 ## `tx send` could call a payment refused that had run
 

@@ -31,7 +31,7 @@ pub use app::{Ancestors, App};
 pub use comeback::{Discard, Provenance, Wait};
 pub use network::{Link, Links, Network};
 pub use protocol::{Committee, Keys, Recovery, RecoveryFile, SignedRecovery, Term, Testimony};
-pub use voter::{Floor, Seat, Status, Voter, Votes};
+pub use voter::{Seat, StartingPoint, Status, Voter, Votes};
 
 /// Why a key, a genesis document, an address or a seal was refused.
 #[derive(Debug, thiserror::Error)]

@@ -21,7 +21,7 @@ use tokio::sync::{Notify, watch};
 
 /// The block that the node has applied, above which delivery starts.
 #[derive(Clone, Debug)]
-pub enum Floor {
+pub enum StartingPoint {
     /// The block that the term follows, for a node that has applied no sealed block of the term.
     Anchor(Header),
     /// The node's latest sealed, applied block.
@@ -33,7 +33,7 @@ pub struct Seat {
     /// The term's validators.
     pub committee: Committee,
     /// Where this node stands in it.
-    pub floor: Floor,
+    pub start: StartingPoint,
     /// The height of the epoch's last block, on the branch that the node follows, once that is known. The app
     /// must refuse any child of that block.
     pub last_height: LastHeight,
@@ -43,8 +43,8 @@ pub struct Seat {
 
 impl Seat {
     /// A seat in a term that has no end, and keeps no blocks.
-    pub fn new(committee: Committee, floor: Floor) -> Self {
-        Self { committee, floor, last_height: Arc::new(|| None), kept: Vec::new() }
+    pub fn new(committee: Committee, start: StartingPoint) -> Self {
+        Self { committee, start, last_height: Arc::new(|| None), kept: Vec::new() }
     }
 }
 
@@ -137,7 +137,7 @@ impl Network {
     /// Consensus keeps only recent blocks. Whenever [`Status::tip`] stays ahead of the node, the node
     /// must fetch blocks itself and call [`Voter::raise_floor`].
     pub async fn vote(&self, app: Arc<dyn App>, seat: Seat) -> Result<Option<Voter>, Error> {
-        let Seat { committee, floor, last_height, kept } = seat;
+        let Seat { committee, start, last_height, kept } = seat;
         let term = committee.term().number();
         self.leave();
         self.follow(&committee);
@@ -153,12 +153,14 @@ impl Network {
         let mut witness = Witness::new(committee.members().len());
         witness.heard_of(committee.base());
         record.read(context.child("journal"), &prefix, &committee, &mut witness).await;
-        let (height, anchor) = match floor {
-            Floor::Anchor(header) if header.height == committee.base() => {
+        let (height, anchor) = match start {
+            StartingPoint::Anchor(header) if header.height == committee.base() => {
                 (header.height, Anchor::Genesis(header))
             }
-            Floor::Anchor(_) => return Err(Error("a floor inside a term needs a seal".to_owned())),
-            Floor::Sealed(header, seal) => {
+            StartingPoint::Anchor(_) => {
+                return Err(Error("a starting point inside a term needs a seal".to_owned()));
+            }
+            StartingPoint::Sealed(header, seal) => {
                 let finalization = committee.open(&header, &seal).ok_or_else(|| invalid_seal(&header))?;
                 witness.sealed(&header, &seal);
                 witness.certified(Certificate::Finalization(finalization.clone()));
@@ -227,14 +229,14 @@ fn invalid_seal(header: &Header) -> Error {
 
 impl Voter {
     /// Says that the node has applied this block by itself. Delivery goes on with its child, once
-    /// the block has been fetched from a peer. If peers have pruned it, a later floor is needed.
+    /// the block has been fetched from a peer. If peers have pruned it, a later starting point is needed.
     pub fn raise_floor(&self, header: Header, seal: Seal) {
         if header.height <= *self.shared.applied.borrow() {
             return;
         }
         let Some(finalization) = self.shared.committee.open(&header, &seal) else {
             // The node has gone on to a later term.
-            return tracing::debug!("floor not raised: {}", invalid_seal(&header));
+            return tracing::debug!("starting point not moved: {}", invalid_seal(&header));
         };
         self.shared.raise_applied(header.height);
         self.marshal.set_floor(finalization.clone());

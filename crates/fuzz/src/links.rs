@@ -13,7 +13,7 @@ use std::{
     thread,
     time::Duration,
 };
-use stepwise_consensus::{Ancestors, App, Floor, Link, Seat, hooks};
+use stepwise_consensus::{Ancestors, App, Link, Seat, StartingPoint, hooks};
 use stepwise_types::{Block, Hash, PublicKey, Seal};
 
 const LIAR: usize = 3;
@@ -160,7 +160,7 @@ static ROLL_CALL: LazyLock<Session> = LazyLock::new(|| {
 
         cluster.sites[1].machine.wipe_disk();
         let (network, _links) = cluster.connect(&cluster.sites[1].machine.boot(), 1).await;
-        let seat = Seat::new(network.committee().clone(), Floor::Anchor(first.unwrap().unwrap()));
+        let seat = Seat::new(network.committee().clone(), StartingPoint::Anchor(first.unwrap().unwrap()));
         let voter = network.vote(Arc::new(Idle), seat).await.unwrap().unwrap();
         let call = link.recv().await.1;
 

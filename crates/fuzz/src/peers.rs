@@ -7,7 +7,7 @@ use std::{
 };
 use stepwise_chain::{MAX_RESPONSE_BYTES, Part, Request, Response, Server};
 use stepwise_consensus::Committee;
-use stepwise_producer::pace::{Capacity, Peers, Report, Staged, Word};
+use stepwise_producer::pace::{Capacity, Peers, Report, Staged, Update};
 use stepwise_state::{Chunk, ChunkId, ImportError, Importer, MemDisk, Proof, Range, Store, Tree};
 use stepwise_types::{Hash, Header, Height, PublicKey, Seal, Transaction, encode};
 
@@ -42,7 +42,7 @@ pub fn message(input: &[u8]) {
             );
         }
     }
-    Word::decode(input);
+    Update::decode(input);
     decode::<Vec<(Height, Transaction)>>(input);
 }
 

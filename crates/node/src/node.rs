@@ -136,7 +136,7 @@ impl Node {
 
     /// Takes transactions from a client. The node forwards each until it is final or expired.
     pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<Result<Hash, Refused>> {
-        self.pool.door.submit(self, transactions).await
+        self.pool.intake.submit(self, transactions).await
     }
 
     /// Takes a governance message from a client.

@@ -1,6 +1,6 @@
 //! What goes into a producer, and what comes out.
 
-use crate::{Done, Job, Work, pace::Word};
+use crate::{Done, Job, Work, pace::Update};
 use std::sync::{Arc, mpsc::Receiver};
 use stepwise_engine::{Fault, Stager, State};
 use stepwise_types::{Block, Hash, Header, PublicKey, Seal, Transaction, governance::Message};
@@ -15,7 +15,7 @@ pub enum Event {
     /// The node has read its state into memory. After the first time it measures itself again.
     Warmed,
     /// Another validator has said something on the pace link.
-    Heard(PublicKey, Word),
+    Heard(PublicKey, Update),
     /// The driver wants something. Each request gets one [`Output::Answer`].
     Asked(Ticket, Request),
     /// A job has ended.
@@ -85,7 +85,7 @@ pub enum Output {
     /// A request has been served.
     Answer(Ticket, Answer),
     /// Tell the coming leaders this.
-    Say(Word),
+    Say(Update),
     /// The stager has failed, and dropped its work. It tries again after the next commit.
     StagingFailed(Fault),
     /// A block is durable, and this is what it cost.

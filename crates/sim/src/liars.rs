@@ -10,7 +10,7 @@ use stepwise_consensus::{
     hooks::{rewrite_sent, roll_call},
 };
 
-use stepwise_producer::pace::{Capacity, MAX_STEPS, Report, Staged, Word};
+use stepwise_producer::pace::{Capacity, MAX_STEPS, Report, Staged, Update};
 use stepwise_types::{Block, Hash, Seal, encode};
 
 /// How the node's sync link marks an answer.
@@ -118,13 +118,13 @@ fn garble(world: &World, message: Bytes) -> Bytes {
 }
 
 fn false_report(world: &World, report: &[u8]) -> Bytes {
-    let Report { height, time_ms, .. } = match Word::decode(report).expect("the node sends words here") {
-        Word::Clock(time_ms) => return Word::Clock(world.pick(&[0, time_ms, u64::MAX])).encode().into(),
-        Word::Staged(Staged { steps, rate }) => {
+    let Report { height, time_ms, .. } = match Update::decode(report).expect("the node sends words here") {
+        Update::Clock(time_ms) => return Update::Clock(world.pick(&[0, time_ms, u64::MAX])).encode().into(),
+        Update::Staged(Staged { steps, rate }) => {
             let [steps, rate] = [steps, rate].map(|truth| world.pick(&[0, truth, u32::MAX]));
-            return Word::Staged(Staged { steps, rate }).encode().into();
+            return Update::Staged(Staged { steps, rate }).encode().into();
         }
-        Word::Report(report) => report,
+        Update::Report(report) => report,
     };
     let (room, steps) = world.pick(&[(0, 0), (0, MAX_STEPS), (u32::MAX, MAX_STEPS)]);
     world.count("false pace reports");

@@ -1,6 +1,6 @@
 //! How often one validator calls the roll. No peer runs, so a large committee is cheap.
 
-use crate::{Ancestors, App, Floor, Network, Seat, protocol::tests::founded};
+use crate::{Ancestors, App, Network, Seat, StartingPoint, protocol::tests::founded};
 use futures::future::{BoxFuture, pending};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -45,7 +45,7 @@ fn pauses_ms(size: usize) -> Vec<u128> {
             call
         });
         let _voter = network
-            .vote(Arc::new(Idle), Seat::new(network.committee().clone(), Floor::Anchor(first)))
+            .vote(Arc::new(Idle), Seat::new(network.committee().clone(), StartingPoint::Anchor(first)))
             .await
             .unwrap();
 

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 use stepwise_consensus::{
-    Ancestors, App, Committee, Discard, Floor, Keys, Link, Network, Provenance, Seat, Voter,
+    Ancestors, App, Committee, Discard, Keys, Link, Network, Provenance, Seat, StartingPoint, Voter,
 };
 use stepwise_host::Host;
 use stepwise_types::{
@@ -172,13 +172,14 @@ impl Toy {
             return None;
         }
         let base = committee.first_height().saturating_sub(1);
-        let sealed = |entry: &Entry| Some(Floor::Sealed(entry.block.header.clone(), entry.seal.clone()?));
-        let floor = self.ledger.lock()[base as usize..].iter().rev().find_map(sealed);
+        let sealed =
+            |entry: &Entry| Some(StartingPoint::Sealed(entry.block.header.clone(), entry.seal.clone()?));
+        let start = self.ledger.lock()[base as usize..].iter().rev().find_map(sealed);
         let toy = Arc::new(Self { epoch: committee.term().epoch, base, ..self.clone() });
         let ending = toy.clone();
         let seat = Seat {
             committee: committee.clone(),
-            floor: floor.unwrap_or_else(|| Floor::Anchor(self.header(base))),
+            start: start.unwrap_or_else(|| StartingPoint::Anchor(self.header(base))),
             last_height: Arc::new(move || ending.last_height()),
             kept: kept.iter().map(|block| (block.header.hash(), Some(block.clone()))).collect(),
         };

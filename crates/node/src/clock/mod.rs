@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rules::{Clocks, Reading, Trouble};
 use std::{collections::BTreeMap, convert::Infallible, mem::discriminant, time::Duration};
 use stepwise_consensus::{Committee, Link};
-use stepwise_producer::pace::Word;
+use stepwise_producer::pace::Update;
 use stepwise_types::{Genesis, Header, PublicKey, faults};
 
 /// A wall clock that moves by this much against the monotonic one has been set, and is shown again at once.
@@ -126,7 +126,7 @@ impl Node {
                 is_true && own.seen < clock.seen + period && peers.binary_search(peer).is_ok()
             });
             for peer in peers {
-                if !shown.contains_key(&peer) && link.send(peer, Word::Clock(own.time_ms).encode().into()) {
+                if !shown.contains_key(&peer) && link.send(peer, Update::Clock(own.time_ms).encode().into()) {
                     shown.insert(peer, own);
                 }
             }

@@ -5,13 +5,13 @@ use parking_lot::{Mutex, RwLock};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use stepwise_engine::Signatures;
 use stepwise_producer::{
-    Answer, Commit, Effort, Event, GiveWay, Job, Machine, Output, Producer, Request, Ticket, pace::Word,
+    Answer, Commit, Effort, Event, GiveWay, Job, Machine, Output, Producer, Request, Ticket, pace::Update,
 };
 use stepwise_types::{Genesis, PublicKey};
 use tokio::sync::{broadcast, oneshot};
 
-/// The words for peers that may wait to be sent.
-const UNSENT_WORDS: usize = 8;
+/// The updates for peers that may wait to be sent.
+const UNSENT_UPDATES: usize = 8;
 
 /// The producer, and the ways out of it.
 pub struct Driver {
@@ -19,7 +19,7 @@ pub struct Driver {
     owned: Mutex<Owned>,
     /// A job on a block holds it for writing, and staging waits to read it.
     right_of_way: RwLock<()>,
-    pub(super) words: broadcast::Sender<Word>,
+    pub(super) updates: broadcast::Sender<Update>,
     costs: Mutex<Option<Costs>>,
 }
 
@@ -39,7 +39,7 @@ impl Driver {
             owned,
             costs: Mutex::default(),
             right_of_way: RwLock::default(),
-            words: broadcast::Sender::new(UNSENT_WORDS),
+            updates: broadcast::Sender::new(UNSENT_UPDATES),
         }
     }
 }
@@ -84,7 +84,7 @@ impl Node {
                     }
                 }
                 // A follower has nobody to tell.
-                Output::Say(word) => drop(self.driver.words.send(word)),
+                Output::Say(update) => drop(self.driver.updates.send(update)),
                 Output::StagingFailed(fault) => {
                     tracing::warn!(%fault, "staging failed, and starts again")
                 }

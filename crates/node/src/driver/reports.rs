@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use stepwise_consensus::Link;
 use stepwise_producer::{
     Event,
-    pace::{MEMORY_BLOCKS, Word},
+    pace::{MEMORY_BLOCKS, Update},
 };
 use stepwise_types::PublicKey;
 
@@ -27,14 +27,16 @@ impl Node {
     /// Passes on what the producer says. It goes to all who would have to size a block for this node if it now
     /// fell silent, and to as many again, for their status pages.
     pub(crate) async fn send_reports(&self, link: &Link) -> Infallible {
-        let mut words = self.driver.words.subscribe();
+        let mut updates = self.driver.updates.subscribe();
         loop {
-            // Words that were missed are out of date.
-            let (Ok(mut word), Some(committee)) = (words.recv().await, self.committee()) else { continue };
-            if let Word::Report(report) = &mut word {
+            // Updates that were missed are out of date.
+            let (Ok(mut update), Some(committee)) = (updates.recv().await, self.committee()) else {
+                continue;
+            };
+            if let Update::Report(report) = &mut update {
                 report.time_ms = self.host.now_ms();
             }
-            let (bytes, view) = (word.encode(), self.condition.lock().view);
+            let (bytes, view) = (update.encode(), self.condition.lock().view);
             let leaders = (view..).take(committee.members().len()).map(|view| committee.leader(view));
             for leader in leaders.filter(|leader| link.is_connected(leader)).take(2 * MEMORY_BLOCKS as usize)
             {
@@ -49,14 +51,14 @@ impl Node {
             if self.committee().is_some_and(|committee| !committee.has(&peer)) {
                 continue;
             }
-            let Some(word) = Word::decode(&bytes) else {
+            let Some(update) = Update::decode(&bytes) else {
                 tracing::debug!(%peer, "dropped a malformed message");
                 continue;
             };
-            if let Some(time_ms) = word.clock() {
+            if let Some(time_ms) = update.clock() {
                 self.hear_clock(peer, time_ms);
             }
-            self.tell(Event::Heard(peer, word));
+            self.tell(Event::Heard(peer, update));
         }
     }
 }

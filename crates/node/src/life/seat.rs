@@ -3,7 +3,7 @@
 use crate::{Node, driver::InEpoch};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error, Handover, Result, Sealed, Tenure};
-use stepwise_consensus::{Floor, Network, Seat, Status, Voter, Wait};
+use stepwise_consensus::{Network, Seat, StartingPoint, Status, Voter, Wait};
 use stepwise_types::Height;
 use tokio::sync::watch;
 
@@ -70,7 +70,7 @@ impl Node {
             let last_height = app.clone();
             let seat = Seat {
                 committee: committee.clone(),
-                floor: floor(data, tenure)?,
+                start: start(data, tenure)?,
                 last_height: Arc::new(move || last_height.last_height()),
                 kept: self.kept_blocks(tenure),
             };
@@ -120,10 +120,10 @@ impl Node {
     }
 }
 
-fn floor(data: &Data, tenure: &Tenure) -> Result<Floor> {
+fn start(data: &Data, tenure: &Tenure) -> Result<StartingPoint> {
     match data.sealed().filter(|sealed| tenure.committee.verify(&sealed.header, &sealed.seal)) {
-        Some(Sealed { header, seal }) => Ok(Floor::Sealed(header, seal)),
-        None => Ok(Floor::Anchor(match tenure.handover.as_ref().map(Handover::last) {
+        Some(Sealed { header, seal }) => Ok(StartingPoint::Sealed(header, seal)),
+        None => Ok(StartingPoint::Anchor(match tenure.handover.as_ref().map(Handover::last) {
             Some(last) => last.clone(),
             None => data.history().header(0)?.ok_or(Error::Fault("no block has a seal".into()))?,
         })),

@@ -27,13 +27,13 @@ struct Submission {
 }
 
 /// Clients' transactions that are not checked yet.
-pub struct Door {
+pub struct Intake {
     rooms: [Arc<Semaphore>; 2],
     sender: mpsc::Sender<Submission>,
     receiver: Mutex<mpsc::Receiver<Submission>>,
 }
 
-impl Default for Door {
+impl Default for Intake {
     fn default() -> Self {
         let (sender, receiver) = mpsc::channel(WAITING_REQUESTS);
         let rooms = [(); 2].map(|()| Semaphore::new(WAITING_BYTES).into());
@@ -41,7 +41,7 @@ impl Default for Door {
     }
 }
 
-impl Door {
+impl Intake {
     pub async fn submit(&self, node: &Node, transactions: Vec<Transaction>) -> Verdicts {
         let count = transactions.len();
         let refuse = |refusal: Refused| vec![Err(refusal); count];
@@ -65,7 +65,7 @@ impl Door {
 impl Node {
     /// Has the pool's owner check what clients submit, a batch at a time.
     pub(super) async fn answer_clients(&self) -> Infallible {
-        let mut receiver = self.pool.door.receiver.lock().await;
+        let mut receiver = self.pool.intake.receiver.lock().await;
         loop {
             let mut batch = Vec::new();
             receiver.recv_many(&mut batch, BATCH_REQUESTS).await;
@@ -108,14 +108,14 @@ mod tests {
 
     #[test]
     fn hanging_up_does_not_free_the_room_of_what_still_waits() {
-        let (door, key) = (Door::default(), SecretKey::from_seed([1; 32]));
+        let (intake, key) = (Intake::default(), SecretKey::from_seed([1; 32]));
         let large =
             Transaction::sign(&Hash::default(), &key, 9, Nonce::default(), " ".repeat(WAITING_BYTES / 2));
-        let hang_up = || door.enqueue(vec![large.clone()]).map(drop);
+        let hang_up = || intake.enqueue(vec![large.clone()]).map(drop);
         assert_eq!([hang_up(), hang_up()], [Some(()), None]);
         let small = Transaction::sign(&Hash::default(), &key, 9, Nonce::default(), String::new());
-        assert!(door.enqueue(vec![small; 150_000]).is_some(), "small ones have room of their own");
-        drop(door.receiver.blocking_lock().try_recv());
+        assert!(intake.enqueue(vec![small; 150_000]).is_some(), "small ones have room of their own");
+        drop(intake.receiver.blocking_lock().try_recv());
         assert_eq!(hang_up(), Some(()));
     }
 }

@@ -1,11 +1,11 @@
 //! What waits for a block, and what became of it. `docs/pool.md` explains the design.
 //!
-//! One task, the `owner`, holds the `queue`. It takes clients' transactions from the `door` and peers' from
+//! One task, the `owner`, holds the `queue`. It takes clients' transactions from the `intake` and peers' from
 //! `forwarded`, and is told of each finalized block. Clients read `statuses`. Governance `messages` have a pool of their own.
 
 mod admit;
-mod door;
 mod forwarded;
+mod intake;
 mod messages;
 mod offer;
 mod outcomes;
@@ -21,7 +21,7 @@ pub use owner::{Owner, can_follow};
 pub use queue::{BATCH_COUNT, Batch, Queue, Recipient};
 
 use crate::{Node, TransactionStatus, priority::on_idle_cores};
-use door::Door;
+use intake::Intake;
 use owner::{Gauges, Job};
 use statuses::{Progress, Statuses};
 use std::{convert::Infallible, future::pending, sync::Arc};
@@ -34,8 +34,9 @@ const FORESEEN_SIGNATURES: usize = 1024;
 
 /// The way to the pool's owner. Only [`Self::status`] can block its thread.
 pub struct Pool {
-    pub door: Door,
-    /// It stays short: a loop waits for its job's answer, and a block sends two.
+    pub intake: Intake,
+    /// Unbounded, but short: each loop waits for its job's answer before it sends another, and a block sends
+    /// two.
     jobs: mpsc::UnboundedSender<Job>,
     mailbox: Mutex<mpsc::UnboundedReceiver<Job>>,
     gauges: watch::Sender<Gauges>,
@@ -48,7 +49,7 @@ impl Pool {
     pub fn new(salt: [u8; 16]) -> Self {
         let (jobs, mailbox) = mpsc::unbounded_channel();
         Self {
-            door: Door::default(),
+            intake: Intake::default(),
             jobs,
             mailbox: Mutex::new(mailbox),
             gauges: watch::Sender::default(),
@@ -114,7 +115,7 @@ impl Pool {
         let job = move |owner: &mut Owner, node: &Node| {
             let output = work(owner, node);
             node.pool.gauges.send_replace(owner.gauges());
-            // Nobody may be waiting.
+            // The caller may have stopped waiting.
             let _ = answer.send(output);
         };
         self.jobs.send(Box::new(job)).expect("the pool holds the mailbox");

@@ -16,7 +16,8 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    /// The start of the block after `parent`, which is offered so many `calls` at most.
+    /// A cursor that has offered nothing yet to the block after `parent`, and will offer `calls` transactions
+    /// at most.
     pub fn new(parent: State, calls: usize) -> Self {
         Self { bytes: parent.rules().max_transactions_bytes, parent, after: 0, calls }
     }

@@ -108,7 +108,8 @@ impl Owner {
 
         let before = self.state.as_ref().map(|it| (Obstacles::of(it), it.header().code_hash));
         let now = (Obstacles::of(&state), state.header().code_hash);
-        // Otherwise each transaction was judged as it came.
+        // Each transaction was judged when it came, so all are judged again only if the obstacles or the code
+        // have changed.
         if before.as_ref() != Some(&now) {
             // It only saves work. A block would leave these out anyway, and meet any fault itself.
             let mut waits = must_wait(&state, self.queue.transactions()).unwrap_or_default();

@@ -1,22 +1,23 @@
 //! What validators of different versions send each other, and what a node leaves in its home.
 
 use stepwise_node::Halt;
-use stepwise_producer::pace::{Capacity, Report, Staged, Word};
+use stepwise_producer::pace::{Capacity, Report, Staged, Update};
 
 #[test]
 fn a_pace_report_is_pinned() {
     let capacity = Capacity { transactions: 3, floor: 4, beside_step: vec![5] };
     assert_eq!(
-        Word::Report(Report { height: 1, time_ms: 2, capacity }).encode(),
+        Update::Report(Report { height: 1, time_ms: 2, capacity }).encode(),
         b"\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x03\0\0\0\x04\0\0\0\x01\0\0\0\x05\0\0\0"
     );
 }
 
 #[test]
 fn the_other_words_are_pinned_and_cannot_be_taken_for_a_report() {
-    let staged = Word::Staged(Staged { steps: 3, rate: 4 });
-    for (word, bytes) in [(Word::Clock(2), b"\0\x02\0\0\0\0\0\0\0"), (staged, b"\x01\x03\0\0\0\x04\0\0\0")] {
-        assert_eq!((word.encode(), Word::decode(bytes)), (bytes.to_vec(), Some(word)));
+    let staged = Update::Staged(Staged { steps: 3, rate: 4 });
+    for (word, bytes) in [(Update::Clock(2), b"\0\x02\0\0\0\0\0\0\0"), (staged, b"\x01\x03\0\0\0\x04\0\0\0")]
+    {
+        assert_eq!((word.encode(), Update::decode(bytes)), (bytes.to_vec(), Some(word)));
         assert!(borsh::from_slice::<Report>(bytes).is_err());
     }
 }

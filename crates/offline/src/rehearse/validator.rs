@@ -7,7 +7,7 @@ use stepwise_chain::History;
 use stepwise_engine::{Applied, Stager, State, item::Item};
 use stepwise_producer::{
     Answer, Built, Event, Job, Offer, Output, Producer, Request, Work,
-    pace::{Capacity, Word, preparing_time},
+    pace::{Capacity, Update, preparing_time},
 };
 use stepwise_state::Store;
 use stepwise_types::{Block, Genesis, Hash, Transaction};
@@ -179,7 +179,7 @@ impl Validator {
                 Output::Fault(fault) | Output::StagingFailed(fault) => return Err(fault.into()),
                 Output::Disagrees(_, disagreement) => return Err(Error::Fault(disagreement.reason)),
                 Output::Job(job) => self.staging = Some(job),
-                Output::Say(Word::Report(report)) => self.capacity = report.capacity,
+                Output::Say(Update::Report(report)) => self.capacity = report.capacity,
                 Output::Say(_) => {}
             }
         }

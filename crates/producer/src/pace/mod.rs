@@ -7,12 +7,12 @@
 mod cost;
 mod peers;
 mod rate;
-mod word;
+mod update;
 mod work;
 
 pub use peers::{Limits, MEMORY_BLOCKS, Peers, Plan, RECOVERY_BLOCKS, STALL_BLOCKS};
 pub use rate::Rate;
-pub use word::{Capacity, MAX_STEPS, Report, Staged, Word};
+pub use update::{Capacity, MAX_STEPS, Report, Staged, Update};
 pub use work::{Measured, Probe, Step};
 
 use cost::Cost;

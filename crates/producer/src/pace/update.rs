@@ -8,7 +8,7 @@ pub const MAX_STEPS: usize = 1000;
 
 /// One message. A report has no tag, and the others are shorter than any report, so 0.4.0 drops them.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Word {
+pub enum Update {
     /// The sender's wall clock, in Unix milliseconds.
     Clock(u64),
     /// How far the sender has staged.
@@ -65,7 +65,7 @@ impl Capacity {
     }
 }
 
-impl Word {
+impl Update {
     /// The sender's clock, if it shows it.
     pub fn clock(&self) -> Option<u64> {
         match self {

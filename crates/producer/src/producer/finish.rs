@@ -4,7 +4,7 @@ use super::{Producer, Running};
 use crate::{
     Answer, Disagreement, Output, Request, Work,
     job::{Ahead, Executed, Outcome},
-    pace::{Measured, Report, Staged, Step, Word},
+    pace::{Measured, Report, Staged, Step, Update},
     staging::{Piece, Staging},
 };
 use std::sync::Arc;
@@ -108,7 +108,7 @@ impl Producer {
         if state.system().open_migration().is_none() {
             self.held_by = None;
         } else if work.catching_up || !work.recovery.is_zero() {
-            self.outputs.push(Output::Say(Word::Staged(Staged { steps: 0, rate: 0 })));
+            self.outputs.push(Output::Say(Update::Staged(Staged { steps: 0, rate: 0 })));
         }
         self.outputs.push(Output::Committed { state, transactions: measured.transactions as usize, work });
     }
@@ -120,7 +120,7 @@ impl Producer {
         let staged = Staged { steps: staged_steps, rate };
         let report = Report { height, time_ms: 0, capacity: self.pace.capacity(steps) };
         if self.peers.own() != &report {
-            self.outputs.extend([Word::Staged(staged), Word::Report(report.clone())].map(Output::Say));
+            self.outputs.extend([Update::Staged(staged), Update::Report(report.clone())].map(Output::Say));
         }
         self.peers.set_own(report, staged);
     }

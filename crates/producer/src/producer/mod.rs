@@ -7,7 +7,7 @@ use crate::{
     Answer, Disagreement, Event, Machine, Output, Request, Ticket,
     forks::Forks,
     job::Ahead,
-    pace::{Pace, Peers, Word},
+    pace::{Pace, Peers, Update},
     staging::Staging,
 };
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
@@ -97,9 +97,9 @@ impl Producer {
                 self.forks.reset(state);
             }
             Event::Warmed => self.needs_probe |= mem::take(&mut self.is_cold),
-            Event::Heard(peer, Word::Report(report)) => self.peers.hear(peer, report),
-            Event::Heard(peer, Word::Staged(staged)) => self.peers.hear_staged(peer, staged),
-            Event::Heard(_, Word::Clock(_)) => {}
+            Event::Heard(peer, Update::Report(report)) => self.peers.hear(peer, report),
+            Event::Heard(peer, Update::Staged(staged)) => self.peers.hear_staged(peer, staged),
+            Event::Heard(_, Update::Clock(_)) => {}
             Event::Asked(ticket, Request::Prepare { parent }) => {
                 self.stop_preparing(Answer::Unknown);
                 self.preparing = Some(Preparing { ticket, parent });

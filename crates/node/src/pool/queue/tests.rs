@@ -416,7 +416,7 @@ fn what_is_held_back_takes_no_room_and_then_goes_first_in_its_order() {
     assert_eq!(queue.sent(1), Vec::from_iter(0..2 * CAPACITY as u64 - 9));
 }
 
-/// Six blocks' worth of quick clients wait at the door, and each that gets in is replaced. The slow ones
+/// Six blocks' worth of quick clients wait for room, and each that gets in is replaced. The slow ones
 /// try once a block, always after the quick ones have taken the room that it freed.
 #[test]
 fn a_client_that_retries_slowly_gets_in_before_it_is_too_late() {
@@ -435,7 +435,7 @@ fn a_client_that_retries_slowly_gets_in_before_it_is_too_late() {
         }
         queue.take(TAKEN);
     }
-    assert!(!slow.is_empty(), "the door never closed");
+    assert!(!slow.is_empty(), "nobody was refused");
 }
 
 #[test]
