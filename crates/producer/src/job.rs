@@ -113,6 +113,7 @@ impl Job {
             Task::Prepare(ahead, pace, unstaged) => ahead.prepare(&pace, unstaged, machine),
             Task::Build(ahead, offer, orders) => ahead.build(offer, orders, machine),
             Task::Run { ahead, block, may_wait: true, .. } if !ahead.covers(&block) => {
+                ahead.stager.set_awaited(true);
                 Ok(Outcome::Waits(ahead))
             }
             Task::Run { ahead, block, is_final, .. } => ahead.run(&block, is_final, machine),
@@ -225,6 +226,7 @@ impl Ahead {
     }
 
     fn run(mut self, block: &Arc<Block>, is_final: bool, machine: &dyn Machine) -> Result<Outcome, Fault> {
+        self.stager.set_awaited(false);
         let result = match self.execute(block, machine) {
             Ok(executed) => Ok(executed),
             Err(ApplyError::Fault(fault)) => return Err(fault),

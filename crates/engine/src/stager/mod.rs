@@ -20,7 +20,10 @@ use crate::{Fault, State, System, unit::Units};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use outlook::Outlook;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 use stepwise_state::{Store, Tree};
 use stepwise_types::Phase;
 use table::Terms;
@@ -36,6 +39,7 @@ struct Shared {
     published: ArcSwap<Table>,
     census: ArcSwapOption<Census>,
     work: Mutex<Option<Work>>,
+    is_awaited: AtomicBool,
 }
 
 /// What one call of [`Stager::work`] did.
@@ -71,6 +75,7 @@ impl Stager {
             published: ArcSwap::default(),
             census: ArcSwapOption::empty(),
             work: Mutex::default(),
+            is_awaited: AtomicBool::new(false),
         }))
     }
 
@@ -100,6 +105,7 @@ impl Stager {
         }
         let mut work = held.take().map_or_else(|| Work::new(store, terms), Ok)?;
         let publish = |table: &Table| published.store(Arc::new(table.clone()));
+        work.is_awaited = self.0.is_awaited.load(Relaxed);
         let worked = work.piece(state, migration, Units { conversion, step_weight, give_way }, &publish);
         match worked {
             // Nothing is staged or left to do. Dropping `work` closes the files that it was appending to.
@@ -108,6 +114,11 @@ impl Stager {
             Err(_) => published.store(Arc::default()),
         }
         worked
+    }
+
+    /// Says whether a block waits for its steps to be staged. They then go before giants that nobody waits for.
+    pub fn set_awaited(&self, is_awaited: bool) {
+        self.0.is_awaited.store(is_awaited, Relaxed);
     }
 
     /// How far it is ahead of `state`. Nothing counts after a repair, or once a staged file was changed.

@@ -48,6 +48,8 @@ pub(super) struct Work {
     spool: Spool,
     /// With what is not synced yet.
     pub table: Table,
+    /// As in [`super::Stager::set_awaited`].
+    pub is_awaited: bool,
     is_published: bool,
     /// The height of the state that it works on, and its ledger.
     base: Option<(Height, Tree)>,
@@ -68,6 +70,7 @@ impl Work {
         Ok(Self {
             spool: store.spool()?,
             table: Table { terms, ..Table::default() },
+            is_awaited: false,
             is_published: false,
             base: None,
             stale: 0,
@@ -165,6 +168,7 @@ impl Piece<'_> {
             let has_room = self.has_room(state, migration, &outlook)?;
             let gap = match outlook.gap {
                 gap @ Some(Gap::Turn { .. }) => gap,
+                gap @ Some(_) if self.work.is_awaited => gap,
                 gap => self.gap_in_giants(state)?.or(gap),
             };
             match gap.filter(|_| has_room) {

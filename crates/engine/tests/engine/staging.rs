@@ -350,6 +350,20 @@ fn a_giant_is_staged_before_anyone_waits_for_it() {
 }
 
 #[test]
+fn the_steps_that_a_block_waits_for_go_before_a_giant() {
+    let pieces = |is_awaited| {
+        let follower = Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::newest());
+        follower.stager.set_awaited(is_awaited);
+        (1..100).find(|_| {
+            follower.stage(&follower.chain.state, 1);
+            follower.stager.staged(&follower.chain.state).steps > 0
+        })
+    };
+    let (awaited, unhurried) = (pieces(true).unwrap(), pieces(false).unwrap());
+    assert!(awaited < unhurried, "{awaited} pieces against {unhurried}");
+}
+
+#[test]
 fn what_a_later_state_shows_of_accounts_without_entries_is_not_used_for_an_earlier_one() {
     let ledger = Vec::from_iter((0..ACCOUNTS).map(|index| (format!("a{index}"), 100, vec![5; index % 2])));
     let mut follower = Follower::before("marrow-v3", &ledger, 1, Protocol::newest());
