@@ -12,7 +12,6 @@ use std::{
 };
 use stepwise_client::{Client, governance, keys};
 use stepwise_devnet::network::Devnet;
-use stepwise_engine::weight::TYPICAL_TRANSACTION;
 use stepwise_types::{
     Header, Height, Nonce, Phase, SecretKey, Transaction,
     api::{Cause, Ending},
@@ -21,8 +20,10 @@ use stepwise_types::{
 
 const OPEN: &str = r#"{"open":{"account":"newcomer"}}"#;
 
-/// A pool takes ten such blocks at most, so it cannot take the largest request, however fast the machine is.
-const LIGHT_BLOCK: u64 = 200 * TYPICAL_TRANSACTION;
+/// Ten of one core's lightest blocks, which hold about 300 of the flood's calls.
+const MOST_POOLED: u64 = 3200;
+
+/// No pool takes this whole, however fast the machine is.
 const LARGEST_REQUEST: usize = 10_000;
 
 #[test]
@@ -89,7 +90,9 @@ fn a_flood_is_refused_at_the_door_while_the_sweep_goes_on_and_the_brakes_work() 
     });
     let devnet = Devnet::open(&network.path().join("net")).unwrap();
     let flooder = keys::generate();
-    for action in [Action::AddMembers(vec![flooder.public()]), Action::BlockWeight(LIGHT_BLOCK)] {
+    for action in
+        [Action::AddMembers(vec![flooder.public()]), Action::BlockWeight(4 * devnet.params.step_weight)]
+    {
         network.ask(0, async |_| devnet.decide(action).await).unwrap();
     }
     let load = network.load();
@@ -112,10 +115,8 @@ fn a_flood_is_refused_at_the_door_while_the_sweep_goes_on_and_the_brakes_work() 
     let paced = decide_promptly(&network, &devnet, &flood, Action::Pace(ceiling));
     assert!(matches!(swept_after(paced).into_iter().max(), Some(6..=50)));
 
-    // Four blocks of clients' transactions, as many of peers' copies, and as many again passed over.
-    let most = 16 * LIGHT_BLOCK / TYPICAL_TRANSACTION;
     let (pooled, refused) = flood.stop();
-    assert!(pooled <= most && refused > most, "{pooled} pooled at most, {refused} refused");
+    assert!(pooled <= MOST_POOLED && refused > MOST_POOLED, "{pooled} pooled at most, {refused} refused");
     network.run("devnet pace --dir net");
     network.status_when(0, "the finish", |status| status.migration.progress.phase == Phase::Finished);
     // A busy member may be refused for as long as the flood lasts. Whatever was accepted has to run.
