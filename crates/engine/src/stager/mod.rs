@@ -96,7 +96,8 @@ impl Stager {
         self.0.census.store(census.clone());
         let Some(migration) = system.open_migration() else { return Ok(Worked::Idle) };
         let (conversion, step_weight) = (&state.conversion_of(migration)?, state.params().step_weight);
-        if let Some((_, cursor)) = migration.cursor.position().filter(|_| conversion.folds())
+        let is_awaited = self.0.is_awaited.load(Relaxed);
+        if let Some((_, cursor)) = migration.cursor.position().filter(|_| conversion.folds() && !is_awaited)
             && let Some(census) = census.or_else(|| Census::new(state, terms.clone(), cursor).map(Arc::new))
             && let Some((census, bytes)) = census.further(state, give_way)?
         {
@@ -105,7 +106,7 @@ impl Stager {
         }
         let mut work = held.take().map_or_else(|| Work::new(store, terms), Ok)?;
         let publish = |table: &Table| published.store(Arc::new(table.clone()));
-        work.is_awaited = self.0.is_awaited.load(Relaxed);
+        work.is_awaited = is_awaited;
         let worked = work.piece(state, migration, Units { conversion, step_weight, give_way }, &publish);
         match worked {
             // Nothing is staged or left to do. Dropping `work` closes the files that it was appending to.
@@ -116,7 +117,7 @@ impl Stager {
         worked
     }
 
-    /// Says whether a block waits for its steps to be staged. They then go before giants that nobody waits for.
+    /// Says whether a block waits for its steps to be staged. They then go before the census, and before giants that nobody waits for.
     pub fn set_awaited(&self, is_awaited: bool) {
         self.0.is_awaited.store(is_awaited, Relaxed);
     }

@@ -9,9 +9,12 @@ use stepwise_types::{Block, Header, Seal};
 
 impl Node {
     /// Commits a finalized block, and says whether the node now holds its height durably. It does not
-    /// if the node has halted, or lacks the blocks before.
+    /// if the node has halted, or lacks the blocks before, or the seal that an epoch's last block needs.
     pub(crate) async fn finalize(&self, block: Arc<Block>, seal: Option<Seal>) -> bool {
         self.warm_before(&block).await;
+        if seal.is_none() && self.ends_epoch_unproven(&block).await {
+            return false;
+        }
         let catching_up = self.condition.lock().caught_up.is_none();
         let answer = self.ask(Request::Commit { block: block.clone(), seal, catching_up }).await;
         self.blocking(move |node| {
@@ -35,7 +38,24 @@ impl Node {
         .await
     }
 
-    /// The same for a block that the node has fetched by itself. Consensus repairs none meanwhile.
+    /// Whether a block hands over to validators for whom the node has no evidence. Consensus may hold such a block
+    /// without its seal after a crash, and the node then fetches both from its peers.
+    async fn ends_epoch_unproven(&self, block: &Arc<Block>) -> bool {
+        let is_next = |state: &State| {
+            state
+                .system()
+                .next_epoch
+                .as_ref()
+                .is_some_and(|next| next.first_height == block.header.height + 1)
+        };
+        if !self.condition.lock().state.as_ref().is_some_and(is_next) {
+            return false;
+        }
+        let Answer::Ran(state) = self.ask(Request::Verify(block.clone())).await else { return false };
+        self.epochs().is_ok_and(|epochs| epochs.through(&state, None).is_err())
+    }
+
+    /// The same as [`Self::finalize`] for a block that the node has fetched by itself. Consensus repairs none meanwhile.
     pub(crate) async fn replay(&self, block: Block, seal: Option<Seal>) -> bool {
         let _replaying = self.replaying.lock().await;
         self.finalize(Arc::new(block), seal).await

@@ -17,7 +17,10 @@ use stepwise_consensus::{Ancestors, App, Wait};
 use stepwise_engine::State;
 use stepwise_host::Host;
 use stepwise_node::{Node, Role, Unavailable, Upstream, Validator};
-use stepwise_types::{Height, Transaction, governance::Message};
+use stepwise_types::{
+    Height, RosterChange, SecretKey, Transaction,
+    governance::{Action, Message},
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -291,5 +294,26 @@ fn a_validator_without_a_seat_announces_that_with_no_lock_held() {
         })
         .await;
         assert!(listener.was_woken.load(Ordering::Relaxed));
+    });
+}
+
+#[test]
+fn an_epochs_last_block_that_comes_without_its_seal_waits_for_the_peers_and_halts_nothing() {
+    simulate(9, async |cluster| {
+        let (first, added) = (cluster.height(0).unwrap() + 9, SecretKey::from_seed([9; 32]).public());
+        let change = RosterChange { height: first, add_operators: vec![added], ..RosterChange::default() };
+        cluster.decide(Action::Roster(change)).await;
+        cluster.reach(first - 2, &[3]).await;
+        let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
+        cluster.sim.partition(&machines[..3], &machines[3..]);
+        cluster.reach(first, &[0, 1, 2]).await;
+        assert_eq!(cluster.node(0).health().epoch.number, 1);
+
+        let (node, last) =
+            (cluster.node(3), cluster.node(0).history().unwrap().block(first - 1).unwrap().unwrap());
+        assert!(cluster.host().timeout(SECOND, node.finalized(Arc::new(last), None)).await.is_none());
+        assert_eq!(node.serving().map(|state| state.height()), Ok(first - 2));
+        cluster.sim.heal();
+        cluster.settle(&[0, 3]).await;
     });
 }
