@@ -15,6 +15,11 @@ const MAX_STATE_BYTES: u64 = 6 << 30;
 const HEAP_BYTES: u64 = 512 << 20;
 const STATE_PER_HEAP: u64 = 2;
 
+/// Staging and the first blocks of a migration take about this much more. It is touched this many blocks before
+/// the upgrade, since caches that are still filling would use it up.
+const MIGRATION_HEAP_BYTES: u64 = 256 << 20;
+const HEAP_LEAD_BLOCKS: u64 = 3;
+
 /// Warming for an upgrade starts this long before it. A notice can be days, and idle pages do not stay.
 const LEAD_BLOCKS: u64 = 10;
 
@@ -43,13 +48,16 @@ impl Node {
     /// Warms at the start, and again before each upgrade: a sweep leaves entries out of the page cache,
     /// and in a fold every payment reads them.
     pub(super) async fn keep_warm(&self) -> Infallible {
-        let (mut heights, mut warmed_for) = (self.heights(), None);
+        let (mut heights, mut warmed_for, mut touched_for) = (self.heights(), None, None);
         loop {
             let state = self.condition.lock().state.clone();
-            let upgrade = state.map(|state| {
-                let pending = state.system().pending.as_ref();
-                pending.filter(|it| it.upgrade.height <= state.height() + LEAD_BLOCKS).map(|it| it.sequence)
+            let [upgrade, near] = [LEAD_BLOCKS, HEAP_LEAD_BLOCKS].map(|lead| {
+                state.as_ref().map(|state| {
+                    let pending = state.system().pending.as_ref();
+                    pending.filter(|it| it.upgrade.height <= state.height() + lead).map(|it| it.sequence)
+                })
             });
+            drop(state);
             if upgrade > warmed_for {
                 self.condition.lock().warming_until =
                     self.host.elapsed() + REPLAY_PATIENCE * self.block_time();
@@ -58,19 +66,22 @@ impl Node {
                 self.condition.lock().warming_until = Duration::ZERO;
                 warmed_for = upgrade;
             }
+            if near.flatten() > touched_for {
+                self.touch_heap(MIGRATION_HEAP_BYTES).await;
+                touched_for = near.flatten();
+            }
             // The node holds the sender, so this never fails.
             let _ = heights.changed().await;
         }
     }
 
     async fn warm(&self, is_start: bool) {
-        let store = self.opened.get().and_then(|(data, _)| data.store());
-        let (bytes, start) = (store.map_or(0, |store| store.disk_bytes()), self.host.elapsed());
+        let (bytes, start) = (self.state_bytes(), self.host.elapsed());
         if bytes < PIECE_BYTES {
             return;
         }
         if is_start {
-            self.touch_heap(HEAP_BYTES.min(bytes / STATE_PER_HEAP)).await;
+            self.touch_heap(HEAP_BYTES).await;
         }
         if bytes <= MAX_STATE_BYTES {
             for name in self.blocking(|node| node.storage.disks.state.list()).await.unwrap_or_default() {
@@ -82,10 +93,14 @@ impl Node {
         tracing::info!(took_ms, "warmed the caches");
     }
 
+    fn state_bytes(&self) -> u64 {
+        self.opened.get().and_then(|(data, _)| data.store()).map_or(0, |store| store.disk_bytes())
+    }
+
     /// The first touch of a page takes a virtual machine up to 10 µs. The allocator keeps what is freed.
     async fn touch_heap(&self, bytes: u64) {
         let mut held = Vec::new();
-        for _ in 0..bytes / PIECE_BYTES {
+        for _ in 0..bytes.min(self.state_bytes() / STATE_PER_HEAP) / PIECE_BYTES {
             held.push(self.in_a_pause(|| black_box(vec![1u8; PIECE_BYTES as usize])).await);
         }
     }
