@@ -30,6 +30,9 @@ impl Instance {
         let Metered { gas, result } = self.audit(writes, ledger, sides)?;
         let buckets = self.runtime().manifest().buckets.as_deref().unwrap_or_default();
         let result = result.and_then(|()| {
+            if only_moves([&sides[0], &sides[1]]) == Some(true) {
+                return Ok(());
+            }
             let imbalance = abi::imbalance(buckets, [&sides[0], &sides[1]], declared);
             imbalance.map_or(Ok(()), |imbalance| Err(Failure::Unbalanced(coded(imbalance))))
         });
@@ -65,10 +68,62 @@ impl Instance {
     }
 }
 
+/// Whether checked holdings differ only in how one bucket of one asset is shared out, as after a payment. That
+/// keeps every total, and is quicker to see.
+fn only_moves([mut before, mut after]: [&[u8]; 2]) -> Option<bool> {
+    let (mut moved, mut sums) = (None, [0u128; 2]);
+    while !before.is_empty() {
+        let asset = usize::from(before[0]) + 1;
+        let length = asset + usize::from(*before.get(asset)?) + 1;
+        let (name, was) = before.split_off(..length + size_of::<u128>())?.split_last_chunk()?;
+        let (other, is) = after.split_off(..length + size_of::<u128>())?.split_last_chunk()?;
+        if name != other || was != is && *moved.get_or_insert(name) != name {
+            return Some(false);
+        }
+        if was != is {
+            sums = [
+                sums[0].checked_add(u128::from_le_bytes(*was))?,
+                sums[1].checked_add(u128::from_le_bytes(*is))?,
+            ];
+        }
+    }
+    Some(after.is_empty() && sums[0] == sums[1])
+}
+
 fn coded(imbalance: Imbalance) -> String {
     match imbalance {
         Imbalance::Created(asset) => Reason::Creates.with(&[&asset]),
         Imbalance::Destroyed(asset) => Reason::Destroys.with(&[&asset]),
         Imbalance::Unlisted(asset) => Reason::Unlisted.with(&[&asset]),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{RngExt, SeedableRng};
+
+    #[test]
+    fn what_only_moves_keeps_every_total() {
+        let buckets = [abi::Bucket::sum("s"), abi::Bucket::detail("d"), abi::Bucket::money("f").finer_by(1)];
+        let (mut random, mut moves) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), 0);
+        for _ in 0..100_000 {
+            let sides = [(); 2].map(|()| {
+                let mut side = Vec::new();
+                for _ in 0..random.random_range(1..3) {
+                    let (asset, bucket) =
+                        [("A", "s"), ("A", "d"), ("A", "f"), ("B", "f")][random.random_range(0..4)];
+                    let amount = [1, 2, 3, u128::MAX][random.random_range(0..4)];
+                    abi::Holding { asset: asset.as_bytes(), bucket: bucket.as_bytes(), amount }
+                        .write(&mut side);
+                }
+                side
+            });
+            if only_moves([&sides[0], &sides[1]]) == Some(true) {
+                assert_eq!(abi::imbalance(&buckets, [&sides[0], &sides[1]], &[]), None, "{sides:?}");
+                moves += u32::from(sides[0] != sides[1]);
+            }
+        }
+        assert!(moves > 10, "{moves}");
     }
 }
