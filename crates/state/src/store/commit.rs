@@ -13,10 +13,11 @@ use super::{
     cache::prefetch,
     files::Files,
     manifest::Manifest,
-    record::{Address, Location, tier},
+    record::{Address, Location, USUAL_BYTES, tier},
     segment::{self, Segments, Stream},
-    space::{Cleaning, Tally},
+    space::Cleaning,
     spool::Pinned,
+    tally::Tally,
 };
 use crate::{
     Fault, Range, Result, Tree,
@@ -29,6 +30,9 @@ use crate::{
 
 /// Fewer nodes than this are not worth handing to another thread.
 const PARALLEL_NODES: usize = 4096;
+
+/// The waits for the memory of this many nodes overlap.
+const SETTLED_AT_ONCE: usize = 32;
 
 /// If a segment of pages loses this much in one commit, a sweep or the cleaner is going through it.
 const SWEPT_BYTES: i64 = 4 << 20;
@@ -188,7 +192,7 @@ impl Store {
         nodes.iter().for_each(|(_, slot)| prefetch(&**slot));
         for (location, slot) in nodes {
             self.shared.cache.expect(Address { location: *location, base: slot.base });
-            slot.expect();
+            slot.expect(5 * USUAL_BYTES / 4);
         }
     }
 }
@@ -209,6 +213,7 @@ fn list_unwritten(range: Range, slot: &Arc<Slot>, depth: usize, out: &mut Unwrit
             }
         }
         Node::Branch(_, branch) => {
+            branch.slots().for_each(|child| prefetch(&**child));
             branch.slots().for_each(|child| list_unwritten(range, child, depth + 1, out));
         }
     }
@@ -239,8 +244,12 @@ fn settle(plan: Plan, tree: &Tree, manifest: &Manifest, files: &Arc<Files>) {
 
 /// Points written nodes at their records.
 pub(super) fn settle_all(plan: Plan, files: &Arc<Files>) {
-    plan.into_par_iter().with_min_len(PARALLEL_NODES).for_each_init(
+    plan.into_par_iter().chunks(SETTLED_AT_ONCE).with_min_len(PARALLEL_NODES / SETTLED_AT_ONCE).for_each_init(
         || Arc::new(Files::clone(files)),
-        |files, (location, slot)| slot.settle(location, files.clone()),
+        |files, nodes| {
+            nodes.iter().for_each(|(_, slot)| prefetch(&**slot));
+            nodes.iter().for_each(|(_, slot)| slot.expect(0));
+            nodes.into_iter().for_each(|(location, slot)| slot.settle(location, files.clone()));
+        },
     );
 }

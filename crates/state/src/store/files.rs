@@ -16,6 +16,9 @@ use crate::{DiskFile, Fault, Result, format::page, trie::link::Heat};
 /// A sweep frees memory in pieces of this size.
 const WINDOW_BYTES: u32 = 4 << 20;
 
+/// Branch records with no more than this between them are read together.
+const GAP_BYTES: u32 = 4 << 10;
+
 /// The open segment files of one commit.
 ///
 /// Whoever holds this can read every record of that commit. A later commit may remove a file's
@@ -87,17 +90,9 @@ impl Files {
         record: Record,
         base: Option<Record>,
     ) -> Result<Record> {
-        let bytes = match base.zip(address.base) {
-            Some((base, at)) => {
-                let whole = delta::apply(&record, &base).filter(|(whole, _)| record::is_branch(whole, hash));
-                let problem = || {
-                    format!(
-                        "and its base at byte {} of {} do not match their hash",
-                        at.offset,
-                        file_name(at.segment)
-                    )
-                };
-                let (whole, changed) = whole.ok_or_else(|| damaged(address.location, &problem()))?;
+        let bytes = match base {
+            Some(base) => {
+                let (whole, changed) = checked_delta(address, hash, &record, &base)?;
                 index::indexed(&whole, &changed)
             }
             None => {
@@ -109,6 +104,24 @@ impl Files {
             self.0.cache.insert(address, bytes.clone());
         }
         Ok(bytes)
+    }
+
+    /// Shows `visit` the checked record of each branch, past the cache. Neighbours on disk are read together.
+    pub fn branches(&self, wanted: &[(Address, &Hash)], mut visit: impl FnMut(&[u8])) -> Result<()> {
+        let whole = |(address, _): &(Address, _)| address.base.unwrap_or(address.location);
+        for run in wanted.chunk_by(|a, b| whole(a).is_shortly_before(whole(b), GAP_BYTES)) {
+            let all = whole(&run[0]).through(whole(&run[run.len() - 1]));
+            let bytes = self.read(all)?;
+            for branch @ &(address, hash) in run {
+                let record = &bytes[whole(branch).within(all).expect("it is in its run")];
+                if address.base.is_some() {
+                    visit(&checked_delta(address, hash, &self.read(address.location)?, record)?.0);
+                } else {
+                    matches(address.location, record::is_branch(record, hash)).map(|()| visit(record))?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The store's checked records.
@@ -159,6 +172,14 @@ impl Files {
 
 fn blank(location: Location) -> Record {
     std::iter::repeat_n(0, location.size as usize).collect()
+}
+
+/// The record that a branch's delta makes of its base, if they are intact, and the positions that it changes.
+fn checked_delta(address: Address, hash: &Hash, delta: &[u8], base: &[u8]) -> Result<(Vec<u8>, Vec<usize>)> {
+    delta::apply(delta, base).filter(|(whole, _)| record::is_branch(whole, hash)).ok_or_else(|| {
+        let Location { segment, offset, .. } = address.base.unwrap_or_default();
+        damaged(address.location, &format!("and its base at byte {offset} of {} do not match their hash", file_name(segment)))
+    })
 }
 
 /// The page that `patch` makes of the bytes that were read from `location`, if they are intact.

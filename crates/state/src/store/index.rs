@@ -4,7 +4,8 @@
 //! bytes: a head, a row for each child, the record, and the *sums* once an edit has computed them.
 //!
 //! Between each child and the next lies one branch of the binary trie, called a *fork* here. It has the number
-//! of the child before it, and shares that child's row.
+//! of the child before it, and shares that child's row. A fork of two children has no sum: it is as cheap to hash
+//! again as to carry along.
 
 use std::ops::Range as Span;
 
@@ -17,8 +18,9 @@ use crate::format::{Levels, Range, Side, Totals, bit_at, first_difference};
 /// The record's length (u32), the number of children (u16), and the top fork (u16).
 const HEAD_BYTES: usize = 8;
 
-/// Where the child starts (u32), then the fork's bit and its two sides (u16 each).
-type Row = [u8; 10];
+/// Where the child starts (u32), then the fork's bit, its two sides and the number of its sum (u16 each). The last
+/// child has no fork, so its row gives the count of sums.
+type Row = [u8; 12];
 
 /// A fork's hash, items and bytes.
 type Sum = [u8; 48];
@@ -28,6 +30,9 @@ const CHANGED: u32 = 1 << 31;
 
 /// In a fork's side: this is a child's number, and no fork's.
 const CHILD: u16 = 1 << 15;
+
+/// In place of the number of a fork's sum.
+const NO_SUM: u16 = u16::MAX;
 
 /// The parts of an indexed record.
 #[derive(Clone, Copy)]
@@ -64,9 +69,11 @@ pub fn indexed(record: &[u8], changed: &[usize]) -> Record {
     let mut bytes = Vec::with_capacity(HEAD_BYTES + rows.len() * size_of::<Row>() + record.len());
     bytes.extend((record.len() as u32).to_le_bytes());
     bytes.extend_from_slice([rows.len() as u16, open[0]].map(u16::to_le_bytes).as_flattened());
-    for (start, fork) in rows {
+    let mut sums = 0..;
+    for ((start, [bit, left, right]), number) in rows.into_iter().zip(0..) {
+        let sum = (left & right & CHILD == 0 || number == open[0]).then(|| sums.next()).flatten();
         bytes.extend(start.to_le_bytes());
-        bytes.extend_from_slice(fork.map(u16::to_le_bytes).as_flattened());
+        bytes.extend_from_slice([bit, left, right, sum.unwrap_or(NO_SUM)].map(u16::to_le_bytes).as_flattened());
     }
     bytes.extend_from_slice(record);
     bytes.into()
@@ -165,8 +172,8 @@ impl<'a> Index<'a> {
 #[derive(Default)]
 pub struct Rehash {
     levels: Levels,
-    /// For each fork in `levels`: where its sum is in the buffer, and its size.
-    forks: Vec<(usize, Totals)>,
+    /// For each fork in `levels`: where its sum is in the buffer if it has one, and its size.
+    forks: Vec<(Option<usize>, Totals)>,
 }
 
 /// The work on one record.
@@ -191,13 +198,14 @@ impl Rehash {
     ) -> Option<usize> {
         let sums = start + record_span(&buffer[start..]).end;
         let is_summed = buffer.len() > sums;
-        buffer.resize(sums + (usize::from(short(&buffer[start..], 4)) - 1) * size_of::<Sum>(), 0);
+        let count = Index::of(&buffer[start..]).rows.last().map_or(0, |row| short(row, 10));
+        buffer.resize(sums + usize::from(count) * size_of::<Sum>(), 0);
         let index = Index::of(&buffer[start..]);
         let mut paths = Paths { index, sums, is_summed, largest_child: 0, smallest_fork: u64::MAX };
         let totals = self.side(&mut paths, index.top, changed).totals;
         let floor = record::floor(range, tier);
         (record::tier(range, totals) == tier && paths.largest_child <= floor && floor < paths.smallest_fork)
-            .then(|| sums + usize::from(index.top) * size_of::<Sum>())
+            .then(|| sums + usize::from(short(&index.rows[usize::from(index.top)], 10)) * size_of::<Sum>())
     }
 
     fn side<'a>(&mut self, paths: &mut Paths<'a>, at: u16, changed: &[usize]) -> Side<'a> {
@@ -207,15 +215,16 @@ impl Rehash {
             paths.largest_child = paths.largest_child.max(child.splittable_bytes());
             return child.side(index.record);
         }
-        let (row, sum) = (&index.rows[number], &index.sums[number]);
-        if changed.is_empty() && paths.is_summed {
+        let row = &index.rows[number];
+        let kept = Some(short(row, 10)).filter(|sum| *sum != NO_SUM).map(usize::from);
+        if let Some(sum) = kept.filter(|_| changed.is_empty() && paths.is_summed).map(|sum| &index.sums[sum]) {
             let hash = sum.first_chunk().expect("a sum starts with its hash");
             return Side::hashed(index.child(number).lowest, short(row, 4), totals(sum), hash);
         }
         let (left, right) = changed.split_at(changed.partition_point(|position| *position <= number));
         let (left, right) = (self.side(paths, short(row, 6), left), self.side(paths, short(row, 8), right));
         let fork = self.levels.join(&left, &right, short(row, 4));
-        self.forks.push((paths.sums + number * size_of::<Sum>(), fork.totals));
+        self.forks.push((kept.map(|sum| paths.sums + sum * size_of::<Sum>()), fork.totals));
         paths.smallest_fork = paths.smallest_fork.min(fork.totals.bytes);
         fork
     }
@@ -224,6 +233,7 @@ impl Rehash {
     pub fn finish(&mut self, buffer: &mut [u8]) {
         self.levels.hash_all();
         for (index, (at, totals)) in self.forks.drain(..).enumerate() {
+            let Some(at) = at else { continue };
             let sum = &mut buffer[at..][..size_of::<Sum>()];
             sum[..32].copy_from_slice(self.levels.hash(index));
             sum[32..].copy_from_slice([totals.items, totals.bytes].map(u64::to_le_bytes).as_flattened());

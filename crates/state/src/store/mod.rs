@@ -12,6 +12,7 @@ pub mod record;
 pub mod segment;
 pub mod space;
 pub mod spool;
+mod tally;
 
 use std::{
     io,
@@ -34,8 +35,9 @@ use files::Files;
 use manifest::Manifest;
 use record::Location;
 use segment::{Segment, Segments, Usage};
-use space::{Cleaning, Tally};
+use space::Cleaning;
 use spool::Register;
+use tally::Tally;
 
 /// How much is copied at once.
 const COPY_BYTES: u32 = 4 << 20;

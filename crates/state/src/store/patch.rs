@@ -70,7 +70,9 @@ fn overwrite(mut base: &[u8], mut page: &[u8], most: usize, patch: &mut Vec<u8>)
     /// An edit's three numbers take this much, so it is no dearer to repeat as many equal bytes.
     const GAP: usize = 3;
     loop {
-        let kept = shared_bytes(base, page);
+        let runs = base.as_chunks::<32>().0.iter().zip(page.as_chunks().0);
+        let most_kept = 32 * runs.take_while(|(a, b)| a == b).count();
+        let kept = most_kept + shared_bytes(&base[most_kept..], &page[most_kept..]);
         (base, page) = (&base[kept..], &page[kept..]);
         if page.is_empty() {
             return true;

@@ -94,6 +94,16 @@ impl Location {
         (((self.id().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * count as u64) >> 32) as usize
     }
 
+    /// Whether `next` follows it in the same file, with at most `gap` bytes between them.
+    pub fn is_shortly_before(self, next: Self, gap: u32) -> bool {
+        self.segment == next.segment && next.offset.checked_sub(self.offset + self.size).is_some_and(|it| it <= gap)
+    }
+
+    /// The bytes from its start to the end of `last`.
+    pub fn through(self, last: Self) -> Self {
+        Self { size: last.offset + last.size - self.offset, ..self }
+    }
+
     /// Which bytes of `outer` these are, if they are all inside it.
     pub fn within(self, outer: Self) -> Option<Span<usize>> {
         let start = self.offset.checked_sub(outer.offset)? as usize;
@@ -282,9 +292,10 @@ pub fn child_at(body: &[u8], start: usize) -> Option<Encoded<'_>> {
 
 /// Hashes the levels above the children in `body`, which is a record without its checksum. It gives `None`
 /// unless those levels are all in one tier, with the children below it, as they must be in a record.
-pub fn summarize(range: Range, body: &[u8]) -> Option<Summary> {
+pub fn summarize(range: Range, body: &[u8], levels: &mut Levels) -> Option<Summary> {
     // The subtrees that wait for a sibling, each with the bit in which it first differs from the one before.
-    let (mut levels, mut stack) = (Levels::default(), Vec::<(u16, Side)>::with_capacity(USUAL_CHILDREN));
+    let mut stack = Vec::<(u16, Side)>::with_capacity(USUAL_CHILDREN);
+    levels.clear();
     let (mut children, mut previous) = (children_in(body), &[][..]);
     let (mut largest_child, mut smallest_branch) = (0, u64::MAX);
     loop {
@@ -302,8 +313,8 @@ pub fn summarize(range: Range, body: &[u8]) -> Option<Summary> {
         (largest_child, previous) = (largest_child.max(child.splittable_bytes()), child.lowest);
     }
     let (_, top) = stack.pop()?;
-    let floor = floor(range, Some(tier(range, top.totals)).filter(|tier| *tier > 0)?);
     levels.hash_all();
+    let floor = floor(range, Some(tier(range, top.totals)).filter(|tier| *tier > 0)?);
     levels.summary(&top).filter(|_| largest_child <= floor && floor < smallest_branch)
 }
 

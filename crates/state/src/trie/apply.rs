@@ -117,8 +117,10 @@ impl Trie {
         let room = indexes.iter().map(|at| edits[*at].changes.len()).sum::<usize>().min(self.group_keys());
         let (mut below, mut positions) = (Vec::with_capacity(room), Vec::with_capacity(room));
         let mut opened = Vec::with_capacity(indexes.len());
-        let wanted =
-            Vec::from_iter(indexes.iter().map(|at| (&edits[*at].link, &edits[*at].changes[0].0[..])));
+        let wanted = Vec::from_iter(indexes.iter().map(|at| {
+            let Edit { link, changes } = &edits[*at];
+            (link, (changes.len() == 1).then(|| &changes[0].0[..]))
+        }));
         for (&index, branch) in indexes.iter().zip(self.open_branches(&wanted, true)?.into_iter().flatten()) {
             let changes = edits[index].changes;
             let (start, mut rest) = (below.len(), changes);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use stepwise_types::Hash;
 
-use super::link::{Heat, Link, Node, Place, Slot, Stored};
+use super::{desk::Desk, link::{Heat, Link, Node, Place, Slot, Stored}};
 use crate::{
     format::{Range, Summary},
     store::{
@@ -164,16 +164,10 @@ impl Branch {
         }
     }
 
-    /// Has the processor start loading about as much as its rows and its record take.
+    /// Has the processor start loading its first `bytes`: its rows, then its record, then its sums.
     #[inline]
-    pub fn expect(&self) {
-        prefetch(&self.bytes[..self.bytes.len().min(5 * record::USUAL_BYTES / 4)]);
-    }
-
-    /// The same for all of it.
-    #[inline]
-    pub fn expect_all(&self) {
-        prefetch(&*self.bytes);
+    pub fn expect(&self, bytes: usize) {
+        prefetch(&self.bytes[..self.bytes.len().min(bytes)]);
     }
 
     /// The length of what [`Self::put`] appends.
@@ -274,7 +268,8 @@ impl BranchWriter {
 
     /// The branch of the children so far, which must belong in one record.
     pub fn summarize(self, range: Range) -> (Summary, Branch) {
-        let summary = record::summarize(range, &self.record).expect("they belong in one record");
+        let summary = Desk::with(|desk| record::summarize(range, &self.record, &mut desk.levels));
+        let summary = summary.expect("they belong in one record");
         let branch = self.finish(&summary.hash);
         (summary, branch)
     }

@@ -5,7 +5,7 @@
 use std::cell::Cell;
 
 use super::fetch::Fetched;
-use crate::store::index::Rehash;
+use crate::{format::Levels, store::index::Rehash};
 
 /// A desk that huge values have made larger than this is not kept.
 const KEPT_BYTES: usize = 8 << 20;
@@ -19,8 +19,10 @@ pub struct Desk {
     pub made: Vec<u8>,
     /// One new patch.
     pub patch: Vec<u8>,
-    /// The new branches' hashes.
+    /// The revised branches' hashes.
     pub rehash: Rehash,
+    /// Those of one new branch.
+    pub levels: Levels,
 }
 
 thread_local! {

@@ -154,9 +154,9 @@ impl Trie {
         }
     }
 
-    /// Each branch, indexed, given with the first key that will be looked for in it. Unless it `waits`, it
+    /// Each branch, indexed, given with the key that will be looked for in it if there is only one. Unless it `waits`, it
     /// leaves out those that need the device.
-    pub(super) fn open_branches(self, wanted: &[(&Link, &[u8])], waits: bool) -> Result<Vec<Option<Branch>>> {
+    pub(super) fn open_branches(self, wanted: &[(&Link, Option<&[u8]>)], waits: bool) -> Result<Vec<Option<Branch>>> {
         let stored = wanted.iter().enumerate().filter_map(|(at, (link, _))| match &link.place {
             Place::Stored(stored) if self.heat == Heat::Hot => Some((at, &link.summary.hash, stored)),
             _ => None,
@@ -175,7 +175,7 @@ impl Trie {
             let branch = on_device.binary_search(&at).is_err().then(|| link.branch(self.heat)).transpose()?;
             branches.push(branch.map(Branch::indexed).inspect(|branch| {
                 let index = branch.index();
-                prefetch(&index.record[index.span(index.route(key))]);
+                prefetch(key.map_or(index.record, |key| &index.record[index.span(index.route(key))]));
             }));
         }
         Ok(branches)

@@ -278,11 +278,11 @@ impl Slot {
             .expect("every node has a place by now")
     }
 
-    /// Has the processor start loading what [`Self::put`] needs first.
-    pub fn expect(&self) {
+    /// Has the processor start loading the first `bytes` of an unwritten node, and its reference count.
+    pub fn expect(&self, bytes: usize) {
         match &*self.node() {
-            Node::Page(record) => prefetch(&**record),
-            Node::Branch(_, branch) => branch.expect(),
+            Node::Page(record) => prefetch(&record[..record.len().min(bytes)]),
+            Node::Branch(_, branch) => branch.expect(bytes),
             Node::Stored(_) | Node::Exhibit(_) => {}
         }
     }

@@ -14,7 +14,7 @@ use crate::{
     },
     store::{
         files::check_pages,
-        record::{Location, Record},
+        record::Record,
     },
 };
 
@@ -51,10 +51,7 @@ impl Trie {
     pub fn read_pages(self, links: &[Link]) -> Result<Pages> {
         let is_near = |a: &Link, b: &Link| {
             let [a, b] = [a, b].map(|link| on_disk(link).map(|stored| stored.address.location));
-            a.zip(b).is_some_and(|(a, b)| {
-                a.segment == b.segment
-                    && b.offset.checked_sub(a.offset + a.size).is_some_and(|gap| gap <= GAP_BYTES)
-            })
+            a.zip(b).is_some_and(|(a, b)| a.is_shortly_before(b, GAP_BYTES))
         };
         let mut read = Pages { pages: Vec::with_capacity(links.len()), buffers: Vec::new() };
         for run in links.chunk_by(is_near) {
@@ -64,8 +61,7 @@ impl Trie {
                 read.pages.push((run[0].clone(), buffer, 0..read.buffers[buffer].len()));
                 continue;
             };
-            let (start, end) = (first.address.location, last.address.location);
-            let all = Location { size: end.offset + end.size - start.offset, ..start };
+            let all = first.address.location.through(last.address.location);
             read.buffers.push(first.files.read(all)?);
             let span = |link: &Link| link.location().and_then(|it| it.within(all)).expect("it is in its run");
             read.pages.extend(run.iter().map(|link| (link.clone(), buffer, span(link))));

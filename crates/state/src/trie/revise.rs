@@ -50,7 +50,7 @@ struct Draft {
 impl Trie {
     /// Gives `done` each new branch in turn, or `None` if its children no longer belong in one record.
     pub(super) fn revise(self, revisions: &[Revision], mut done: impl FnMut(Option<Link>)) {
-        let expect = |revision: &Revision| revision.branch.expect_all();
+        let expect = |revision: &Revision| revision.branch.expect(usize::MAX);
         revisions.iter().take(AHEAD).for_each(expect);
         let (mut ahead, mut drafts) =
             (revisions.iter().skip(AHEAD), Vec::with_capacity(revisions.len().min(AT_ONCE)));

@@ -158,6 +158,7 @@ impl<F: Fn(u32) -> bool> Mover<F> {
 
     fn evacuate_branch(&self, trie: Trie, link: &Link, must_move: bool) -> Result<Option<Link>> {
         let (mut branch, mut positions, mut children) = (link.branch(trie.heat)?, Vec::new(), Vec::new());
+        branch.expect(usize::MAX);
         for (position, child) in branch.children().enumerate() {
             let stays = tier(trie.range, child.encoded.totals) <= self.round.tier()
                 && child.address().is_some_and(|address| !address.locations().any(|it| self.leaves(it)));
