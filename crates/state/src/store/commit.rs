@@ -244,12 +244,15 @@ fn settle(plan: Plan, tree: &Tree, manifest: &Manifest, files: &Arc<Files>) {
 
 /// Points written nodes at their records.
 pub(super) fn settle_all(plan: Plan, files: &Arc<Files>) {
-    plan.into_par_iter().chunks(SETTLED_AT_ONCE).with_min_len(PARALLEL_NODES / SETTLED_AT_ONCE).for_each_init(
-        || Arc::new(Files::clone(files)),
-        |files, nodes| {
-            nodes.iter().for_each(|(_, slot)| prefetch(&**slot));
-            nodes.iter().for_each(|(_, slot)| slot.expect(0));
-            nodes.into_iter().for_each(|(location, slot)| slot.settle(location, files.clone()));
-        },
-    );
+    plan.into_par_iter()
+        .chunks(SETTLED_AT_ONCE)
+        .with_min_len(PARALLEL_NODES / SETTLED_AT_ONCE)
+        .for_each_init(
+            || Arc::new(Files::clone(files)),
+            |files, nodes| {
+                nodes.iter().for_each(|(_, slot)| prefetch(&**slot));
+                nodes.iter().for_each(|(_, slot)| slot.expect(0));
+                nodes.into_iter().for_each(|(location, slot)| slot.settle(location, files.clone()));
+            },
+        );
 }

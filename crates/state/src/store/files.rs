@@ -178,7 +178,10 @@ fn blank(location: Location) -> Record {
 fn checked_delta(address: Address, hash: &Hash, delta: &[u8], base: &[u8]) -> Result<(Vec<u8>, Vec<usize>)> {
     delta::apply(delta, base).filter(|(whole, _)| record::is_branch(whole, hash)).ok_or_else(|| {
         let Location { segment, offset, .. } = address.base.unwrap_or_default();
-        damaged(address.location, &format!("and its base at byte {offset} of {} do not match their hash", file_name(segment)))
+        damaged(
+            address.location,
+            &format!("and its base at byte {offset} of {} do not match their hash", file_name(segment)),
+        )
     })
 }
 

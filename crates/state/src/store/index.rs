@@ -73,7 +73,9 @@ pub fn indexed(record: &[u8], changed: &[usize]) -> Record {
     for ((start, [bit, left, right]), number) in rows.into_iter().zip(0..) {
         let sum = (left & right & CHILD == 0 || number == open[0]).then(|| sums.next()).flatten();
         bytes.extend(start.to_le_bytes());
-        bytes.extend_from_slice([bit, left, right, sum.unwrap_or(NO_SUM)].map(u16::to_le_bytes).as_flattened());
+        bytes.extend_from_slice(
+            [bit, left, right, sum.unwrap_or(NO_SUM)].map(u16::to_le_bytes).as_flattened(),
+        );
     }
     bytes.extend_from_slice(record);
     bytes.into()
@@ -217,7 +219,8 @@ impl Rehash {
         }
         let row = &index.rows[number];
         let kept = Some(short(row, 10)).filter(|sum| *sum != NO_SUM).map(usize::from);
-        if let Some(sum) = kept.filter(|_| changed.is_empty() && paths.is_summed).map(|sum| &index.sums[sum]) {
+        if let Some(sum) = kept.filter(|_| changed.is_empty() && paths.is_summed).map(|sum| &index.sums[sum])
+        {
             let hash = sum.first_chunk().expect("a sum starts with its hash");
             return Side::hashed(index.child(number).lowest, short(row, 4), totals(sum), hash);
         }

@@ -96,7 +96,8 @@ impl Location {
 
     /// Whether `next` follows it in the same file, with at most `gap` bytes between them.
     pub fn is_shortly_before(self, next: Self, gap: u32) -> bool {
-        self.segment == next.segment && next.offset.checked_sub(self.offset + self.size).is_some_and(|it| it <= gap)
+        self.segment == next.segment
+            && next.offset.checked_sub(self.offset + self.size).is_some_and(|it| it <= gap)
     }
 
     /// The bytes from its start to the end of `last`.

@@ -154,8 +154,9 @@ impl<'a> Tally<'a> {
                 None => unread.push((&stored.files, (stored.address, &link.summary.hash))),
             }
         }
-        let mut add_pages =
-            |record: &[u8]| record::children(record).for_each(|page| counter.add(page.address().location, sign));
+        let mut add_pages = |record: &[u8]| {
+            record::children(record).for_each(|page| counter.add(page.address().location, sign))
+        };
         cached.iter().for_each(|bytes| add_pages(Index::of(bytes).record));
         unread.chunk_by(|(a, _), (b, _)| a.is_same_commit(b)).try_for_each(|run| {
             run[0].0.branches(&Vec::from_iter(run.iter().map(|(_, branch)| *branch)), &mut add_pages)
@@ -217,7 +218,10 @@ fn different_children(branches: &[Option<Branch>; 2]) -> [Vec<Link>; 2] {
         match [old.as_mut().and_then(Iterator::next), new.as_mut().and_then(Iterator::next)] {
             [None, None] => return links,
             [Some(old), Some(new)] if old.address() == new.address() => {}
-            pair => pair.iter().zip(&mut links).for_each(|(child, links)| links.extend(child.as_ref().map(|it| it.link()))),
+            pair => pair
+                .iter()
+                .zip(&mut links)
+                .for_each(|(child, links)| links.extend(child.as_ref().map(|it| it.link()))),
         }
     }
 }

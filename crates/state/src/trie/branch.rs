@@ -9,7 +9,10 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use stepwise_types::Hash;
 
-use super::{desk::Desk, link::{Heat, Link, Node, Place, Slot, Stored}};
+use super::{
+    desk::Desk,
+    link::{Heat, Link, Node, Place, Slot, Stored},
+};
 use crate::{
     format::{Range, Summary},
     store::{

@@ -156,7 +156,11 @@ impl Trie {
 
     /// Each branch, indexed, given with the key that will be looked for in it if there is only one. Unless it `waits`, it
     /// leaves out those that need the device.
-    pub(super) fn open_branches(self, wanted: &[(&Link, Option<&[u8]>)], waits: bool) -> Result<Vec<Option<Branch>>> {
+    pub(super) fn open_branches(
+        self,
+        wanted: &[(&Link, Option<&[u8]>)],
+        waits: bool,
+    ) -> Result<Vec<Option<Branch>>> {
         let stored = wanted.iter().enumerate().filter_map(|(at, (link, _))| match &link.place {
             Place::Stored(stored) if self.heat == Heat::Hot => Some((at, &link.summary.hash, stored)),
             _ => None,

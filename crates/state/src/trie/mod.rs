@@ -14,6 +14,7 @@ mod fetch;
 pub mod get;
 pub mod link;
 pub mod pages;
+mod preload;
 mod revise;
 pub mod rewrite;
 pub mod spans;

@@ -12,10 +12,7 @@ use crate::{
         Prefix, Summary, bit_at, first_difference,
         page::{self, Batch},
     },
-    store::{
-        files::check_pages,
-        record::Record,
-    },
+    store::{files::check_pages, record::Record},
 };
 
 /// Records with no more than this between them are read together.

@@ -69,6 +69,10 @@ fn payments_on_any_recent_fork_can_be_committed_cleaned_and_reopened() {
                 drop(store);
                 disk.crash(round);
                 store = Store::open(Arc::new(disk.clone())).unwrap();
+                let mut from = Some(Vec::new());
+                while let Some(key) = from.filter(|_| seed % 2 == 0) {
+                    from = store.latest().0.preload(&key).unwrap();
+                }
                 versions = vec![Version { tree: store.latest().0, ..chosen }];
             }
         }
@@ -123,11 +127,9 @@ fn a_flipped_byte_in_a_delta_or_its_base_is_never_a_wrong_answer() {
     let (old_files, paid) = (clean.copy(), pay(&first, random, 12));
     store.commit(&paid.tree, b"").unwrap();
     let keys = Vec::from_iter(paid.items[0].keys());
-    let is_of_pages =
-        |bytes: &[u8]| first.items[0].values().step_by(40).any(|it| bytes.windows(80).any(|w| w == it));
     for name in clean.list().unwrap().into_iter().filter(|name| name != "manifest") {
         let (bytes, old) = (clean.read(&name).unwrap(), old_files.read(&name).map_or(0, |it| it.len()));
-        for offset in (0..bytes.len()).step_by(if is_of_pages(&bytes) { 9973 } else { 41 }) {
+        for offset in (0..bytes.len()).step_by(if is_of_pages(&first, &bytes) { 9973 } else { 41 }) {
             let disk = clean.copy();
             assert!(disk.flip(&name, offset as u64));
             let (tree, _) = Store::open(Arc::new(disk)).unwrap().latest();
@@ -138,4 +140,27 @@ fn a_flipped_byte_in_a_delta_or_its_base_is_never_a_wrong_answer() {
             }
         }
     }
+}
+
+#[test]
+fn preloaded_branches_are_not_read_again() {
+    let (random, (disk, store)) = (&mut random(0), new_store());
+    let mut version = pay(&committed(&store, random), random, 40);
+    store.commit(&version.tree, b"").unwrap();
+    drop(store);
+    version.tree = Store::open(Arc::new(disk.clone())).unwrap().latest().0;
+    assert_eq!(version.tree.preload(&[]).unwrap(), None);
+    let hash = version.tree.root(Range::Headers);
+    for name in disk.list().unwrap().iter().filter(|name| !is_of_pages(&version, &disk.read(name).unwrap())) {
+        disk.open(name).unwrap().truncate(0).unwrap();
+    }
+    let paid = pay(&version, random, 40);
+    assert_ne!(paid.tree.root(Range::Headers), hash);
+    assert_eq!(paid.tree.roots(), paid.roots_from_scratch());
+}
+
+/// Whether a file holds the end of any header.
+fn is_of_pages(version: &Version, file: &[u8]) -> bool {
+    let ends = std::collections::BTreeSet::from_iter(version.items[0].values().map(|value| &value[40..80]));
+    file.windows(40).any(|bytes| ends.contains(bytes))
 }
