@@ -183,7 +183,7 @@ We found nothing wrong in the fold. That is an inference from two runs: those ma
 
 ### Filters and a reserve of memory
 
-We built two more savings, and **kept neither**. [experiments/fold-speed](../experiments/fold-speed) has them as patches.
+We built two more savings, and **kept neither**. A simpler form of the first [came later](fold-calls.md). [experiments/fold-speed](../experiments/fold-speed) has them as patches.
 
 - **Filters.** Two accounts in three have no entries, and each costs a read and a hash of 16 KB to find that out. A Bloom filter of 64 bytes
   for each page spares those. A node learns them between blocks before H, which took 0.8 to 1.3 s.

@@ -24,6 +24,8 @@ A call runs ahead at most once and in its turn at most once, so wrong hints at w
 of heavy calls cannot outrun the check of its weight. Settings order nothing, since otherwise all payments in one currency would form one chain. After a write to one, its
 later readers in that round run again.
 
+A guess now names its inputs by [versions](fold-calls.md#what-was-built), and not by their bytes.
+
 `engine/tests/engine/parallel.rs` compares 1, 2 and 5 threads. One test runs random programs with right, wrong and missing hints and one account in half of all steps, and the other
 runs Marrow through a sweep and a fold. Both caught two planted bugs: checking only a call's first input, and not charging its first item.
 
