@@ -14,7 +14,6 @@ mod fetch;
 pub mod get;
 pub mod link;
 pub mod pages;
-mod preload;
 mod revise;
 pub mod rewrite;
 pub mod spans;

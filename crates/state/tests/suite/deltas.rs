@@ -69,10 +69,6 @@ fn payments_on_any_recent_fork_can_be_committed_cleaned_and_reopened() {
                 drop(store);
                 disk.crash(round);
                 store = Store::open(Arc::new(disk.clone())).unwrap();
-                let mut from = Some(Vec::new());
-                while let Some(key) = from.filter(|_| seed % 2 == 0) {
-                    from = store.latest().0.preload(&key).unwrap();
-                }
                 versions = vec![Version { tree: store.latest().0, ..chosen }];
             }
         }
@@ -140,23 +136,6 @@ fn a_flipped_byte_in_a_delta_or_its_base_is_never_a_wrong_answer() {
             }
         }
     }
-}
-
-#[test]
-fn preloaded_branches_are_not_read_again() {
-    let (random, (disk, store)) = (&mut random(0), new_store());
-    let mut version = pay(&committed(&store, random), random, 40);
-    store.commit(&version.tree, b"").unwrap();
-    drop(store);
-    version.tree = Store::open(Arc::new(disk.clone())).unwrap().latest().0;
-    assert_eq!(version.tree.preload(&[]).unwrap(), None);
-    let hash = version.tree.root(Range::Headers);
-    for name in disk.list().unwrap().iter().filter(|name| !is_of_pages(&version, &disk.read(name).unwrap())) {
-        disk.open(name).unwrap().truncate(0).unwrap();
-    }
-    let paid = pay(&version, random, 40);
-    assert_ne!(paid.tree.root(Range::Headers), hash);
-    assert_eq!(paid.tree.roots(), paid.roots_from_scratch());
 }
 
 /// Whether a file holds the end of any header.
