@@ -195,7 +195,7 @@ impl Draft {
         self.apply_signed(block, || ())
     }
 
-    /// The same as [`Self::apply`], for a caller that has run `all_signed` on the block itself. It calls
+    /// The same as [`Self::apply`], for a caller that checks the signatures itself. It calls
     /// `before_roots` once the transactions have run, which is as far as a leader's `in_time` reaches.
     pub fn apply_signed(
         &mut self,

@@ -7,7 +7,7 @@ use std::time::Duration;
 pub struct Work {
     /// The sweep steps that the block holds, adopted or swept, wherever in the slot they ran.
     pub sweep: Duration,
-    /// Signature checks. A leader has done them at admission, which is not counted.
+    /// Signature checks, but for those made on idle cores meanwhile. A leader has done them at admission, which is not counted.
     pub signatures: Duration,
     /// Governance, transactions and roots.
     pub execution: Duration,

@@ -74,6 +74,20 @@ fn nothing_accepted_expires_in_a_long_threefold_overload() {
     });
 }
 
+/// Like nodes that have restarted or were cut off, they have no backlog to go by, and refused clients find them.
+#[test]
+fn nothing_expires_at_nodes_that_clients_reach_only_late_in_an_overload() {
+    simulate_with(VALIDATORS, 9, async |cluster| {
+        let mut clients = Clients::default();
+        for (blocks, nodes) in [(30, VALIDATORS / 2), (10, VALIDATORS)] {
+            for _ in 0..blocks {
+                clients.offer(cluster, 3 * BLOCK, &Vec::from_iter(0..nodes)).await;
+            }
+        }
+        clients.longest_wait(cluster).await;
+    });
+}
+
 #[test]
 fn a_flood_at_other_nodes_does_not_starve_what_one_node_took_before() {
     simulate_with(VALIDATORS, 2, async |cluster| {

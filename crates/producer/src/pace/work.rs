@@ -22,7 +22,7 @@ pub struct Step {
 pub struct Measured {
     /// The transactions in it.
     pub transactions: u64,
-    /// Checking their signatures in one go. A leader has checked them at admission instead.
+    /// Checking the signatures that were left after the roots. A leader has checked them at admission instead.
     pub signatures: Option<Duration>,
     /// Running them, and the roots.
     pub execution: Duration,

@@ -1,7 +1,7 @@
 //! The waiting transactions of one size: what is accepted, and in which turn.
 
 use super::{
-    Admitted,
+    Admitted, COMMON_BYTES,
     outbox::Outbox,
     rest::Wait,
     room::{Drained, LATE_BLOCKS, Room},
@@ -199,6 +199,7 @@ impl Lane {
         height: Height,
         receipts: &[Receipt],
         has_parked_items: bool,
+        is_crowded: bool,
     ) -> Vec<Arc<Checked>> {
         let ran = Vec::from_iter(
             receipts.iter().filter_map(|receipt| self.take(&receipt.id)).filter(|entry| entry.peer.is_none()),
@@ -208,6 +209,9 @@ impl Lane {
         let mut gone = self.advance(height);
         let waited = self.fresh.keys().next().map_or(0, |arrived| height.saturating_sub(*arrived));
         self.room.observe(Drained { own: bytes, calls: receipts.len(), waited });
+        if is_crowded && ran.is_empty() {
+            self.room.suspect_overload(receipts.len() * COMMON_BYTES);
+        }
         gone.extend(ran.into_iter().map(|entry| entry.checked));
         gone
     }

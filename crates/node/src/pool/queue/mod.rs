@@ -15,13 +15,16 @@ pub use outbox::{BATCH_COUNT, Batch, Recipient};
 use lane::{BLOCKS_IN_MEMORY, Lane};
 use std::sync::Arc;
 use stepwise_engine::Checked;
-use stepwise_types::{Hash, Height, PublicKey, Receipt, Transaction};
+use stepwise_types::{Hash, Height, PublicKey, Receipt, Transaction, limits::PROMISED_EXPIRY};
 
 /// A transaction counts as at least this size, since blocks fill by count as well as by bytes.
 const COMMON_BYTES: usize = 256;
 
 /// The largest transaction in the small lane.
 const SMALL_BYTES: usize = 1024;
+
+/// Blocks show an overload if most of what they run was signed over so many blocks before, to judge by the usual expiry.
+const OLD_BLOCKS: Height = 4;
 
 /// A transaction that passed admission.
 pub struct Admitted {
@@ -123,7 +126,13 @@ impl Queue {
         receipts: &[Receipt],
         has_parked_items: bool,
     ) -> Vec<Arc<Checked>> {
-        self.lanes.iter_mut().flat_map(|lane| lane.finalized(height, receipts, has_parked_items)).collect()
+        let is_old = |receipt: &&Receipt| receipt.expires + OLD_BLOCKS < height + PROMISED_EXPIRY;
+        let old = receipts.iter().filter(is_old).count();
+        // A fast node may expect several times the calls that slower ones, or heavy calls, allow.
+        let is_crowded =
+            2 * old > receipts.len() && 8 * receipts.len() * COMMON_BYTES >= self.lanes[0].room.block();
+        let finalize = |lane: &mut Lane| lane.finalized(height, receipts, has_parked_items, is_crowded);
+        self.lanes.iter_mut().flat_map(finalize).collect()
     }
 
     /// Moves to a height, drops what `is_done` or has expired, and gives clients' transactions among that.

@@ -64,6 +64,17 @@ impl Room {
         }
     }
 
+    /// Takes in a block that shows an overload at other nodes, and whose calls take at least so many `bytes`.
+    ///
+    /// A node that has restarted or had no clients has no backlog to go by. All refused clients would find it, and
+    /// it would accept many times its share. So it starts from an even one.
+    pub fn suspect_overload(&mut self, bytes: usize) {
+        if self.overloaded <= 1 {
+            (self.share, self.overloaded) = (bytes.div_ceil(self.validators), MEMORY_BLOCKS - 1);
+            self.recent.clear();
+        }
+    }
+
     pub fn block(&self) -> usize {
         self.block
     }

@@ -79,7 +79,8 @@ impl Queue {
         let numbers = BTreeSet::from_iter(numbers);
         let ran = self.transactions().filter(|it| numbers.contains(&number(it)));
         let ids = ran.map(Checked::id).chain(iter::repeat(Hash::default())).take(calls.max(numbers.len()));
-        let receipts = Vec::from_iter(ids.map(|id| Receipt { id, expires: 0, outcome: Outcome::Succeeded }));
+        let expires = self.height() + 50;
+        let receipts = Vec::from_iter(ids.map(|id| Receipt { id, expires, outcome: Outcome::Succeeded }));
         let gone = self.finalized(self.height() + 1, &receipts, has_parked_items);
         gone.iter().map(|checked| number(checked)).filter(|number| !numbers.contains(number)).collect()
     }
@@ -446,4 +447,14 @@ fn a_block_is_topped_up_with_only_what_has_arrived_since() {
     assert!(queue.insert(copy(1, FRONT, 3)) && queue.pay(1, 4) && queue.pay(1, 1));
     assert!(queue.in_block_order(latest, |_| true).into_iter().map(|it| number(it)).eq([3, 4]));
     assert!(queue.in_block_order(queue.latest(), |_| true).is_empty());
+}
+
+#[test]
+fn a_node_with_no_backlog_takes_an_even_share_only_after_a_sizeable_block_of_old_transactions() {
+    for (calls, blocks_left, taken) in [(CAPACITY, 20, 38), (CAPACITY, 48, 375), (CAPACITY / 10, 20, 375)] {
+        let mut queue = queue();
+        let receipt = Receipt { id: Hash::default(), expires: 2 + blocks_left, outcome: Outcome::Succeeded };
+        queue.finalized(2, &vec![receipt; calls], false);
+        assert_eq!((0..1000).filter(|&number| queue.pay(0, number)).count(), taken);
+    }
 }
