@@ -171,3 +171,21 @@ the new code in 10.
   Without huge pages in the allocator, each held 64 MB of its own at a similar point.
 - With 19 validators to a core, the machine was half idle and blocks still shrank to their floor of 500 transfers. All validators
   execute at the same moment, and the pace counts wall time.
+
+## What 0.5.0 added
+
+We read each new message for its cost to one validator, and then ran 60 and 250 at 50 transfers a second. Nothing grows faster than the number of peers, so nothing was changed.
+
+| Added | One validator sends, a block | Its work |
+|---|---|---|
+| Clock readings | One to each peer | A sort of all readings, about ten times a second |
+| Pace and staging reports | Two each to 64 coming leaders at most | One look-up for each that it hears |
+| Protocol adverts | Under 20, since their period grows with the peers | A pass over the peers, four times a block |
+| Names in the status | Nothing | One look-up for each validator, when asked |
+
+| One run each | 60 validators | 250 | Each further peer |
+|---|---|---|---|
+| Sent a block: 0.2.0; 0.5.0 | 271; 282 kB | 441; 460 kB | 0.89; 0.93 kB |
+| Processor time a block | 94; 161 ms | 145; 285 ms | 0.27; 0.65 ms |
+
+The times do not compare: 0.2.0 ran on three machines, and 0.5.0 on one other. We did not run the two side by side, so a part of that rise may be real.
