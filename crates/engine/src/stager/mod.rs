@@ -40,6 +40,8 @@ struct Shared {
     census: ArcSwapOption<Census>,
     work: Mutex<Option<Work>>,
     is_awaited: AtomicBool,
+    /// Whether the last piece was one of the census.
+    has_just_counted: AtomicBool,
 }
 
 /// What one call of [`Stager::work`] did.
@@ -76,6 +78,7 @@ impl Stager {
             census: ArcSwapOption::empty(),
             work: Mutex::default(),
             is_awaited: AtomicBool::new(false),
+            has_just_counted: AtomicBool::new(false),
         }))
     }
 
@@ -97,14 +100,26 @@ impl Stager {
         let Some(migration) = system.open_migration() else { return Ok(Worked::Idle) };
         let (conversion, step_weight) = (&state.conversion_of(migration)?, state.params().step_weight);
         let is_awaited = self.0.is_awaited.load(Relaxed);
-        if let Some((_, cursor)) = migration.cursor.position().filter(|_| conversion.folds() && !is_awaited)
-            && let Some(census) = census.or_else(|| Census::new(state, terms.clone(), cursor).map(Arc::new))
-            && let Some((census, bytes)) = census.further(state, give_way)?
+        let count = || -> Result<Option<Worked>, Fault> {
+            let cursor = migration.cursor.position().filter(|_| conversion.folds());
+            let new = || Census::new(state, terms.clone(), cursor?.1).map(Arc::new);
+            let Some(census) = cursor.and_then(|_| census.clone().or_else(new)) else { return Ok(None) };
+            Ok(census.further(state, give_way)?.map(|(census, bytes)| {
+                self.0.census.store(Some(Arc::new(census)));
+                self.0.has_just_counted.store(true, Relaxed);
+                Worked::Piece { weight: bytes, bytes: 0 }
+            }))
+        };
+        // Blocks after H are sized as if this node staged, so the census then takes turns with that.
+        let is_turn =
+            !self.0.has_just_counted.swap(false, Relaxed) || state.system().open_migration().is_none();
+        if is_turn
+            && !is_awaited
+            && let Some(counted) = count()?
         {
-            self.0.census.store(Some(Arc::new(census)));
-            return Ok(Worked::Piece { weight: bytes, bytes: 0 });
+            return Ok(counted);
         }
-        let mut work = held.take().map_or_else(|| Work::new(store, terms), Ok)?;
+        let mut work = held.take().map_or_else(|| Work::new(store, terms.clone()), Ok)?;
         let publish = |table: &Table| published.store(Arc::new(table.clone()));
         work.is_awaited = is_awaited;
         let worked = work.piece(state, migration, Units { conversion, step_weight, give_way }, &publish);
@@ -114,7 +129,10 @@ impl Stager {
             Ok(_) => *held = Some(work),
             Err(_) => published.store(Arc::default()),
         }
-        worked
+        match worked? {
+            Worked::Idle => Ok(count()?.unwrap_or(Worked::Idle)),
+            piece => Ok(piece),
+        }
     }
 
     /// Says whether a block waits for its steps to be staged. They then go before the census, and before giants that nobody waits for.

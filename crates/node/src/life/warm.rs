@@ -4,7 +4,7 @@
 //! bring them into memory.
 
 use crate::Node;
-use std::{convert::Infallible, hint::black_box, io, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, hint::black_box, io, time::Duration};
 use stepwise_producer::Event;
 use stepwise_types::Block;
 
@@ -17,7 +17,7 @@ const STATE_PER_HEAP: u64 = 2;
 
 /// Staging and the first blocks of a migration take about this much more. It is touched this many blocks before
 /// the upgrade, since caches that are still filling would use it up.
-const MIGRATION_HEAP_BYTES: u64 = 256 << 20;
+const MIGRATION_HEAP_BYTES: u64 = 128 << 20;
 const HEAP_LEAD_BLOCKS: u64 = 3;
 
 /// Warming for an upgrade starts this long before it. A notice can be days, and idle pages do not stay.
@@ -84,10 +84,7 @@ impl Node {
             self.touch_heap(HEAP_BYTES).await;
         }
         if bytes <= MAX_STATE_BYTES {
-            for name in self.blocking(|node| node.storage.disks.state.list()).await.unwrap_or_default() {
-                // A commit may have removed it. A real fault is for the block that needs the file.
-                let _ = self.read_through(name).await;
-            }
+            self.read_state().await;
         }
         let took_ms = self.host.elapsed().saturating_sub(start).as_millis() as u64;
         tracing::info!(took_ms, "warmed the caches");
@@ -95,6 +92,26 @@ impl Node {
 
     fn state_bytes(&self) -> u64 {
         self.opened.get().and_then(|(data, _)| data.store()).map_or(0, |store| store.disk_bytes())
+    }
+
+    /// Reads first what every payment needs, since a slow disk takes several blocks over the whole. A commit may
+    /// remove a file meanwhile, and a real fault is for the block that needs the file.
+    async fn read_state(&self) {
+        let Some(store) = self.opened.get().and_then(|(data, _)| data.store()) else { return };
+        let mut read = BTreeSet::new();
+        self.read_files(store.branch_files(), &mut read).await;
+        let headers = self.in_a_pause(move || store.header_files()).await;
+        self.read_files(headers.unwrap_or_default(), &mut read).await;
+        let all = self.blocking(|node| node.storage.disks.state.list()).await;
+        self.read_files(all.unwrap_or_default(), &mut read).await;
+    }
+
+    async fn read_files(&self, names: Vec<String>, read: &mut BTreeSet<String>) {
+        for name in names {
+            if read.insert(name.clone()) {
+                let _ = self.read_through(name).await;
+            }
+        }
     }
 
     /// The first touch of a page takes a virtual machine up to 10 µs. The allocator keeps what is freed.

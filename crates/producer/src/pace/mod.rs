@@ -142,6 +142,11 @@ impl Pace {
         }
     }
 
+    /// The time that the sweep gets however busy a block is.
+    pub fn floor_time(&self) -> Duration {
+        self.share(FLOOR_PERCENT)
+    }
+
     /// Whether one more step like the last would be within the floor.
     pub fn floor_wants_step(&self, done: &[Step]) -> bool {
         done.len() < MAX_STEPS

@@ -35,6 +35,8 @@ pub struct Peers {
     identity: Option<PublicKey>,
     own: Report,
     own_staged: Staged,
+    /// The steps that this node would convert in the floor's time, however few the rules and the migration leave.
+    full_floor: u32,
     others: BTreeMap<PublicKey, Peer>,
     /// The height of this node's first report.
     first: Option<Height>,
@@ -68,6 +70,7 @@ pub struct Plan {
 pub struct Limits<'a> {
     validators: Vec<Limit<'a>>,
     faults: usize,
+    full_floor: u32,
 }
 
 /// What one validator can take: a capacity, at some percent of its speed.
@@ -97,6 +100,7 @@ impl Peers {
             identity,
             own: Report { height: 0, time_ms: 0, capacity: Capacity::default() },
             own_staged: Staged { steps: 0, rate: u32::MAX },
+            full_floor: 0,
             others: validators
                 .filter(|key| Some(*key) != identity)
                 .map(|key| (key, Peer::default()))
@@ -117,6 +121,11 @@ impl Peers {
         self.first.get_or_insert(report.height);
         (self.own, self.own_staged) = (report, staged);
         self.others.values_mut().for_each(|peer| peer.compare(&self.own, self.own_staged));
+    }
+
+    /// Keeps how many steps this node converts in the floor's time.
+    pub fn set_full_floor(&mut self, steps: u32) {
+        self.full_floor = steps;
     }
 
     /// This node's last report.
@@ -203,7 +212,7 @@ impl Peers {
                 _ => {}
             }
         }
-        Limits { validators, faults: faults(self.others.len() + 1) }
+        Limits { validators, faults: faults(self.others.len() + 1), full_floor: self.full_floor }
     }
 }
 
@@ -275,6 +284,8 @@ impl Limits<'_> {
     /// Fast validators pile up staged steps, so the bound goes by what they stage in a slot.
     fn steps(&self, calls: u32, bound: u32) -> u32 {
         let least = self.trusted(|it| it.steps(calls).min(it.rate)) / bound;
+        // Under a ceiling or at the end, reports stop short of the floor. It is the floor that may be cut, and not they.
+        let least = least.max(self.full_floor.div_ceil(bound));
         let heeded = |(index, it): (usize, &Limit<'_>)| {
             it.steps(calls).max(if index == 0 || it.basis == Basis::ReportedUnstaged { 1 } else { least })
         };
@@ -311,4 +322,22 @@ impl Limit<'_> {
 /// That percent of a value, rounded up.
 fn part(value: u32, percent: u64) -> u32 {
     u64::from(value).saturating_mul(percent).div_ceil(100).try_into().unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unheard_validator_cuts_the_last_steps_only_to_a_quarter_of_the_floor() {
+        let keys = [0, 1, 2, 3].map(|index| PublicKey([index; 32]));
+        let steps = |left: u32, full_floor| {
+            let mut peers = Peers::new(Some(keys[0]), keys.into_iter());
+            let capacity = Capacity { transactions: 500, floor: left, beside_step: vec![500; left as usize] };
+            peers.set_own(Report { height: 1, time_ms: 0, capacity }, Staged { steps: left, rate: 1000 });
+            peers.set_full_floor(full_floor);
+            peers.limits(true).plan(0, 0).steps
+        };
+        assert_eq!([steps(2, 3), steps(2, 16), steps(8, 16), steps(40, 16)], [1, 2, 4, 10]);
+    }
 }

@@ -13,6 +13,7 @@ pub mod segment;
 pub mod space;
 pub mod spool;
 mod tally;
+mod warming;
 
 use std::{
     io,

@@ -10,3 +10,4 @@ mod patches;
 mod peers;
 mod space;
 mod spool;
+mod warming;
