@@ -17,7 +17,7 @@ use stepwise_types::{Hash, Header};
 /// With more bytes of entries than this, the pass would hold up staging for too long.
 const MOST_BYTES: u64 = 2 << 30;
 
-/// A piece of the pass reads about this much.
+/// A piece of the pass reads about this much, or a step's weight if that is less. A block may have to wait for one.
 const PIECE_BYTES: u64 = 64 << 20;
 
 /// A thread offers to give way once for this many entries.
@@ -65,7 +65,8 @@ impl Census {
         let is_due = self.parts.end < PARTS && self.holds_after(state.header());
         let Some(tree) = is_due.then(|| state.tree().detached()).flatten() else { return Ok(None) };
         let part_bytes = tree.totals(Range::Entries).bytes / PARTS as u64 + 1;
-        let piece = self.parts.end..PARTS.min(self.parts.end + PIECE_BYTES.div_ceil(part_bytes) as usize);
+        let piece_bytes = PIECE_BYTES.min(state.params().step_weight);
+        let piece = self.parts.end..PARTS.min(self.parts.end + piece_bytes.div_ceil(part_bytes) as usize);
         piece.clone().into_par_iter().try_for_each(|part| self.pass(&tree, part as u8, give_way))?;
         let further =
             Self { parts: self.parts.start..piece.end, after: state.header().clone(), ..self.clone() };
