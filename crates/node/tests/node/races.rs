@@ -264,8 +264,10 @@ struct Listener {
 impl Wake for Listener {
     fn wake(self: Arc<Self>) {
         let (node, (answer, answered)) = (self.node.clone(), mpsc::channel());
-        thread::spawn(move || answer.send(node.is_rejoining()));
+        let asking = thread::spawn(move || answer.send(node.is_rejoining()));
         answered.recv_timeout(60 * SECOND).expect("the condition is not locked during an announcement");
+        // The simulation must not end while that thread still holds the node.
+        asking.join().unwrap().unwrap();
         self.was_woken.store(true, Ordering::Relaxed);
     }
 }
