@@ -38,16 +38,32 @@ A third have entries, whose page of 11 KB must be hashed once to check it and on
 
 | Change | By itself |
 |---|---|
-| **A census.** Before it stages, the stager passes the entries and sets a bit for each span of keys that has any. Calls skip the search for the others | The first row above. It takes up to a byte an account, and is skipped past 2 GiB of entries |
+| **A census.** The stager passes the entries and sets a bit for each span of keys that has any. Calls skip the search for the others | The first row above. It takes up to a byte an account, and is skipped past 2 GiB of entries |
 | **No allocation for a call.** Places are borrowed, writes go to a reused buffer, short bodies lie in their slots, and guesses are checked by versions | A tenth of the engine's time in v2, and a sixth in a fold |
 | **A quick way for the check of totals**, when only one bucket is shared out differently | From 0.77 to 0.66 µs a transfer in the virtual machine alone, best of three on a shared machine |
-| **256 MiB of heap touched three blocks before H** | Not timed alone. A validator's memory grew by 130 MB over H and H + 1, and phases that only allocate took up to eight times as long there |
+| **128 MiB of heap touched three blocks before H** | Not timed alone. A validator's memory grew by 130 MB over H and H + 1, and phases that only allocate took up to eight times as long there |
 
 [Filters of pages](fold.md#filters-and-a-reserve-of-memory) had been rejected for the same job. They needed upkeep at every edit. The census needs none, because an old account never
 changes after H. Its one danger is a state older than the one that it read, and a test holds that.
 
+## On four validators
+
+Each is one run of `scripts/bench uneven --code marrow-v3.wasm`, on 10 million accounts at v2, with two cores a validator and standard traffic. "After" is `1751487`, which also has the store's third format and the
+work on signatures. The machine was shared with builds, at a load of 40 to 90 on 32 cores.
+
+| One validator is stopped for | Before | After |
+|---|---|---|
+| No time | Not run | 60 s from H to F. The slowest block took 1,190 ms |
+| 10 ms in 20 | 150 s, 1,868 ms | 108 s, 1,654 ms, a few commits earlier |
+| 12 ms in 20 | Blocks fell to 10,000 calls and 10 steps, and at least two passed the budget. Stopped at 73% after 48 blocks | 162 s. **Two blocks passed the budget**, at 2,112 and 2,339 ms, while we built and simulated on other cores |
+
+The runs that finished carried all the traffic, with no wrong answer and none refused, and `verify` passed. The giant was converted in block H + 1.
+
 ## Wrong guesses
 
+- **At first the census always went before staging.** In the simulation, a validator that returned in a fold then waited 20 s for a block's steps, or swept them itself.
+  Now it goes first only before H, in pieces of a step's weight, and never while a block waits.
+- **We first touched 256 MiB, ten blocks before H.** Caches that were still filling used it up. Three blocks before H it raised the peak, so it was halved.
 - **We aimed to halve the engine's share, and took off a tenth.** A flat profile blamed allocation and copying for two thirds of it. But most of that was waiting for memory,
   which stayed. And Wasm takes twice as long on real calls as in the `speed` example, which repeats one call. It is now about half of the engine's time.
 - **Numbering accounts once for a block met a change that tops a block up**, with a preparer for each late batch. For a minute the main branch built wrong blocks.
