@@ -25,6 +25,8 @@ since its start may skip. One that was paused or cut off replays in a fraction o
 | The download, with 63 blocks of history | 2.7 s |
 | From its start until it signed | 6.0 s |
 
+On 60 machines, a validator with an old disk was then level in 41 s, and an emptied one in 56 s.
+
 The sample does not time the disk or the history's blocks. Both ways need those.
 
 ## Replaying after a cut
@@ -43,7 +45,11 @@ with a block as equals. Half of their time was first touches of new memory.
 | **Hold repair messages back while a fetched block runs** | Chosen. They flow as soon as the replay ends or has nothing to run, and by then the floor has made most of them moot |
 
 With 16 validators and 8 missed blocks of 20,000 calls, the threads outside the block's took 1,400 ms during the replay before, and 670 ms after. The two builds also differ in other ways.
-**No local run passed the budget, before or after,** with 5, 16 or 60 validators, in a fold or outside one. So only separate machines can show whether this was the whole cause.
+No local run passed the budget, before or after, with 5, 16 or 60 validators, in a fold or outside one.
+
+**It was not the whole cause.** On 60 machines with this change, validators that had been paused or cut off still passed the budget 14 times. Their first commit was now normal. What remains is nearly all in the calls, at 1.6 to 2.3 s
+against 0.5, in the first block after the absence and in the fourth. Memory that the host took away while it was idle would explain the first, so we may have dropped that guess too soon. Nothing explains the fourth yet.
+Warming again after an absence is the next thing to try.
 
 Two costs remain. A replayed block adopts steps that were staged on an older state, which took about 150 ms against 30. And blocks are sized for an absent validator only by how it last compared with the leader.
 
@@ -66,7 +72,8 @@ That is the commit's own bytes at the cap. One piece of staging is under way at 
 Blocks held 14,000 calls because three machines with slow processors, whose signatures took 2.5 times the median, needed 1,500 to 1,850 ms with that commit. The overruns among four capped validators were all on one machine whose signatures
 were as slow.
 
-Warming after the power loss took 27 s for 3.3 GB, which is the cap.
+Warming after the power loss took 27 s for 3.3 GB, which is the cap. It now reads branches and headers first, since every payment needs them and few need entries. That gains little on `standin`, where they are three quarters
+of the state: on a capped loop device with 5 million accounts they were in memory after 6.1 s, and all after 7.6 s. A ledger of large entries gains more.
 
 ## A follower's silent upstream nodes
 
