@@ -69,21 +69,23 @@ record is copied, hashed in full and written. The profile is flat, as it was aft
 | Idea | Why not |
 |---|---|
 | Branches flat in memory, changed in place | A spike halved the block beside parallel calls, but had no forks, inserts, sweep or recovery. It is a new store, and the only large gain that we know of |
-| Keep a record's inner hashes | Two thirds of them are computed again unchanged. It would save about 1.5 µs, by estimate, and needs a new format |
+| Keep a record's inner hashes | Two thirds of them are computed again unchanged. It would save about 1.5 µs, by estimate, and needs a new format. [Built later](deltas.md), in memory |
 | Write the state while the history is synced | Clients would wait behind the state's writes for their answers |
 | Hand the pool's ids to the leader | An id costs 0.3 µs, on all cores, and followers must compute it anyway |
 | Cheaper signatures without AVX-512 | They cost 12 µs there against 3.5, a third of a block. Nearly half of that is one square root for each, inside the library |
 
 ## Beside a peer
 
-`commonware-storage` 2026.10.0 ships a `constantinople` benchmark. We ran it and our `blocks` example on the same two cores of the shared machine, with 10 million keys and about 20,000 of them read and
-updated a block. These are medians of ten blocks, in one run each.
+`commonware-storage` 2026.10.0 ships a `constantinople` benchmark. We ran it and our `blocks` example at the same time, on two cores each of the shared machine, with 10 million keys and about 20,000 of them read and
+updated a block. These are medians of ten blocks for the peer and 40 for ours, in one run each, with [format 3](deltas.md).
 
 | Store | Read, update and root | Ours over it |
 |---|---|---|
-| `any::unordered::fixed::mmb` | 17 ms | 16 |
-| `any::ordered::fixed::mmb` | 30 ms | 9 |
-| Ours | 268 ms, and 77 for the synced commit | |
+| `any::unordered::fixed::mmb` | 18 ms | 5.5 |
+| `any::ordered::fixed::mmb` | 26 ms | 3.8 |
+| Ours | 98 ms, and 38 for the synced commit | |
+
+Format 2 had taken 268 and 77 ms over its first ten blocks on a busier machine, for ratios of 16 and 9.
 
 The peer had 2 GiB of cache and an index of every key in memory, 32-byte values and uniform keys. It times no write or sync. Its root depends on the order of writes, which ours may not.
-Ours had 256 MiB of cache, 75-byte values and Zipf keys, and also inserted and deleted 2,000 entries in pages of up to 16 KiB. Neither ran signatures or logic.
+Ours had up to 800 MiB of cache, 75-byte values and Zipf keys, and also inserted and deleted 2,000 entries in pages of up to 16 KiB. Neither ran signatures or logic.
