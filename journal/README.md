@@ -18,13 +18,17 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [authoring.md](authoring.md) | Embed the SDK in the program, and copy it into an author's project |
 | [execution-speed.md](execution-speed.md) | Check signatures in wide batches, keep calls serial, and prepare the next ones meanwhile. The next entry made calls parallel |
 | [parallel-calls.md](parallel-calls.md) | Run calls ahead of their turn on all cores, and keep a result only if what it read still holds |
+| [fold-calls.md](fold-calls.md) | Note once which old accounts have no entries, and run calls without allocating for each |
+| [payment-path.md](payment-path.md) | Top a block up while it is built, propose it early, and check each signature once |
 | [state-root-and-store.md](state-root-and-store.md) | A binary Merkle trie with fat leaves, in our own append-only files |
 | [store-speed.md](store-speed.md) | Speed up the store without changing its roots or files |
 | [patches.md](patches.md) | Keep a page's small changes in its parent's record, and keep the device busy when the state outgrows memory |
+| [deltas.md](deltas.md) | Keep branches indexed in memory, and write only their changed children |
 | [staging.md](staging.md) | Convert ahead of the cursor in idle time, let blocks adopt the pages, and keep swept bulk under patches |
 | [state-sync.md](state-sync.md) | Keep history in checksummed logs, and move state as subtrees that are checked one by one |
 | [consensus-library.md](consensus-library.md) | Use commonware's Simplex, and execute a block before the vote that finalizes it |
 | [coming-back.md](coming-back.md) | A restarted validator asks its peers before it trusts its own vote record |
+| [recovery-time.md](recovery-time.md) | A returning node times a replay against a state sync, and takes the faster |
 | [going-back.md](going-back.md) | A node remembers the highest block that it held, and a new chain gets a new id |
 | [terms.md](terms.md) | Run consensus anew for each set of validators, and for each recovery |
 | [chain-of-trust.md](chain-of-trust.md) | Prove each next set of validators by a seal and a Merkle proof |
