@@ -1,8 +1,10 @@
-"""Says what each fault cost, and judges the two rules that need to know whom it hit. Exits with 3 if one is broken.
+"""Says what each fault cost, and judges the rules that need to know whom it hit. Exits with 3 if one is broken.
 
 A validator must be level within its downtime and 10 blocks. It is level once it serves and votes within a
 block of the tip, and no longer waits for staging. No block may pass the budget, with such waits included,
 except on a validator between a fault's start and that deadline. A fault that hits all excuses only the waits.
+If another fault hits a validator before its deadline, it must be level by the later of the two.
+Each fault must meet a migration, no node may exit by itself, and each must keep what it showed before a power loss.
 """
 
 import argparse
@@ -10,7 +12,7 @@ import bisect
 import json
 import re
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
@@ -41,6 +43,29 @@ def read_faults(folders: dict[str, Path], outside: list[Json]) -> dict[str, Faul
         for number in fault["validators"]:
             faults[fault["name"]].spans[list(folders)[number]] = (fault["start"], fault["end"])
     return dict(sorted(faults.items(), key=lambda item: min(item[1].spans.values())))
+
+
+def last_deadline(faults: dict[str, Fault], first: Fault, node: str) -> float:
+    deadline = first.deadline(node)
+    for fault in faults.values():
+        if node in fault.spans and first.spans[node][0] < fault.spans[node][0] < first.deadline(node):
+            deadline = max(deadline, fault.deadline(node))
+    return deadline
+
+
+def mishaps(folders: dict[str, Path], headers: dict[int, Json]) -> int:
+    """Prints the injector's other notes, and counts those that break a rule."""
+    notes, broken = Counter[str](), 0
+    for node, folder in folders.items():
+        for event in map(json.loads, (folder / "faults.log").open()):
+            notes[name := event["event"]] += 1
+            if name in ("lost", "exited", "missed") or (
+                name == "kept" and event["hash"] != headers[event["height"]]["hash"]
+            ):
+                print("BROKEN:", node, event)
+                broken += 1
+    print(dict(notes))
+    return broken
 
 
 def read_blocks(folder: Path) -> list[Json]:
@@ -79,7 +104,7 @@ def report(events: Events, folders: dict[str, Path], faults: dict[str, Fault]) -
         level = {
             node: level_at(polls[node], blocks[node], shown, end) for node, (_, end) in fault.spans.items()
         }
-        late = [node for node in level if level[node] > fault.deadline(node)]
+        late = [node for node in level if level[node] > last_deadline(faults, fault, node)]
         start, repair = min(fault.spans.values())[0], max(end for _, end in fault.spans.values())
         end = min(max(level.values()), shown[-1])
         first, last = (min(bisect.bisect(shown, moment), len(shown) - 1) for moment in (start, end))
@@ -88,15 +113,23 @@ def report(events: Events, folders: dict[str, Path], faults: dict[str, Fault]) -
             for call in events["signed"]
             if call["id"] in final and start - BLOCK_SECONDS < call["at"] < end
         ]
+        during = range(first, min(bisect.bisect(shown, repair), len(shown) - 1) + 1)
+        left = [
+            headers[height]["migration"]["remaining"]
+            for height in (first - 2, first - 1, *during)
+            if height > 0
+        ]
+        missed = name != "back up" and not any(left[1:])
         print(
             f"{name}: {len(level)} hit for {repair - start:.0f} s, blocks {first} to {last},",
-            f"phase {headers[first]['migration']['phase']},",
+            f"{left[1]} items left after a block of {max(0, left[0] - left[1])},",
             f"longest interval {max(shown[at] - shown[at - 1] for at in range(first, last + 1)):.1f} s,",
             f"level after {max(level[node] - fault.spans[node][1] for node in level):.0f} s,",
             f"slowest payment {max(waits, default=0):.0f} s",
             f"BROKEN: level too late: {late}" if late else "",
+            "BROKEN: met no migration" if missed else "",
         )
-        broken += len(late)
+        broken += len(late) + missed
     for node, own in blocks.items():
         for block in own:
             if block["total_ms"] + block["recovery_ms"] <= BUDGET_MS:
@@ -110,7 +143,7 @@ def report(events: Events, folders: dict[str, Path], faults: dict[str, Fault]) -
             ]
             print(f"hit by {excuses}:" if excuses else "BROKEN: over budget:", node, block)
             broken += not excuses
-    return broken
+    return broken + mishaps(folders, headers)
 
 
 if __name__ == "__main__":

@@ -1,12 +1,9 @@
-"""Kills a node the moment it first answers at a given height, and later asks whether it still holds that block.
+"""Asks a node that lost power, and was started with no peer in reach, for the block at which it last answered.
 
-Run `kill URL NOTE PID HEIGHT` beside every validator, cut the power, start each one with no peers in reach,
-and run `check URL NOTE`.
+Run `cut.py URL NOTE`, where NOTE is the file `answer` that inject.py wrote. It prints an event for faults.log.
 """
 
 import json
-import os
-import signal
 import sys
 import time
 import urllib.request
@@ -16,33 +13,31 @@ from typing import Any
 QUERY = b'{"account": {"account": "outside-busy-0"}}'
 
 
-def ask(path: str, body: bytes | None = None) -> Any:
-    return json.load(urllib.request.urlopen(URL + path, body, timeout=20))
+def ask(url: str, body: bytes | None = None) -> Any:
+    return json.load(urllib.request.urlopen(url, body, timeout=20))
 
 
-def kill(process: int, height: int) -> None:
+def first_answer(node: str, height: int) -> Any:
     while True:
         try:
-            answer = ask(f"/v1/query?min_height={height}&wait=15", QUERY)
-            break
+            return ask(f"{node}/v1/query?min_height={height}&wait=15", QUERY)
         except OSError:  # A stale node refuses at once.
             time.sleep(0.02)
-    os.kill(process, signal.SIGKILL)
-    NOTE.write_text(json.dumps({"at": time.time(), **answer}))
 
 
-def check() -> None:
-    answer, end = json.loads(NOTE.read_text()), time.time() + 15
+def check(node: str, note: Path) -> dict[str, Any]:
+    if not note.exists():
+        return {"event": "had not answered"}
+    height, end = json.loads(note.read_text())["height"], time.time() + 20
+    note.unlink()
     while time.time() < end:
         try:
-            block, node = ask(f"/v1/blocks/{answer['height']}"), ask("/v1/node")
-            answer.update(hash=block["hash"], peers=node["peers"], condition=node["condition"])
-            break
+            block, peers = ask(f"{node}/v1/blocks/{height}"), ask(f"{node}/v1/node")["peers"]
+            return {"event": "kept", "height": height, "hash": block["hash"], "peers": peers}
         except OSError:
             time.sleep(0.1)
-    print(json.dumps(answer))
+    return {"event": "lost", "height": height}
 
 
 if __name__ == "__main__":
-    URL, NOTE = sys.argv[2], Path(sys.argv[3])
-    kill(*map(int, sys.argv[4:])) if sys.argv[1] == "kill" else check()
+    print(json.dumps({**check(sys.argv[1], Path(sys.argv[2])), "at": time.time()}))

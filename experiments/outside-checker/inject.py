@@ -16,6 +16,9 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
+
+import cut
 
 
 def ask(url: str, path: str) -> Any:
@@ -32,6 +35,7 @@ def note(event: str, **fields: Any) -> None:
 class Validator:
     def __init__(self) -> None:
         self.home: Path = OPTIONS.home
+        self.enacted = {1: 0}  # Each layout's H.
         self.start()
 
     def start(self) -> None:
@@ -52,6 +56,19 @@ class Validator:
         time.sleep(seconds)
         self.process.send_signal(signal.SIGCONT)
 
+    def lose_power(self, layout: int, offset: int) -> None:
+        """Stops the node at, or just after, its first answer at a height. The power is then cut from outside.
+
+        Every fifth validator runs until then. Of the rest, a quarter die at once, and the others within 1.5 s.
+        """
+        answer = cut.first_answer(OPTIONS.api, self.enacted[layout] + offset)
+        if OPTIONS.number % 5:
+            time.sleep(0 if OPTIONS.number % 5 == 1 else 1.5 * (OPTIONS.number / 60) ** 2)
+            self.process.kill()
+        (OPTIONS.scratch / "answer").write_text(json.dumps(answer))
+        self.process.wait()
+        raise SystemExit
+
     def back_up(self) -> None:
         self.kill(0, lambda: shutil.copytree(self.home, OPTIONS.scratch / "backup"))
 
@@ -67,7 +84,7 @@ class Validator:
             shutil.rmtree(self.home / name)
 
     def replace(self) -> None:
-        """The validator is gone for good, and a newcomer starts on its machine with nothing."""
+        """The validator is gone for good, and a newcomer starts on its machine with nothing. It is to vote from H + 44."""
 
         def join() -> None:
             self.wipe()
@@ -75,9 +92,12 @@ class Validator:
             chain = ask(OPTIONS.follower, "/v1/status")["chain_id"]
             command = [OPTIONS.stepwise, "node", "join", "--home", self.home, "--keys", OPTIONS.newcomer]
             command += ["--peers", old / "config.toml", "--node", OPTIONS.follower, "--chain-id", chain]
-            subprocess.run([*command, "--api", "0.0.0.0:7700"], check=True, stdout=subprocess.DEVNULL)
+            subprocess.run([*command, "--api", api], check=True, stdout=subprocess.DEVNULL)
 
+        api = f"0.0.0.0:{urlsplit(OPTIONS.api).port}"
         self.kill(0, join)
+        while (ask(OPTIONS.follower, "/v1/status") or {}).get("height", 0) < self.enacted[3] + 44:
+            time.sleep(0.5)
 
     def damage(self, how: str) -> None:
         """Damages what the store appends in the idle time after a commit, which is staged work."""
@@ -85,13 +105,17 @@ class Validator:
         def sizes() -> dict[Path, int]:
             return {Path(file.path): file.stat().st_size for file in os.scandir(self.home / "state")}
 
+        manifest, end = self.home / "state/manifest", time.time() + 15
         while True:
+            if time.time() > end:
+                return note("missed")
             with contextlib.suppress(FileNotFoundError):
-                manifest = self.home / "state/manifest"
-                committed, before = manifest.stat().st_mtime_ns, sizes()
-                time.sleep(0.5)
+                earlier = manifest.stat().st_mtime_ns
+                while (committed := manifest.stat().st_mtime_ns) == earlier and time.time() < end:
+                    time.sleep(0.01)
+                before = sizes()
+                time.sleep(1.2)
                 after = sizes()
-                time.sleep(0.7)
                 file = max(after, key=lambda file: after[file] - before.get(file, 0))
                 start = before.get(file, 0)
                 if after[file] - start > 65536 and manifest.stat().st_mtime_ns == committed:
@@ -120,23 +144,26 @@ def faults(node: Validator) -> list[tuple[int, int, Iterable[int], str, Callable
     """The layout, the final block counted from its H, the validators that are hit, a name, and the fault."""
     return [
         (1, 2, [3], "back up", node.back_up),
-        (2, 1, [5], "overwrite staged", partial(node.damage, "overwrite")),
-        (2, 1, [20], "cut staged", partial(node.damage, "cut")),
-        (2, 11, range(1, 58, 3), "kill f", partial(node.kill, 18)),
+        (2, -1, [5], "overwrite staged", partial(node.damage, "overwrite")),
+        (2, -1, [20], "cut staged", partial(node.damage, "cut")),
+        (2, 2, range(60), "power loss in v2", partial(node.lose_power, 2, 3)),
+        (2, 6, range(1, 58, 3), "kill f", partial(node.kill, 18)),
         (3, -2, range(2, 59, 3), "kill f across H", partial(node.kill, 30)),
+        (3, 3, [22], "remove staged", partial(node.damage, "remove")),
+        (3, 3, [48], "overwrite staged unseen", partial(node.damage, "overwrite unseen")),
+        (3, 7, range(60), "power loss in the fold", partial(node.lose_power, 3, 8)),
         (3, 14, range(0, 57, 3), "pause f", partial(node.pause, 30)),
-        (3, 27, [3], "old disk", node.put_back),
-        (3, 27, [50], "empty disk", partial(node.kill, 0, node.wipe)),
-        (3, 27, [22], "remove staged", partial(node.damage, "remove")),
-        (3, 27, [37], "overwrite staged unseen", partial(node.damage, "overwrite unseen")),
-        (3, 30, range(1, 60, 10), "clock ahead", partial(shift_clock, 3600)),
-        (3, 30, range(6, 60, 10), "clock behind", partial(shift_clock, -3600)),
-        (3, 56, [10], "replace", node.replace),
+        (3, 22, [3], "old disk", node.put_back),
+        (3, 22, [50], "empty disk", partial(node.kill, 0, node.wipe)),
+        (3, 23, range(1, 60, 10), "clock ahead", partial(shift_clock, 3600)),
+        (3, 23, range(6, 60, 10), "clock behind", partial(shift_clock, -3600)),
+        (3, 24, [10], "replace", node.replace),
     ]
 
 
 def run() -> None:
-    node, enacted = Validator(), {1: 0}
+    node = Validator()
+    enacted = node.enacted
     note("started")
     while True:
         time.sleep(0.5)
@@ -163,6 +190,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--number", type=int, required=True, help="this validator's, from 0 to 59")
     parser.add_argument("--home", type=Path, required=True)
+    parser.add_argument("--api", default="http://127.0.0.1:7700", help="this validator's URL")
     parser.add_argument("--log", type=Path, required=True, help="where the node's output goes")
     parser.add_argument("--scratch", type=Path, required=True, help="an empty folder on another disk")
     parser.add_argument("--follower", required=True, help="the URL of a node that no fault hits")

@@ -186,7 +186,8 @@ def refusals(events: Events, codes: Codes) -> Problems:
 def waits(events: Events, codes: Codes) -> Iterator[Json]:
     """For each upgrade, the blocks from H until the giant account was next read, and next paid."""
     for kind, field in (("read", "query"), ("call", "call")):
-        heights = {event["height"] for event in events[kind] if GIANT in str(event[field])}
+        served = (event for event in events[kind] if event.get("status") != "failed")
+        heights = {event["height"] for event in served if GIANT in str(event[field])}
         for start, _ in codes[1:]:
             first = min((height for height in heights if height >= start), default=float("inf"))
             yield {"enacted": start, "next": kind, "blocks": first - start}

@@ -247,6 +247,8 @@ async def watch_all() -> None:
 async def ask_again(url: str, calls: list[Json], heights: range) -> None:
     """Asks one node for these blocks, and for these outcomes by id and by place in the feed."""
     node, archive = Node(url), Node(OPTIONS.archive)
+    if not await node.ask("/v1/node"):  # Its machine is gone.
+        node, url = archive, archive.url
     for height in heights:
         await node.block(height)
     for call in calls:
