@@ -1,18 +1,18 @@
 //! The versions of the node's own rules, and all that differs between them.
 
-use crate::{Hash, encode, reason};
+use crate::{Hash, reason};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{fmt, io, sync::LazyLock};
 use utoipa::ToSchema;
 
 /// What one protocol version decides. Code asks for a rule by name, and never compares versions.
-#[derive(Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Rules {
     /// The version's number.
     pub version: u32,
-    /// Rises with each change to an unreleased version that no other field shows.
-    pub revision: u32,
+    /// Its fingerprint, in hex. It is written out, so that a later version's new field cannot change it.
+    fingerprint: &'static str,
     /// A motion can change the validators and the operators.
     pub changes_roster: bool,
     /// The node's own reasons are stored and hashed as codes, and not in words.
@@ -55,7 +55,7 @@ static TABLE: [Rules; 2] = [
     Rules {
         // Released with 0.4.0.
         version: 1,
-        revision: 0,
+        fingerprint: "0000000000000000000000000000000000000000000000000000000000000000",
         changes_roster: false,
         coded_reasons: false,
         concurrent_motions: false,
@@ -72,9 +72,9 @@ static TABLE: [Rules; 2] = [
         turns_are_whole: false,
     },
     Rules {
-        // A draft until a release pins it.
+        // Released with 0.5.0.
         version: 2,
-        revision: 3,
+        fingerprint: "48501dbb843142ba37dfa2daf10e084d07c5b82ed80c8b2e4183335bb979a0b3",
         changes_roster: true,
         coded_reasons: true,
         concurrent_motions: true,
@@ -121,11 +121,11 @@ impl Protocol {
     /// The protocols that this binary has, oldest first.
     pub fn known() -> &'static [Self] {
         static KNOWN: LazyLock<Vec<Protocol>> = LazyLock::new(|| {
-            let later = TABLE[1..].iter().map(|rules| Protocol {
+            let name = |rules: &Rules| Protocol {
                 version: rules.version,
-                fingerprint: Hash::of_parts(&[b"stepwise-rules-v1", &encode(rules)]),
-            });
-            [Protocol::FIRST].into_iter().chain(later).collect()
+                fingerprint: rules.fingerprint.parse().expect("it is a hash"),
+            };
+            TABLE.iter().map(name).collect()
         });
         &KNOWN
     }
@@ -176,5 +176,37 @@ impl fmt::Display for Protocol {
         } else {
             write!(formatter, " ({})", hex::encode(&self.fingerprint.0[..6]))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encode;
+
+    #[test]
+    fn the_fingerprint_of_protocol_2_is_the_hash_of_its_pinned_rules() {
+        let rules = &TABLE[1];
+        let switches = [
+            rules.changes_roster,
+            rules.coded_reasons,
+            rules.concurrent_motions,
+            rules.holds_calls,
+            rules.corrects_conversions,
+            rules.checks_totals,
+            rules.shows_block,
+            rules.stamps_return,
+            rules.chunk_has_own_allowance,
+            rules.turns_are_whole,
+        ];
+        let amounts = (
+            rules.max_transactions_bytes,
+            rules.transaction_weight,
+            rules.allowance_quarters,
+            rules.fold_allowance_quarters,
+        );
+        let hash = Hash::of_parts(&[b"stepwise-rules-v1", &encode(&(rules.version, switches, amounts))]);
+        assert_eq!(hash.to_string(), rules.fingerprint);
+        assert_eq!(Protocol::known()[0], Protocol::FIRST);
     }
 }

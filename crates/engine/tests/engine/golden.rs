@@ -122,12 +122,12 @@ fn a_fold_that_parks_accounts_and_its_repair_are_pinned() {
     check(&chain, "9fd14d2b533f3ce6c6f33a35750f0abb168d3adaef4a6500fd165dd5eb3ae819");
 }
 
-/// A chain of protocol 1 that takes the newest, fails and stops a correction, and changes its roster.
+/// A chain of protocol 1 that takes protocol 2, fails and stops a correction, and changes its roster.
 fn reformed() -> Chain {
     let mut chain = chain();
     chain.prepare("../released/marrow-v2");
     traffic(&mut chain, 1);
-    let height = schedule(&mut chain, Protocol::newest(), 4);
+    let height = schedule(&mut chain, Protocol::known()[1], 4);
     chain.idle_until(height);
     traffic(&mut chain, 1);
 
@@ -144,10 +144,10 @@ fn reformed() -> Chain {
     chain
 }
 
-/// If only the header differs, a rule has changed that the fingerprint does not show: raise `revision`.
+/// Protocol 2 is released. A change of its rules belongs in a new version.
 #[test]
-fn the_newest_protocol_is_pinned_with_its_fingerprint() {
-    let mut chain = chain_under(Protocol::newest());
+fn protocol_2_is_pinned_with_its_fingerprint() {
+    let mut chain = chain_under(Protocol::known()[1]);
     assert!(chain.decide(Action::Resume).is_some());
     for (faulty, repair) in [("v2-trap-one", "v2-repair"), ("v3-lose-cent", "v3-repair")] {
         chain.prepare(&format!("../released/faulty/marrow-{faulty}"));
@@ -161,13 +161,13 @@ fn the_newest_protocol_is_pinned_with_its_fingerprint() {
         assert_eq!(chain.sweep(), Phase::Finished);
     }
     let [founded, reformed] = [chain, reformed()].map(|chain| chain.state.header().hash());
-    let pins = [Protocol::newest().fingerprint, founded, reformed].map(|hash| hash.to_string());
+    let pins = [Protocol::known()[1].fingerprint, founded, reformed].map(|hash| hash.to_string());
     assert_eq!(
         pins,
         [
-            "3f342ee2d0aa5f905873089b2dbaab9c6104ed95863f2186d730dd7ae5b86f47",
-            "2d086610416a22ec373469df96a5e86678d5f69d058de7c674ac21522252a3ba",
-            "7f8ee0272b7af5593049a76cdee3a9fccccc591520e817d9f4d5fbf277a92c5c"
+            "48501dbb843142ba37dfa2daf10e084d07c5b82ed80c8b2e4183335bb979a0b3",
+            "b620c365f599150f9a73a33d0cf2060cb365bbc2c6fd59acdf8b3487d6833802",
+            "82f95f5d722bf5cf90394f0541edcd13ddd6ec9964d9a932884015706695e614"
         ]
     );
 }
