@@ -15,7 +15,8 @@ bug should also have a test that sets it up on purpose.
 | 900 of the same | A needless halt, from which the node recovered by itself | After a crash, consensus held an epoch's last block without its seal, and the node had no other evidence of the handover | The node waits, and fetches both from its peers. `an_epochs_last_block_that_comes_without_its_seal_waits_for_the_peers_and_halts_nothing` |
 | 944 of the same | A block took one step where two were left, and both fitted a quarter of the floor | The bound for an unheard validator was a quarter of what the migration had left | It is at least a quarter of the floor. `an_unheard_validator_cuts_the_last_steps_only_to_a_quarter_of_the_floor` |
 | 11, at 1c021ee | A returning validator waited 20 s for a block, and later swept unstaged steps past its budget | A fold's census went before all staging, in pieces that could weigh hundreds of steps | A piece weighs about a step, and after H it takes turns with staging. The seed is in the quick set |
-| 1373 of 300, at 410ed66. **Open** | A validator at half speed took 368 ms of 333, five blocks into a fold | It swept two steps unstaged, where a step is a sixth of the budget. Probably it was still staging a giant that the others had finished | None yet |
+| 1313 of 300, at 410ed66 | A returning validator waited 38 s for one step | After a repair nothing counts as staged until the parked items are done, so the block waited until the stager had run out of work | Such a block does not wait. `no_block_waits_for_parked_items_to_be_staged` |
+| 1373 of the same. **Open** | A validator at half speed took 368 ms of 333, five blocks into a fold | It swept two steps unstaged, where a step is a sixth of the budget. Probably it was still staging a giant that the others had finished | None yet |
 
 Seed 12269 failed too, but the checker was wrong. Traffic had released the marked hold into an empty balance before H, so the
 giant's own header was rightly parked. The checker now goes by the balance at H-1, and no longer by one account's name.

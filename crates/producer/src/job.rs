@@ -173,10 +173,10 @@ impl Ahead {
         Ok(Outcome::Prepared(self, staged))
     }
 
-    /// Whether a block's steps have all run or are staged.
+    /// Whether a block's steps have all run or are staged, or never will be.
     fn covers(&self, block: &Block) -> bool {
         let wanted = block.header.sweep_steps;
-        wanted <= self.draft.steps() || {
+        wanted <= self.draft.steps() || !self.stager.can_stage(self.draft.parent()) || {
             let staged = self.stager.staged(self.draft.parent());
             staged.is_all || wanted <= staged.steps
         }

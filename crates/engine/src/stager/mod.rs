@@ -140,6 +140,11 @@ impl Stager {
         self.0.is_awaited.store(is_awaited, Relaxed);
     }
 
+    /// Whether the next steps after `state` are of a kind that it stages. After a repair the parked units come first.
+    pub fn can_stage(&self, state: &State) -> bool {
+        state.next_system().open_migration().is_some_and(|migration| migration.retry.is_none())
+    }
+
     /// How far it is ahead of `state`. Nothing counts after a repair, or once a staged file was changed.
     pub fn staged(&self, state: &State) -> Staged {
         let look = || {

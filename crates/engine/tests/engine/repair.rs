@@ -2,7 +2,7 @@
 
 use crate::chain::*;
 use serde_json::json;
-use stepwise_engine::{Pause, QueryError};
+use stepwise_engine::{Pause, QueryError, Stager};
 use stepwise_types::{
     Outcome, Phase,
     governance::{Action, Message, Upgrade},
@@ -17,6 +17,17 @@ const REPAIR: &str = "faulty/marrow-v2-repair";
 fn with_bad_items() -> Vec<Account> {
     [accounts(300, 10), vec![("bad".into(), TRIGGER, vec![]), ("holder".into(), 1, vec![3, TRIGGER])]]
         .concat()
+}
+
+#[test]
+fn no_block_waits_for_parked_items_to_be_staged() {
+    let mut chain = Chain::new(&with_bad_items());
+    let stager = Stager::new(chain.store.clone());
+    chain.prepare("faulty/marrow-v2-trap-one");
+    assert!(stager.can_stage(&chain.state));
+    chain.sweep();
+    chain.prepare(REPAIR);
+    assert!(!stager.can_stage(&chain.state));
 }
 
 #[test]
