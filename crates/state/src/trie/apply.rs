@@ -204,7 +204,7 @@ impl Trie {
         for (at, &index) in indexes.iter().enumerate() {
             let (Edit { link, changes }, start) = (&edits[index], made.len());
             let page = fetched.page(at).expect("it was waited for");
-            let stored = link.stored().filter(|_| self.heat == Heat::Hot);
+            let stored = link.stored().zip(fetched.record(at)).filter(|_| self.heat == Heat::Hot);
             // A page that the sweep has just made stays beside its neighbours.
             let is_swept = stored.is_none() && link.slot().is_some_and(|slot| slot.heat == Heat::Cold);
             let trie = if is_swept { Self::cold(self.range) } else { self };
@@ -223,11 +223,8 @@ impl Trie {
                 results[index] = trie.build(&batch)?;
                 continue;
             };
-            let patched = stored.and_then(|stored| {
-                Some(Stored {
-                    patch: patch::between(self.range, fetched.record(at), edited, patch)?,
-                    ..stored
-                })
+            let patched = stored.and_then(|(stored, base)| {
+                Some(Stored { patch: patch::between(self.range, base, edited, patch)?, ..stored })
             });
             let place = match patched {
                 Some(stored) => {

@@ -31,7 +31,8 @@ pub struct Fetched {
 #[derive(Clone, Default)]
 struct Page {
     source: Source,
-    record: Span<usize>,
+    /// Absent if it was still in a fork's memory.
+    record: Option<Span<usize>>,
     other: Option<Span<usize>>,
 }
 
@@ -53,22 +54,22 @@ impl Fetched {
     /// A page, unless it needs a wait for the device.
     pub fn page(&self, at: usize) -> Option<&[u8]> {
         let Page { source, other, .. } = &self.pages[at];
-        (*source != Source::OnDevice)
-            .then(|| other.clone().map_or(self.record(at), |span| &self.others[span]))
+        let page = other.clone().map_or(self.record(at), |span| Some(&self.others[span]));
+        page.filter(|_| *source != Source::OnDevice)
     }
 
-    /// The record of a page that is on disk.
-    pub fn record(&self, at: usize) -> &[u8] {
-        &self.records[self.pages[at].record.clone()]
+    /// The record of a page that was on disk when it was fetched. A commit may have written others since.
+    pub fn record(&self, at: usize) -> Option<&[u8]> {
+        self.pages[at].record.clone().map(|span| &self.records[span])
     }
 
     /// Has the cache hold a page for a while, given its link.
     pub fn keep(&self, at: usize, link: &Link) {
         if matches!(self.pages[at].source, Source::Read | Source::Fading)
-            && let Some(stored) = stored(link)
+            && let Some((stored, record)) = stored(link).zip(self.record(at))
             && let Some(mut ring) = stored.ring(&link.summary)
         {
-            ring.insert(stored.address.location, self.record(at));
+            ring.insert(stored.address.location, record);
         }
     }
 
@@ -108,10 +109,10 @@ impl Fetched {
                 None if stored.files.read_at_once(location, &mut records[start..])? => Source::Read,
                 None => Source::OnDevice,
             };
-            pages[at] = Page { source, record: start..records.len(), other: None };
+            pages[at] = Page { source, record: Some(start..records.len()), other: None };
         }
         for ((page, link), stored) in pages.iter_mut().zip(links).zip(&stored) {
-            let (start, record) = (others.len(), &mut records[page.record.clone()]);
+            let (start, record) = (others.len(), &mut records[page.record.clone().unwrap_or_default()]);
             let Some(stored) = stored else {
                 others.extend_from_slice(&link.page(Heat::Hot)?);
                 (page.source, page.other) = (Source::Memory, Some(start..others.len()));

@@ -203,3 +203,21 @@ fn spooled_patches_keep_their_pages_though_the_commits_meanwhile_use_none() {
     store.audit().unwrap();
     swept.check_tree(&store.latest().0);
 }
+
+/// A node commits one block while it runs the next, so a page can reach the disk in the middle of its edit.
+#[test]
+fn a_page_that_is_committed_during_its_edit_comes_out_right() {
+    let (_, store) = new_store();
+    let set = |key: u8, value: u8| (vec![key], Some(vec![value; 8]));
+    for round in 0..200 {
+        let parent = store.empty().apply(Range::Entries, vec![set(1, round), set(2, round)]).unwrap();
+        std::thread::scope(|scope| {
+            let commit = scope.spawn(|| store.commit(&parent, b"").unwrap());
+            while !commit.is_finished() {
+                let child = parent.apply(Range::Entries, vec![(vec![2], None)]).unwrap();
+                let found = child.get_many(Range::Entries, &[[1], [2]]).unwrap();
+                assert_eq!(found, [Some(vec![round; 8].into()), None]);
+            }
+        });
+    }
+}
