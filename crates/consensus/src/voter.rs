@@ -278,6 +278,21 @@ impl Voter {
         comeback::say_stopped(&self.shared);
     }
 
+    /// The highest final height that its storage or its peers have shown, even while [`Status::tip`] is unknown.
+    pub fn known_height(&self) -> Height {
+        self.shared.witness.lock().height()
+    }
+
+    /// Whether it holds a certificate that makes a block final, above the highest sealed header that it has seen.
+    pub fn has_later_certificate(&self) -> bool {
+        let (tip, final_view) = {
+            let witness = self.shared.witness.lock();
+            (witness.tip().cloned(), witness.final_view())
+        };
+        let sealed = tip.and_then(|(header, seal)| self.shared.committee.open(&header, &seal));
+        final_view > sealed.map_or(0, |finalization| finalization.view().get())
+    }
+
     /// What it knows of its votes in this term.
     pub async fn votes(&self) -> Votes {
         let shared = &self.shared;

@@ -29,6 +29,9 @@ use stepwise_engine::Runtimes;
 use stepwise_state::OsDisk;
 use stepwise_types::{Genesis, PublicKey};
 
+/// The folder of a validator's home in which consensus keeps its votes and recent blocks.
+pub const CONSENSUS_FOLDER: &str = "consensus";
+
 const CONFIG: &str = "config.toml";
 const GENESIS: &str = "genesis.json";
 
@@ -163,7 +166,7 @@ impl Home {
 
     /// Where consensus keeps its votes and recent blocks.
     pub fn consensus_dir(&self) -> PathBuf {
-        self.dir.join("consensus")
+        self.dir.join(CONSENSUS_FOLDER)
     }
 
     /// The disks that a node in this home runs on.

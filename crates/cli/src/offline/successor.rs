@@ -25,12 +25,15 @@ pub struct FromSnapshot {
     /// An old node that runs, in any condition
     #[arg(long = "node", value_name = "URL", value_delimiter = ',')]
     nodes: Vec<Client>,
-    /// An old node's home. It is only read
+    /// An old node's home. It is only read, and a validator's needs --accept-loss
     #[arg(long = "home", value_name = "DIR")]
     homes: Vec<PathBuf>,
     /// A repair for items that the open migration fails on. It becomes the new chain's code
     #[arg(long, value_name = "FILE")]
     code: Option<PathBuf>,
+    /// Go on even if a validator's consensus folder may hold a later final block
+    #[arg(long)]
+    accept_loss: bool,
     #[command(flatten)]
     trust: Trust,
 }
@@ -41,6 +44,8 @@ struct Witness {
     /// The highest height that it knows to be final.
     height: Height,
     sealed: Option<Sealed>,
+    /// Why it may hold a final block above that height.
+    doubt: Option<String>,
 }
 
 impl FromSnapshot {
@@ -70,6 +75,13 @@ impl FromSnapshot {
             let reason = format!("{name} holds another block {} than the snapshot", header.height);
             ensure!(!sealed.as_ref().is_some_and(is_rival), Exit::CheckFailed(reason));
         }
+        for Witness { name, doubt, .. } in &witnesses {
+            let Some(doubt) = doubt else { continue };
+            let risk = format!("{name} may hold a final block after {}: {doubt}", header.height);
+            let reason = format!("{risk}. If that cannot be cleared up, give --accept-loss");
+            ensure!(self.accept_loss, Exit::CheckFailed(reason));
+            eprintln!("Payments may be lost, since {risk}.");
+        }
         if witnesses.is_empty() {
             eprintln!("No old node was named, so nothing shows that block {} was the last.", header.height);
         }
@@ -78,17 +90,38 @@ impl FromSnapshot {
     }
 }
 
+/// A follower has the folder too, but only a validator keeps folders of data in it.
+fn has_consensus_data(home: &Path) -> Result<bool> {
+    let folder = home.join(stepwise_home::CONSENSUS_FOLDER);
+    if !folder.try_exists()? {
+        return Ok(false);
+    }
+    let entries = folder.read_dir()?.collect::<Result<Vec<_>, _>>()?;
+    Ok(entries.iter().any(|entry| entry.path().is_dir()))
+}
+
 impl Witness {
     async fn running(client: &Client, chain_id: Hash) -> Result<Self> {
         let ask = async {
             let nodes = NodeUrls { clients: vec![client.clone()] }.for_reading(None)?;
             served_genesis(&nodes, Some(chain_id)).await?;
+            let (known, doubt) = match client.testimony().await {
+                Ok(word) => {
+                    let doubt = "it has halted before reading its consensus folder, or has yet to get a block that is \
+                                 certified there. Ask again, with the other old nodes running";
+                    (word.known_height, word.may_know_more.then(|| doubt.to_owned()))
+                }
+                Err(error) => {
+                    (0, Some(format!("it does not say what its consensus folder holds ({error}). Ask again")))
+                }
+            };
             let status = client.node().await?;
             let sealed = match client.sync(&Request::Tip).await? {
                 Response::Tip(sealed) => sealed.map(|sealed| *sealed),
                 _ => None,
             };
-            anyhow::Ok(Self::new(client.url().to_owned(), status.applied_height + status.lag_blocks, sealed))
+            let height = known.max(status.applied_height + status.lag_blocks);
+            anyhow::Ok(Self::new(client.url().to_owned(), height, sealed, doubt))
         };
         ask.await
             .with_context(|| format!("cannot tell how far {} got; name its --home instead", client.url()))
@@ -104,11 +137,13 @@ impl Witness {
             "{} holds no block that can be read, so it cannot show where the chain ended. Leave it out if it is empty",
             home.display()
         );
-        Ok(Self::new(home.display().to_string(), height.unwrap_or(0), sealed))
+        let doubt = "only a running node can read its consensus folder. Start it, and name it with --node";
+        let doubt = has_consensus_data(home)?.then(|| doubt.to_owned());
+        Ok(Self::new(home.display().to_string(), height.unwrap_or(0), sealed, doubt))
     }
 
-    fn new(name: String, height: Height, sealed: Option<Sealed>) -> Self {
+    fn new(name: String, height: Height, sealed: Option<Sealed>, doubt: Option<String>) -> Self {
         let height = height.max(sealed.as_ref().map_or(0, |sealed| sealed.header.height));
-        Self { name, height, sealed }
+        Self { name, height, sealed, doubt }
     }
 }

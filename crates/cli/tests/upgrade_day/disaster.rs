@@ -1,7 +1,7 @@
 //! Founding a new chain on what is left of one, as `docs/disaster-recovery.md` says.
 
 use crate::{
-    harness::{Network, count, run, start},
+    harness::{Network, count, eventually, run, signal, start},
     runbook::{blocks, shell},
 };
 use serde_json::Value;
@@ -27,6 +27,13 @@ fn the_page_carries_a_ledger_from_the_middle_of_a_migration_to_a_new_chain() {
     network.status_when(0, "converted items", |status| status.migration.progress.on_access > 0);
     load.finish();
     let served = network.status_when(0, "a status", |_| true);
+    // A node that is stopped between a certificate and its block rightly makes the page's command refuse.
+    // So the chain stops first, and node 1 stays to give node 0 any such block.
+    assert!([2, 3].iter().all(|node| signal(network.pid(*node), "KILL")));
+    eventually("the end of the chain", || {
+        let word = network.ask(0, async |client| client.testimony().await).ok()?;
+        (word.is_stopped && !word.may_know_more && word.known_height == word.last.height).then_some(())
+    });
     shell(network.path(), &(CLEANUP.to_owned() + &recovery.concat()));
 
     let [last, successor] = ["last", "successor"].map(|name| network.run(&format!("snapshot status {name}")));
@@ -39,6 +46,37 @@ fn the_page_carries_a_ledger_from_the_middle_of_a_migration_to_a_new_chain() {
     shell(network.path(), &format!("mv net old\n{in_place}"));
     let report = network.start("load --dir net --snapshot successor --rate 100 --duration 2s").wait();
     assert!(count(&report.sound_report()["writes"]["final"]) > 0);
+}
+
+#[test]
+fn a_final_block_that_only_a_consensus_folder_holds_rules_out_the_snapshot() {
+    let network = Network::up(100);
+    network.status_when(0, "a block", |status| status.height > 0);
+    network.run("devnet down --dir net");
+    shell(network.path(), "mkdir early; cp -a net/node0/state net/node0/history early");
+    network.run("devnet up --dir net");
+    let height = network.status_when(0, "a status", |_| true).height;
+    network.status_when(0, "later blocks", |status| status.height > height + 3);
+    let height =
+        count(&network.run(&format!("snapshot save --node {} --out last", network.api(0)))["height"]);
+    network.status_when(0, "later blocks", |status| status.height > height + 3);
+    network.run("devnet down --dir net");
+    shell(network.path(), "rm -r net/node0/state net/node0/history; mv early/* net/node0");
+
+    let found =
+        |options: &str| start(network.path(), &format!("genesis from-snapshot last {options}")).wait();
+    let stopped = found("--out new --home net/node0");
+    assert!(stopped.code == Some(3) && stopped.stderr.contains("consensus folder"), "{}", stopped.stderr);
+    let accepted = found("--out lossy --home net/node0 --accept-loss");
+    assert!(accepted.code == Some(0) && accepted.stderr.contains("Payments may be lost"));
+
+    // It is refused at every moment of the node's start, whether or not the node can apply those blocks.
+    let _node = network.start("node --home net/node0");
+    eventually("the later block to be named", || {
+        let running = found(&format!("--out new --node {}", network.api(0)));
+        assert!(running.code != Some(0) && !network.path().join("new").exists());
+        running.stderr.contains("would revert payments").then_some(())
+    });
 }
 
 #[test]

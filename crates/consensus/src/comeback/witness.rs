@@ -123,6 +123,11 @@ impl Witness {
         self.height
     }
 
+    /// The highest sealed header.
+    pub fn tip(&self) -> Option<&(Header, Seal)> {
+        self.tip.as_ref()
+    }
+
     /// The highest view that is known to be final.
     pub fn final_view(&self) -> u64 {
         let [.., finalization] = &self.highest;

@@ -81,6 +81,8 @@ pub struct Testimony {
     pub is_stopped: bool,
     /// The highest height that it knows to be final.
     pub known_height: Height,
+    /// Whether its consensus storage may show a still later final block: it is unread, or has a certificate for one.
+    pub may_know_more: bool,
     /// Whether its vote record holds every vote that it cast above `last`.
     pub is_intact: bool,
     /// The highest view in which it voted to finalize a block.
@@ -183,6 +185,7 @@ mod tests {
             last: last.clone(),
             is_stopped: true,
             known_height: 0,
+            may_know_more: false,
             is_intact: index < 3,
             view: 0,
             blocks: Vec::new(),

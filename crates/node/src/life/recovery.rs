@@ -3,25 +3,31 @@
 use crate::{Node, Refused, Unavailable};
 use std::sync::Arc;
 use stepwise_chain::{Error, Handover, Tenure};
-use stepwise_consensus::{RecoveryFile, Testimony, Wait};
-use stepwise_types::{Block, Hash, encode};
+use stepwise_consensus::{RecoveryFile, SignedRecovery, Testimony, Voter, Wait};
+use stepwise_types::{Block, Hash, Height, encode};
 
 /// The file in a home that holds the blocks which the latest recovery keeps.
 const FILE: &str = "kept-blocks";
 
 impl Node {
-    /// What this node knows of the end of the chain. It answers in any condition, once it has a state.
+    /// What this node knows of the end of the chain. It answers once it has a state, and a validator once it has
+    /// read its consensus storage or halted.
     pub async fn testify(&self) -> Result<Testimony, Unavailable> {
         let (data, _) = self.opened.get().ok_or(Unavailable::Syncing)?;
-        let voter = self.condition.lock().voter.clone();
+        let (voter, has_no_seat) = {
+            let condition = self.condition.lock();
+            (condition.voter.clone(), condition.wait == Some(Wait::NoSeat))
+        };
+        let is_unread = self.identity.is_some() && voter.is_none() && !has_no_seat;
+        if is_unread && !matches!(self.serving(), Err(Unavailable::Halted(_))) {
+            return Err(Unavailable::Syncing);
+        }
+        let may_know_more = is_unread || voter.as_ref().is_some_and(Voter::has_later_certificate);
         let votes = match voter.filter(|_| !self.is_halted()) {
             Some(voter) => Some(voter.votes().await),
             None => None,
         };
-        let (state, known) = {
-            let condition = self.condition.lock();
-            (condition.state.clone().ok_or(Unavailable::Syncing)?, condition.network_height)
-        };
+        let state = self.condition.lock().state.clone().ok_or(Unavailable::Syncing)?;
         let (epochs, last) = (data.epochs(), state.header().clone());
         let Tenure { committee, epoch, .. } = &**epochs.after(last.height);
         let later =
@@ -37,7 +43,8 @@ impl Node {
                 self.serving(),
                 Err(Unavailable::Stale | Unavailable::Waiting(Wait::LostRecords(_) | Wait::Silent(_)))
             ),
-            known_height: known.max(last.height),
+            known_height: self.known_height().max(last.height),
+            may_know_more,
             is_intact: votes.as_ref().is_some_and(|votes| votes.is_intact),
             view: votes.as_ref().map_or(0, |votes| votes.view),
             blocks: later.map(|block| Block::clone(block)).collect(),
@@ -45,12 +52,37 @@ impl Node {
         })
     }
 
+    /// The highest height that peers or this node's consensus storage have shown to be final.
+    fn known_height(&self) -> Height {
+        let (heard, voter) = {
+            let condition = self.condition.lock();
+            (condition.network_height, condition.voter.clone())
+        };
+        heard.max(voter.as_ref().map_or(0, Voter::known_height))
+    }
+
+    /// Refuses a recovery that the operators have not signed for this chain. It needs none of the blocks.
+    pub async fn check_recovery(&self, signed: SignedRecovery) -> Result<(), Refused> {
+        self.blocking(move |node| {
+            let (data, _) = node.opened.get().ok_or(Unavailable::Syncing)?;
+            let next = data.epochs().extended([&Handover::Recovery(signed.clone())]);
+            let next = next.map_err(|error| Refused::Rejected(error.to_string()))?;
+            // One that names a past term is not checked there, so it must be one that this node has taken.
+            let is_signed =
+                next.handovers().filter_map(Handover::recovery).any(|it| it.recovery == signed.recovery);
+            is_signed
+                .then_some(())
+                .ok_or_else(|| Refused::Rejected("the recovery names a past term".to_owned()))
+        })
+        .await
+    }
+
     /// Ends the present term as the operators have signed, unless this node knows of a later final block.
     pub async fn recover(&self, file: RecoveryFile) -> Result<(), Refused> {
         self.blocking(move |node| {
             let (data, _) = node.opened.get().ok_or(Unavailable::Syncing)?;
             let RecoveryFile { signed, blocks, .. } = file;
-            let (recovery, known) = (signed.recovery.clone(), node.condition.lock().network_height);
+            let (recovery, known) = (signed.recovery.clone(), node.known_height());
             let epochs = data.epochs();
             let next = epochs.extended([&Handover::Recovery(signed.clone())]);
             let next = next.map_err(|error| Refused::Rejected(error.to_string()))?;
