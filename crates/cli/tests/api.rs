@@ -242,6 +242,10 @@ fn bad_requests_get_problems(net: &Net) {
     // A recovery that keeps a full block has it in hex, and must get as far as the parser.
     let full_block = "0".repeat(2 * stepwise_types::limits::MAX_BLOCK_BYTES);
     net.http(0, "POST", "/v1/recovery", &full_block).refused(400, "malformed");
+    // The signatures are refused before the blocks are found to be no hex.
+    let foreign = include_str!("../../consensus/tests/network/recovery.json");
+    let foreign = foreign.replacen(r#""blocks": ""#, r#""blocks": "z"#, 1);
+    net.http(0, "POST", "/v1/recovery", &foreign).refused(400, "bad-message");
     net.post("/v1/governance", &json!({ "upload": "00" })).refused(400, "bad-message");
     net.get("/v1/transactions/%ff").refused(400, "malformed");
     net.get("/v1/blocks/-1").refused(400, "malformed");
