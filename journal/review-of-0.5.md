@@ -53,3 +53,29 @@ The store, state sync, the pool and the simulation were not read.
 - A cancellation names no target. If the change that its signers meant has ended, it withdraws an older one that is pending.
 - Only the latest correction is remembered. If operators authorize A, then B, then A again, A's calls are offered a second time.
 - The Python client checks no seals, so it follows no handovers. It trusts its nodes, and points to `stepwise proof`.
+
+## The faster hot path
+
+A second model, which wrote none of it, read the changes from 1851e12 to 2601af9. It too mostly read, so this is no audit.
+
+**One fault could give a wrong answer, and is fixed.** An edit looked twice at where a page was: to fetch it, and to patch it. If a commit wrote the page in between,
+the patch was made against no bytes. That needed a page small enough to fit in a patch: about 128 bytes of headers, or 512 of another range. The cache then gave a wrong page
+without checking its hash, so a deleted item came back. An edit now patches only the record that it fetched. No release had the fault.
+`a_page_that_is_committed_during_its_edit_comes_out_right` failed in its second round of 200. It races two threads, so on one core it may miss.
+
+After the fix, a throwaway test made 36,325 commits of random recent forks while another thread edited and cleaned forks. Every commit passed the store's audit, and about a sixth were read back from a copy of the disk.
+
+| Read | What was looked for, and not found |
+|---|---|
+| Indexes, deltas, the tally, the cleaner, the caches, spooled excerpts | A base that is removed or miscounted, a stale inner hash, a second such race |
+| Calls run ahead, batches, a leader's late calls | A result or a weight that depends on threads, or on how a block is cut |
+| The census | A state that it speaks for wrongly, after a fork, a repair or a restart |
+| The write set, the quick check of totals, three `unsafe` blocks | A changed outcome, or a reference that outlives its call |
+| Signatures | One that passes without being equal in every byte to a checked one, or a result that is used before the check |
+| Early proposals | A stamp that a 0.4.0 voter refuses. It waits for it |
+| The choice between replay and state sync | A broken history, or a state that is given up before a peer has offered one |
+
+No network was run, the libraries' sources were not read, and neither were the changes to the command line, the load generator and the Python client.
+
+Two risks remain. Cached pages and inner hashes are not checked again, so a wrong byte in memory shows only as a root that differs from the peers'.
+And a block's calls run before its signatures are checked, so a lying leader can have the others run unsigned calls, whose result they drop.
