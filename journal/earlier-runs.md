@@ -339,3 +339,60 @@ of about 30. They include neither the check of totals nor the sweep's way of con
 | Export an account | 5,424 | 0.45 µs | 0.47 µs |
 
 Compiling it takes about 0.2 s on one core. A module near the limits can take minutes.
+
+## Commit 4f8d710, with staging and the second store format
+
+### Four two-core validators
+
+10 million accounts, each validator on its own machine. The first two rows ran alternately on the same machines, and so did the next two.
+
+| Case | H to F | Blocks over budget |
+|---|---|---|
+| 4f8d710 | 54, 30, 36 s | 0 |
+| Release 0.4.0 | Stopped at 23% after 258 s; 222, 222 s | 0 in the two that finished |
+| Four even validators | 36, 36, 42 s | 0 |
+| One of them stopped for 10 ms in every 20 | 42, 42, 42 s | 0. One run's worst finality p99 was 9.4 s |
+| Disks capped at 125 MiB/s and 3,000 operations a second | 54 s; stopped at 40% after 96 s | **At least 1 in each**, all on one machine that was also slow at calls |
+
+### Marrow's size
+
+**A projection gives 1.8 hours for 120 million accounts and 900 GB on 8 cores with a disk of 1 GB/s, and 2.2 hours with one of 250 MB/s.**
+It scales the largest run by bytes, which gives more than scaling by accounts.
+
+The runs use the `marrow` profile and `marrow-v2-padded`, which costs 120 µs an account. Four validators each had an 8-core machine, and started cold.
+With 32 GiB of memory the whole state could be cached. The limit of 2.3 GiB is a cgroup's, and covers the page cache too.
+No block passed the budget and no answer was wrong. The last row is two runs, and each other row is one.
+
+| Accounts | State | Memory | Disk | H to F | Slowest block | Finality p99, worst ten blocks |
+|---|---|---|---|---|---|---|
+| 350,000 | 2.5 GB | 32 GiB | 1 GB/s | 24 s | 594 ms | 7.1 s |
+| 700,000 | 5 GB | 32 GiB | 1 GB/s | 36 s | 837 ms | 7.3 s |
+| 1.4 million | 10 GB | 32 GiB | 1 GB/s | 72 s | 1,259 ms | 7.2 s |
+| 1.4 million | 10 GB | 32 GiB | 250 MB/s, from H-1 | 90 s | 937 ms | 7.2 s |
+| 1.4 million | 10 GB | 2.3 GiB | 1 GB/s | 72 s; 72 s | 1,170 ms; 938 ms | 7.3 s; 13.0 s, before H |
+
+- **All these headers fit in memory.** Among 120 million that do not, calls cost more and the sweep gets less. That was not measured on whole validators.
+- The conversion keeps each memo, so swept pages are [stored as patches](../docs/storage.md). One that changes every byte writes about ten times as much.
+- With the faster disk, [the sweep's weight allowance](../docs/migration.md#weight) is the limit, and not the machine.
+
+### Payments
+
+| Measure | 4f8d710 | Release 0.4.0 |
+|---|---|---|
+| Transfers a second on four 8-core machines, 20 million accounts, while migrating | 10,000 at a p99 of 8.1 s. About 13,500 at most | |
+| The same on four 2-core machines, 10 million accounts, with no migration | 5,000 at a p99 of 8.5 s. 6,000 builds a backlog | |
+| A block of standard traffic among the 60: the median validator; the slowest, in runs 1 and 2 | 640 ms; 900 and 1,140 ms | |
+| Calls in a block among the 60 under overload, beside the slow machine of run 3 | About 16,000 | |
+| The whole process's processor time for a call | 75 to 90 µs | 81 to 101 µs |
+| After all are down for 60 s: the slowest payment; blocks with a p99 over 10 s | 81 to 93 s; 7 to 11 | 103 to 142 s; 11 to 28 |
+| The worst block's finality p99 from a new chain's start, with one of four killed | 7.1 to 7.4 s | 7.2 to 11.1 s |
+
+The first four rows are one run each. The last three are `scripts/bench traffic` with 10 million accounts and four validators on two cores each of one machine:
+four runs of each build, in pairs on two machines.
+
+### Other times
+
+| Job | Result |
+|---|---|
+| State sync of 1.3 GiB from nine peers, over a round trip of 180 ms with a TCP window of 4 MiB (`scripts/benchmarks/state_sync.py`, three runs, alternately) | 101 to 108 MiB/s, where 0.4.0 has 35 to 38 |
+| `rehearse` of the 20 million accounts on one 2-core machine | It took 434 s. It predicted 48 s, 84 s to plan with, and a peak disk of 4.1 GB, and warned of thin headroom. It cannot see the slowest validator |

@@ -74,3 +74,9 @@ from 446 ms to 172, light items stayed at 241 and 248, and 750,000 `marrow` acco
 
 In a tenfold flood on one core for each validator, six blocks passed the budget, by up to 436 ms. With the API on threads
 of lower priority, four did, by up to 266 ms. That is one run each, so the gain may be noise, and the overruns remain.
+
+## Against 0.5.0
+
+`stepwise demo --validators 4 --accounts 10000000 --rate 3000 --block-time 6s` ran on three 8-core machines, each with the three builds in another order.
+The tag was stopped after about 600 s of migration at 19, 20 and 24%, 0.4.0 took 180, 174 and 210 s, and 8b97e4d took 30 s each time.
+With the clients on the same eight cores, the tag's calls filled its budget and its sweep stayed at the floor.

@@ -85,3 +85,23 @@ Two cures are open, and neither was built.
   so the gain that the spikes promised lies in the flat trie, which needs a new store.
 - **Setting a hopeless machine aside.** Cutting payments is justified only if it keeps that machine in budget. One whose report is below the bound could count as faulty and not be heeded at all.
   The trouble is the edge: a machine near the bound would be heeded in one block and not in the next, and once it is replaying the pace drops to a quarter for it anyway.
+
+## With cheaper calls
+
+One set of machines, on which the slowest took 1.4 to 2 times the median's time. Four were lost to their host in an hour, and replaced between runs.
+
+| Build | What it adds | v2 | The fold | Median block of standard traffic |
+|---|---|---|---|---|
+| 26e7202 | [Staging on both cores](staging.md#keeping-both-cores-busy) | 54 s | Not finished; its first blocks held 15,000 calls | 600 ms |
+| 1c021ee | [Deltas](deltas.md), [the fold's census](fold-calls.md), [late calls](payment-path.md) | 54 s | 120 s | 445 ms |
+| 8b97e4d | Cheaper commits of adopted steps | 54, 54, 54 s | 150 s, with one machine lost | 450 ms |
+
+**v2 now waits for the lookahead, and not for the processor.** Blocks alternated between about 190 and 70 steps on the first build, and the stager stood idle in every other slot.
+It may hold a fifth of the ledger, which is about 230 steps of headers, and the block under way counts in that. Twice the lookahead would save about one block of nine, by estimate, and cost as much
+disk again. We left it.
+
+The cliff was not met on this set, so these runs do not show that it is gone. By arithmetic, the bound on liars now leaves a block about 25,000 calls beside a hopeless machine, which is more than the traffic.
+Setting such a machine aside was therefore not built.
+
+Two more runs were planned and did not start. One met a file that an earlier client had left. The other waited for a lost machine, since a new chain needs all its validators, and its client then
+loaded the next chain. That gave the figure under overload, with no verdict.

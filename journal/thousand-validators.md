@@ -127,7 +127,7 @@ Each fault of the 250 was tried once, shortly before `e00c5c8`, with no delay be
 
 ## 1,000 validators on the full state
 
-[docs/scale.md](../docs/scale.md#1000-validators) has the figures. It needed no change to the code.
+[Its figures are below](#the-run-of-1000). It needed no change to the code.
 
 Disk set the shape: a validator may take 4.4 GB and a machine had 32, so five to a machine and 200 machines. We could afford 1,200 cores for
 about 35 minutes, or 1,600 for 26, and starting and collecting take about ten of them either way. We took 1,200.
@@ -189,3 +189,65 @@ We read each new message for its cost to one validator, and then ran 60 and 250 
 | Processor time a block | 94; 161 ms | 145; 285 ms | 0.27; 0.65 ms |
 
 The times do not compare: 0.2.0 ran on three machines, and 0.5.0 on one other. We did not run the two side by side, so a part of that rise may be real.
+
+## The figures of 0.2.0
+
+### What one validator needs
+
+| Validators | Load | Connections | Peak memory, MiB | CPU a block, ms | Sent a block, kB |
+|---|---|---|---|---|---|
+| 4 | 50 transfers a second | 3 | 101 | 198 | 129 |
+| 60, on 0.5.0 | The same | 59 | 143 | 161 | 282 |
+| 250, on 0.5.0 | The same | 249 | 163 | 285 | 460 |
+| 500 | None | 499 | 163 | 294 | 431 |
+| 1,000 | 17 transfers a second, which fill an 18 s block as much | 999 | 266 | About 365 | About 1,070 |
+| 1,000 | 1,100 transfers a second, on 20 million accounts | 999 | 697 | 998 | 5,532 |
+| 1,000 | 500 transfers a second, while those migrate | 999 | 913 | 1,341 | 3,060 |
+
+Each figure is the median over the validators. They receive as much as they send: up to three times the block, plus about 0.9 kB
+for each peer. With 4 validators, each served a quarter of the clients on a machine that was otherwise idle, so that
+row's CPU does not compare with the others.
+
+The first row is one run of 10 blocks of 6 s, on 20,000 accounts, at `e00c5c8`, on 8-core AMD EPYC virtual machines. The next two are one run each of 6 such blocks,
+with all validators on one 32-core machine, over loopback. The fourth is the middle of three runs of 2 blocks
+of 12 s at `d5f4b67`, over loopback on one 32-core machine. The fifth is 5 blocks at `22b3eb0` on 55 two-core machines, and the middle of their
+medians. The last two are 4 and 10 blocks of [the run below](#the-run-of-1000), on 142 and 333 of its validators. CPU is the process's own, without the kernel's work for it elsewhere.
+
+### The run of 1,000
+
+One run, from authorization to the verified finish. **Every promise held at 6 s blocks, but at 500 transfers a
+second and not 3,000.** Each validator was its own process with its own copy of the 20 million `standin` accounts. Five shared each of
+200 AMD EPYC virtual machines with 6 cores and 24 GiB, set up as in [deploy.md](../docs/deploy.md) with `--cores 2`. The machines were in the four regions of
+[wide-area.md](../docs/wide-area.md), with its delays and 60,000-byte packets, which flatter latency. `load` used 100 of the validators.
+
+| Measure | Result |
+|---|---|
+| Roots | One at each of 213 heights, on all 1,000 (`digest --compare`) |
+| Upgrade | All 1,000 reported ready, and enacted it at height 43. It finished at 209 with the offline root (`verify`) |
+| Enactment to finish | 1,005 s, at 240,000 items a block |
+| Answers | 835,114 writes, all final, and 250,560 reads. None lost or wrong |
+| Block interval, by the blocks' stamps | 6.0 s, but for one of 8.0 s |
+| Budget | Kept in all 212,969 times on record. Median 782 ms, 99th percentile 1,292, slowest 1,966 |
+| Finality in the migration, 99th percentile | 7.8 s with the faults, and 7.1 s in the median block |
+| Most transactions a block | About 7,200, or **1,100 transfers a second**, when 3,000 were offered before the enactment. That backlog's finality was 166 s at the 99th percentile |
+| A validator's peak memory | 1.1 GiB |
+
+| Fault, in mid-migration | Longest interval | All served and voted, after the repair |
+|---|---|---|
+| One machine's five killed for 20 s, twice | 6.0 s | Within 20 s |
+| 100 killed at once for 60 s | 6.0 s | Within 25 s |
+| A region of 250 cut off for 100 s | 8.0 s | Within 30 s. All 250 had stopped answering. A payment sent to one waited up to 39 s |
+| One disk emptied, but for its keys and settings | 6.0 s | Within 95 s |
+
+Processor time inside the 2 s limits the rate. A validator had 1.2 cores, and all five on a machine execute a block at the same moment, which is also
+when its 15,000 shards and votes arrive. A call then took about 70 µs, against 20 on a follower with cores to itself, although the machine that we sampled was 70% idle over a whole slot.
+With 20 validators on like machines it took about 35 µs, and they carried about 2,500 transfers a second.
+
+## 250 validators on 0.5.0
+
+[docs/scale.md](../docs/scale.md#250-validators) has the run. A call cost as much as among 60 for each core, so nothing in the block grew with the network.
+The blocks were smaller than the traffic because the lowest of 250 noisy reports sets them: the median validator used 41% of its budget, and the slowest of each block about 65%.
+The sweep ran at the bound for a full block, an eighth of what the others staged, and they threw away about 100 ms of adopted steps in each block.
+
+The report of `load` was lost with its machine before it had been copied, so the clients' answers have no verdict. 1,000 validators were not run: the machine time that was left
+did not cover both that and the check of faults.
