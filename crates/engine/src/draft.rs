@@ -127,6 +127,11 @@ impl Draft {
         Ok(())
     }
 
+    /// Forgets the steps from the first that adopted from a file which has been changed since.
+    pub fn drop_spoiled(&mut self) {
+        self.stages.truncate(self.intact_steps() as usize + 1);
+    }
+
     /// Builds a block with at most `steps` of the computed steps, and as many candidates as fit, in
     /// order, while `in_time` holds. The candidates' signatures must have been checked.
     pub fn propose(
@@ -222,7 +227,7 @@ impl Draft {
         if header.parent != self.parent.header().hash() || header.height != self.parent.height() + 1 {
             return Err(ApplyError::Invalid(format!("it does not follow block {}", self.parent.height())));
         }
-        self.stages.truncate(self.intact_steps() as usize + 1);
+        self.drop_spoiled();
         while self.steps() < header.sweep_steps {
             if !self.can_step() {
                 let (asked, most) = (header.sweep_steps, self.steps());

@@ -26,7 +26,7 @@ pub(crate) enum Task {
     /// Starts the draft on a block.
     Open(State, Stager),
     Prepare(Ahead, Pace, Unstaged),
-    Build(Ahead, Offer, Orders),
+    Build(Ahead, Offer, Orders, Pace),
     Run {
         ahead: Ahead,
         block: Arc<Block>,
@@ -111,7 +111,9 @@ impl Job {
             }
             Task::Open(state, stager) => Ahead::open(&state, stager, machine).map(Outcome::Drafted),
             Task::Prepare(ahead, pace, unstaged) => ahead.prepare(&pace, unstaged, machine),
-            Task::Build(ahead, offer, orders) => ahead.build(offer, orders, machine),
+            Task::Build(ahead, offer, orders, pace) => ahead
+                .mend(orders.plan.steps, &pace, machine)
+                .and_then(|ahead| ahead.build(offer, orders, machine)),
             Task::Run { ahead, block, may_wait: true, .. } if !ahead.covers(&block) => {
                 ahead.stager.set_awaited(true);
                 Ok(Outcome::Waits(ahead))
@@ -198,6 +200,17 @@ impl Ahead {
             is_enactment: draft.enacts(),
         });
         Ok(())
+    }
+
+    /// Drops the steps whose staged files were damaged after they ran, and runs the floor of the `planned` ones again.
+    fn mend(mut self, planned: u32, pace: &Pace, machine: &dyn Machine) -> Result<Self, Fault> {
+        let wanted = planned.min(self.draft.steps());
+        self.draft.drop_spoiled();
+        self.steps.truncate(self.draft.steps() as usize);
+        while self.draft.steps() < wanted && self.draft.can_step() && pace.floor_wants_step(&self.steps) {
+            self.step(machine)?;
+        }
+        Ok(self)
     }
 
     fn build(self, offer: Offer, orders: Orders, machine: &dyn Machine) -> Result<Outcome, Fault> {

@@ -117,6 +117,16 @@ impl Staging {
         let steps = self.rate.weight_in(idle).and_then(|weight| (weight / step_weight).try_into().ok());
         steps.unwrap_or(u32::MAX).max(1)
     }
+
+    /// The fewest steps that take this much time, if any piece shows it.
+    pub fn steps_to_fill(&self, time: Duration, step_weight: u64) -> Option<u32> {
+        steps_to_fill(&self.rate, time, step_weight)
+    }
+}
+
+/// It rounds up, so that a share of the steps takes that share of the time at least.
+fn steps_to_fill(rate: &Rate, time: Duration, step_weight: u64) -> Option<u32> {
+    rate.weight_in(time)?.div_ceil(step_weight).try_into().ok()
 }
 
 /// Whether the next block may sweep.
@@ -124,4 +134,23 @@ fn is_migrating(state: &State) -> bool {
     let system = state.system();
     system.open_migration().is_some()
         || system.pending.as_ref().is_some_and(|it| it.upgrade.height == state.height() + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quarter_of_the_floors_steps_takes_a_quarter_of_its_time() {
+        let floor = Duration::from_micros(33_300);
+        for step in (100..40_000).step_by(100).map(Duration::from_micros) {
+            let mut rate = Rate::default();
+            rate.observe(1_000_000, Some(step));
+            let steps = steps_to_fill(&rate, floor, 1_000_000).unwrap();
+            assert!(
+                step * steps.div_ceil(4) >= floor / 4 && step * (steps - 1) < floor,
+                "{steps} of {step:?}"
+            );
+        }
+    }
 }

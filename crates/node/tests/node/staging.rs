@@ -205,6 +205,32 @@ fn a_validator_whose_staged_files_are_damaged_stages_again_in_time_for_the_next_
 }
 
 #[test]
+fn a_leader_whose_staged_files_are_lost_after_it_adopted_them_still_takes_a_step() {
+    let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
+    simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
+        (0..4).for_each(|index| model(cluster, index, 100));
+        let enactment = cluster.upgrade_at_full_pace().await;
+        cluster.reach(enactment - 1, ALL).await;
+        let mut committed = Vec::new();
+        for &index in ALL {
+            cluster.node(index).stored().await;
+            committed.push(cluster.sites[index].folders.state.list().unwrap());
+        }
+        cluster.until("adopted", || staged(cluster, 0).iter().all(|&steps| steps > 0)).await;
+        for (site, committed) in cluster.sites.iter().zip(committed) {
+            let disk = &site.folders.state;
+            let mut names = disk.list().unwrap();
+            names.retain(|name| !committed.contains(name));
+            assert!(!names.is_empty());
+            names.iter().for_each(|name| disk.remove(name).unwrap());
+        }
+        cluster.reach(enactment, ALL).await;
+        let header = cluster.node(0).health().header.unwrap();
+        assert!(header.height == enactment && header.sweep_steps > 0, "{header:?}");
+    });
+}
+
+#[test]
 fn neither_a_stall_of_the_chain_nor_falling_behind_excuses_a_slow_validator() {
     simulate_from(
         genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),

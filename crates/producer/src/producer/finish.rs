@@ -123,8 +123,10 @@ impl Producer {
             self.outputs.extend([Update::Staged(staged), Update::Report(report.clone())].map(Output::Say));
         }
         self.peers.set_own(report, staged);
-        let full_floor =
-            self.staging.as_ref().map(|it| it.rate(self.pace.floor_time(), self.params.step_weight));
-        self.peers.set_full_floor(full_floor.filter(|&steps| steps < u32::MAX).unwrap_or(0));
+        let full_floor = self
+            .staging
+            .as_ref()
+            .and_then(|it| it.steps_to_fill(self.pace.floor_time(), self.params.step_weight));
+        self.peers.set_full_floor(full_floor.unwrap_or(0));
     }
 }

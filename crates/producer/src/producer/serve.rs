@@ -84,7 +84,7 @@ impl Producer {
         let plan = limits.plan(waiting + expected.min(limits.most_calls().saturating_sub(waiting)), lag);
         self.held_by = limits.held_by(plan.transactions).filter(|_| !ahead.steps.is_empty());
         let orders = self.pace.orders(plan);
-        self.start(Running::Building(ticket), Task::Build(ahead, offer, orders));
+        self.start(Running::Building(ticket), Task::Build(ahead, offer, orders, self.pace.clone()));
     }
 
     fn verify(&mut self, ticket: Ticket, block: Arc<Block>) {

@@ -19,6 +19,9 @@ const WAIT: Duration = Duration::from_secs(20);
 /// Shorter than that.
 const BRIEF_WAIT: Duration = Duration::from_secs(8);
 
+/// The file that marks a node's disks as holding no state.
+const INSTALLING: &str = "installing";
+
 impl Cluster {
     /// The quorum runs on old homes while the rest are off, and must neither vote nor serve. Then the
     /// true disks are found, since nothing else would let the chain go on.
@@ -59,14 +62,16 @@ impl Cluster {
         let last = validators.iter().map(|site| reached(site).max(site.folders.disks().last_height())).max();
         let holds_it = |site: &Site| {
             let held = site.folders.disks().last_height();
-            site.character == Character::Steady && Some(held) == last && held == reached(site)
+            // A state sync that has not ended may show the height, but its node can serve nothing.
+            let is_whole = site.folders.history.read(INSTALLING).is_err();
+            site.character == Character::Steady && is_whole && Some(held) == last && held == reached(site)
         };
         let Some(holder) = validators.iter().position(holds_it) else { return };
         for site in validators.iter_mut().filter(|site| site.number != holder) {
             Data::reset(&site.folders.disks()).expect("the disks were healed");
             let first = world.founding.folders.copy();
             let (old, new) = (&site.folders.history, &first.history);
-            for name in old.list().expect("listing never fails").iter().filter(|name| *name != "installing") {
+            for name in old.list().expect("listing never fails").iter().filter(|name| *name != INSTALLING) {
                 old.read(name).and_then(|bytes| new.replace(name, &bytes)).expect("the disks were healed");
             }
             (site.folders, site.height) = (first, site.sealed);
