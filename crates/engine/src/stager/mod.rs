@@ -22,7 +22,7 @@ use outlook::Outlook;
 use parking_lot::Mutex;
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
 };
 use stepwise_state::{Store, Tree};
 use stepwise_types::Phase;
@@ -40,6 +40,7 @@ struct Shared {
     census: ArcSwapOption<Census>,
     work: Mutex<Option<Work>>,
     is_awaited: AtomicBool,
+    owed: AtomicU32,
     /// Whether the last piece was one of the census.
     has_just_counted: AtomicBool,
 }
@@ -78,6 +79,7 @@ impl Stager {
             census: ArcSwapOption::empty(),
             work: Mutex::default(),
             is_awaited: AtomicBool::new(false),
+            owed: AtomicU32::new(0),
             has_just_counted: AtomicBool::new(false),
         }))
     }
@@ -99,7 +101,9 @@ impl Stager {
         self.0.census.store(census.clone());
         let Some(migration) = system.open_migration() else { return Ok(Worked::Idle) };
         let (conversion, step_weight) = (&state.conversion_of(migration)?, state.params().step_weight);
-        let is_awaited = self.0.is_awaited.load(Relaxed);
+        let (units, owed) = (Units { conversion, step_weight, give_way }, self.0.owed.load(Relaxed));
+        let is_short = || self.ahead_of(state.tree(), &system, units, owed).unwrap_or_default().steps < owed;
+        let is_awaited = self.0.is_awaited.load(Relaxed) || conversion.folds() && owed > 0 && is_short();
         let count = || -> Result<Option<Worked>, Fault> {
             let cursor = migration.cursor.position().filter(|_| conversion.folds());
             let new = || Census::new(state, terms.clone(), cursor?.1).map(Arc::new);
@@ -122,7 +126,7 @@ impl Stager {
         let mut work = held.take().map_or_else(|| Work::new(store, terms.clone()), Ok)?;
         let publish = |table: &Table| published.store(Arc::new(table.clone()));
         work.is_awaited = is_awaited;
-        let worked = work.piece(state, migration, Units { conversion, step_weight, give_way }, &publish);
+        let worked = work.piece(state, migration, units, &publish);
         match worked {
             // Nothing is staged or left to do. Dropping `work` closes the files that it was appending to.
             Ok(Worked::Idle) if work.table.bytes() == 0 => {}
@@ -138,6 +142,11 @@ impl Stager {
     /// Says whether a block waits for its steps to be staged. They then go before the census, and before giants that nobody waits for.
     pub fn set_awaited(&self, is_awaited: bool) {
         self.0.is_awaited.store(is_awaited, Relaxed);
+    }
+
+    /// Says how many steps the next block may take even if they are not staged here. So many go first, as if it waited.
+    pub fn set_owed(&self, steps: u32) {
+        self.0.owed.store(steps, Relaxed);
     }
 
     /// Whether the next steps after `state` are of a kind that it stages. After a repair the parked units come first.

@@ -364,6 +364,18 @@ fn the_steps_that_a_block_waits_for_go_before_a_giant() {
 }
 
 #[test]
+fn owed_steps_go_before_a_giant_and_no_others() {
+    let staged = |owed| {
+        let follower = Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::newest());
+        follower.stager.set_owed(owed);
+        follower.stage(&follower.chain.state, 4);
+        follower.stager.staged(&follower.chain.state).steps
+    };
+    let (none, one, many) = (staged(0), staged(1), staged(1000));
+    assert!(none == 0 && 0 < one && one < many, "{none}, {one} and {many} steps");
+}
+
+#[test]
 fn what_a_later_state_shows_of_accounts_without_entries_is_not_used_for_an_earlier_one() {
     let ledger = Vec::from_iter((0..ACCOUNTS).map(|index| (format!("a{index}"), 100, vec![5; index % 2])));
     let mut follower = Follower::before("marrow-v3", &ledger, 1, Protocol::newest());

@@ -158,9 +158,25 @@ impl Peers {
 
     /// The steps that each validator has staged, but for those that have fallen silent.
     pub fn staged(&self) -> Vec<(PublicKey, u32)> {
+        self.current().map(|(key, staged)| (key, staged.steps)).collect()
+    }
+
+    /// The steps that the bound on liars lets a leader take whatever this node reports, going by what the others
+    /// have staged. It is zero while they are within the floor, which needs no staging.
+    pub fn owed(&self) -> u32 {
+        let mut steps = Vec::from_iter(self.current().map(|(_, staged)| staged.steps.min(staged.rate)));
+        steps.sort_unstable();
+        let trusted = steps.get(faults(self.others.len() + 1)).or(steps.last());
+        trusted
+            .map(|steps| steps.div_ceil(STEPS_BOUND))
+            .filter(|&owed| owed > self.full_floor.max(1))
+            .unwrap_or(0)
+    }
+
+    fn current(&self) -> impl Iterator<Item = (PublicKey, Staged)> {
         let others = self.others.iter().filter(|(_, peer)| peer.is_current(&self.own));
-        let others = others.filter_map(|(key, peer)| Some((*key, peer.staged?.steps)));
-        self.identity.map(|key| (key, self.own_staged.steps)).into_iter().chain(others).collect()
+        let others = others.filter_map(|(key, peer)| Some((*key, peer.staged?)));
+        self.identity.map(|key| (key, self.own_staged)).into_iter().chain(others)
     }
 
     /// What each validator can take in the block that this node last reported for. `all_stage` says that none can be 0.4.0.
@@ -327,6 +343,32 @@ fn part(value: u32, percent: u64) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_validator_that_has_staged_nothing_owes_what_a_leader_may_take() {
+        let keys = [0, 1, 2, 3].map(|index| PublicKey([index; 32]));
+        let owed_and_taken = |me: usize, staged: [u32; 4]| {
+            let mut peers = Peers::new(Some(keys[me]), keys.into_iter());
+            let report = |steps: u32| {
+                let capacity =
+                    Capacity { transactions: 500, floor: 1, beside_step: vec![500; steps as usize] };
+                Report { height: 1, time_ms: 0, capacity }
+            };
+            peers.set_own(report(staged[me]), Staged { steps: staged[me], rate: 100 });
+            peers.set_full_floor(3);
+            for (key, steps) in keys.into_iter().zip(staged) {
+                peers.hear(key, report(steps));
+                peers.hear_staged(key, Staged { steps, rate: 100 });
+            }
+            (peers.owed(), peers.limits(true).plan(0, 0).steps)
+        };
+        for (staged, steps) in [([0, 40, 60, 60], 10), ([0, 900, 900, 900], 25)] {
+            assert_eq!((owed_and_taken(0, staged).0, owed_and_taken(3, staged).1), (steps, steps));
+        }
+        // Neither the floor nor one liar draws it away from the giants.
+        assert_eq!(owed_and_taken(0, [0, 12, 12, 12]).0, 0);
+        assert_eq!(owed_and_taken(0, [0, 0, 0, 900]).0, 0);
+    }
 
     #[test]
     fn an_unheard_validator_cuts_the_last_steps_only_to_a_quarter_of_the_floor() {

@@ -108,6 +108,9 @@ impl Producer {
             Event::Done(done) => self.finish(*done.0),
         }
         while self.running.is_none() && self.serve() {}
+        if let Some(staging) = self.staging.as_ref().filter(|it| !it.is_idle) {
+            staging.stager.set_owed(self.peers.owed());
+        }
         self.stage();
         mem::take(&mut self.outputs)
     }
