@@ -17,6 +17,10 @@ bug should also have a test that sets it up on purpose.
 | 11, at 1c021ee | A returning validator waited 20 s for a block, and later swept unstaged steps past its budget | A fold's census went before all staging, in pieces that could weigh hundreds of steps | A piece weighs about a step, and after H it takes turns with staging. The seed is in the quick set |
 | 1313 of 300, at 410ed66 | A returning validator waited 38 s for one step | After a repair nothing counts as staged until the parked items are done, so the block waited until the stager had run out of work | Such a block does not wait. `no_block_waits_for_parked_items_to_be_staged` |
 | 1373 of the same. **Open** | A validator at half speed took 368 ms of 333, five blocks into a fold | It swept two steps unstaged, where a step is a sixth of the budget. Probably it was still staging a giant that the others had finished | None yet |
+| 104468, 105509, 106494 and 107489 of 10,000, at 8b97e4d | A block took no step | Its leader's staged files were damaged after it had adopted them. It rightly dropped those steps, but ran none in their place | It runs the floor again. `a_leader_whose_staged_files_are_lost_after_it_adopted_them_still_takes_a_step` |
+| 105799 of the same | A block took one step, where two fitted a quarter of the floor | A floor of 4.9 steps was rounded down to 4 before it was quartered | It is rounded up. `a_quarter_of_the_floors_steps_takes_a_quarter_of_its_time` |
+| 102825 of the same | The chain stops for good, with every node at height 0 | The simulator's fault. It resets all validators but one that holds the last block, and spared one whose state sync had not ended. No whole state was left | It spares only a node with a whole state. No checker changed |
+| 100921 of the same. **Open** | A fold was not finished 300 s after healing | It was slow, and not stuck: given longer, it finished after 310 s. Two migrations fell into that time, with steps at a sixth of the budget. A liar's blocks that claimed too many steps also stopped the chain for 56 s, since a validator runs all the steps allowed, here 405, before it refuses one | None, and the limit stays. Refusing sooner would not stop a liar, who may as well propose the most that is allowed |
 
 Seed 12269 failed too, but the checker was wrong. Traffic had released the marked hold into an empty balance before H, so the
 giant's own header was rightly parked. The checker now goes by the balance at H-1, and no longer by one account's name.

@@ -1,6 +1,7 @@
 //! A migration that is staged in the background, and adopted by blocks.
 
 use crate::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
+use futures::future::join_all;
 use std::{ops::Range, sync::Arc, time::Duration};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_node::Work;
@@ -211,11 +212,12 @@ fn a_leader_whose_staged_files_are_lost_after_it_adopted_them_still_takes_a_step
         (0..4).for_each(|index| model(cluster, index, 100));
         let enactment = cluster.upgrade_at_full_pace().await;
         cluster.reach(enactment - 1, ALL).await;
-        let mut committed = Vec::new();
-        for &index in ALL {
+        // Each disk is listed as its commit ends, before its stager makes a file.
+        let committed = join_all(ALL.iter().map(async |&index| {
             cluster.node(index).stored().await;
-            committed.push(cluster.sites[index].folders.state.list().unwrap());
-        }
+            cluster.sites[index].folders.state.list().unwrap()
+        }))
+        .await;
         cluster.until("adopted", || staged(cluster, 0).iter().all(|&steps| steps > 0)).await;
         for (site, committed) in cluster.sites.iter().zip(committed) {
             let disk = &site.folders.state;
