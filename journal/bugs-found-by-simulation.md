@@ -16,7 +16,7 @@ bug should also have a test that sets it up on purpose.
 | 944 of the same | A block took one step where two were left, and both fitted a quarter of the floor | The bound for an unheard validator was a quarter of what the migration had left | It is at least a quarter of the floor. `an_unheard_validator_cuts_the_last_steps_only_to_a_quarter_of_the_floor` |
 | 11, at 1c021ee | A returning validator waited 20 s for a block, and later swept unstaged steps past its budget | A fold's census went before all staging, in pieces that could weigh hundreds of steps | A piece weighs about a step, and after H it takes turns with staging. The seed is in the quick set |
 | 1313 of 300, at 410ed66 | A returning validator waited 38 s for one step | After a repair nothing counts as staged until the parked items are done, so the block waited until the stager had run out of work | Such a block does not wait. `no_block_waits_for_parked_items_to_be_staged` |
-| 1373 of the same. **Open** | A validator at half speed took 368 ms of 333, five blocks into a fold | It swept two steps unstaged, where a step is a sixth of the budget. Probably it was still staging a giant that the others had finished | None yet |
+| 1373 of the same. **Open** | A validator at half speed took 368 ms of 333, five blocks into a fold | It swept two steps unstaged, where a step is a sixth of the budget. Probably it was still staging a giant that the others had finished | [Partly fixed](#a-slow-validator-in-a-fold). This seed was not replayed |
 | 104468, 105509, 106494 and 107489 of 10,000, at 8b97e4d | A block took no step | Its leader's staged files were damaged after it had adopted them. It rightly dropped those steps, but ran none in their place | It runs the floor again. `a_leader_whose_staged_files_are_lost_after_it_adopted_them_still_takes_a_step` |
 | 105799 of the same | A block took one step, where two fitted a quarter of the floor | A floor of 4.9 steps was rounded down to 4 before it was quartered | It is rounded up. `a_quarter_of_the_floors_steps_takes_a_quarter_of_its_time` |
 | 102825 of the same | The chain stops for good, with every node at height 0 | The simulator's fault. It resets all validators but one that holds the last block, and spared one whose state sync had not ended. No whole state was left | It spares only a node with a whole state. No checker changed |
@@ -26,6 +26,30 @@ Seed 12269 failed too, but the checker was wrong. Traffic had released the marke
 giant's own header was rightly parked. The checker now goes by the balance at H-1, and no longer by one account's name.
 
 Seed 38 was traced. The other three ended with the same symptom.
+
+## A slow validator in a fold
+
+At 8b97e4d, 35 of the 10,000 seeds from 100000 failed `budget`. All 35 have a fold, and in each the validator runs at half speed. It took up to 1.8 times the
+budget in 33, and 3.2 and 5.4 times in the others. A few were traced with every report and plan. The rest are sorted by their logs and by what the fix did.
+
+In seeds 102603 and 109508 the others had 30 or more steps staged, and the slow validator one or none, though its stager was busy. The bound on liars raised
+its report to a quarter of their rate, and it swept those steps in the block. A stager does giants and the census first, and the slow one ends them last.
+
+Now each node works out that bound from its peers' reports, and stages so many steps before giants and the census. The tests are
+`owed_steps_go_before_a_giant_and_no_others` and `a_validator_that_has_staged_nothing_owes_what_a_leader_may_take`. With that change alone on 8b97e4d, 21 of the
+35 pass. The change also shifts a run's timing, so some may pass by chance. Neither the rate on new seeds nor a fold's speed on a cluster was measured with it.
+
+These 14 still fail, and are **open**:
+
+| Seeds | What is known |
+|---|---|
+| 102863 | Traced in part. The reserve is one block's steps, and a piece counts only once the next is written. So the node can be short just after a commit |
+| 100238, 100921, 101461, 103256, 103266, 104273, 107026 | The stager was busy in that slot. Probably the same, but not traced |
+| 101316 | Traced in part. In a run with a repair, every node reported nothing staged while it adopted steps, so none knew what it owed |
+| 107586, 107661, 108206 | No piece ended in that slot. Not traced. Blocks that follow each other closely would do that, since the bound assumes a whole slot to stage in |
+| 108991, 109381 | The same, on a node that was replaying missed blocks and waited for no staging. Not traced |
+
+A reserve of two blocks' steps passed 23 of the 35. That is no clear gain, and it would leave a half-speed validator no time for giants.
 
 ## A stall that is outside the promise
 
