@@ -89,9 +89,16 @@ although the slowest validator used half its budget.
 
 The eighth is no riskier than a backlog, in which every block is as large as the most hopeful estimate allows.
 
+## One slow commit at H
+
+At 15,000 transfers a second, block H's commit once took 974 ms where others took 180, on four validators that shared a disk. New code made the pace forget all earlier costs, so
+the next two blocks held 68,000 calls where 150,000 fitted. The disk is the same under new code, so the commit's costs are now kept. Only a script shows that change alone.
+
+A floor of 10 to 15% was proposed for folds, where each step makes later calls cheaper. It was not built: with cheaper calls, the fold on 60 machines left its floor after two blocks.
+
 ## What remains
 
-- Where calls alone fill 75% of the slowest validator's budget, as in a fold on two cores, the sweep sits at its floor, and blocks may hold less than the traffic. We did not raise the target,
+- Where calls alone fill 75% of the slowest validator's budget, the sweep sits at its floor, and blocks may hold less than the traffic. We did not raise the target,
   since a full block there took 2,002 ms as it was.
 - Under lasting overload on noisy hosts, a machine's time can double from one block to the next. A few blocks in a hundred then passed the budget.
 - A machine that takes under half the calls of the others, or stages under a quarter as fast, passes its budget by design. One of 60 did so in a fold, in seven blocks of 23.
