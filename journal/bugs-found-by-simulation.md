@@ -125,3 +125,7 @@ A seed takes about 3.4 s of a core on a busy AMD EPYC virtual machine.
 `stepwise-sim 41000..42000` had no failure and 2 excused stalls. It covered 45,945 blocks, 252,015 transactions, 2,061,672 reads,
 399 folds, 1,374 state syncs, 1,558 blackouts, 1,099 wipes, 1,017 rollbacks and 3,334 forged blocks. Outside the excused
 runs, a block was final at most 23.8 simulated seconds after healing.
+
+## New seeds on 5b7c0f6
+
+`stepwise-sim 200000..210000` was stopped after about 6,000 seeds. 15 had failed, all on the budget, and none is traced: 200075, 200516, 200931, 201793, 202046, 202166, 202231, 202271, 202848, 203071, 205523, 205671, 206028, 206263, 206438.

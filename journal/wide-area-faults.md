@@ -445,3 +445,100 @@ Four damaged staged files, 12 wrong clocks and a change of validator delayed no 
 - Under the fold's overload, `load`'s record of refusals grew to 14 GB, and nearly filled the client's disk.
 - The next run began on a build that was then superseded. It was stopped within a minute, before any upgrade, and not judged.
 - In the later run with slow disks, `load` got a second SIGINT while it was finishing. It exited with a cut record, which `load --judge` refuses.
+
+## The run of 65b8b9e
+
+It had 60,000-byte packets, and otherwise the method of [docs/wide-area.md](../docs/wide-area.md).
+
+**No answer was wrong, no final payment was lost, and no validator passed the budget unless a fault had just hit it.** Two checks failed:
+
+- **The fold did not carry the traffic.** Its blocks held about 70% of it, so payments waited for minutes and some expired. `marrow-v2` carried all of it, but [not on slow disks](#with-slow-disks) after a power loss.
+- **A validator whose disk was 83 blocks old needed 139 s to get level**, against its 5 s of downtime and 10 blocks.
+
+### What is promised, and what held
+
+`load` judges its own traffic. An [outside checker](../experiments/outside-checker), which shares no code with Stepwise, polls
+every validator four times a second. It pays between its own accounts and the giant one, and keeps books on them. Where a cell has two counts, `load`'s is first.
+
+| Promise | Verdict |
+|---|---|
+| 1. A final transaction is never lost or reverted | Held: 2,771,909 and 4,341 |
+| A payment that is resent runs before it expires | **Broken in the fold.** 3,456 and 11 were accepted and expired. 249,353 and 949 were never accepted |
+| No block is final without a quorum | Held |
+| 2. One state root at each height | Held, to block 181 |
+| 3. Only the authorized code runs, from exactly its height | Held at 18 and 57 |
+| 4. Every block keeps its budget | Held on validators that no fault had just hit, and after the power loss. Of 10,619 times, [11 on those that were hit](#faults) passed it |
+| 4. A read is right or a retryable refusal | Held: 906,599 and 238,617 |
+| 5. The result equals the offline migration | Held: `verify` passed for both upgrades |
+| 5. Each item is converted once, and progress resumes | Held. The giant's 2 million holds in a final export equal the checker's books |
+| A returning validator neither answers nor, by its own word, votes before it has caught up | Held |
+| It is level within its downtime and 10 blocks | Held, but **broken for the old disk** |
+| A node refuses reads after 30 s without a block | Held |
+| Damaged staged work changes no result | Held, with no halt |
+| Up to f wrong clocks leave the stamps right | Held |
+| A validator is replaced in mid-migration, with no stop | Held. The newcomer caught up in about 50 s, and voted from block 141, as the motion said |
+| The giant account waits 10 blocks at most in a fold | Held: read at H + 2 |
+| The feed misses and repeats no call, and a proven read is right | Held, with 439 proofs |
+| Recovery needs no person | Held. Nothing was done but to undo each fault and start killed processes |
+
+### Faults
+
+Each met a migration. A power loss drops unsynced writes. A validator is **level** once it serves, votes and no longer waits for staging.
+The time runs from the repair, for the slowest of those that were hit. Payments are the outside checker's.
+
+| Block | Fault | Longest interval | Level | Slowest payment |
+|---|---|---|---|---|
+| 20 | A staged file overwritten on one, and cut on another | 5.9 s | At once | 8 s |
+| 24 | Power lost on all for 5 s, after a block of 4.1 million items | 12.7 s | 4 s | 42 s |
+| 30 | 19 killed for 18 s, in that backlog | 6.7 s | 24 s | 47 s |
+| 56 | 19 killed for 30 s, across the fold's H | 6.5 s | 30 s | 34 s |
+| 72 | 19 paused for 30 s | 6.5 s | 10 s | 71 s |
+| 85 | A staged file removed on one, and overwritten on another with its time put back | 6.3 s | At once | 83 s |
+| 85 | A disk emptied, in region D | 6.3 s | 40 s | Some expired, from here on |
+| 85 | A home put back to block 2, votes included | 6.4 s | **139 s** | |
+| 88 | 6 clocks an hour ahead and 6 behind, for 48 s | 6.3 s | At once | |
+| 100 | Region C cut off for 45 s | 6.4 s | 24 s | |
+| 114 | One killed for good, and replaced by a motion | No stop | | |
+| 128 | A and B split from C and D for 40 s | 47 s | Caught up in 4 s | |
+
+The validator whose staged file was overwritten took 2,147 ms on that block. Validators in region C passed the budget ten times around their cut, and the worst took 3,464 ms.
+`load` excuses neither, so it failed `budget`, besides `finality`. Returning validators also waited up to 6.4 s a block for staging, which is
+[outside the budget](../docs/pace.md#what-counts-against-the-budget). The one with the old disk still did so after its 10 blocks, and the checker flags that twice.
+
+### The migrations
+
+| Each of 40 million items, faults included | v2 | v3 |
+|---|---|---|
+| Blocks | 18 to 46 | 57 to 177. New traffic ended at 145, with 74% done |
+| Enactment to finish | 181 s | 768 s |
+| Calls in a block, of about 20,000 offered | 20,400 | 14,000, to block 145 |
+| Block time on a validator: median, 99th percentile | 753, 1,416 ms | 700, 1,457 ms, to block 145 |
+
+A validator took at most 2.0 GB of memory and 5.3 GB of disk. `verify` took 189 s on the clients' machine. [performance.md](../docs/performance.md) has the times without faults.
+
+### With slow disks
+
+A second run repeated v2 and its faults, with each validator's disk capped at 125 MiB and 3,000 operations a second. **It carried the traffic until the power loss, and not after.**
+The next five blocks held under 3,000 calls each. After the kill of 19, blocks held about 14,000 of the 20,000 offered, so new traffic was stopped at block 49, with 38% done.
+The migration finished at block 69, after 321 s.
+
+`verify` passed. The outside checker found no wrong answer in 92,983 reads, and its 1,879 valid payments all ran. Those sent around the kill waited up to 226 s. The killed were level after 42 s.
+No block passed the budget after the power loss. Before it, the validator whose staged file was cut took 2,091 ms. `load` was interrupted by mistake, and gave no verdict.
+
+## With cheaper calls
+
+A model that wrote none of the code fixed the faults and rules, and ran two rounds.
+
+**1c021ee, with 60,000-byte packets.** No answer was wrong. All 2,661,529 transactions became final, the fold carried all the traffic, and every validator that was hit was level in time:
+the old disk in 41 s, and the empty one in 56. The budget was passed in 14 of 8,667 times, all on validators just paused or cut off, and the worst took 3,951 ms. Their first block back
+ran its calls three to four times slower than usual, perhaps because the host had taken their idle memory. Warming again after an absence was not tried. `verify` and the final export were
+not judged, since the client's disk filled and its follower pruned.
+
+**40eee17, with 1,500-byte packets,** is the run that the docs describe. The network's tunnels then run on the validators' two cores, and a block of standard traffic took about 570 ms against 445.
+That left too little room above the traffic to clear the backlog of a power loss in the fold. The first blocks after one are also small: 1,000, 4,000, 8,000 and 11,000 calls.
+
+### What is missing
+
+- A third run, of 5b7c0f6 on capped disks, was prepared and never started. The machines stood idle for 25 minutes meanwhile.
+- So the last two changes, 70d6d45 and 5b7c0f6, have met the simulation and the tests, but no separate machines.
+- The second round's page was written from its two judges' output and the validators' logs. The times to get level were not worked out for it.
