@@ -64,7 +64,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
                 assert lacking["lacking_newest_protocol"] == [last]
                 refused = attempt(*change, "--timeout=3s", **options)
                 assert refused.returncode == 4, refused.stderr
-                assert "have not said that they have protocol 2" in refused.stderr
+                assert "have not said that they have protocol 3" in refused.stderr
             home = tmp_path / node["home"]
             stop(home)
             stack.enter_context(running([PROGRAM, "node", "--home", home], tmp_path / f"new{index}.log"))
@@ -75,8 +75,8 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         height = stepwise(*change, **options)["decision"]["motion"]["action"]["protocol"]["height"]
 
         def has_changed(status):
-            assert status["protocol"] == (2 if status["height"] >= height else 1)
-            return status["protocol"] == 2
+            assert status["protocol"] == (3 if status["height"] >= height else 1)
+            return status["protocol"] == 3
 
         assert status_when("the new protocol", has_changed)["migration"]["phase"] == "migrating"
         stepwise("upgrade", "pace", "--unlimited", "--key=operators", **options)

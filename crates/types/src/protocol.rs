@@ -7,11 +7,12 @@ use std::{fmt, io, sync::LazyLock};
 use utoipa::ToSchema;
 
 /// What one protocol version decides. Code asks for a rule by name, and never compares versions.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Rules {
     /// The version's number.
     pub version: u32,
     /// Its fingerprint, in hex. It is written out, so that a later version's new field cannot change it.
+    #[borsh(skip)]
     fingerprint: &'static str,
     /// A motion can change the validators and the operators.
     pub changes_roster: bool,
@@ -41,6 +42,25 @@ pub struct Rules {
     pub chunk_has_own_allowance: bool,
     /// A large account's turn may weigh a whole step even in the middle of one, so it can be staged.
     pub turns_are_whole: bool,
+    /// No correction replaces one that is part done or repeats an earlier one, and no layout changes over an
+    /// unfinished one.
+    pub guards_corrections: bool,
+    /// A large account that a signed call waits for is converted before those that were only asked for.
+    pub ranks_demands: bool,
+    /// A repair reaches a parked large account while the sweep is paused.
+    pub repairs_in_pause: bool,
+    /// An approval waits if the open motions would outgrow their record.
+    pub bounds_open_motions: bool,
+    /// A cancellation names the change that it withdraws.
+    pub names_cancelled_change: bool,
+    /// Adding members voids the older motions to remove members.
+    pub orders_members: bool,
+    /// Only a module that describes its buckets is enacted, so that every call's totals are checked.
+    pub requires_buckets: bool,
+    /// A change of roster counts only the reports that were made shortly before its lock height.
+    pub dates_readiness: bool,
+    /// In a migration only new code gets the short notice of a repair.
+    pub keeps_full_notice: bool,
 }
 
 impl Rules {
@@ -50,47 +70,75 @@ impl Rules {
     }
 }
 
-/// A released row never changes, since stored history replays by it.
-static TABLE: [Rules; 2] = [
-    Rules {
-        // Released with 0.4.0.
-        version: 1,
-        fingerprint: "0000000000000000000000000000000000000000000000000000000000000000",
-        changes_roster: false,
-        coded_reasons: false,
-        concurrent_motions: false,
-        holds_calls: false,
-        corrects_conversions: false,
-        checks_totals: false,
-        shows_block: false,
-        max_transactions_bytes: 28 << 20,
-        transaction_weight: 20_000,
-        stamps_return: false,
-        allowance_quarters: 0,
-        fold_allowance_quarters: 0,
-        chunk_has_own_allowance: false,
-        turns_are_whole: false,
-    },
-    Rules {
-        // Released with 0.5.0.
-        version: 2,
-        fingerprint: "48501dbb843142ba37dfa2daf10e084d07c5b82ed80c8b2e4183335bb979a0b3",
-        changes_roster: true,
-        coded_reasons: true,
-        concurrent_motions: true,
-        holds_calls: true,
-        corrects_conversions: true,
-        checks_totals: true,
-        shows_block: true,
-        max_transactions_bytes: crate::limits::MAX_TRANSACTIONS_BYTES,
-        transaction_weight: 6_000,
-        stamps_return: true,
-        allowance_quarters: 4,
-        fold_allowance_quarters: 1,
-        chunk_has_own_allowance: true,
-        turns_are_whole: true,
-    },
-];
+/// A released row never changes, since stored history replays by it. So a new rule is off in the first row, and
+/// the newest row turns it on.
+static TABLE: [Rules; 3] = [PROTOCOL_1, PROTOCOL_2, PROTOCOL_3];
+
+/// Released with 0.4.0.
+const PROTOCOL_1: Rules = Rules {
+    version: 1,
+    fingerprint: "0000000000000000000000000000000000000000000000000000000000000000",
+    changes_roster: false,
+    coded_reasons: false,
+    concurrent_motions: false,
+    holds_calls: false,
+    corrects_conversions: false,
+    checks_totals: false,
+    shows_block: false,
+    max_transactions_bytes: 28 << 20,
+    transaction_weight: 20_000,
+    stamps_return: false,
+    allowance_quarters: 0,
+    fold_allowance_quarters: 0,
+    chunk_has_own_allowance: false,
+    turns_are_whole: false,
+    guards_corrections: false,
+    ranks_demands: false,
+    repairs_in_pause: false,
+    bounds_open_motions: false,
+    names_cancelled_change: false,
+    orders_members: false,
+    requires_buckets: false,
+    dates_readiness: false,
+    keeps_full_notice: false,
+};
+
+/// Released with 0.5.0.
+const PROTOCOL_2: Rules = Rules {
+    version: 2,
+    fingerprint: "48501dbb843142ba37dfa2daf10e084d07c5b82ed80c8b2e4183335bb979a0b3",
+    changes_roster: true,
+    coded_reasons: true,
+    concurrent_motions: true,
+    holds_calls: true,
+    corrects_conversions: true,
+    checks_totals: true,
+    shows_block: true,
+    max_transactions_bytes: crate::limits::MAX_TRANSACTIONS_BYTES,
+    transaction_weight: 6_000,
+    stamps_return: true,
+    allowance_quarters: 4,
+    fold_allowance_quarters: 1,
+    chunk_has_own_allowance: true,
+    turns_are_whole: true,
+    ..PROTOCOL_1
+};
+
+/// Released with 0.6.0.
+const PROTOCOL_3: Rules = Rules {
+    version: 3,
+    fingerprint: "965231c1f3e5b5ccd8faa7a29abe7a70a66b0053056febe6f0a17a0c5d58ffb3",
+    guards_corrections: true,
+    ranks_demands: true,
+    repairs_in_pause: true,
+    bounds_open_motions: true,
+    names_cancelled_change: true,
+    orders_members: true,
+    requires_buckets: true,
+    dates_readiness: true,
+    keeps_full_notice: true,
+    ..PROTOCOL_2
+};
 
 /// Names a set of rules. Two builds with different drafts of a version give it different fingerprints, so
 /// neither runs the other's blocks.
@@ -208,5 +256,13 @@ mod tests {
         let hash = Hash::of_parts(&[b"stepwise-rules-v1", &encode(&(rules.version, switches, amounts))]);
         assert_eq!(hash.to_string(), rules.fingerprint);
         assert_eq!(Protocol::known()[0], Protocol::FIRST);
+    }
+
+    /// Until a row is released, a change of it takes the hash that this test prints. After that, list its fields
+    /// as the test above does, so that a later field leaves the hash alone.
+    #[test]
+    fn the_fingerprint_of_protocol_3_is_the_hash_of_its_row() {
+        let hash = Hash::of_parts(&[b"stepwise-rules-v2", &encode(&PROTOCOL_3)]);
+        assert_eq!(hash.to_string(), PROTOCOL_3.fingerprint);
     }
 }

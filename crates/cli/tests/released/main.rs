@@ -32,7 +32,7 @@ release!(v0_4_0, "0.4.0", recorded_writes: 66);
 release!(v0_5_0, "0.5.0", recorded_writes: 66);
 
 #[test]
-fn a_network_that_0_4_0_founded_takes_protocol_2_and_has_every_validator_replaced() {
+fn a_network_that_0_4_0_founded_takes_the_newest_protocol_and_has_every_validator_replaced() {
     let mut network = resume("0.4.0");
     let load = network.load();
     // On a slow machine a change may lapse, which changes nothing.

@@ -343,7 +343,7 @@ async fn a_migration_passes_across_a_change_of_protocol() {
     let finish = chain.sweep();
     assert!(enactment < change && change < finish && chain.state.rules().coded_reasons);
     let audit = audit_from_genesis(&chain).await;
-    assert!(audit.passed && audit.to_string().contains("protocol 2"), "{audit}");
+    assert!(audit.passed && audit.to_string().contains("protocol 3"), "{audit}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
