@@ -54,7 +54,7 @@ impl Tree {
 
 impl Proof {
     /// The tree with these roots, as far as the proof shows it. A read gives the truth or
-    /// [`Fault::Unproven`].
+    /// [`Fault::Unproven`]. All three roots must be trusted: reads take what they lead to as well-formed.
     pub fn open(self, roots: Roots) -> Result<Tree> {
         let shown = Mutex::new(self.0.into_iter().map(|node| (node.hash(), node)).collect());
         Arc::new(Exhibits { shown, ..Exhibits::default() }).tree(roots)
@@ -69,15 +69,15 @@ impl Shown {
         }
     }
 
-    /// Only for a node whose hash is trusted, which makes a page well-formed.
-    fn summary(&self) -> Summary {
+    /// It has none if it is a page without a single item, which no true root leads to.
+    fn summary(&self) -> Option<Summary> {
         match self {
             Self::Page(page) => {
                 let mut batch = page::Batch::default();
                 batch.push_page(page, |_| true);
-                batch.page(0..batch.len()).0
+                (!batch.is_empty()).then(|| batch.page(0..batch.len()).0)
             }
-            Self::Branch(sides) => Summary::parent(&sides[0], &sides[1]),
+            Self::Branch(sides) => Some(Summary::parent(&sides[0], &sides[1])),
         }
     }
 }
@@ -86,7 +86,7 @@ impl Exhibits {
     fn tree(self: &Arc<Self>, roots: Roots) -> Result<Tree> {
         let mut tops = [None, None, None];
         for (top, root) in tops.iter_mut().zip(roots).filter(|(_, root)| *root != empty_root()) {
-            *top = Some(self.link(self.show(&root)?.summary()));
+            *top = Some(self.link(self.show(&root)?.summary().ok_or(Fault::Unproven)?));
         }
         Ok(Tree { tops, cursors: Default::default(), origin: Arc::default() })
     }

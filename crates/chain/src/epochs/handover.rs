@@ -4,7 +4,7 @@ use crate::{Error, Result, Sealed};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_consensus::{SignedRecovery, Term};
 use stepwise_engine::{State, epoch_key};
-use stepwise_state::{Proof, Range};
+use stepwise_state::{Proof, Range, ledger_root};
 use stepwise_types::{Epoch, Hash, Header, Seal};
 
 /// Begins a term. Variants are only ever appended.
@@ -76,6 +76,9 @@ impl Handover {
 
 /// The epoch with this number, if `proof` shows that it begins right after `last`.
 pub(super) fn proven_epoch(number: u64, last: &Header, proof: &Proof, ledger: &[Hash; 2]) -> Result<Epoch> {
+    if ledger_root(&ledger[0], &ledger[1]) != last.ledger_root {
+        return Err(Error::Refused(format!("a handover's roots are not those of block {}", last.height)));
+    }
     let tree = proof.clone().open([ledger[0], ledger[1], last.system_root]);
     let record = tree.and_then(|tree| tree.get(Range::System, &epoch_key(number))).ok().flatten();
     let epoch = record.and_then(|bytes| borsh::from_slice::<Epoch>(&bytes).ok());

@@ -242,6 +242,22 @@ fn a_changed_bit_in_a_handover_never_gives_other_validators() {
 }
 
 #[test]
+fn a_handover_with_roots_of_its_senders_choosing_is_refused() {
+    let (_, source) = after_changes(1);
+    let Some(Handover::Epoch { number, last, proof, ledger }) = source.epochs().latest().handover.clone()
+    else {
+        panic!("the epoch did not change");
+    };
+    // A proof that is one page of no items, and the true proof under other roots.
+    let malformed = borsh::from_slice(&encode(&vec![(0u8, vec![0xffu8])])).unwrap();
+    let [of_malformed, empty] = [&[0, 0xff][..], &[0]].map(stepwise_types::Hash::of);
+    for (proof, ledger) in [(malformed, [of_malformed, ledger[1]]), (proof, [empty; 2])] {
+        let forged = Handover::Epoch { number, last: last.clone(), proof, ledger };
+        assert!(matches!(Epochs::new(&GENESIS).unwrap().extended([&forged]), Err(Error::Refused(_))));
+    }
+}
+
+#[test]
 fn a_crash_at_any_write_of_an_epochs_last_block_keeps_the_evidence() {
     let machine = founded();
     approach_a_change(&machine.run().unwrap());
