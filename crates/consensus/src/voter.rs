@@ -39,12 +39,15 @@ pub struct Seat {
     pub last_height: LastHeight,
     /// After a recovery, the hashes of the term's first headers, each with its block if this node has it.
     pub kept: Vec<(Hash, Option<Arc<Block>>)>,
+    /// Whether the recovery that begins the term names this process. It then ran before the operators signed, so
+    /// no earlier run has voted in the term.
+    pub is_named: bool,
 }
 
 impl Seat {
     /// A seat in a term that has no end, and keeps no blocks.
     pub fn new(committee: Committee, start: StartingPoint) -> Self {
-        Self { committee, start, last_height: Arc::new(|| None), kept: Vec::new() }
+        Self { committee, start, last_height: Arc::new(|| None), kept: Vec::new(), is_named: false }
     }
 }
 
@@ -54,6 +57,10 @@ pub struct Votes {
     pub is_intact: bool,
     /// The highest view in which it voted to finalize a block.
     pub view: u64,
+    /// The highest view that a certificate shows to be final.
+    pub final_view: u64,
+    /// Whether `blocks` lacks none.
+    pub is_whole: bool,
     /// That block and its ancestors, oldest first, as far as they are not known to be final.
     pub blocks: Vec<Arc<Block>>,
 }
@@ -137,7 +144,7 @@ impl Network {
     /// Consensus keeps only recent blocks. Whenever [`Status::tip`] stays ahead of the node, the node
     /// must fetch blocks itself and call [`Voter::raise_floor`].
     pub async fn vote(&self, app: Arc<dyn App>, seat: Seat) -> Result<Option<Voter>, Error> {
-        let Seat { committee, start, last_height, kept } = seat;
+        let Seat { committee, start, last_height, kept, is_named } = seat;
         let term = committee.term().number();
         self.leave();
         self.follow(&committee);
@@ -208,10 +215,7 @@ impl Network {
         let Ok(marshal) = marshal.await else { return std::future::pending().await };
         let past = &mut *self.past.lock();
         let is_unused = past.unused_from.is_some_and(|from| from <= term);
-        // Operators have just ruled on what came before, and the term has no block yet.
-        let is_recovered = shared.committee.term().recoveries > 0
-            && past.left.is_some()
-            && height == shared.committee.base();
+        let is_recovered = is_named && height == shared.committee.base();
         let provenance = match self.provenance {
             _ if is_unused || is_recovered => Provenance::Original,
             // Only the first term can be begun a second time from the genesis document.
@@ -278,6 +282,11 @@ impl Voter {
         comeback::say_stopped(&self.shared);
     }
 
+    /// Stops signing for good, unless it has voted to finalize a view above [`Votes::view`] meanwhile.
+    pub fn stop_unless_voted_above(&self, view: u64) -> bool {
+        self.shared.gate.shut_unless_finalized_above(view)
+    }
+
     /// The highest final height that its storage or its peers have shown, even while [`Status::tip`] is unknown.
     pub fn known_height(&self) -> Height {
         self.shared.witness.lock().height()
@@ -317,6 +326,6 @@ impl Voter {
         let is_original = self.provenance != Provenance::Copy || shared.gate.is_open(shared.pacer.view().0);
         let has_record =
             shared.complete_from.lock().is_some_and(|from| from <= final_view.max(comeback::MARGIN) + 1);
-        Votes { is_intact: is_original && has_record && (is_whole || view <= final_view), view, blocks }
+        Votes { is_intact: is_original && has_record, view, final_view, is_whole, blocks }
     }
 }

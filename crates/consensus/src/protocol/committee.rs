@@ -221,6 +221,11 @@ impl Committee {
         self.open(header, seal).is_some()
     }
 
+    /// The view in which they did, as [`Committee::chain_view`] numbers it.
+    pub fn sealed_view(&self, header: &Header, seal: &Seal) -> Option<u64> {
+        Some(self.chain_view(self.open(header, seal)?.proposal.round.view().get()))
+    }
+
     /// Seals a header without running consensus, for tests that hold a quorum's keys.
     pub fn seal(&self, signers: &[Keys], header: &Header) -> Result<Seal, Error> {
         let round = Round::new(Epoch::zero(), View::new(header.height.max(1)));

@@ -23,6 +23,8 @@ struct State {
     nullified: Option<u64>,
     /// Whether any block has had a vote since the start.
     voted: bool,
+    /// The highest view with a vote to finalize since the start.
+    finalized: u64,
 }
 
 impl State {
@@ -44,6 +46,24 @@ impl Gate {
             (false, _) => {}
         }
         allowed
+    }
+
+    /// The same for a vote to finalize.
+    pub fn pass_finalize(&self, view: u64) -> bool {
+        let mut state = self.0.lock();
+        let allowed = state.allows(view, false);
+        if allowed {
+            (state.voted, state.finalized) = (true, view.max(state.finalized));
+        }
+        allowed
+    }
+
+    /// Shuts for good, unless a vote to finalize a view above this one has passed.
+    pub fn shut_unless_finalized_above(&self, view: u64) -> bool {
+        let mut state = self.0.lock();
+        let may_shut = state.finalized <= view;
+        state.shut |= may_shut;
+        may_shut
     }
 
     /// Whether every vote may be signed in `view`.

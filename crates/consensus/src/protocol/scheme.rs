@@ -80,8 +80,12 @@ impl certificate::Scheme for Scheme {
     type Signature = <Multisig as certificate::Scheme>::Signature;
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let nullify = matches!(subject, Subject::Nullify { .. });
-        if self.gate.as_ref().is_some_and(|gate| !gate.pass(subject.view().get(), nullify)) {
+        let view = subject.view().get();
+        let passes = |gate: &Arc<Gate>| match subject {
+            Subject::Finalize { .. } => gate.pass_finalize(view),
+            _ => gate.pass(view, matches!(subject, Subject::Nullify { .. })),
+        };
+        if !self.gate.as_ref().is_none_or(passes) {
             return None;
         }
         self.inner.sign::<D>(subject).map(cast)

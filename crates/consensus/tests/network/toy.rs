@@ -182,6 +182,7 @@ impl Toy {
             start: start.unwrap_or_else(|| StartingPoint::Anchor(self.header(base))),
             last_height: Arc::new(move || ending.last_height()),
             kept: kept.iter().map(|block| (block.header.hash(), Some(block.clone()))).collect(),
+            is_named: committee.term().recoveries > 0 && self.voter.lock().is_some(),
         };
         network.vote(toy, seat).await.unwrap()
     }

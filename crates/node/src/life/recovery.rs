@@ -45,7 +45,9 @@ impl Node {
             ),
             known_height: self.known_height().max(last.height),
             may_know_more,
-            is_intact: votes.as_ref().is_some_and(|votes| votes.is_intact),
+            is_intact: votes
+                .as_ref()
+                .is_some_and(|it| it.is_intact && (it.is_whole || it.view <= it.final_view)),
             view: votes.as_ref().map_or(0, |votes| votes.view),
             blocks: later.map(|block| Block::clone(block)).collect(),
             last,
