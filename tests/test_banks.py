@@ -180,6 +180,25 @@ def test_a_true_proof_of_the_wrong_thing_is_refused(migrating, tmp_path):
     assert attempt(*check).returncode == 3
 
 
+def test_a_proof_that_does_not_parse_is_false_and_the_next_node_is_asked(migrating):
+    true = ask(migrating.apis[0], "/v1/proof", ACCOUNT).json()
+    with liar(true | {"proof": true["proof"][:-1]}) as url:
+        get = ["proof", "get", ACCOUNT, *trust(migrating), "--node"]
+        assert attempt(*get, url).returncode == 3
+        assert attempt(*get, f"{url},{migrating.apis[1]}").returncode == 0
+
+
+def test_a_saved_proof_has_every_handover_that_checked_it(devnet):
+    devnet.run("devnet", "replace", "--dir=net", "--node=3")
+    get = ["proof", "get", ACCOUNT, *trust(devnet), "--max-age=1h"]
+    devnet.run(*get, "--out=whole.json")
+    whole = json.loads((devnet.folder / "whole.json").read_text())
+    assert whole.pop("handovers")
+    with liar(whole) as url:
+        devnet.run(*get, "--node", url, "--since=whole.json", "--out=saved.json")
+    assert devnet.run("proof", "check", "saved.json", *trust(devnet))["verified"]
+
+
 def test_a_node_that_is_still_opening_its_data_is_worth_asking_again():
     unavailable = b"\0"
     with liar(unavailable) as url:

@@ -15,7 +15,10 @@ mod output;
 mod runtime;
 mod snapshot;
 
-use clap::{CommandFactory, Parser};
+use clap::{
+    CommandFactory, Parser,
+    error::{ContextKind, ContextValue},
+};
 use output::Output;
 use std::{
     io::{self, Write},
@@ -70,7 +73,7 @@ fn main() -> ExitCode {
 }
 
 fn run() -> ExitCode {
-    let cli = Cli::parse();
+    let cli = Cli::try_parse().unwrap_or_else(|error| hide_login(error).exit());
     // A store keeps its segments open, and a validator has a socket for each peer. If the limit
     // cannot be raised, running out of files is reported where it happens.
     let _ = rlimit::increase_nofile_limit(u64::MAX);
@@ -89,6 +92,16 @@ fn run() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => output.fail(&error),
     }
+}
+
+/// A usage error quotes what was typed.
+fn hide_login(mut error: clap::Error) -> clap::Error {
+    for kind in [ContextKind::InvalidValue, ContextKind::InvalidArg] {
+        if let Some(ContextValue::String(typed)) = error.get(kind) {
+            error.insert(kind, ContextValue::String(stepwise_client::without_login(typed)));
+        }
+    }
+    error
 }
 
 fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {

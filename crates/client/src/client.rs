@@ -9,9 +9,9 @@ use stepwise_consensus::{RecoveryFile, Testimony};
 use stepwise_types::{
     Genesis, Hash, Height, Transaction,
     api::{
-        Accepted, Answer, BlockResults, BlockSummary, Cause, Cursor, FeedPage, Governance,
+        Accepted, Answer, BlockResults, BlockSummary, CHAIN_HEADER, Cause, Cursor, FeedPage, Governance,
         MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, NodeStatus, ParkedItems, Problem, ProvenAnswer, Status,
-        Submitted, TransactionStatus,
+        Submitted, TransactionStatus, Unsigned,
     },
     governance::{Decision, Message},
 };
@@ -32,10 +32,11 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Clone, Debug)]
 pub struct Client {
     http: reqwest::Client,
+    secret_url: Arc<str>,
+    /// The same without a password.
     url: Arc<str>,
-    /// The URL without a password, for errors and logs.
-    pub(crate) name: Arc<str>,
     timeout: Duration,
+    chain_id: Option<Hash>,
 }
 
 impl FromStr for Client {
@@ -49,7 +50,8 @@ impl FromStr for Client {
 impl Client {
     /// A client for the node at `url`. A bare `HOST:PORT` means HTTP. It connects on first use.
     pub fn new(url: &str) -> Result<Self, Error> {
-        let refuse = |reason: String| Error::Address(format!("{url:?} is not a node's URL: {reason}"));
+        let shown = without_login(url);
+        let refuse = |reason: String| Error::Address(format!("{shown:?} is not a node's URL: {reason}"));
         let full = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
         let parsed = Url::parse(&full).map_err(|error| refuse(error.to_string()))?;
         if !matches!(parsed.scheme(), "http" | "https") {
@@ -70,8 +72,8 @@ impl Client {
         let http = builder.build().map_err(|error| refuse(error.to_string()))?;
         let mut name = parsed.clone();
         name.set_password(None).map_err(|()| refuse("it has no host".to_owned()))?;
-        let [url, name] = [parsed, name].map(|url| url.as_str().trim_end_matches('/').into());
-        Ok(Self { http, url, name, timeout: DEFAULT_TIMEOUT })
+        let [secret_url, url] = [parsed, name].map(|url| url.as_str().trim_end_matches('/').into());
+        Ok(Self { http, secret_url, url, timeout: DEFAULT_TIMEOUT, chain_id: None })
     }
 
     /// The same client with another limit on one attempt. Time that a call asks to wait is added.
@@ -79,9 +81,19 @@ impl Client {
         Self { timeout, ..self }
     }
 
-    /// The node's URL, without a closing slash.
+    /// The same client, which takes no answer that names another chain.
+    pub fn on_chain(&self, chain_id: Hash) -> Self {
+        Self { chain_id: Some(chain_id), ..self.clone() }
+    }
+
+    /// The node's URL, without a password or a closing slash.
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    /// The same with its password, for a file of settings. Never print it.
+    pub fn secret_url(&self) -> &str {
+        &self.secret_url
     }
 
     /// Succeeds if the node is up to date and answers clients.
@@ -91,7 +103,8 @@ impl Client {
 
     /// The chain as this node sees it. A node that is not up to date refuses.
     pub async fn status(&self) -> Result<Status, Error> {
-        self.json(self.get("/v1/status")).await
+        let status: Status = self.json(self.get("/v1/status")).await?;
+        self.check_chain(status.chain_id).map(|()| status)
     }
 
     /// The node's condition, memory and disk, whether or not it is up to date.
@@ -102,6 +115,11 @@ impl Client {
     /// The document that founded the chain.
     pub async fn genesis(&self) -> Result<Genesis, Error> {
         self.json(self.get("/v1/genesis")).await
+    }
+
+    /// Succeeds if the node, at `min_height` or later, finds nothing wrong with a transaction but its lack of a signature.
+    pub async fn check(&self, unsigned: &Unsigned, min_height: Height) -> Result<(), Error> {
+        self.send(self.post(&format!("/v1/check?min_height={min_height}"), unsigned)).await.map(drop)
     }
 
     /// Hands over one transaction. Sending the same one again, to any node, is safe.
@@ -150,8 +168,9 @@ impl Client {
         verifier: &Verifier,
     ) -> Result<ProvenAnswer, Error> {
         let path = format!("/v1/proof?min_height={min_height}");
-        let proven: ProvenAnswer = self.json(self.post_text(&path, request.to_owned())).await?;
-        let lie = |reason: String| Error::FalseProof { url: self.name.to_string(), reason };
+        let answer = self.send(self.post_text(&path, request.to_owned())).await?;
+        let lie = |reason: String| Error::FalseProof { url: self.url.to_string(), reason };
+        let proven: ProvenAnswer = serde_json::from_slice(&answer).map_err(|error| lie(error.to_string()))?;
         if proven.height < min_height || proven.query != request.trim_ascii() {
             return Err(lie("it is of another query, or of an earlier block".to_owned()));
         }
@@ -182,7 +201,8 @@ impl Client {
 
     /// Open motions, the pending upgrade and the latest decisions.
     pub async fn governance(&self) -> Result<Governance, Error> {
-        self.json(self.get("/v1/upgrade")).await
+        let chain: Governance = self.json(self.get("/v1/upgrade")).await?;
+        self.check_chain(chain.chain_id).map(|()| chain)
     }
 
     /// The decision that used a sequence number.
@@ -208,7 +228,7 @@ impl Client {
     }
 
     fn get(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}{path}", self.url)).timeout(self.timeout)
+        self.http.get(format!("{}{path}", self.secret_url)).timeout(self.timeout)
     }
 
     fn wait(&self, path: &str, wait: Duration) -> RequestBuilder {
@@ -227,7 +247,7 @@ impl Client {
     }
 
     pub(crate) fn post_bytes(&self, path: &str, content_type: &'static str, body: Vec<u8>) -> RequestBuilder {
-        let request = self.http.post(format!("{}{path}", self.url));
+        let request = self.http.post(format!("{}{path}", self.secret_url));
         request.header(header::CONTENT_TYPE, content_type).body(body).timeout(self.timeout)
     }
 
@@ -245,6 +265,8 @@ impl Client {
 
     async fn receive(&self, request: RequestBuilder, max_bytes: usize) -> Result<Bytes, Error> {
         let mut response = request.send().await.map_err(|error| self.unreachable(&error))?;
+        let named = response.headers().get(CHAIN_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        named.map_or(Ok(()), |chain_id| self.check_chain(chain_id))?;
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(|error| self.unreachable(&error))? {
             if body.len() + chunk.len() > max_bytes {
@@ -263,22 +285,35 @@ impl Client {
         let own = serde_json::from_slice(body).ok().filter(Problem::is_from_a_node);
         let problem = match (own, status.as_u16()) {
             (Some(problem), _) => problem,
-            (None, 408 | 429 | 500..) => Problem::new(Cause::Busy, format!("{} said {status}", self.name)),
+            (None, 408 | 429 | 500..) => Problem::new(Cause::Busy, format!("{} said {status}", self.url)),
             (None, _) => return self.unexpected(format!("it said {status}")),
         };
         Error::Refused(Problem { retry_after: retry_after.or(problem.retry_after), ..problem })
+    }
+
+    fn check_chain(&self, named: Hash) -> Result<(), Error> {
+        if self.chain_id.is_some_and(|own| own != named) { Err(self.on_other_chain(named)) } else { Ok(()) }
+    }
+
+    pub(crate) fn on_other_chain(&self, chain_id: Hash) -> Error {
+        Error::OtherChain { url: self.url.to_string(), chain_id }
     }
 
     fn unreachable(&self, mut error: &dyn std::error::Error) -> Error {
         while let Some(source) = error.source() {
             error = source;
         }
-        Error::Unreachable { url: self.name.to_string(), reason: error.to_string() }
+        Error::Unreachable { url: self.url.to_string(), reason: error.to_string() }
     }
 
     pub(crate) fn unexpected(&self, reason: String) -> Error {
-        Error::Unexpected { url: self.name.to_string(), reason }
+        Error::Unexpected { url: self.url.to_string(), reason }
     }
+}
+
+/// Text that may be a mistyped URL, without what may be its user and password.
+pub fn without_login(text: &str) -> String {
+    text.rsplit_once('@').map_or(text.to_owned(), |(_, host)| format!("...@{host}"))
 }
 
 fn is_loopback(url: &Url) -> bool {

@@ -1,7 +1,10 @@
 //! Why a request gave no answer.
 
 use std::time::Duration;
-use stepwise_types::api::{Cause, Problem};
+use stepwise_types::{
+    Hash,
+    api::{Cause, Problem},
+};
 
 /// Why a request gave no answer.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -33,6 +36,14 @@ pub enum Error {
         /// What the check found.
         reason: String,
     },
+    /// The node serves another chain than the one that is meant.
+    #[error("{url} serves another chain, {chain_id}")]
+    OtherChain {
+        /// The node.
+        url: String,
+        /// The chain that it named.
+        chain_id: Hash,
+    },
     /// The address cannot be used.
     #[error("{0}")]
     Address(String),
@@ -42,15 +53,19 @@ impl Error {
     /// Whether the same request may work later, or on another node.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Refused(problem) => problem.is_retryable(),
+            Self::Refused(problem) => problem.is_retryable() || problem.is(Cause::SlowRequest),
             Self::Unreachable { .. } => true,
-            Self::Unexpected { .. } | Self::FalseProof { .. } | Self::Address(_) => false,
+            Self::Unexpected { .. }
+            | Self::FalseProof { .. }
+            | Self::OtherChain { .. }
+            | Self::Address(_) => false,
         }
     }
 
     /// Whether this node will never do better, though another may.
     pub fn rules_out_node(&self) -> bool {
-        matches!(self, Self::FalseProof { .. }) || self.is(Cause::Pruned)
+        matches!(self, Self::Unexpected { .. } | Self::FalseProof { .. } | Self::OtherChain { .. })
+            || [Cause::Pruned, Cause::NotFound, Cause::WrongHost].into_iter().any(|cause| self.is(cause))
     }
 
     /// How long the node asked to be left alone.

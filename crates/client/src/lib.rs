@@ -13,8 +13,10 @@ mod nodes;
 mod proof;
 mod sending;
 mod source;
+mod witnesses;
 
-pub use client::Client;
+pub use client::{Client, without_login};
 pub use error::Error;
 pub use nodes::Nodes;
 pub use proof::{FalseProof, Verifier};
+pub use witnesses::Tip;

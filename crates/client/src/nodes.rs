@@ -1,15 +1,17 @@
 //! Retry and failover over the nodes of one chain.
 
 use crate::{Client, Error};
+use futures::{StreamExt, stream::FuturesUnordered};
 use std::{
+    collections::BTreeSet,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
 use stepwise_types::{
-    Height,
+    Hash, Height,
     api::{Cause, Governance, Problem},
 };
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -21,7 +23,7 @@ const REST: Duration = Duration::from_millis(500);
 pub(crate) const POLL: Duration = Duration::from_secs(10);
 
 /// How long a survey waits for a silent node.
-const SURVEY: Duration = Duration::from_secs(1);
+pub(crate) const SURVEY: Duration = Duration::from_secs(1);
 
 /// Several nodes of one chain, and a deadline for everything that is asked of them.
 #[derive(Clone, Debug)]
@@ -31,18 +33,37 @@ pub struct Nodes {
     preferred: Arc<AtomicUsize>,
     /// The highest height at which any node has shown governance.
     governed: Arc<AtomicU64>,
+    /// The chain that most nodes named in a survey. No other is asked about governance.
+    chain_id: Arc<OnceLock<Hash>>,
     deadline: Instant,
 }
 
 impl Nodes {
-    /// Nodes that are tried until `patience` has passed from now.
-    pub fn new(clients: Vec<Client>, patience: Duration) -> Result<Self, Error> {
+    /// Nodes that are tried until `patience` has passed from now. One that is named twice counts once.
+    pub fn new(mut clients: Vec<Client>, patience: Duration) -> Result<Self, Error> {
         if clients.is_empty() {
             return Err(Error::Address("no node was named".to_owned()));
         }
+        let mut named = BTreeSet::new();
+        clients.retain(|client| named.insert(client.url().to_owned()));
         // Instants overflow long before durations do.
         let deadline = Instant::now() + patience.min(Duration::from_secs(u32::MAX.into()));
-        Ok(Self { clients: clients.into(), preferred: Arc::default(), governed: Arc::default(), deadline })
+        Ok(Self::until(clients.into(), deadline))
+    }
+
+    fn until(clients: Arc<[Client]>, deadline: Instant) -> Self {
+        Self {
+            clients,
+            preferred: Arc::default(),
+            governed: Arc::default(),
+            chain_id: Arc::default(),
+            deadline,
+        }
+    }
+
+    /// Each node by itself, with the same deadline.
+    pub(crate) fn one_by_one(&self) -> impl Iterator<Item = Self> {
+        self.clients.iter().map(|client| Self::until([client.clone()].into(), self.deadline))
     }
 
     /// The nodes, in the order given.
@@ -50,8 +71,8 @@ impl Nodes {
         &self.clients
     }
 
-    /// Repeats `attempt` until it succeeds or fails for good, moving on to the next node after each
-    /// retryable error. No node is asked before its `Retry-After`. At the deadline it gives the last error.
+    /// Repeats `attempt` until it succeeds or the [witnesses](Self::witnesses) refuse it for good, moving on to the
+    /// next node after each error. No node is asked before its `Retry-After`. At the deadline it gives the last error.
     pub async fn retry<T, F>(&self, attempt: impl Fn(Client) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
@@ -59,24 +80,27 @@ impl Nodes {
         let count = self.clients.len();
         let mut free_at = vec![Instant::now(); count];
         let mut index = self.preferred.load(Ordering::Relaxed);
-        let mut last = None;
+        let (mut last, mut refusals) = (None, 0);
         loop {
             let client = &self.clients[index];
             let error = match timeout_at(self.deadline, attempt(client.clone())).await {
                 Ok(Err(error)) if error.is_retryable() || error.rules_out_node() => error,
+                Ok(Err(error)) if refusals + 1 < self.witnesses() => {
+                    refusals += 1;
+                    error
+                }
                 Ok(result) => {
                     self.preferred.store(index, Ordering::Relaxed);
                     return result;
                 }
                 Err(_) => {
                     let (url, reason) =
-                        (client.name.to_string(), "none was final before the deadline".to_owned());
+                        (client.url().to_owned(), "none was final before the deadline".to_owned());
                     return Err(last.unwrap_or(Error::Unreachable { url, reason }));
                 }
             };
             let now = Instant::now();
-            let rest =
-                if error.rules_out_node() { Duration::MAX } else { error.retry_after().unwrap_or(REST) };
+            let rest = if error.is_retryable() { error.retry_after().unwrap_or(REST) } else { Duration::MAX };
             free_at[index] = now.checked_add(rest).unwrap_or(self.deadline);
             index =
                 (1..=count).map(|step| (index + step) % count).min_by_key(|&next| free_at[next]).unwrap_or(0);
@@ -91,7 +115,8 @@ impl Nodes {
     /// One node's view of governance. It is refused if a node has shown a later one, since a step that
     /// went back in time would take what the last step did for undone.
     pub(crate) async fn governance(&self, client: &Client) -> Result<Governance, Error> {
-        let chain = client.governance().await?;
+        let chain =
+            self.chain_id.get().map_or(client.clone(), |id| client.on_chain(*id)).governance().await?;
         let seen = self.governed.fetch_max(chain.height, Ordering::Relaxed);
         if chain.height < seen {
             return Err(not_yet(format!("it is at {}, not {seen}", chain.height)));
@@ -99,11 +124,17 @@ impl Nodes {
         Ok(chain)
     }
 
-    /// Asks every node for governance, so that later steps pass over those that are behind.
-    pub(crate) async fn survey(&self) {
-        let views = self.clients.iter().map(|client| self.governance(client));
-        // The nodes that have answered by then have left their heights.
-        let _ = timeout_at(Instant::now() + SURVEY, futures::future::join_all(views)).await;
+    /// Asks every node for governance, so that later steps pass over those that are behind or on another chain.
+    pub async fn survey(&self) {
+        let views = FuturesUnordered::from_iter(self.clients.iter().map(Client::governance));
+        let views = views.take_until(sleep_until(Instant::now() + SURVEY)).collect::<Vec<_>>().await;
+        let views = Vec::from_iter(views.into_iter().flatten());
+        let on = |chain_id| views.iter().filter(move |view| view.chain_id == chain_id);
+        if let Some(usual) = views.iter().find(|view| 2 * on(view.chain_id).count() > views.len()) {
+            let chain_id = *self.chain_id.get_or_init(|| usual.chain_id);
+            self.governed
+                .fetch_max(on(chain_id).map(|view| view.height).max().unwrap_or(0), Ordering::Relaxed);
+        }
     }
 
     /// Returns once a node has finalized `height`.

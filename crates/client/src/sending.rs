@@ -1,19 +1,17 @@
 //! Sending a transaction so that no answer invites paying twice.
 //!
-//! A final error always means that no copy was taken. Once one may have been, the only results are a status, or
-//! a retryable error that leaves the outcome unknown.
+//! A node that refuses signed bytes has seen them, and most refusals end at some later height. So only [`Nodes::vet`],
+//! which sends no signature, can refuse a call. After that the only results are a status that the witnesses confirm,
+//! or a retryable error that leaves the outcome unknown.
 
 use crate::{
-    Client, Error, Nodes,
-    nodes::{POLL, not_yet},
+    Client, Error, Nodes, Tip,
+    nodes::{POLL, SURVEY, not_yet},
 };
-use std::{
-    sync::atomic::{AtomicBool, Ordering},
-    time::Duration,
-};
+use std::time::Duration;
 use stepwise_types::{
-    Hash, Height, Transaction,
-    api::{Cause, Fate, TransactionStatus},
+    Hash, Height, Outcome, Transaction,
+    api::{Cause, Fate, Problem, TransactionStatus, Unsigned},
     limits::EXPIRY_WINDOW,
 };
 
@@ -25,70 +23,139 @@ enum Until {
 }
 
 impl Nodes {
+    /// Fails if the witnesses would refuse a transaction at `tip`. Its signature stays here. If the nodes do not say,
+    /// it passes: sending it is then slow to fail, but safe.
+    pub async fn vet(&self, tip: Tip, transaction: &Transaction) -> Result<(), Problem> {
+        let unsigned = &Unsigned::of(transaction);
+        let ask = async |node: Self| match node.clients()[0]
+            .on_chain(tip.chain_id)
+            .check(unsigned, tip.height)
+            .await
+        {
+            Err(Error::Refused(problem))
+                if [Cause::BadCall, Cause::NotMember, Cause::ExpiryTooFar]
+                    .iter()
+                    .any(|it| problem.is(*it)) =>
+            {
+                Ok(Err(problem))
+            }
+            Err(error) if error.is_retryable() => Err(error),
+            _ => Ok(Ok(())),
+        };
+        let judge = |answers: &[Result<(), Problem>]| {
+            let refusals = Vec::from_iter(answers.iter().filter(|answer| answer.is_err()));
+            let is_passed = answers.len() - refusals.len() >= self.witnesses();
+            if is_passed { Some(Ok(())) } else { refusals.get(self.witnesses() - 1).copied().cloned() }
+        };
+        self.gather(ask, judge, Duration::ZERO).await.unwrap_or(Ok(()))
+    }
+
     /// Sends a transaction until a node holds it, which is `pending`, or it turns out to be final already.
     pub async fn submit(&self, chain_id: &Hash, sent: &Transaction) -> Result<TransactionStatus, Error> {
-        self.send(sent.id(chain_id), sent, Until::Taken).await
+        self.send(*chain_id, sent, Until::Taken).await
     }
 
     /// Sends a transaction and waits for its final status, sending it again wherever a node has lost it.
     pub async fn finalize(&self, chain_id: &Hash, sent: &Transaction) -> Result<TransactionStatus, Error> {
-        self.send(sent.id(chain_id), sent, Until::Final).await
+        self.send(*chain_id, sent, Until::Final).await
     }
 
-    async fn send(&self, id: Hash, sent: &Transaction, until: Until) -> Result<TransactionStatus, Error> {
-        let may_be_taken = &AtomicBool::new(false);
-        // It gives no status if it is too late to send, and the node has no record.
-        let attempt = |client: Client| async move {
-            // A node that is down or not ready cannot take it, so a later refusal is still final.
-            client.ready().await?;
-            let is_first = !may_be_taken.swap(true, Ordering::Relaxed);
-            let refusal = match client.submit(sent).await {
-                Ok(_) if until == Until::Taken => {
-                    return Ok(Some(TransactionStatus::not_run(id, Fate::Pending)));
-                }
-                Ok(_) => None,
-                Err(error) if error.is_retryable() || error.problem().is_none() => return Err(error),
-                // Another process may have sent it in time.
-                Err(error) if !is_first || error.is(Cause::Expired) => Some(error),
-                Err(error) => {
-                    may_be_taken.store(false, Ordering::Relaxed);
-                    return Err(error);
-                }
-            };
-            let is_too_late = refusal.as_ref().is_some_and(|refusal| refusal.is(Cause::Expired));
-            let status = client.transaction(&id, if is_too_late { Duration::ZERO } else { POLL }).await?;
-            match refusal {
-                _ if status.status.is_final() => Ok(Some(status)),
-                _ if is_too_late => Ok(None),
-                Some(refusal) => Err(not_yet(refusal.to_string())),
-                None => Err(not_yet("the transaction is not final".to_owned())),
-            }
+    /// What the nodes know of a transaction, after up to `wait`. It is final only if the witnesses say so.
+    pub async fn status_of(&self, id: Hash, wait: Duration) -> Result<TransactionStatus, Error> {
+        let attempt = async |client: Client| Ok(comparable(id, client.transaction(&id, wait).await?));
+        let judge = |answers: &[TransactionStatus]| {
+            let finals = Vec::from_iter(answers.iter().filter(|it| it.status.is_final()));
+            let is_held = answers.iter().any(|it| it.status == Fate::Pending);
+            let open = TransactionStatus::not_run(id, if is_held { Fate::Pending } else { Fate::Unknown });
+            let confirmed = self.witnessed(&finals).map(|status| (*status).clone());
+            confirmed.or((answers.len() >= self.witnesses()).then_some(open))
         };
-        let result = match self.retry(attempt).await {
-            Ok(Some(status)) => Ok(status),
-            Ok(None) => self.search(id, sent.expires).await,
-            Err(error) => Err(error),
+        self.gather(async |node: Self| node.retry(&attempt).await, judge, SURVEY).await
+    }
+
+    /// Every node gets the bytes and reaches a verdict of its own, so none can hold the payment up.
+    async fn send(
+        &self,
+        chain_id: Hash,
+        sent: &Transaction,
+        until: Until,
+    ) -> Result<TransactionStatus, Error> {
+        let ask = async |node: Self| match node
+            .retry(async |client: Client| follow(client, chain_id, sent, until).await)
+            .await?
+        {
+            Some(status) => Ok(status),
+            None => node.search(chain_id, sent).await,
         };
-        result.map_err(|error| match may_be_taken.load(Ordering::Relaxed) && !error.is_retryable() {
-            true => not_yet(error.to_string()),
-            false => error,
-        })
+        let judge = |answers: &[TransactionStatus]| {
+            let taken = answers.iter().find(|it| until == Until::Taken && it.status == Fate::Pending);
+            taken.or(self.witnessed(answers)).cloned()
+        };
+        let result = self.gather(ask, judge, Duration::ZERO).await;
+        result.map_err(|error| if error.is_retryable() { error } else { not_yet(error.to_string()) })
     }
 
     /// Looks in every block that could have run it. One that is pruned leaves the others to tell.
-    async fn search(&self, id: Hash, expires: Height) -> Result<TransactionStatus, Error> {
+    async fn search(&self, chain_id: Hash, sent: &Transaction) -> Result<TransactionStatus, Error> {
+        let id = sent.id(&chain_id);
         let mut verdict = Ok(TransactionStatus::not_run(id, Fate::Expired));
-        for height in expires.saturating_sub(EXPIRY_WINDOW).max(1)..=expires {
-            match self.retry(|client| async move { client.results(height, POLL).await }).await {
+        for height in sent.expires.saturating_sub(EXPIRY_WINDOW).max(1)..=sent.expires {
+            match self
+                .retry(async |client: Client| client.on_chain(chain_id).results(height, POLL).await)
+                .await
+            {
                 Ok(block) => {
                     if let Some(status) = block.results.into_iter().find(|status| status.id == id) {
-                        return Ok(status);
+                        return Ok(comparable(id, status));
                     }
                 }
                 Err(error) if error.is(Cause::Pruned) => verdict = Err(error),
                 Err(error) => return Err(error),
             }
         }
+        // A proxy may drop the header that names the chain, and another chain's blocks lack the id too.
+        self.retry(async |client: Client| client.on_chain(chain_id).status().await).await?;
         verdict
+    }
+}
+
+/// One try at one node. It gives no status if it is too late to send, and the node has no record.
+async fn follow(
+    client: Client,
+    chain_id: Hash,
+    sent: &Transaction,
+    until: Until,
+) -> Result<Option<TransactionStatus>, Error> {
+    let (client, id) = (client.on_chain(chain_id), sent.id(&chain_id));
+    let chain = client.status().await?;
+    let blocks_left: Height = sent.expires.saturating_sub(chain.height);
+    let refusal = if blocks_left > 0 { client.submit(sent).await.err() } else { None };
+    if blocks_left > 0 && refusal.is_none() && until == Until::Taken {
+        return Ok(Some(TransactionStatus::not_run(id, Fate::Pending)));
+    }
+    let wait = match &refusal {
+        Some(refusal) if refusal.is_retryable() => Duration::ZERO,
+        _ => POLL.min(Duration::from_millis(chain.block_time_ms.saturating_mul(blocks_left))),
+    };
+    let status = comparable(id, client.transaction(&id, wait).await?);
+    match (status.status, refusal) {
+        (Fate::Succeeded | Fate::Failed, _) => Ok(Some(status)),
+        (fate, _) if blocks_left == 0 => Ok((fate == Fate::Expired).then_some(status)),
+        (_, Some(refusal)) if refusal.is_retryable() => Err(refusal),
+        (_, Some(refusal)) => Err(not_yet(format!("it has not expired, and a copy was refused: {refusal}"))),
+        (_, None) => Err(not_yet("the transaction is not final".to_owned())),
+    }
+}
+
+/// The same status in this release's words, so that those of different releases are equal.
+fn comparable(id: Hash, status: TransactionStatus) -> TransactionStatus {
+    match (status.status, status.height) {
+        (Fate::Succeeded, Some(height)) => TransactionStatus::ran(id, height, Outcome::Succeeded),
+        (Fate::Failed, Some(height)) => {
+            let reason = status.coded_error.or(status.error).unwrap_or_default();
+            TransactionStatus::ran(id, height, Outcome::Failed(reason))
+        }
+        (Fate::Succeeded | Fate::Failed, None) => TransactionStatus::not_run(id, Fate::Unknown),
+        (fate, _) => TransactionStatus::not_run(id, fate),
     }
 }

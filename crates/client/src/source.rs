@@ -20,6 +20,6 @@ impl Source for Client {
     }
 
     fn name(&self) -> String {
-        self.name.to_string()
+        self.url().to_owned()
     }
 }

@@ -7,8 +7,8 @@ use std::{
 };
 use stepwise_client::{Client, Error, Nodes, governance};
 use stepwise_types::{
-    Hash, Nonce, Outcome, SecretKey, Transaction,
-    api::{Accepted, BlockResults, Cause, Fate, Problem, TransactionStatus},
+    Hash,
+    api::{Cause, Problem},
     governance::Action,
 };
 use tokio::net::TcpListener;
@@ -16,8 +16,6 @@ use tokio::net::TcpListener;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 type Reply = (u16, String);
-
-const READY: Reply = (200, String::new());
 
 /// A node that gives these replies in turn, then the last for ever. It records when it was asked.
 async fn node(replies: Vec<Reply>) -> (Client, Arc<Mutex<Vec<Instant>>>) {
@@ -79,6 +77,29 @@ async fn a_final_refusal_is_not_repeated() {
 }
 
 #[tokio::test]
+async fn one_bad_url_stops_no_request() {
+    let html = |status| (status, "<html>".to_owned());
+    let own = [Cause::WrongHost, Cause::NotFound, Cause::SlowRequest].map(refusal);
+    for bad in [html(200), html(400), html(403), html(404)].into_iter().chain(own) {
+        let clients = vec![node(vec![bad.clone()]).await.0, node(vec![answer(9)]).await.0];
+        assert_eq!(query(clients, PATIENCE).await.unwrap(), 9, "{bad:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_is_final_once_more_than_a_third_give_it() {
+    for (refusers, is_final) in [(1, false), (2, true)] {
+        let mut clients = Vec::new();
+        for index in 0..3 {
+            clients.push(
+                node(vec![if index < refusers { refusal(Cause::BadQuery) } else { answer(9) }]).await.0,
+            );
+        }
+        assert_eq!(query(clients, PATIENCE).await.is_err(), is_final);
+    }
+}
+
+#[tokio::test]
 async fn the_deadline_ends_in_a_retryable_error() {
     let (client, _) = node(vec![refusal(Cause::PoolFull)]).await;
     assert!(query(vec![client], Duration::from_millis(200)).await.unwrap_err().is_retryable());
@@ -90,6 +111,8 @@ async fn an_error_names_the_node_without_its_password() {
         let url = node(vec![(status, String::new())]).await.0.url().replace("//", "//bank:secret@");
         let error = Client::new(&url).unwrap().ready().await.unwrap_err().to_string();
         assert!(error.contains("http://bank@127.0.0.1") && !error.contains("secret"), "{error}");
+        assert!(!Client::new(&url).unwrap().url().contains("secret"));
+        assert!(!Client::new(&url.replace("http", "htp")).unwrap_err().to_string().contains("secret"));
     }
 }
 
@@ -97,81 +120,6 @@ async fn an_error_names_the_node_without_its_password() {
 async fn an_answer_below_the_minimum_height_is_an_error() {
     let (client, _) = node(vec![answer(4)]).await;
     assert!(matches!(query(vec![client], PATIENCE).await, Err(Error::Unexpected { .. })));
-}
-
-/// It expires at height 3.
-fn payment() -> Transaction {
-    Transaction::sign(&Hash::default(), &SecretKey::from_seed([1; 32]), 3, Nonce::default(), "{}".into())
-}
-
-fn json(body: impl serde::Serialize) -> Reply {
-    (200, serde_json::to_string(&body).unwrap())
-}
-
-fn taken() -> Reply {
-    json(Accepted { id: payment().id(&Hash::default()) })
-}
-
-fn ran() -> TransactionStatus {
-    TransactionStatus::ran(payment().id(&Hash::default()), 2, Outcome::Succeeded)
-}
-
-fn unknown() -> Reply {
-    json(TransactionStatus::not_run(ran().id, Fate::Unknown))
-}
-
-fn block(results: &[TransactionStatus]) -> Reply {
-    json(BlockResults { height: 2, results: results.to_vec() })
-}
-
-async fn finalize(replies: Vec<Reply>) -> Result<Fate, Error> {
-    let nodes = Nodes::new(vec![node(replies).await.0], PATIENCE)?;
-    Ok(nodes.finalize(&Hash::default(), &payment()).await?.status)
-}
-
-#[tokio::test]
-async fn a_refusal_after_a_lost_answer_does_not_hide_that_the_transaction_ran() {
-    let in_other_words = r#"{"type": "about:blank", "title": "Oops", "status": 500, "detail": ""}"#;
-    for lost in [(504, ""), (500, "<html>"), (500, in_other_words)] {
-        let replies = vec![READY, (lost.0, lost.1.into()), READY, refusal(Cause::NotMember), json(ran())];
-        assert_eq!(finalize(replies).await.unwrap(), Fate::Succeeded, "{lost:?}");
-    }
-}
-
-#[tokio::test]
-async fn a_refusal_is_final_if_no_node_can_have_taken_the_transaction() {
-    let clients =
-        vec![node(vec![refusal(Cause::Syncing)]).await.0, node(vec![READY, refusal(Cause::BadCall)]).await.0];
-    let result = Nodes::new(clients, PATIENCE).unwrap().finalize(&Hash::default(), &payment()).await;
-    assert!(result.unwrap_err().is(Cause::BadCall));
-}
-
-#[tokio::test]
-async fn no_error_is_final_once_a_node_may_have_taken_the_transaction() {
-    let scripts = [
-        vec![READY, (202, "cut sho".into())],
-        vec![READY, taken(), refusal(Cause::Malformed)],
-        vec![READY, taken(), unknown(), refusal(Cause::NotFound)],
-    ];
-    for replies in scripts {
-        assert!(finalize(replies.clone()).await.unwrap_err().is_retryable(), "{replies:?}");
-    }
-}
-
-#[tokio::test]
-async fn the_blocks_decide_once_it_is_too_late_to_send() {
-    let search = |blocks: &[Reply]| finalize([&[READY, refusal(Cause::Expired), unknown()], blocks].concat());
-    assert_eq!(search(&[block(&[]), block(&[]), block(&[ran()])]).await.unwrap(), Fate::Succeeded);
-    assert_eq!(search(&[refusal(Cause::Pruned), block(&[ran()])]).await.unwrap(), Fate::Succeeded);
-    assert_eq!(search(&[block(&[])]).await.unwrap(), Fate::Expired);
-    assert!(search(&[refusal(Cause::Pruned), block(&[])]).await.unwrap_err().is_retryable());
-}
-
-#[tokio::test]
-async fn a_sender_that_does_not_wait_is_not_misled_by_a_later_refusal() {
-    let replies = vec![READY, (504, String::new()), READY, refusal(Cause::NotMember), json(ran())];
-    let nodes = Nodes::new(vec![node(replies).await.0], PATIENCE).unwrap();
-    assert_eq!(nodes.submit(&Hash::default(), &payment()).await.unwrap(), ran());
 }
 
 /// Governance at a height, with nothing open.
@@ -206,4 +154,17 @@ async fn a_motion_is_drafted_from_the_node_that_is_furthest() {
     let failure = governance::decide(&nodes, Action::Pause, &[]).await.unwrap_err();
     assert!(failure.to_string().contains("scripted"), "{failure}");
     assert_eq!(asked.lock().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn a_survey_passes_over_a_node_of_another_chain() {
+    let (status, body) = at(900);
+    let other = (status, body.replacen(&Hash::default().to_string(), &Hash([1; 32]).to_string(), 1));
+    let mut clients = vec![node(vec![other]).await.0];
+    for _ in 0..2 {
+        clients.push(node(vec![at(20), refusal(Cause::Malformed)]).await.0);
+    }
+    let failure =
+        governance::decide(&Nodes::new(clients, PATIENCE).unwrap(), Action::Pause, &[]).await.unwrap_err();
+    assert!(failure.to_string().contains("scripted"), "{failure}");
 }

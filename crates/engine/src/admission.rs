@@ -57,10 +57,7 @@ impl State {
     pub fn admit(&self, transactions: Vec<Transaction>) -> Result<Vec<Result<Checked, Rejected>>, Fault> {
         let verdicts = self.check_signed(transactions, all_submitted_signed);
         let calls = Vec::from_iter(verdicts.iter().flatten().map(|checked| checked.call.as_str()));
-        let flaws = for_each_call(&self.runtime()?, &calls, |instance, call| {
-            Ok(instance.prepare(call)?.result.err().map(|failure| Rejection::Malformed(clipped(failure))))
-        })?;
-        let mut flaws = flaws.into_iter();
+        let mut flaws = self.flaws_of_form(&calls)?.into_iter();
         let mut check_form = |checked: Checked| match flaws.next().expect("one for each signed call") {
             None => Ok(checked),
             Some(rejection) => Err(Rejected { rejection, transaction: checked.transaction.into() }),
@@ -68,7 +65,21 @@ impl State {
         Ok(verdicts.into_iter().map(|verdict| verdict.and_then(&mut check_form)).collect())
     }
 
-    /// The same, faster, for transactions that another validator has admitted. It leaves out the call's form:
+    /// What [`State::admit`] would reject a transaction for if its signature held.
+    pub fn flaw_before_signing(&self, transaction: &Transaction) -> Result<Option<Rejection>, Fault> {
+        match self.check_envelope(transaction) {
+            Ok(()) => Ok(self.flaws_of_form(&[&transaction.call])?.remove(0)),
+            Err(rejection) => Ok(Some(rejection)),
+        }
+    }
+
+    fn flaws_of_form(&self, calls: &[&str]) -> Result<Vec<Option<Rejection>>, Fault> {
+        for_each_call(&self.runtime()?, calls, |instance, call| {
+            Ok(instance.prepare(call)?.result.err().map(|failure| Rejection::Malformed(clipped(failure))))
+        })
+    }
+
+    /// Like [`State::admit`], but faster, for transactions that another validator has admitted. It leaves out the call's form:
     /// the code may have changed since, and then a block fails the call.
     pub fn admit_forwarded(&self, transactions: Vec<Transaction>) -> Vec<Result<Checked, Rejected>> {
         self.check_signed(transactions, all_signed)

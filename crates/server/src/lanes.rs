@@ -4,6 +4,7 @@ use crate::{connections::Origin, rate::Rate, refusal::Refusal};
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
     extract::{Extension, Request, State},
+    http::StatusCode,
     middleware::Next,
     response::Response,
 };
@@ -85,8 +86,13 @@ pub async fn admit(
     let _place = lane.requests.try_acquire().map_err(|_| busy("requests"))?;
     let (parts, answer) = next.run(Request::from_parts(parts, body.clone().into())).await.into_parts();
     drop(body);
-    let bytes = axum::body::to_bytes(answer, usize::MAX).await.map_err(|_| busy("answers"))?;
-    let answer = Charged { _room: lane.charge(bytes.len())?, bytes };
+    // A 4xx would tell the sender that nothing was taken.
+    let no_room = |refusal| match parts.status {
+        StatusCode::ACCEPTED => Problem::new(Cause::AnswerLost, "send the same bytes again").into(),
+        _ => refusal,
+    };
+    let bytes = axum::body::to_bytes(answer, usize::MAX).await.map_err(|_| no_room(busy("answers")))?;
+    let answer = Charged { _room: lane.charge(bytes.len()).map_err(no_room)?, bytes };
     Ok(Response::from_parts(parts, Bytes::from_owner(answer).into()))
 }
 
@@ -204,6 +210,7 @@ mod tests {
             let lane = |limits| from_fn_with_state(Lane::new(limits, NonZeroU32::MAX), admit);
             let echo = post(async |body: Bytes| body.len().to_string());
             let ordinary = Router::new().route("/hold", post(hold)).route("/echo", echo.clone());
+            let ordinary = ordinary.route("/take", post((StatusCode::ACCEPTED, vec![0; FREE_BYTES + 1])));
             let reserved =
                 Router::new().route("/govern", echo).layer(lane(Limits { reserved: true, ..ORDINARY }));
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -254,6 +261,14 @@ mod tests {
         let _held = server.hold(LARGE).await;
         assert_eq!(status(server.post("/echo", FREE_BYTES + 1).await).await, 429);
         assert_eq!(status(server.post("/echo", FREE_BYTES).await).await, 200);
+    }
+
+    #[tokio::test]
+    async fn what_was_taken_gets_no_4xx_when_its_answer_has_no_room() {
+        let mut server = Server::start(64).await;
+        assert_eq!(status(server.post("/take", 1).await).await, 202);
+        let _held = server.hold(LARGE).await;
+        assert_eq!(status(server.post("/take", 1).await).await, 503);
     }
 
     #[tokio::test]

@@ -17,6 +17,7 @@ pub struct NodeUrls {
         long = "node",
         value_name = "URL",
         env = "STEPWISE_NODE",
+        hide_env_values = true,
         value_delimiter = ',',
         default_value = "http://127.0.0.1:7700"
     )]

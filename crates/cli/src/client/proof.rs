@@ -4,7 +4,7 @@ use super::read::Query;
 use crate::{
     arguments::{Connection, Trust, duration, served_genesis},
     files::{read_genesis, read_json, write_json},
-    output::{Exit, Output, text},
+    output::{Exit, Output, note, text},
 };
 use anyhow::Context;
 use serde_json::value::RawValue;
@@ -150,13 +150,15 @@ impl Get {
         let attempt = |client: Client| async move {
             let proven = client.proof(request, *min_height, verifier).await.inspect_err(|error| {
                 if error.rules_out_node() {
-                    eprintln!("warning: {}", text::plain(&error.to_string()));
+                    note(format_args!("warning: {}", text::plain(&error.to_string())));
                 }
             })?;
             check_age(proven.header.time_ms, SystemTime::now(), max_age)?;
             Ok(proven)
         };
-        let proven = connection.for_reading()?.retry(attempt).await?;
+        let mut proven = connection.for_reading()?.retry(attempt).await?;
+        // It was checked with what other nodes and --since showed too.
+        proven.handovers = verifier.learn(&[])?.encoded();
         self.out.iter().try_for_each(|path| write_json(path, &proven))?;
         Ok((proven, chain_id))
     }

@@ -3,22 +3,23 @@
 use crate::{
     arguments::{Connection, duration},
     files::read_json,
-    output::{Exit, Output, text},
+    output::{Exit, Output, note, text},
 };
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use serde_json::{Value, json};
 use std::{
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
-use stepwise_client::{Nodes, keys};
+use stepwise_client::{Client, Nodes, Tip, keys};
 use stepwise_types::{
     Hash, Height, Nonce, PublicKey, SecretKey, Transaction,
     api::{Accepted, Fate, TransactionStatus},
+    limits::{MAX_CALL_BYTES, PROMISED_EXPIRY},
 };
 
-/// How far ahead a transaction expires by default. Every node accepts this much.
-const EXPIRY_BLOCKS: u64 = 50;
+/// Starts a nonce that `tx send` chose. Four bytes of the chain id follow.
+const NONCE_MARK: [u8; 4] = [0x57, 0xe9, 0x31, 0x5e];
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -64,58 +65,103 @@ pub struct Send {
 
 impl Send {
     async fn run(self, output: Output) -> anyhow::Result<()> {
-        let nodes = self.connection.for_writing()?;
-        let (chain_id, transaction) = &self.prepare().await?;
-        let id = transaction.id(chain_id);
+        if let Some(call) = &self.call {
+            check_text(call)?;
+        }
+        let is_first_copy = self.signed.is_none() && self.nonce.is_none();
+        let (chain_id, transaction) = &match self.prepare(is_first_copy).await {
+            Ok(prepared) => prepared,
+            Err(error) if is_first_copy => return Err(error.context("nothing was sent")),
+            Err(error) => bail!(Exit::Retryable(format!(
+                "outcome unknown: nothing was sent this time ({error:#}). Do not sign the call afresh if it was ever sent"
+            ))),
+        };
+        let (id, nodes) = (transaction.id(chain_id), self.connection.for_writing()?);
         // Said before sending, so that even Ctrl-C leaves a way to learn the outcome.
-        eprintln!("sending {id} (--expires {} --nonce {})", transaction.expires, transaction.nonce);
+        note(format_args!("sending {id} (--expires {} --nonce {})", transaction.expires, transaction.nonce));
         let result = if self.no_wait {
             nodes.submit(chain_id, transaction).await
         } else {
             nodes.finalize(chain_id, transaction).await
         };
         match result {
-            Ok(status) if status.status == Fate::Pending => output.print(&Accepted { id }, id),
+            Ok(status) if status.status == Fate::Pending => {
+                output.announce(&Accepted { id }, id);
+                Ok(())
+            }
             Ok(status) => report(&status, output),
-            Err(error) if !error.is_retryable() => Err(error.into()),
             Err(error) => {
-                output
-                    .print(&TransactionStatus::not_run(id, Fate::Unknown), format!("{id} outcome unknown"))?;
+                output.announce(
+                    &TransactionStatus::not_run(id, Fate::Unknown),
+                    format!("{id} outcome unknown"),
+                );
                 bail!(Exit::Retryable(format!(
-                    "outcome unknown ({error}). Do not sign the call afresh. To learn the outcome, send it again \
+                    "outcome unknown ({}). Do not sign the call afresh. To learn the outcome, send it again \
                      with --expires {} --nonce {}, or from its file",
-                    transaction.expires, transaction.nonce
+                    text::plain(&error.to_string()),
+                    transaction.expires,
+                    transaction.nonce
                 )))
             }
         }
     }
 
-    async fn prepare(&self) -> anyhow::Result<(Hash, Transaction)> {
+    async fn prepare(&self, is_first_copy: bool) -> anyhow::Result<(Hash, Transaction)> {
         let nodes = self.connection.for_reading()?;
-        let chain = async || {
-            nodes.retry(|client| async move { client.status().await }).await.context("nothing was sent")
-        };
         match (&self.signed, &self.call, &self.key) {
             (Some(path), ..) => {
-                let transaction = read_json(path, "a signed transaction")?;
-                Ok((chain().await?.chain_id, transaction))
+                let transaction: Transaction = read_json(path, "a signed transaction")?;
+                let tip = nodes.tip(|chain_id| transaction.is_signed(chain_id)).await;
+                let tip = tip.with_context(|| {
+                    format!("cannot find the chain that {} is signed for", path.display())
+                })?;
+                Ok((tip.chain_id, transaction))
             }
-            (None, Some(call), Some(key)) => {
-                let key = find_key(&nodes, key, call).await?;
-                let chain = chain().await?;
-                let expires = self.expires.unwrap_or(chain.height + EXPIRY_BLOCKS);
-                let nonce = self.nonce.unwrap_or(Nonce(rand::random()));
-                Ok((chain.chain_id, Transaction::sign(&chain.chain_id, &key, expires, nonce, call.clone())))
+            (None, Some(call), Some(path)) => {
+                let keys = keys::read(path)?;
+                let tip = nodes.tip(|chain_id| self.nonce.is_none_or(|nonce| suits(nonce, chain_id))).await?;
+                let key = find_key(&self.connection.for_reading()?, tip, keys, path, call).await?;
+                let expires = self.expires.unwrap_or(tip.height.saturating_add(PROMISED_EXPIRY));
+                let nonce = self.nonce.unwrap_or_else(|| new_nonce(&tip.chain_id));
+                let transaction = Transaction::sign(&tip.chain_id, &key, expires, nonce, call.clone());
+                if is_first_copy {
+                    nodes.vet(tip, &transaction).await.map_err(stepwise_client::Error::from)?;
+                }
+                Ok((tip.chain_id, transaction))
             }
             _ => bail!("give a call and --key, or --signed"),
         }
     }
 }
 
-/// Reads a key file, or picks from a folder the owner of the account that the call spends from.
-async fn find_key(nodes: &Nodes, path: &Path, call: &str) -> anyhow::Result<SecretKey> {
-    let call: Value = serde_json::from_str(call).context("the call is not JSON")?;
-    let mut keys = keys::read(path)?;
+/// Refuses what no chain would ever run.
+fn check_text(call: &str) -> anyhow::Result<()> {
+    ensure!(call.len() <= MAX_CALL_BYTES, "the call is over {MAX_CALL_BYTES} bytes");
+    serde_json::from_str::<Value>(call).map(drop).context("the call is not JSON")
+}
+
+/// A nonce that names its chain. A repeat signs anew, and on a successor chain that would be a second payment.
+fn new_nonce(chain_id: &Hash) -> Nonce {
+    let mut nonce: [u8; 16] = rand::random();
+    nonce[..4].copy_from_slice(&NONCE_MARK);
+    nonce[4..8].copy_from_slice(&chain_id.0[..4]);
+    Nonce(nonce)
+}
+
+/// Whether a nonce names this chain, or none.
+fn suits(nonce: Nonce, chain_id: &Hash) -> bool {
+    nonce.0.strip_prefix(&NONCE_MARK).is_none_or(|rest| rest[..4] == chain_id.0[..4])
+}
+
+/// Picks from the keys at `path` the only one, or the owner of the account that the call spends from.
+async fn find_key(
+    nodes: &Nodes,
+    tip: Tip,
+    mut keys: Vec<SecretKey>,
+    path: &Path,
+    call: &str,
+) -> anyhow::Result<SecretKey> {
+    let call: Value = serde_json::from_str(call)?;
     if keys.len() == 1 {
         return Ok(keys.remove(0));
     }
@@ -123,9 +169,13 @@ async fn find_key(nodes: &Nodes, path: &Path, call: &str) -> anyhow::Result<Secr
     let fields = call.as_object().and_then(|call| call.values().next()).with_context(advice)?;
     let account = fields.get("from").or(fields.get("account")).with_context(advice)?;
     let request = &json!({ "account": { "account": account } }).to_string();
-    let answer = nodes.retry(|client| async move { client.query(request, 0).await }).await?;
-    let row: Value = serde_json::from_str(answer.result.get())?;
-    let owner = row["owner"].as_str().with_context(|| format!("account {account} does not exist"));
+    // With another key a repeat would be another transaction, whose failure says nothing of the first.
+    let ask = async |client: Client| {
+        let answer = client.on_chain(tip.chain_id).query(request, tip.height).await?;
+        Ok(serde_json::from_str::<Value>(answer.result.get()).unwrap_or_default()["owner"].clone())
+    };
+    let owner = nodes.agree(ask).await?;
+    let owner = owner.as_str().with_context(|| format!("account {account} does not exist"));
     let owner: PublicKey = owner.with_context(advice)?.parse()?;
     let key = keys.into_iter().find(|key| key.public() == owner);
     key.with_context(|| format!("{} has no key for {owner}, which owns {account}", path.display()))
@@ -151,7 +201,7 @@ pub struct Sign {
 
 impl Sign {
     fn run(self, output: Output) -> anyhow::Result<()> {
-        serde_json::from_str::<Value>(&self.call).context("the call is not JSON")?;
+        check_text(&self.call)?;
         let (key, nonce) = (keys::read_file(&self.key)?, self.nonce.unwrap_or(Nonce(rand::random())));
         let transaction = Transaction::sign(&self.chain_id, &key, self.expires, nonce, self.call);
         eprintln!("signed {}", transaction.id(&self.chain_id));
@@ -172,11 +222,15 @@ pub struct Status {
 
 impl Status {
     async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (id, started) = (&self.id, Instant::now());
+        let started = Instant::now();
         loop {
             let wait = self.wait.saturating_sub(started.elapsed()).min(Duration::from_secs(2));
-            let nodes = self.connection.for_reading()?;
-            let status = nodes.retry(|client| async move { client.transaction(id, wait).await }).await?;
+            let status = match self.connection.for_reading()?.status_of(self.id, wait).await {
+                Err(error) if !error.is_retryable() => {
+                    bail!(Exit::Retryable(format!("outcome unknown ({})", text::plain(&error.to_string()))))
+                }
+                status => status?,
+            };
             if status.status.is_final() || wait.is_zero() {
                 return report(&status, output);
             }
@@ -192,9 +246,9 @@ fn report(status: &TransactionStatus, output: Output) -> anyhow::Result<()> {
         Fate::Failed => format!("failed at height {height}: {error}"),
         Fate::Expired => "expired, and will never run".to_owned(),
         Fate::Pending => "is pending".to_owned(),
-        Fate::Unknown => "is unknown to this node".to_owned(),
+        Fate::Unknown => "has no outcome that enough nodes confirm".to_owned(),
     };
-    output.print(status, format!("{} {words}", status.id))?;
+    output.announce(status, format!("{} {words}", status.id));
     match status.status {
         Fate::Succeeded => Ok(()),
         Fate::Failed | Fate::Expired => {

@@ -163,7 +163,7 @@ async fn join(Join { home, keys, peers, chain_id, nodes, api }: Join) -> anyhow:
 async fn follow(arguments: Follow) -> anyhow::Result<Home> {
     let nodes = NodeUrls { clients: arguments.upstream.clone() }.for_reading(None)?;
     let genesis = served_genesis(&nodes, Some(arguments.chain_id)).await?;
-    let upstream = arguments.upstream.iter().map(|client| client.url().to_owned()).collect();
+    let upstream = arguments.upstream.iter().map(|client| client.secret_url().to_owned()).collect();
     let config = Config { api: arguments.api, upstream, archive: arguments.archive, ..Config::default() };
     Ok(Home::create(&arguments.home, &config, &genesis, None)?)
 }

@@ -18,6 +18,11 @@ use std::{
 /// With `--json`, stdout holds exactly one document, so an error after a report goes to stderr alone.
 static PRINTED: AtomicBool = AtomicBool::new(false);
 
+/// Writes a line to stderr. Unlike `eprintln!` it does not panic on a full disk or a closed pipe.
+pub fn note(line: impl Display) {
+    let _ = writeln!(io::stderr(), "{line}");
+}
+
 /// Where results go.
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -37,12 +42,19 @@ impl Output {
         Ok(())
     }
 
+    /// Prints the result of something that cannot be taken back. A failure to print must not hide that it was done.
+    pub fn announce(self, value: &impl Serialize, text: impl Display) {
+        if let Err(error) = self.print(value, &text) {
+            note(format_args!("{text}\nwarning: cannot print that result: {error}"));
+        }
+    }
+
     /// Reports an error and picks the exit code. With `--json`, a node's refusal keeps its fields.
     pub fn fail(self, error: &anyhow::Error) -> ExitCode {
         let (message, request) = (format!("{error:#}"), exit::request(error));
         // A node's words get no lines of their own.
         let lines = message.split(|it| it == '\n' && request.is_none()).map(text::plain);
-        eprintln!("error: {}", Vec::from_iter(lines).join("\n"));
+        note(format_args!("error: {}", Vec::from_iter(lines).join("\n")));
         if self.json && !PRINTED.load(Ordering::Relaxed) {
             let mut document =
                 request.and_then(|it| it.problem()).map_or(json!({}), |problem| json!(problem));

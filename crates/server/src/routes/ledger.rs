@@ -19,9 +19,10 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use std::time::Duration;
 use stepwise_engine::QueryError;
+use stepwise_node::Refused;
 use stepwise_types::{
     Hash, Height, Transaction,
-    api::{Accepted, Answer, Cause, Problem, ProvenAnswer, Submitted, TransactionStatus},
+    api::{Accepted, Answer, Cause, Problem, ProvenAnswer, Submitted, TransactionStatus, Unsigned},
 };
 
 /// Nodes apply a block at slightly different moments. Holding a read this long hides that from a
@@ -89,6 +90,22 @@ async fn submit_all(app: &App, elements: Vec<Result<Transaction, Problem>>) -> V
     let answers = Vec::from_iter(slots.into_iter().map(|slot| slot.and_then(|()| next())));
     app.payments.note(&answers);
     answers
+}
+
+/// Check a transaction before its signature leaves the sender
+///
+/// It refuses what sending would, apart from the signature and the room. Nothing is taken.
+#[utoipa::path(post, path = "/v1/check", params(Freshness), request_body = Unsigned,
+    responses((status = 204, description = "Nothing is wrong with it at this height")))]
+pub async fn check(
+    State(app): Shared,
+    Parameters(freshness): Parameters<Freshness>,
+    body: Bytes,
+) -> Result<StatusCode, Refusal> {
+    let transaction = extract::json::<Unsigned>(&body)?.with_blanks();
+    let state = freshness.reach(&app).await?;
+    let flaw = app.queries.read(&app.node, move || state.flaw_before_signing(&transaction)).await?;
+    flaw.map_or(Ok(StatusCode::NO_CONTENT), |rejection| Err(Refused::Invalid(rejection).into()))
 }
 
 /// Ask what became of a transaction

@@ -19,13 +19,13 @@ use axum::{
     extract::{DefaultBodyLimit, MatchedPath, Request, State},
     http::header,
     middleware::{self, Next},
-    response::Response,
+    response::{IntoResponse, Response},
     routing::get,
 };
 use bytes::Bytes;
 use std::{num::NonZeroU32, sync::Arc};
 use stepwise_types::{
-    api::{Cause, MAX_BODY_BYTES, MAX_RECOVERY_BYTES, Problem},
+    api::{CHAIN_HEADER, Cause, MAX_BODY_BYTES, MAX_RECOVERY_BYTES, Problem},
     limits::MAX_CALL_BYTES,
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -57,6 +57,7 @@ pub fn router(app: Arc<App>, requests_per_second: NonZeroU32, hosts: Hosts) -> R
         .layer(DefaultBodyLimit::disable())
         .layer(middleware::from_fn_with_state(Arc::new(hosts), hosts::check))
         .layer(middleware::from_fn_with_state(app.clone(), count))
+        .layer(middleware::map_response_with_state(app.node.chain_id().to_string(), name_chain))
         .with_state(app)
 }
 
@@ -79,7 +80,7 @@ fn routes(requests_per_second: NonZeroU32) -> Routes {
     ];
     Routes::with_openapi(openapi::start())
         .merge(lane(SUBMITTING, vec![routes!(ledger::submit)]))
-        .merge(lane(QUERYING, vec![routes!(ledger::query)]))
+        .merge(lane(QUERYING, vec![routes!(ledger::query), routes!(ledger::check)]))
         .merge(lane(PROVING, vec![routes!(ledger::proof)]))
         .merge(lane(FOLLOWING, following))
         .merge(lane(FEEDING, vec![routes!(feed::feed)]))
@@ -98,6 +99,11 @@ fn refuse(request: Request, cause: Cause) -> Refusal {
         format!("no route takes {} {}; /openapi.json lists them", request.method(), request.uri().path());
     lanes::discard(request.into_body().into_data_stream());
     Problem::new(cause, detail).into()
+}
+
+/// A URL can come to serve another chain between two requests.
+async fn name_chain(State(chain_id): State<String>, response: Response) -> impl IntoResponse {
+    ([(CHAIN_HEADER, chain_id)], response)
 }
 
 async fn count(State(app): Shared, request: Request, next: Next) -> Response {

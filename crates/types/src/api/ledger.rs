@@ -1,10 +1,35 @@
 //! Answers about transactions, queries and blocks.
 
 use super::{Problem, Work};
-use crate::{Hash, Header, Height, Outcome, Progress, Seal};
+use crate::{Hash, Header, Height, Nonce, Outcome, Progress, PublicKey, Seal, Signature, Transaction};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
+
+/// The body of `POST /v1/check`: a transaction without what it takes to run it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Unsigned {
+    /// The member key that signs.
+    pub signer: PublicKey,
+    /// The last height at which it may run.
+    pub expires: Height,
+    /// JSON text, which only the runtime interprets.
+    pub call: String,
+}
+
+impl Unsigned {
+    /// The parts of a transaction that anybody may see.
+    pub fn of(transaction: &Transaction) -> Self {
+        Self { signer: transaction.signer, expires: transaction.expires, call: transaction.call.clone() }
+    }
+
+    /// A transaction with these parts, whose signature does not hold.
+    pub fn with_blanks(self) -> Transaction {
+        let Self { signer, expires, call } = self;
+        Transaction { signer, expires, nonce: Nonce::default(), call, signature: Signature::default() }
+    }
+}
 
 /// The node has taken a transaction or a governance message. That is no promise that it will run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

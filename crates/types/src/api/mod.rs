@@ -22,6 +22,9 @@ use utoipa::{
     openapi::{ObjectBuilder, RefOr, Schema, Type},
 };
 
+/// The header in which every answer names the node's chain.
+pub const CHAIN_HEADER: &str = "stepwise-chain";
+
 /// The most transactions in one request.
 pub const MAX_BATCH: usize = 10_000;
 
