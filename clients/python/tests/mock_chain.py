@@ -15,18 +15,21 @@ SILENT = "The node keeps the connection open, and does nothing"
 
 def problem(status, name, retry_after=None):
     headers = {} if retry_after is None else {"Retry-After": str(retry_after)}
-    return status, {"type": f"urn:stepwise:{name}", "detail": name}, headers
+    return status, {"type": f"urn:stepwise:{name}", "title": name, "status": status, "detail": name}, headers
 
 
 class MockNode(ThreadingHTTPServer):
     """`faults` maps the start of a path to an answer for every request, or a list for the next few."""
+
+    whole_status = None
+    request_queue_size = 128
 
     def __init__(self, ran):
         super().__init__(("127.0.0.1", 0), Handler)
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.ran = ran  # The chain: each id's height.
         self.chain_id, self.height, self.first_block = CHAIN_ID, 200, 1
-        self.cut_off = self.forgetful = False
+        self.cut_off = self.forgetful = self.drops_headers = False
         self.row = {"account": "ann", "owner": "22" * 32, "balance": str(2**64 + 1), "new": 1}
         self.faults, self.requests = {}, []
         self.closed = threading.Event()
@@ -50,8 +53,14 @@ class MockNode(ThreadingHTTPServer):
     def answer(self, path, parameters, body):
         match path.split("/")[2:]:
             case ["status"]:
-                status = {"block_time_ms": 10, "layout": 1, "migration": {"phase": "none"}}
-                return 200, status | {"chain_id": self.chain_id, "height": self.height}, {}
+                status = self.whole_status or {"layout": 1, "migration": {"phase": "none"}}
+                return (
+                    200,
+                    status | {"chain_id": self.chain_id, "height": self.height, "block_time_ms": 10},
+                    {},
+                )
+            case ["check"]:
+                return 204, b"", {}
             case ["transactions"]:
                 transaction = Transaction.from_json(body, CHAIN_ID)
                 if transaction.expires <= self.height:
@@ -97,6 +106,8 @@ class Handler(BaseHTTPRequestHandler):
             return
         data = answer if isinstance(answer, bytes) else json.dumps(answer).encode()
         self.send_response(status)
+        if not node.drops_headers:
+            self.send_header("Stepwise-Chain", node.chain_id)
         for name, value in ({"Content-Length": str(len(data))} | headers).items():
             self.send_header(name, value)
         self.end_headers()

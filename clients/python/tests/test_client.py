@@ -2,10 +2,11 @@
 
 import json
 import re
+from dataclasses import replace
 from decimal import Decimal
 
 import pytest
-from harness import ROOT
+from harness import HANG_SECONDS, ROOT
 from mock_chain import CHAIN_ID, LOST, SILENT, MockNode, problem
 from stepwise_client import (
     Client,
@@ -23,7 +24,7 @@ from stepwise_client import (
 )
 
 KEY = Key(bytes(range(32)))
-SEND, QUERY = "POST /v1/transactions", "POST /v1/query"
+CHECK, SEND, QUERY = "POST /v1/check", "POST /v1/transactions", "POST /v1/query"
 
 
 @pytest.fixture
@@ -109,11 +110,52 @@ def test_no_answer_is_unknown_and_can_be_settled_later(nodes):
     assert list(nodes[0].ran) == [sent.id]
 
 
-def test_the_refusal_of_the_only_copy_settles_it(nodes):
-    nodes[0].faults[SEND] = problem(403, "not-member")
-    assert connect(nodes).settle(payment(), never_sent=True) == Rejected(
-        "urn:stepwise:not-member", "not-member"
+def test_a_flaw_is_rejected_before_the_signature_is_sent(nodes):
+    nodes[0].faults[CHECK] = problem(403, "not-member")
+    client, sent = connect(nodes), payment()
+    assert client.settle(sent, never_sent=True) == Rejected("urn:stepwise:not-member", "not-member")
+    assert client.settle(replace(sent, expires=251), never_sent=True).type == "urn:stepwise:bad-signature"
+    assert client.settle(KEY.sign(" " * (128 * 1024 + 1), CHAIN_ID, 250)).type == "urn:stepwise:too-large"
+    assert not any(
+        sent.signature in body or "POST /v1/t" in path for node in nodes for _, path, body in node.requests
     )
+
+
+def test_a_repeat_is_never_rejected(nodes):
+    for node in nodes:
+        node.faults[CHECK] = problem(403, "not-member")
+    assert connect(nodes).settle(payment()) == Succeeded(200)
+
+
+@pytest.mark.parametrize("name", ["not-member", "bad-call", "expiry-too-far"])
+def test_a_refusal_of_the_signed_bytes_settles_nothing(nodes, name):
+    for node in nodes:
+        node.faults[SEND] = [problem(400, name)]
+    assert connect(nodes).settle(payment(), never_sent=True) == Succeeded(200)
+
+
+@pytest.mark.parametrize("nodes", [4], indirect=True)
+@pytest.mark.parametrize("height", [1, 270, 2**64])
+def test_one_liar_of_four_does_not_set_the_expiry(nodes, height):
+    _, status, _ = nodes[0].answer("/v1/status", {}, "")
+    nodes[0].faults["GET /v1/status"] = (200, status | {"height": height}, {})
+    client = connect(nodes)
+    sent = client.sign(KEY, calls.open_account("ann"))
+    assert (sent.expires, client.settle(sent, never_sent=True)) == (250, Succeeded(200))
+
+
+@pytest.mark.parametrize(("nodes", "liars"), [(3, 1), (6, 2)], indirect=["nodes"])
+def test_a_third_of_the_nodes_cannot_fake_an_outcome(nodes, liars):
+    for node in nodes[:liars]:
+        node.faults["GET /v1/transactions"] = (200, {"status": "failed", "height": 200, "error": "no"}, {})
+    assert connect(nodes).settle(payment()) == Succeeded(200)
+
+
+@pytest.mark.parametrize("nodes", [4], indirect=True)
+def test_the_blocks_confirm_an_expiry_that_one_node_knows_of(nodes):
+    nodes[0].faults["GET /v1/transactions"] = (200, {"status": "expired"}, {})
+    nodes[2].faults[""] = nodes[3].faults[""] = LOST
+    assert connect(nodes).settle(payment(expires=150), timeout=HANG_SECONDS) == Expired()
 
 
 def test_a_refusal_after_a_lost_answer_settles_nothing(nodes):
@@ -151,12 +193,13 @@ def test_the_blocks_decide_a_forgotten_payment(nodes, ran_at, first_blocks, outc
 @pytest.mark.parametrize(
     ("path", "lie"),
     [
+        (CHECK, problem(403, "not-member")),
         (SEND, problem(403, "not-member")),
         ("GET /v1/transactions", (200, {"status": "expired"}, {})),
         ("GET /v1/transactions", (200, {"status": "failed", "height": 200, "error": "no"}, {})),
         ("GET /v1/transactions", (200, {"status": "succeeded", "height": 9000}, {})),
     ],
-    ids=["refused", "expired", "failed", "height"],
+    ids=["flawed", "refused", "expired", "failed", "height"],
 )
 def test_one_liar_of_four_cannot_fake_an_outcome(nodes, path, lie):
     nodes[0].faults[path] = lie
@@ -178,7 +221,7 @@ def test_one_liar_of_four_cannot_hide_a_payment_in_the_blocks(nodes):
 @pytest.mark.parametrize("nodes", [4], indirect=True)
 def test_two_of_four_settle_a_refusal_and_an_expiry(nodes):
     assert connect(nodes).settle(payment(expires=150)) == Expired()
-    nodes[0].faults[SEND] = nodes[1].faults[SEND] = problem(403, "not-member")
+    nodes[0].faults[CHECK] = nodes[1].faults[CHECK] = problem(403, "not-member")
     assert isinstance(connect(nodes).settle(payment(), never_sent=True), Rejected)
 
 
@@ -248,6 +291,28 @@ def test_a_node_of_another_chain_is_never_used(nodes):
     client = connect(nodes)
     assert client.account("ann").height == client.height == 200
     assert not nodes[0].asked(QUERY)
+
+
+@pytest.mark.parametrize("drops_headers", [False, True])
+@pytest.mark.parametrize("ask", [Client.status, lambda c: c.account("ann"), lambda c: c.feed(1)])
+def test_a_url_that_comes_to_serve_another_chain_is_left(nodes, drops_headers, ask):
+    client = connect(nodes[:1], timeout=2)
+    client.account("ann")
+    nodes[0].chain_id, nodes[0].height, nodes[0].drops_headers = "33" * 32, 9000, drops_headers
+    with pytest.raises(Unavailable):
+        ask(client)
+    assert isinstance(client.settle(payment(), timeout=1), Unknown)
+    assert client.height == 200
+
+
+@pytest.mark.parametrize("text", ['{"open": 1,}', "[" * 100_000, "9" * 5000], ids=["comma", "deep", "long"])
+def test_the_feed_passes_a_call_that_does_not_parse(nodes, text):
+    call = {"height": 5, "index": 0, "time_ms": 1, "id": "44" * 32, "signer": None, "call": text}
+    page = {"calls": [call | {"status": "failed", "error": "no"}], "next": "6.0"}
+    for node in nodes:
+        node.faults["GET /v1/feed"] = (200, page | {"complete_height": 5, "height": 200}, {})
+    (given,) = connect(nodes).feed(5).calls
+    assert (given.call, given.text, given.succeeded) == (None, text, False)
 
 
 def test_the_feed_skips_nothing(nodes):

@@ -81,7 +81,10 @@ class Hold:
 
 @dataclass(frozen=True)
 class FeedCall:
-    """A call that a finalized block ran. `signer` is None for the operators' calls."""
+    """A call that a finalized block ran. `signer` is None for the operators' calls.
+
+    `call` is `text` as JSON, or None if it does not parse: a call that failed may be any text.
+    """
 
     height: int
     index: int
@@ -91,13 +94,18 @@ class FeedCall:
     call: Json
     succeeded: bool
     error: str | None
+    text: str
 
     @classmethod
     def parse(cls, body: Json) -> Self:
         """Reads an element of the feed."""
         place = body["height"], body["index"], body["time_ms"]
         succeeded = {"succeeded": True, "failed": False}[body["status"]]
-        return cls(*place, body["id"], body["signer"], json.loads(body["call"]), succeeded, body["error"])
+        try:
+            call = json.loads(body["call"])
+        except (ValueError, RecursionError):
+            call = None
+        return cls(*place, body["id"], body["signer"], call, succeeded, body["error"], body["call"])
 
 
 @dataclass(frozen=True)

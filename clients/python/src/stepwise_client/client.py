@@ -8,7 +8,7 @@ import urllib3
 
 from .answers import Account, FeedCall, FeedPage, Hold, Json, Read, Status, T
 from .calls import digits
-from .nodes import Behind, Nodes, Pruned, Refused, Request, Unavailable
+from .nodes import PROBLEM, STATUS, Behind, Nodes, Pruned, Refused, Request, Unavailable
 from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
 from .signing import Key, Transaction
 
@@ -16,6 +16,8 @@ LIFETIME_BLOCKS = 50
 # A transaction can run no earlier than this many blocks before it expires.
 WINDOW_BLOCKS = 100
 RESEND_BLOCKS = 3
+MAX_CALL_BYTES = 128 << 10
+FLAWS = {PROBLEM + name for name in ("bad-call", "not-member", "expiry-too-far")}
 
 
 class Client:
@@ -25,7 +27,7 @@ class Client:
     left for the next. No read is older than `min_height`. `http` can carry certificates.
 
     It checks no validator's signature. A payment's outcome counts once `witnesses` nodes agree on it: by
-    default enough that fewer than a third of `urls` cannot fake one. A read believes the node that answers.
+    default more than a third of `urls`. A read believes the node that answers.
     """
 
     def __init__(
@@ -52,37 +54,44 @@ class Client:
 
     def status(self) -> Status:
         """Gives the chain's state."""
-        return self._status(self._deadline())
+        return self._ask_current(STATUS, Status.parse, self._deadline())
 
     def sign(self, key: Key, call: str) -> Transaction:
         """Makes a new payment, and sends nothing. Store it, then `settle` it."""
-        return key.sign(call, self.chain_id, self.status().height + LIFETIME_BLOCKS)
+        height, _ = self._nodes.tip(self._deadline())
+        return key.sign(call, self.chain_id, height + LIFETIME_BLOCKS)
 
     def settle(self, transaction: Transaction, *, never_sent: bool = False, timeout: float = 600) -> Outcome:
         """Sends a transaction until its outcome is final, or gives Unknown. It is safe to repeat.
 
-        Pass `never_sent` only if no process has tried to send it before. A refusal can then be Rejected
-        at once. Otherwise an earlier copy may run, so a refused transaction is watched until it expires.
+        Pass `never_sent` only if no process has tried to send it before. The nodes then check it before its
+        signature leaves this process, and a flaw is Rejected at once. A node that refuses the signed bytes
+        could still pass them on, so after that a refused transaction is watched until it expires.
         """
         if transaction.chain_id != self.chain_id:
             raise ValueError("the transaction was signed for another chain")
+        if len(transaction.call.encode()) > MAX_CALL_BYTES:
+            return Rejected(PROBLEM + "too-large", f"the call is over {MAX_CALL_BYTES} bytes")
         deadline = time.monotonic() + timeout
         send = Request("/v1/transactions", body=transaction.to_json())
         refused = ""
         try:
-            while True:
+            height, block_seconds = self._nodes.tip(deadline)
+            if never_sent and (rejected := self._vet(transaction, height, deadline)):
+                return rejected
+            while height < transaction.expires:
                 try:
                     self._nodes.ask(send, lambda body: body["id"], deadline)
                 except Refused as refusal:
-                    if never_sent and not refusal.repeated:
-                        return Rejected(refusal.type, refusal.detail)
                     refused = f"; a copy was refused with {refusal}"
-                never_sent = False
-                if outcome := self._await_outcome(transaction, deadline):
-                    if isinstance(outcome, Succeeded | Failed):
-                        self._nodes.saw(outcome.height)
-                    return outcome
+                wait = min(RESEND_BLOCKS, transaction.expires - height) * block_seconds
+                if isinstance(outcome := self._confirmed(transaction, wait, deadline), Succeeded | Failed):
+                    return self._seen(outcome)
                 self._nodes.move_on()  # The node that holds it may be cut off.
+                height, block_seconds = self._nodes.tip(deadline)
+            return self._seen(
+                self._confirmed(transaction, 0, deadline) or self._search(transaction, deadline)
+            )
         except (Unavailable, Pruned, Refused) as error:
             return Unknown(f"no final status ({error}){refused}")
 
@@ -147,9 +156,6 @@ class Client:
 
         return self._nodes.ask(request, parse_current, deadline)
 
-    def _status(self, deadline: float) -> Status:
-        return self._ask_current(Request("/v1/status"), Status.parse, deadline)
-
     def _read(self, query: Json, parse: Callable[[Json], T]) -> Read[T]:
         def parse_read(body: Json) -> Read[T]:
             return Read(body["height"], None if body["result"] is None else parse(body["result"]))
@@ -157,17 +163,37 @@ class Client:
         request = Request("/v1/query", {"min_height": self.height}, json.dumps(query))
         return self._ask_current(request, parse_read, self._deadline())
 
-    def _await_outcome(self, transaction: Transaction, deadline: float) -> Outcome | None:
-        """Waits a few blocks for a final status. Once it is too late to run, the blocks decide."""
-        status = self._status(deadline)
-        too_late = status.height >= transaction.expires
-        wait = 0 if too_late else RESEND_BLOCKS * status.block_time_ms / 1000
+    def _vet(self, transaction: Transaction, height: int, deadline: float) -> Rejected | None:
+        """Finds a flaw that the witnesses see, and sends no signature. If they do not say, it finds none."""
+        if not transaction.is_signed:
+            return Rejected(PROBLEM + "bad-signature", "the signature does not hold")
+        unsigned = {"signer": transaction.signer, "expires": transaction.expires, "call": transaction.call}
+        request = Request("/v1/check", {"min_height": height}, json.dumps(unsigned))
+        passed = flawed = 0
+        for answer in self._nodes.each(request, lambda _: None, deadline):
+            if isinstance(answer, Refused) and answer.type in FLAWS:
+                if (flawed := flawed + 1) >= self._nodes.witnesses:
+                    return Rejected(answer.type, answer.detail)
+            elif (passed := passed + 1) >= self._nodes.witnesses:
+                break
+        return None
+
+    def _confirmed(self, transaction: Transaction, wait: float, deadline: float) -> Outcome | None:
+        """Gives the final status that the witnesses share, unless the first node has none after `wait`."""
         request = Request(f"/v1/transactions/{transaction.id}", wait=wait)
-        outcome = self._nodes.ask(request, self._outcome, deadline)
-        if outcome and self._nodes.witnesses > 1:
-            outcome = self._nodes.ask(request, self._outcome, deadline, self._nodes.witnesses)
-        if outcome is None and too_late:
-            return self._search(transaction, deadline)
+        said: list[Outcome] = []
+        for outcome in self._nodes.each(request, self._outcome, deadline):
+            if outcome and not isinstance(outcome, Refused):
+                said.append(outcome)
+                if said.count(outcome) >= self._nodes.witnesses:
+                    return outcome
+            elif wait and not said:
+                break
+        return None
+
+    def _seen(self, outcome: Outcome) -> Outcome:
+        if isinstance(outcome, Succeeded | Failed):
+            self._nodes.saw(outcome.height)
         return outcome
 
     def _search(self, transaction: Transaction, deadline: float) -> Outcome:

@@ -3,7 +3,7 @@
 import json
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import urlencode
 
@@ -13,8 +13,12 @@ from .answers import Json, T
 
 PROBLEM = "urn:stepwise:"
 # These concern one item, height or signer. They must not hold up other requests to the node.
-ABOUT_THE_REQUEST = {PROBLEM + name for name in ("parked", "converting", "held", "not-yet", "pool-full")}
+ABOUT_THE_REQUEST = {
+    PROBLEM + name for name in ("parked", "converting", "held", "not-yet", "not-found", "pool-full")
+}
 REST_SECONDS = 1.0
+# Nodes that are up to date differ by no more than this.
+CLOSE_BLOCKS = 2
 
 
 class Unavailable(Exception):
@@ -26,11 +30,11 @@ class Pruned(Exception):
 
 
 class Refused(Exception):
-    """A node refused the request for good. `repeated` is true if another copy may have arrived."""
+    """A node refused the request for good."""
 
     def __init__(self, type: str, detail: str) -> None:
         super().__init__(f"{type}: {detail}")
-        self.type, self.detail, self.repeated = type, detail, False
+        self.type, self.detail = type, detail
 
 
 class _Setback(Exception):
@@ -56,6 +60,9 @@ class Request:
     parameters: dict[str, int | str] = field(default_factory=dict)
     body: str | None = None
     wait: float = 0
+
+
+STATUS = Request("/v1/status")
 
 
 @dataclass(eq=False)
@@ -85,7 +92,7 @@ class Nodes:
             raise ValueError("give a list of URLs, each starting with http:// or https://")
         self.height = height
         self._nodes = [_Node(url) for url in dict.fromkeys(url.rstrip("/") for url in urls)]
-        self.witnesses = (len(self._nodes) - 1) // 3 + 1 if witnesses is None else witnesses
+        self.witnesses = len(self._nodes) // 3 + 1 if witnesses is None else witnesses
         if not 1 <= self.witnesses <= len(self._nodes):
             raise ValueError("witnesses must be from 1 to the number of nodes")
         self._chain_id, self._patience, self._http = chain_id, patience, http
@@ -109,7 +116,7 @@ class Nodes:
         """
         not_before = dict.fromkeys(self._nodes, 0.0)
         answers: list[T] = []
-        sent = refused = pruned = 0
+        refused = pruned = 0
         while not_before and (now := time.monotonic()) < deadline:
             free_at = {
                 node: max(now, node.rests_until, not_before[node])
@@ -121,9 +128,7 @@ class Nodes:
                 time.sleep(min(free_at[node], deadline) - now)
                 continue
             try:
-                self._check_chain(node, deadline)
-                sent += 1
-                answer = self._exchange(node, request, parse, deadline)
+                answer = self._ask_node(node, request, parse, deadline)
                 answers.append(answer)
                 if answers.count(answer) >= agreeing:
                     return answer
@@ -132,40 +137,91 @@ class Nodes:
             except Refused as refusal:
                 refused += 1
                 if refused >= self.witnesses:
-                    refusal.repeated = sent > refused
                     raise
                 node.trouble = f"too few nodes confirm its refusal, {refusal}"
                 del not_before[node]
             except _Setback as setback:
-                node.trouble = str(setback)
+                self._set_back(node, setback)
                 if setback.type == PROBLEM + "pruned":
                     pruned += 1
                     del not_before[node]
                 elif setback.type in ABOUT_THE_REQUEST:
                     not_before[node] = time.monotonic() + setback.rest
-                else:
-                    node.rests_until = max(node.rests_until, time.monotonic() + setback.rest)
-                    node.chain_checked = False  # What comes back at this address may be another node.
-                self.move_on(node)
         if pruned and not not_before:
             raise Pruned(self._troubles())
         raise Unavailable(self._troubles())
 
+    def each(self, request: Request, parse: Callable[[Json], T], deadline: float) -> Iterator[T | Refused]:
+        """Asks in turn, once each, the nodes that need no rest. Those that cannot answer are left out."""
+        for node in self._nodes:
+            if node.rests_until <= time.monotonic() < deadline:
+                try:
+                    yield self._ask_node(node, request, parse, deadline)
+                except Refused as refusal:
+                    yield refusal
+                except _Setback as setback:
+                    self._set_back(node, setback)
+
+    def tip(self, deadline: float) -> tuple[int, float]:
+        """Gives a height that `witnesses` nodes have reached, and the seconds between blocks."""
+
+        def parse(body: Json) -> tuple[int, float]:
+            return int(body["height"]), max(int(body["block_time_ms"]), 1) / 1000
+
+        while True:
+            seen: list[tuple[int, float]] = []
+            for answer in self.each(STATUS, parse, deadline):
+                if not isinstance(answer, Refused):
+                    seen = sorted([*seen, answer], reverse=True)
+                if len(seen) >= self.witnesses:
+                    gap = max(seen[0][0], self.height) - seen[self.witnesses - 1][0]
+                    if gap <= CLOSE_BLOCKS:
+                        break
+            if len(seen) >= self.witnesses:
+                return seen[self.witnesses - 1][0], min(seconds for _, seconds in seen)
+            if (left := deadline - time.monotonic()) <= 0:
+                raise Unavailable(f"{self.witnesses} nodes must give their height: {self._troubles()}")
+            time.sleep(min(REST_SECONDS, left))
+
+    def _set_back(self, node: _Node, setback: _Setback) -> None:
+        node.trouble = str(setback)
+        if setback.type not in ABOUT_THE_REQUEST | {PROBLEM + "pruned"}:
+            node.rests_until = max(node.rests_until, time.monotonic() + setback.rest)
+            node.chain_checked = False  # What comes back at this address may be another node.
+        self.move_on(node)
+
     def _troubles(self) -> str:
         return "; ".join(f"{node.url}: {node.trouble}" for node in self._nodes)
 
-    def _check_chain(self, node: _Node, deadline: float) -> None:
-        if node.chain_checked:
-            return
+    def _ask_node(self, node: _Node, request: Request, parse: Callable[[Json], T], deadline: float) -> T:
+        """Takes only an answer from the right chain, since a URL can come to serve another at any time."""
         try:
-            chain_id = self._exchange(node, Request("/v1/status"), lambda body: body["chain_id"], deadline)
+            if request != STATUS and not node.chain_checked:
+                self._check_chain(node, deadline)
+            body, named = self._exchange(node, request, deadline)
+            if request == STATUS:
+                self._compare_chain(node, body["chain_id"])
+            elif named is None:  # A proxy may drop the header.
+                self._check_chain(node, deadline)
+            else:
+                self._compare_chain(node, named)
+            return parse(body)
+        except (ValueError, LookupError, TypeError, OverflowError, RecursionError) as error:
+            raise _Setback(f"its answer is of no use: {error!r}") from error
+
+    def _check_chain(self, node: _Node, deadline: float) -> None:
+        try:
+            self._ask_node(node, STATUS, lambda _: None, deadline)
         except Refused as refusal:
             raise _Setback(f"it has no status: {refusal}") from refusal
+
+    def _compare_chain(self, node: _Node, chain_id: str) -> None:
         if chain_id != self._chain_id:
             raise _Setback(f"it serves the chain {chain_id}")
         node.chain_checked = True
 
-    def _exchange(self, node: _Node, request: Request, parse: Callable[[Json], T], deadline: float) -> T:
+    def _exchange(self, node: _Node, request: Request, deadline: float) -> tuple[Json, str | None]:
+        """Gives the answer's body, and the chain that its header names."""
         left = max(deadline - time.monotonic(), 0.001)
         wait = min(request.wait, left / 2)
         parameters = request.parameters | ({"wait": f"{wait:.3f}"} if wait else {})
@@ -175,17 +231,13 @@ class Nodes:
                 node.url + request.path + ("?" + urlencode(parameters) if parameters else ""),
                 body=None if request.body is None else request.body.encode(),
                 timeout=min(wait + self._patience, left),
-                # A repeat that the library made would be a copy that `ask` has not counted.
                 retries=False,
             )
         except urllib3.exceptions.HTTPError as error:
             raise _Setback(str(error)) from error
-        if answer.status not in (200, 202):
+        if answer.status not in (200, 202, 204):
             raise _problem(answer)
-        try:
-            return parse(json.loads(answer.data))
-        except (ValueError, LookupError, TypeError) as error:
-            raise _Setback(f"its answer is of no use: {error!r}") from error
+        return None if answer.status == 204 else json.loads(answer.data), answer.headers.get("Stepwise-Chain")
 
 
 def _problem(answer: urllib3.BaseHTTPResponse) -> Refused | _Setback:
@@ -195,7 +247,10 @@ def _problem(answer: urllib3.BaseHTTPResponse) -> Refused | _Setback:
     except (ValueError, LookupError, TypeError):
         type, detail = "", "not a node's answer"
     # A 404 can mean that the node is far behind, and a 408 that the way to it is slow.
-    if type.startswith(PROBLEM) and answer.status < 500 and answer.status not in (404, 408, 410, 429):
+    is_about_node = (
+        answer.status >= 500 or answer.status in (404, 408, 410, 429) or type == PROBLEM + "wrong-host"
+    )
+    if type.startswith(PROBLEM) and not is_about_node:
         return Refused(type, detail)
     retry_after = answer.headers.get("Retry-After", "")
     rest = int(retry_after) if retry_after.isdecimal() else 0

@@ -25,7 +25,7 @@ class Expired:
 
 @dataclass(frozen=True)
 class Rejected:
-    """Its only copy was refused, for the problem `type`. The payment may be signed afresh."""
+    """It has the problem `type`, and was never sent. The payment may be signed afresh."""
 
     type: str
     detail: str

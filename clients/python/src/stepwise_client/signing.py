@@ -27,6 +27,16 @@ class Transaction:
         """The name under which nodes and the feed report it."""
         return hashlib.sha256(self._signed_bytes()).hexdigest()
 
+    @property
+    def is_signed(self) -> bool:
+        """Whether the signature holds."""
+        signer = Ed25519PublicKey.from_public_bytes(bytes.fromhex(self.signer))
+        try:
+            signer.verify(bytes.fromhex(self.signature), self._signed_bytes())
+        except InvalidSignature:
+            return False
+        return True
+
     def to_json(self) -> str:
         """Gives the body that is sent. Store it before sending."""
         fields = ("signer", "expires", "nonce", "call", "signature")
@@ -39,11 +49,8 @@ class Transaction:
         Raises ValueError unless it was signed for this chain: it would get the wrong id.
         """
         transaction = cls(chain_id=bytes.fromhex(chain_id).hex(), **json.loads(text))
-        signer = Ed25519PublicKey.from_public_bytes(bytes.fromhex(transaction.signer))
-        try:
-            signer.verify(bytes.fromhex(transaction.signature), transaction._signed_bytes())
-        except InvalidSignature:
-            raise ValueError("the transaction is damaged, or was signed for another chain") from None
+        if not transaction.is_signed:
+            raise ValueError("the transaction is damaged, or was signed for another chain")
         return transaction
 
     def _signed_bytes(self) -> bytes:

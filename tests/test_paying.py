@@ -1,0 +1,223 @@
+"""A bank that signs afresh whenever a client allows it pays exactly once, whatever its nodes do."""
+
+import json
+import os
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import urllib3
+from harness import HANG_SECONDS, PROGRAM, attempt
+from mock_chain import CHAIN_ID, LOST, MockNode, problem
+from stepwise_client import Client, Key, Succeeded, Unavailable, Unknown, calls
+from unruly_chain import OTHER_CHAIN, Chain
+
+SEED = bytes(range(32))
+CALL = calls.transfer("ann", "bob", 5)
+CHECK, SEND, ASK = "POST /v1/check", "POST /v1/transactions", "GET /v1/transactions"
+SEEDS = range(int(os.environ.get("BANK_SEEDS", "60")))
+UNRULY_TRIES, CALM_TRIES = 3, 12
+UNRULY_SECONDS = 2
+
+
+@pytest.fixture(scope="module")
+def key(tmp_path_factory, shared_devnet):
+    """A key file. The program wants a whole status, so the mock nodes copy a real one."""
+    MockNode.whole_status = shared_devnet.run("status")
+    path = tmp_path_factory.mktemp("bank") / "0.key"
+    path.write_text(SEED.hex())
+    path.chmod(0o600)
+    return path
+
+
+@pytest.fixture
+def nodes(request, key):
+    ran = {}
+    nodes = [MockNode(ran) for _ in range(getattr(request, "param", 1))]
+    yield nodes
+    for node in nodes:
+        node.close()
+
+
+def named(nodes):
+    return "--node=" + ",".join(node.url for node in nodes)
+
+
+def send(nodes, key, *options):
+    return attempt("tx", "send", CALL, "--key", key, named(nodes), *options)
+
+
+def repeat_of(ended):
+    """The options that a run printed for its repeat, if it came as far as sending."""
+    printed = re.search(r"\((--expires \d+ --nonce \w+)\)", ended.stderr)
+    return printed[1].split() if printed else []
+
+
+class CommandBank:
+    def __init__(self, nodes, key):
+        self.nodes, self.key, self.repeat = nodes, key, []
+
+    def pays(self, seconds):
+        ended = send(self.nodes, self.key, f"--timeout={seconds}s", *self.repeat)
+        assert ended.returncode in (0, 1, 3, 4), ended.stderr
+        self.repeat = self.repeat or repeat_of(ended) if ended.returncode == 4 else []
+        return ended.returncode == 0
+
+
+class PythonBank:
+    def __init__(self, nodes, _):
+        self.urls, self.stored = [node.url for node in nodes], None
+
+    def pays(self, seconds):
+        client, is_new = Client(self.urls, CHAIN_ID, timeout=seconds), not self.stored
+        try:
+            self.stored = self.stored or client.sign(Key(SEED), CALL)
+        except Unavailable:
+            return False
+        outcome = client.settle(self.stored, never_sent=is_new, timeout=seconds)
+        self.stored = self.stored if isinstance(outcome, Unknown) else None
+        return isinstance(outcome, Succeeded)
+
+
+@pytest.mark.parametrize("kind", [CommandBank, PythonBank])
+def test_a_bank_pays_once_and_learns_of_it(key, kind):
+    def trouble(seed):
+        chain = Chain(seed)
+        bank = kind(chain.nodes, key)
+        try:
+            for tries in range(UNRULY_TRIES + CALM_TRIES):
+                is_calm = tries >= UNRULY_TRIES
+                chain.stir(is_calm)
+                # The command is told no chain id, so for a new payment it has only the nodes' word.
+                if kind is CommandBank and not bank.repeat:
+                    for node in chain.nodes:
+                        if node.chain_id == OTHER_CHAIN:
+                            node.mood, node.chain_id = "well", CHAIN_ID
+                if bank.pays(HANG_SECONDS // 2 if is_calm else UNRULY_SECONDS):
+                    break
+                if is_calm and (getattr(bank, "repeat", None) or getattr(bank, "stored", None)):
+                    return "unknown, though enough nodes are well"
+                chain.advance(chain.random.choice([0, 5, 60]) if not is_calm else 5)
+            else:
+                return "never paid"
+            chain.advance(200)
+            return chain.payments != 1 and f"paid {chain.payments} times"
+        finally:
+            for node in chain.nodes:
+                node.close()
+
+    with ThreadPoolExecutor(8) as threads:
+        troubles = dict(zip(SEEDS, threads.map(trouble, SEEDS)))
+    assert {seed: what for seed, what in troubles.items() if what} == {}
+
+
+@pytest.mark.parametrize("options", [[], ["--json"], ["--no-wait"]])
+def test_a_failure_to_print_changes_no_exit_code(nodes, key, options):
+    with open("/dev/full", "w") as full:
+
+        def code(*arguments):
+            command = [PROGRAM, "tx", *arguments, named(nodes)]
+            return subprocess.run(
+                command, stdout=full, stderr=full, timeout=HANG_SECONDS, check=False
+            ).returncode
+
+        assert code("send", CALL, "--key", key, *options) == 0
+        (paid,) = nodes[0].ran
+        assert (code("status", paid), code("status", "00" * 32)) == (0, 4)
+
+
+def test_a_flaw_is_refused_before_the_signature_is_sent(nodes, key):
+    nodes[0].faults[CHECK] = problem(400, "bad-call")
+    assert (send(nodes, key).returncode, nodes[0].asked(SEND)) == (1, [])
+
+
+@pytest.mark.parametrize(
+    "lost",
+    [LOST, (504, b"", {}), (500, {"type": "about:blank", "title": "", "status": 500, "detail": ""}, {})],
+)
+@pytest.mark.parametrize("options", [[], ["--no-wait"]])
+def test_a_refusal_after_a_lost_answer_does_not_hide_that_it_ran(nodes, key, lost, options):
+    signed = Key(SEED).sign(CALL, CHAIN_ID, 250)
+    nodes[0].ran[signed.id] = 200
+    nodes[0].faults = {SEND: [lost] + [problem(403, "not-member")] * 99, ASK: [LOST]}
+    ended = send(nodes, key, "--json", "--expires=250", "--nonce", signed.nonce, *options)
+    assert (ended.returncode, json.loads(ended.stdout)["status"]) == (0, "succeeded")
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        {SEND: (202, b"cut sho", {})},
+        {SEND: problem(403, "not-member")},
+        {SEND: (403, b"<html>", {})},
+        {ASK: problem(400, "malformed")},
+        {ASK: problem(404, "not-found")},
+        {ASK: (200, {"id": "00" * 32, "status": "expired"}, {})},
+    ],
+    ids=["cut", "refused", "proxy", "malformed", "not found", "expired early"],
+)
+def test_no_answer_is_final_once_the_signature_has_left(nodes, key, faults):
+    nodes[0].faults = faults
+    assert send(nodes, key, "--timeout=1s").returncode == 4
+
+
+@pytest.mark.parametrize("faults", [{CHECK: problem(403, "not-member")}, {"": (404, b"<html>", {})}])
+def test_a_repeat_never_says_that_no_node_took_it(nodes, key, faults):
+    nodes[0].faults, nodes[0].cut_off = faults, True
+    repeat = ["--timeout=1s", "--expires=250", "--nonce", "22" * 16]
+    assert send(nodes, key, *repeat).returncode == send(nodes, "missing.key", *repeat).returncode == 4
+
+
+@pytest.mark.parametrize(
+    ("ran_at", "first_block", "code"), [(50, 1, 0), (150, 1, 0), (120, 100, 0), (None, 50, 3), (50, 51, 4)]
+)
+def test_the_blocks_decide_once_it_is_too_late_to_send(nodes, key, ran_at, first_block, code):
+    signed = Key(SEED).sign(CALL, CHAIN_ID, 150)
+    nodes[0].ran[signed.id], nodes[0].first_block, nodes[0].forgetful = ran_at, first_block, True
+    assert send(nodes, key, "--expires=150", "--nonce", signed.nonce).returncode == code
+
+
+def test_a_repeat_is_not_signed_for_another_chain(nodes, key, tmp_path):
+    repeat = repeat_of(send(nodes, key))
+    (tmp_path / "signed.json").write_text(nodes[0].asked(SEND)[0][1])
+    nodes[0].chain_id, nodes[0].requests = OTHER_CHAIN, []
+    stored = attempt("tx", "send", "--signed", tmp_path / "signed.json", named(nodes))
+    for ended in (send(nodes, key, *repeat), stored):
+        assert (ended.returncode, "another chain" in ended.stderr) == (4, True)
+    assert not nodes[0].asked(SEND)
+
+
+@pytest.mark.parametrize("nodes", [4], indirect=True)
+@pytest.mark.parametrize("lie", ["expired", "failed"])
+def test_one_liar_of_four_cannot_fake_a_status(nodes, lie):
+    id = "44" * 32
+    nodes[0].faults[ASK] = (200, {"id": id, "status": lie, "height": 9, "error": "no"}, {})
+    assert attempt("tx", "status", id, named(nodes)).returncode == 4
+    nodes[0].ran[id] = 200
+    assert attempt("tx", "status", id, named(nodes), f"--wait={HANG_SECONDS}s").returncode == 0
+
+
+def test_no_password_is_printed(nodes):
+    url = nodes[0].url.replace("//", "//bank:secret@")
+    nodes[0].faults[""] = (404, b"", {})
+    for arguments in (
+        ["digest", "--node", url],
+        ["status", "--node", "x" + url],
+        ["status", url],
+        ["status", "--help"],
+    ):
+        ended = attempt(*arguments, env=os.environ | {"STEPWISE_NODE": url})
+        assert "secret" not in ended.stdout + ended.stderr
+
+
+def test_a_real_node_names_its_chain_and_finds_flaws_without_a_signature(shared_devnet, key):
+    api, member = shared_devnet.apis[0], shared_devnet.folder / "genesis/keys/0.key"
+    chain_id = shared_devnet.run("status")["chain_id"]
+    assert urllib3.request("GET", f"{api}/nothing").headers["Stepwise-Chain"] == chain_id
+    client = Client(shared_devnet.apis, chain_id)
+    for signer, call, flaw in [(member, '{"pay": {}}', "bad-call"), (key, CALL, "not-member")]:
+        ended = attempt("--json", "tx", "send", call, "--key", signer, "--node", ",".join(shared_devnet.apis))
+        assert (ended.returncode, json.loads(ended.stdout)["type"]) == (1, f"urn:stepwise:{flaw}")
+        rejected = client.settle(client.sign(Key.load(signer), call), never_sent=True)
+        assert rejected.type == f"urn:stepwise:{flaw}"
