@@ -51,7 +51,7 @@ impl Disks {
 
     /// The highest block that these disks show, even if one of them is too damaged to open.
     pub fn last_height(&self) -> Option<Height> {
-        let history = History::open_read_only(self.history.clone()).ok().and_then(|history| history.last());
+        let history = History::survey(&self.history).ok().and_then(|(last, _)| last);
         let state = Store::open_read_only(self.state.clone()).ok().and_then(|it| committed_state(&it).ok());
         history.max(state.map(|(_, header)| header.height))
     }

@@ -65,6 +65,7 @@ impl From<io::Error> for Error {
             io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
                 Self::Damaged(format!("a file is missing or cut short: {error}"))
             }
+            _ if stepwise_state::Unreadable::is(&error) => Self::Damaged(error.to_string()),
             _ => Self::Fault(format!("disk error: {error}")),
         }
     }

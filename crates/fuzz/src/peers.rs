@@ -86,9 +86,7 @@ pub fn exchange(input: &[u8]) {
         }
         // No single answer serves for a whole download.
         let data = Machine::default().open().unwrap();
-        let synced = host
-            .timeout(Duration::from_secs(5), liar.sync(&data, stepwise_chain::Past::Dropped, &|_| {}))
-            .await;
+        let synced = host.timeout(Duration::from_secs(5), liar.sync(&data, &|_| {})).await;
         assert!(!matches!(synced, Some(Ok(_))));
     });
 }

@@ -1,7 +1,7 @@
 //! The handle that the server and the node's own tasks share.
 
 use crate::{
-    Failure, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work,
+    Failure, Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work,
     clock::Clock,
     condition::Condition,
     driver::{Driver, Head},
@@ -201,7 +201,13 @@ impl Node {
     /// Halts the node for a fault met while reading its state or history, and gives the refusal.
     pub fn fault(&self, failure: impl Into<Failure>) -> Unavailable {
         let height = self.condition.lock().height();
-        self.halt(failure.into().at(height))
+        // Damage to what was only staged goes away with a restart.
+        let mut halt = failure.into().at(height);
+        if let Halt::Fault { damaged: damaged @ true, .. } = &mut halt {
+            let store = self.opened.get().and_then(|(data, _)| data.store());
+            *damaged = !store.is_some_and(|store| store.has_lost_staged_file());
+        }
+        self.halt(halt)
     }
 
     pub(crate) fn block_time(&self) -> Duration {

@@ -2,6 +2,8 @@
 
 use std::{io, sync::Arc};
 
+use crate::Unreadable;
+
 /// The result of reading or changing state.
 pub type Result<T, E = Fault> = std::result::Result<T, E>;
 
@@ -11,9 +13,12 @@ pub enum Fault {
     /// The disk refused a read or a write.
     #[error("state disk: {0}")]
     Disk(Arc<io::Error>),
-    /// Stored bytes are missing, or are not the ones that were written.
+    /// Stored bytes are missing or unreadable, or are not the ones that were written.
     #[error("damaged state: {0}")]
     Damaged(String),
+    /// A file that was written ahead of its commit has been changed or removed. Earlier commits need not be harmed.
+    #[error("{0} was changed after it was staged")]
+    Unstaged(String),
     /// The caller broke a stated rule. Nothing was changed.
     #[error("{0}")]
     Misuse(String),
@@ -27,6 +32,6 @@ pub enum Fault {
 
 impl From<io::Error> for Fault {
     fn from(error: io::Error) -> Self {
-        Self::Disk(Arc::new(error))
+        if Unreadable::is(&error) { Self::Damaged(error.to_string()) } else { Self::Disk(Arc::new(error)) }
     }
 }

@@ -35,7 +35,7 @@ mod trie;
 
 pub use builder::{Builder, RootBuilder};
 pub use bytes::Bytes;
-pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk};
+pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk, Unreadable};
 pub use fault::{Fault, Result};
 pub use format::{Change, MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root, page::Batch};
 pub use proof::Proof;

@@ -2,11 +2,11 @@
 //!
 //! A marker file is written before anything is removed, and removed after the new state and its window
 //! are durable. While it exists, the node has no state. The marker says whether the state folder holds
-//! leftovers, or a download that can be resumed.
+//! leftovers or a download that can be resumed, and whether the history stays. Only a restore replaces that.
 
 use super::{Data, Leases, reached};
 use crate::{
-    Disks, Error, Handover, Past, Result, Snapshot,
+    Disks, Error, Handover, History, Result, Snapshot,
     disks::{commit_state, holds, read_record, resume_download, wipe},
     epochs,
 };
@@ -14,43 +14,63 @@ use stepwise_engine::State;
 use stepwise_state::Store;
 
 /// The marker, in the history's folder.
-const MARKER: &str = "installing";
-const LEFTOVERS: &[u8] = b"1 leftovers\n";
-const DOWNLOAD: &[u8] = b"1 download\n";
+pub(super) const MARKER: &str = "installing";
+pub(super) const LEFTOVERS: &[u8] = b"2 leftovers\n";
+pub(super) const DOWNLOAD: &[u8] = b"2 download\n";
+/// The history's blocks are leftovers too.
+const ERASING: &[u8] = b"1 leftovers\n";
 
 /// The files in the history's folder that stay when its blocks are cleared away.
 const SPARED: &[&str] = &[MARKER, reached::FILE, epochs::FILE];
 
-/// Clears away the history of an interrupted install, and says whether the disks hold a state.
+/// Tidies the history of an interrupted install, and says whether the disks hold a state.
 pub(super) fn recover(disks: &Disks) -> Result<bool> {
-    if holds(&*disks.history, MARKER)? {
-        wipe(&*disks.history, SPARED)?;
-        return Ok(false);
+    if !holds(&*disks.history, MARKER)? {
+        return Ok(!disks.state.list()?.is_empty());
     }
-    Ok(!disks.state.list()?.is_empty())
+    match disks.history.read(MARKER).as_deref() {
+        Ok(LEFTOVERS | DOWNLOAD) => {}
+        Ok(ERASING) => wipe(&*disks.history, SPARED)?,
+        // The marker is damaged, or that of a release whose downloads could leave the history torn anywhere.
+        other => {
+            History::set_aside_on(&*disks.history)?;
+            let is_download = other.is_ok_and(|marker| marker == b"1 download\n");
+            disks.history.replace(MARKER, if is_download { DOWNLOAD } else { LEFTOVERS })?;
+        }
+    }
+    Ok(false)
+}
+
+/// Removes the handovers if they are damaged, and says whether they were. Peers have them all.
+pub(super) fn drop_damaged_handovers(disks: &Disks) -> Result<bool> {
+    let is_damaged =
+        matches!(read_record::<Vec<Handover>>(&*disks.history, epochs::FILE), Err(Error::Damaged(_)));
+    if is_damaged {
+        disks.history.remove(epochs::FILE)?;
+    }
+    Ok(is_damaged)
 }
 
 impl Data {
-    /// Empties disks that are too damaged to open.
+    /// Empties disks that are too damaged to open, of their blocks too. A node itself uses [`Data::mend`].
     pub fn reset(disks: &Disks) -> Result<()> {
         let _lock = disks.lock()?;
         disks.keep_reached()?;
-        disks.history.replace(MARKER, LEFTOVERS)?;
-        if let Err(Error::Damaged(_)) = read_record::<Vec<Handover>>(&*disks.history, epochs::FILE) {
-            disks.history.remove(epochs::FILE)?;
-        }
+        disks.history.replace(MARKER, ERASING)?;
+        drop_damaged_handovers(disks)?;
         wipe(&*disks.history, SPARED)?;
         wipe(&*disks.state, &[])
     }
 
-    /// Gives up the state, but not the archives.
-    fn discard(&self, past: Past) -> Result<()> {
-        self.withdraw(LEFTOVERS, past)?;
+    /// Gives up the state and the history, but not the archives.
+    fn erase(&self) -> Result<()> {
+        self.withdraw(ERASING)?;
+        self.0.history.clear()?;
         wipe(&*self.0.disks.state, &[])
     }
 
     /// Marks the disks as having no state, and lets go of everything that could keep its files.
-    fn withdraw(&self, marker: &[u8], past: Past) -> Result<()> {
+    fn withdraw(&self, marker: &[u8]) -> Result<()> {
         if self.state().is_some() {
             let reached = self.0.disks.keep_reached()?;
             *self.0.discarded.lock() = reached;
@@ -58,10 +78,7 @@ impl Data {
         self.0.disks.history.replace(MARKER, marker)?;
         let _previous = self.0.current.write().take();
         *self.leases() = Leases::default();
-        match past {
-            Past::Dropped => self.0.history.clear(),
-            Past::Kept => Ok(()),
-        }
+        Ok(())
     }
 
     /// Starts this node's chain at height 0, on a copy of the snapshot's accounts.
@@ -93,7 +110,7 @@ impl Data {
                 "the snapshot's seal is not that of the validators of its height".into(),
             ));
         }
-        self.discard(Past::Dropped)?;
+        self.erase()?;
         self.keep_epochs(epochs)?;
         snapshot.store().copy_to(self.0.disks.state.clone())?;
         let store = Store::open(self.0.disks.state.clone())?;
@@ -109,7 +126,7 @@ impl Data {
 
     /// Gives up the state, and returns the store to download into. What it holds of the
     /// old state or of an earlier download need not be fetched again, so that stays if there is room.
-    pub(crate) fn begin_download(&self, past: Past) -> Result<Store> {
+    pub(crate) fn begin_download(&self) -> Result<Store> {
         let _writing = self.0.archive.lock();
         let Disks { state: state_disk, history: marker_disk } = &self.0.disks;
         let free_bytes = state_disk.free_bytes()?;
@@ -121,16 +138,19 @@ impl Data {
             None => None,
         };
         if base.is_none() {
-            self.discard(past)?;
+            self.withdraw(LEFTOVERS)?;
+            wipe(&**state_disk, &[])?;
         }
-        self.withdraw(DOWNLOAD, past)?;
+        self.withdraw(DOWNLOAD)?;
         base.map_or_else(|| Ok(Store::create(state_disk.clone())?), Ok)
     }
 
-    /// Ends a download whose state and window are durable.
+    /// Ends a download whose state and window are durable, and runs any later blocks that the history holds.
     pub(crate) fn finish_download(&self, store: Store) -> Result<State> {
-        let _writing = self.0.archive.lock();
-        self.publish(store)
+        let mut archive = self.0.archive.lock();
+        self.publish(store)?;
+        self.replay(&mut archive)?;
+        Ok(self.current()?.state)
     }
 
     fn publish(&self, store: Store) -> Result<State> {

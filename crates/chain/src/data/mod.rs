@@ -6,6 +6,7 @@
 mod archive;
 mod install;
 mod leases;
+mod mend;
 mod reached;
 mod terms;
 
@@ -108,7 +109,7 @@ impl Data {
         if has_state {
             let current = data.load(Store::open(data.0.disks.state.clone())?)?;
             *data.0.current.write() = Some(current);
-            data.replay()?;
+            data.replay(&mut data.0.archive.lock())?;
         }
         Ok(data)
     }
@@ -117,7 +118,7 @@ impl Data {
     fn load(&self, store: Store) -> Result<Current> {
         let (tree, header) = committed_state(&store)?;
         let height = header.height;
-        if self.0.history.last() < Some(height) {
+        if !self.0.history.heights().contains(&height) {
             return Err(Error::Damaged(format!(
                 "the history lacks block {height}, which the state has applied"
             )));
@@ -140,9 +141,8 @@ impl Data {
         Ok(current)
     }
 
-    fn replay(&self) -> Result<()> {
+    fn replay(&self, archive: &mut Option<Archive>) -> Result<()> {
         let history = &self.0.history;
-        let mut archive = self.0.archive.lock();
         for height in self.current()?.state.height() + 1..=history.last().unwrap_or(0) {
             let failed = |reason| Error::Damaged(format!("block {height} cannot be replayed: {reason}"));
             let block = history.block(height)?.ok_or_else(|| failed("its body is missing".into()))?;
@@ -150,7 +150,7 @@ impl Data {
                 ApplyError::Fault(fault) => fault.into(),
                 error => failed(error.to_string()),
             })?;
-            self.step(&mut archive, applied.state, history.seal(height)?, || ())?;
+            self.step(archive, applied.state, history.seal(height)?, || ())?;
         }
         Ok(())
     }

@@ -14,11 +14,7 @@ pub(super) const FILE: &str = "reached";
 impl Disks {
     /// The highest sealed block that these disks hold or once held, as far as they can be read.
     pub fn reached(&self) -> Result<Option<Sealed>> {
-        let history = History::open_read_only(self.history.clone());
-        let held = match history.and_then(|history| history.last_sealed()) {
-            Err(Error::Damaged(_)) => None,
-            held => held?,
-        };
+        let (_, held) = History::survey(&self.history)?;
         Ok(higher(held, self.discarded()?))
     }
 

@@ -1,13 +1,14 @@
 //! Records at consecutive heights, spread over files called `NAME-FIRSTHEIGHT.log`.
 
 use super::{
-    Durability,
+    Durability, Kind,
     segment::{MAX_RECORDS, Segment},
 };
 use crate::Result;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
+    io,
     sync::Arc,
 };
 use stepwise_state::Disk;
@@ -19,7 +20,7 @@ const CACHED_SEGMENTS: usize = 4;
 /// One kind of record. Any number of threads may read while one appends and prunes.
 pub struct Log {
     disk: Arc<dyn Disk>,
-    name: &'static str,
+    kind: Kind,
     files: Mutex<Files>,
 }
 
@@ -29,35 +30,72 @@ struct Files {
     full: BTreeMap<Height, u64>,
     /// The file that grows.
     newest: Option<Arc<Segment>>,
-    cache: VecDeque<Arc<Segment>>,
+    cache: Cache,
+}
+
+/// The files that were read last.
+#[derive(Default)]
+pub struct Cache(VecDeque<Arc<Segment>>);
+
+impl Cache {
+    /// The file of this name, which no longer grows.
+    pub fn segment(&mut self, disk: &dyn Disk, name: String, first: Height) -> Result<Arc<Segment>> {
+        if let Some(segment) = self.0.iter().find(|segment| segment.name() == name) {
+            return Ok(segment.clone());
+        }
+        let segment = Arc::new(Segment::scan(disk.open_read_only(&name)?, name, first)?);
+        self.0.push_front(segment.clone());
+        self.0.truncate(CACHED_SEGMENTS);
+        Ok(segment)
+    }
+
+    /// Closes the file of this name.
+    pub fn forget(&mut self, name: &str) {
+        self.0.retain(|segment| segment.name() != name);
+    }
+}
+
+/// A payload that has passed its checksum.
+pub struct Record {
+    pub payload: Vec<u8>,
+    /// Whether only its header can tell that it is the right one.
+    pub is_doubtful: bool,
+}
+
+/// Somebody may have removed an old file by hand.
+pub fn remove_if_present(disk: &dyn Disk, name: &str) -> Result<()> {
+    match disk.remove(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => Ok(removed?),
+    }
 }
 
 impl Log {
-    /// Lists the files and indexes the newest. Changes nothing on disk.
-    pub fn open(disk: Arc<dyn Disk>, name: &'static str, writable: bool) -> Result<Self> {
-        let log = Self { disk, name, files: Mutex::default() };
-        let mut firsts: Vec<Height> = log.disk.list()?.iter().filter_map(|file| log.first_of(file)).collect();
+    /// Lists the files and indexes the newest, leaving out all from the height `end` on. It changes nothing on
+    /// disk, but that a `writable` log removes the files that start there or later.
+    pub fn open(disk: Arc<dyn Disk>, kind: Kind, writable: bool, end: Option<Height>) -> Result<Self> {
+        let end = end.unwrap_or(Height::MAX);
+        let listed = disk.list()?.into_iter().filter_map(|file| kind.first_of(&file));
+        let (mut firsts, unsynced): (Vec<_>, Vec<_>) = listed.partition(|&first| first < end);
+        if writable {
+            unsynced.into_iter().try_for_each(|first| disk.remove(&kind.file_name(first)))?;
+        }
         let mut files = Files::default();
         if let Some(first) = firsts.pop() {
-            let name = log.file_name(first);
-            let file = if writable { log.disk.open(&name) } else { log.disk.open_read_only(&name) }?;
-            files.newest = Some(Arc::new(Segment::scan(file, name, first)?));
+            let name = kind.file_name(first);
+            let file = if writable { disk.open(&name) } else { disk.open_read_only(&name) }?;
+            let mut newest = Segment::scan(file, name, first)?;
+            newest.forget_from(end);
+            files.newest = Some(Arc::new(newest));
         }
         for first in firsts {
-            files.full.insert(first, log.disk.open_read_only(&log.file_name(first))?.size()?);
+            files.full.insert(first, disk.open_read_only(&kind.file_name(first))?.size()?);
         }
-        *log.files.lock() = files;
-        Ok(log)
+        Ok(Self { disk, kind, files: files.into() })
     }
 
     fn file_name(&self, first: Height) -> String {
-        format!("{}-{first:020}.log", self.name)
-    }
-
-    fn first_of(&self, file_name: &str) -> Option<Height> {
-        let first =
-            file_name.strip_prefix(self.name)?.strip_prefix('-')?.strip_suffix(".log")?.parse().ok()?;
-        (first < Height::MAX / 2 && self.file_name(first) == file_name).then_some(first)
+        self.kind.file_name(first)
     }
 
     /// The file that grows.
@@ -78,10 +116,11 @@ impl Log {
         files.full.values().sum::<u64>() + files.newest.as_ref().map_or(0, |newest| newest.end())
     }
 
-    /// The payload at `height`, or nothing if that is outside [`Log::heights`].
-    pub fn read(&self, height: Height) -> Result<Option<Vec<u8>>> {
+    /// The record at `height`, or nothing if that is outside [`Log::heights`].
+    pub fn read(&self, height: Height) -> Result<Option<Record>> {
         let Some(segment) = self.segment_of(height)? else { return Ok(None) };
-        segment.read_intact(height)?.map(Some).ok_or_else(|| segment.damaged(height))
+        let payload = segment.read_intact(height)?.ok_or_else(|| segment.damaged(height))?;
+        Ok(Some(Record { payload, is_doubtful: segment.was_searched_for(height) }))
     }
 
     fn segment_of(&self, height: Height) -> Result<Option<Arc<Segment>>> {
@@ -90,14 +129,7 @@ impl Log {
             return Ok((height < newest.next()).then(|| newest.clone()));
         }
         let Some((&first, _)) = files.full.range(..=height).next_back() else { return Ok(None) };
-        if let Some(segment) = files.cache.iter().find(|segment| segment.first() == first) {
-            return Ok(Some(segment.clone()));
-        }
-        let name = self.file_name(first);
-        let segment = Arc::new(Segment::scan(self.disk.open_read_only(&name)?, name, first)?);
-        files.cache.push_front(segment.clone());
-        files.cache.truncate(CACHED_SEGMENTS);
-        Ok(Some(segment))
+        files.cache.segment(&*self.disk, self.file_name(first), first).map(Some)
     }
 
     /// Forgets the newest file's records from `height` on.
@@ -127,7 +159,7 @@ impl Log {
         durability: Durability,
     ) -> Result<()> {
         let newest = self.newest();
-        assert!(newest.as_ref().is_none_or(|newest| newest.next() == height), "a gap in {}", self.name);
+        assert!(newest.as_ref().is_none_or(|newest| newest.next() == height), "a gap in {:?}", self.kind);
         let has_room = |segment: &Segment| {
             segment.records() == 0 || (segment.records() < MAX_RECORDS && segment.end() < file_bytes)
         };
@@ -166,9 +198,9 @@ impl Log {
     pub fn prune_oldest(&self) -> Result<()> {
         let mut files = self.files.lock();
         let Some((first, _)) = files.full.pop_first() else { return Ok(()) };
-        files.cache.retain(|segment| segment.first() != first);
+        files.cache.forget(&self.file_name(first));
         drop(files);
-        self.disk.remove(&self.file_name(first))?;
+        remove_if_present(&*self.disk, &self.file_name(first))?;
         Ok(self.disk.sync()?)
     }
 
@@ -176,8 +208,13 @@ impl Log {
     pub fn clear(&self) -> Result<()> {
         let files = std::mem::take(&mut *self.files.lock());
         for first in files.full.into_keys().chain(files.newest.map(|newest| newest.first())) {
-            self.disk.remove(&self.file_name(first))?;
+            remove_if_present(&*self.disk, &self.file_name(first))?;
         }
         Ok(())
+    }
+
+    /// Lets go of every file, and leaves it on disk.
+    pub fn close(&self) {
+        *self.files.lock() = Files::default();
     }
 }

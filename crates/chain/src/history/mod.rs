@@ -3,25 +3,44 @@
 //! Headers with their seals, receipts and bodies are three logs, so that each can be read and pruned
 //! without the others. A block's header is written last and is its commit point: what the other logs
 //! hold beyond it is a torn tail, and what they lack before it is damage.
+//!
+//! The logs hold one unbroken run of blocks. One that cannot go on is set aside, and can still be read: blocks
+//! leave only by pruning, or when an operator restores a snapshot.
 
+mod earlier;
 mod log;
+mod mend;
 mod segment;
 mod window;
 
 pub(crate) use window::window_of;
 
-use crate::{Error, Result, Sealed};
+use crate::{
+    Error, Result,
+    disks::{read_record, write_record},
+};
 use borsh::BorshDeserialize;
-use log::Log;
+use earlier::Earlier;
+use log::{Log, Record, remove_if_present};
 use parking_lot::{Mutex, RwLock};
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 use stepwise_state::Disk;
 use stepwise_types::{
-    Block, Hash, Header, Height, Receipt, Seal, encode, encode_large, limits::EXPIRY_WINDOW,
+    Block, Hash, Header, Height, Receipt, Seal, encode, encode_large, encoded_body_hash,
+    encoded_receipts_hash, limits::EXPIRY_WINDOW,
 };
 
 /// Blocks kept beyond the expiry window, so that a peer can still get the window of a recent state.
 const WINDOW_SLACK: u64 = 16;
+
+/// The latest blocks, which this node's state or a peer's may need.
+const RECENT_BLOCKS: u64 = EXPIRY_WINDOW + WINDOW_SLACK;
+
+/// A file with the height from which blocks have not been synced. It exists only while there are some.
+const UNSYNCED: &str = "unsynced";
 
 /// The most files that one call prunes. A block adds at most three.
 const PRUNED_FILES: usize = 16;
@@ -50,7 +69,38 @@ impl Retention {
     }
 }
 
-/// An unbroken run of finalized blocks. The oldest may lack their bodies and receipts.
+/// What a log holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Bodies,
+    Receipts,
+    Headers,
+}
+
+impl Kind {
+    const ALL: [Self; 3] = [Self::Bodies, Self::Receipts, Self::Headers];
+
+    fn file_name(self, first: Height) -> String {
+        format!("{}-{first:020}.log", ["bodies", "receipts", "headers"][self as usize])
+    }
+
+    fn first_of(self, file_name: &str) -> Option<Height> {
+        let first = file_name.split_once('-')?.1.strip_suffix(".log")?.parse().ok()?;
+        (first < Height::MAX / 2 && self.file_name(first) == file_name).then_some(first)
+    }
+
+    /// Whether `payload` is what `header` names.
+    fn fits(self, header: &Header, payload: &[u8]) -> bool {
+        match self {
+            Self::Bodies => encoded_body_hash(payload) == header.body_hash,
+            Self::Receipts => encoded_receipts_hash(payload) == header.receipts_hash,
+            Self::Headers => payload.starts_with(&encode(header)),
+        }
+    }
+}
+
+/// An unbroken run of finalized blocks, and what is left of earlier runs. The oldest blocks may lack their bodies
+/// and receipts.
 #[derive(Clone)]
 pub struct History(Arc<Shared>);
 
@@ -61,8 +111,11 @@ struct Shared {
     headers: Log,
     receipts: Log,
     bodies: Log,
+    earlier: Earlier,
     /// Held for every change.
     tail: Mutex<Tail>,
+    /// Whether the file [`UNSYNCED`] exists.
+    has_unsynced: AtomicBool,
     /// Where reads look for what has been pruned here.
     archives: RwLock<Vec<History>>,
 }
@@ -85,13 +138,15 @@ enum Tail {
 impl History {
     /// Opens or starts a history, and drops a block that a crash left half written.
     pub fn open(disk: Arc<dyn Disk>, retention: Retention) -> Result<Self> {
+        Earlier::finish_move(&*disk)?;
         let history = Self::load(disk, retention, true)?;
         // The last header may come from a commit whose sync failed, so it is written again. The other logs were
         // synced before it.
         history.0.headers.newest().map_or(Ok(()), |newest| newest.rewrite_last())?;
         history.logs().into_iter().try_for_each(Log::settle)?;
         history.0.disk.sync()?;
-        let last = history.last().map(|last| history.header(last)).transpose()?.flatten();
+        history.forget_unsynced()?;
+        let last = history.heights().next_back().map(|last| history.header(last)).transpose()?.flatten();
         *history.0.tail.lock() =
             last.map_or(Tail::Empty, |header| Tail::Header(header.height, header.hash()));
         Ok(history)
@@ -99,14 +154,17 @@ impl History {
 
     /// Opens a history without changing its files.
     pub fn open_read_only(disk: Arc<dyn Disk>) -> Result<Self> {
-        Self::load(disk, Retention::default(), false)
+        let history = Self::load(disk, Retention::default(), false)?;
+        history.logs().into_iter().filter_map(Log::newest).try_for_each(|newest| newest.check_start())?;
+        Ok(history)
     }
 
     fn load(disk: Arc<dyn Disk>, retention: Retention, writable: bool) -> Result<Self> {
-        let log = |name| Log::open(disk.clone(), name, writable);
-        let (headers, receipts, bodies) = (log("headers")?, log("receipts")?, log("bodies")?);
+        let synced = synced_end(&*disk)?;
+        let log = |kind| Log::open(disk.clone(), kind, writable, synced);
+        let (headers, receipts, bodies) = (log(Kind::Headers)?, log(Kind::Receipts)?, log(Kind::Bodies)?);
         if let Some(newest) = headers.newest() {
-            if newest.has_stranded_record()? {
+            if newest.has_damaged_tail() && synced != Some(newest.next()) {
                 return Err(newest.damaged(newest.next()));
             }
             if newest.records() > 0 && newest.read_intact(newest.next() - 1)?.is_none() {
@@ -119,7 +177,11 @@ impl History {
             match log.newest() {
                 Some(newest) if newest.next() < end => return Err(newest.damaged(newest.next())),
                 // Only the one block that was being written can be ahead of the headers.
-                Some(newest) if log.heights().count() > 1 && newest.next() > end + 1 => {
+                Some(newest)
+                    if log.heights().count() > 1
+                        && newest.next() > end + 1
+                        && !newest.was_searched_for(end + 1) =>
+                {
                     return Err(Error::Damaged(format!(
                         "the history's headers are missing from height {end}"
                     )));
@@ -130,43 +192,61 @@ impl History {
         if end > 0 && receipts.heights().is_empty() {
             return Err(Error::Damaged("the history's receipts are missing".into()));
         }
+        let (earlier, has_unsynced) = (Earlier::open(disk.clone())?, synced.is_some().into());
         let (tail, archives) = (Mutex::new(Tail::Closed), RwLock::default());
-        Ok(Self(Arc::new(Shared { disk, retention, writable, headers, receipts, bodies, tail, archives })))
+        Ok(Self(Arc::new(Shared {
+            disk,
+            retention,
+            writable,
+            headers,
+            receipts,
+            bodies,
+            earlier,
+            tail,
+            has_unsynced,
+            archives,
+        })))
+    }
+
+    fn log(&self, kind: Kind) -> &Log {
+        self.logs()[kind as usize]
     }
 
     fn logs(&self) -> [&Log; 3] {
         [&self.0.bodies, &self.0.receipts, &self.0.headers]
     }
 
+    /// The heights of the unbroken run.
+    pub(crate) fn heights(&self) -> std::ops::Range<Height> {
+        self.0.headers.heights()
+    }
+
     /// The latest height.
     pub fn last(&self) -> Option<Height> {
-        self.0.headers.heights().next_back()
+        self.heights().next_back().or_else(|| self.0.earlier.last())
+    }
+
+    /// The block from which a download of later ones goes on. If the history has been set aside, that is one before
+    /// all that may have been the reason.
+    pub(crate) fn resumption(&self) -> Result<Option<Header>> {
+        let before_damage = || self.0.earlier.last()?.checked_sub(RECENT_BLOCKS + WINDOW_SLACK);
+        self.heights().next_back().or_else(before_damage).map_or(Ok(None), |height| self.header(height))
     }
 
     /// The height from which every block up to [`History::last`] is held whole.
     pub fn first(&self) -> Option<Height> {
         let first = self.0.bodies.heights().next()?.max(self.0.headers.heights().start);
-        (first <= self.last()?).then_some(first)
+        (first < self.heights().end).then_some(first)
     }
 
     /// The size of its files, without archives.
     pub fn disk_bytes(&self) -> u64 {
-        self.logs().into_iter().map(Log::bytes).sum()
+        self.logs().into_iter().map(Log::bytes).sum::<u64>() + self.0.earlier.bytes()
     }
 
     /// The header at `height`, and its seal if it has one of its own.
     pub fn header_and_seal(&self, height: Height) -> Result<Option<(Header, Option<Seal>)>> {
-        self.record(height, |shared| &shared.headers)?.map(|bytes| decode(&bytes, height)).transpose()
-    }
-
-    /// The latest block that has a seal of its own.
-    pub(crate) fn last_sealed(&self) -> Result<Option<Sealed>> {
-        for height in self.0.headers.heights().rev() {
-            if let Some((header, Some(seal))) = self.header_and_seal(height)? {
-                return Ok(Some(Sealed { header, seal }));
-            }
-        }
-        Ok(None)
+        self.record(height, Kind::Headers)?.map(|bytes| decode(&bytes, height)).transpose()
     }
 
     /// The header at `height`.
@@ -192,29 +272,50 @@ impl History {
     }
 
     pub(crate) fn encoded_body(&self, height: Height) -> Result<Option<Vec<u8>>> {
-        self.record(height, |shared| &shared.bodies)
+        self.record(height, Kind::Bodies)
     }
 
     pub(crate) fn encoded_receipts(&self, height: Height) -> Result<Option<Vec<u8>>> {
-        self.record(height, |shared| &shared.receipts)
+        self.record(height, Kind::Receipts)
     }
 
-    fn record(&self, height: Height, log: fn(&Shared) -> &Log) -> Result<Option<Vec<u8>>> {
-        let read = |history: &Self| match history.0.headers.heights().contains(&height) {
-            true => log(&history.0).read(height),
-            false => Ok(None),
-        };
-        let is_old = || self.last().is_some_and(|last| height + EXPIRY_WINDOW + WINDOW_SLACK <= last);
-        match read(self) {
+    fn record(&self, height: Height, kind: Kind) -> Result<Option<Vec<u8>>> {
+        let is_old = || height.saturating_add(RECENT_BLOCKS) < self.heights().end;
+        match self.present_record(height, kind) {
             Ok(None) => {}
-            // No state needs it. Halting would cost the node its state, and all the rest of its history.
+            // No state needs it, so it is not worth a halt.
             Err(Error::Damaged(reason)) if self.0.writable && is_old() => {
                 tracing::error!("{reason}, so that block counts as pruned; check the disk");
             }
             result => return result,
         }
+        let heights = self.heights();
+        if (heights.is_empty() || height < heights.end)
+            && let Some(payload) = self.0.earlier.read(kind, height)?
+            && self.fits(height, kind, &payload)?
+        {
+            return Ok(Some(payload));
+        }
         let archives = self.0.archives.read().clone();
-        archives.iter().find_map(|archive| read(archive).transpose()).transpose().map_err(Error::in_archive)
+        let archived = archives.iter().find_map(|archive| archive.present_record(height, kind).transpose());
+        archived.transpose().map_err(Error::in_archive)
+    }
+
+    fn present_record(&self, height: Height, kind: Kind) -> Result<Option<Vec<u8>>> {
+        if !self.heights().contains(&height) {
+            return Ok(None);
+        }
+        match self.log(kind).read(height)? {
+            Some(Record { payload, is_doubtful: true }) if !self.fits(height, kind, &payload)? => {
+                Err(Error::Damaged(format!("the history's block {height} does not fit its header")))
+            }
+            record => Ok(record.map(|record| record.payload)),
+        }
+    }
+
+    /// Whether the header at `height` vouches for `payload`. No client chooses a header's bytes.
+    fn fits(&self, height: Height, kind: Kind, payload: &[u8]) -> Result<bool> {
+        Ok(kind == Kind::Headers || self.header(height)?.is_some_and(|header| kind.fits(&header, payload)))
     }
 
     /// Adds the next block, durably.
@@ -227,7 +328,7 @@ impl History {
         self.write(header, None, receipts, seal, Durability::Now)
     }
 
-    /// Adds the next block of a download, whose files are wiped if it crashes before [`History::sync`].
+    /// Adds the next block of a download. A crash before [`History::sync`] takes it away again.
     pub(crate) fn append_unsynced(
         &self,
         header: &Header,
@@ -241,7 +342,22 @@ impl History {
     /// Makes every block durable.
     pub(crate) fn sync(&self) -> Result<()> {
         let mut tail = self.writable_tail()?;
-        self.logs().into_iter().try_for_each(Log::sync).inspect_err(|_| *tail = Tail::Closed)
+        self.sync_logs().inspect_err(|_| *tail = Tail::Closed)
+    }
+
+    fn sync_logs(&self) -> Result<()> {
+        if self.0.has_unsynced.load(Relaxed) {
+            self.logs().into_iter().try_for_each(Log::sync)?;
+        }
+        self.forget_unsynced()
+    }
+
+    fn forget_unsynced(&self) -> Result<()> {
+        if self.0.has_unsynced.swap(false, Relaxed) {
+            remove_if_present(&*self.0.disk, UNSYNCED)?;
+            self.0.disk.sync()?;
+        }
+        Ok(())
     }
 
     fn write(
@@ -263,6 +379,11 @@ impl History {
             return Err(Error::Refused(format!("block {height} is not a child of block {last}")));
         }
         *tail = Tail::Closed;
+        match durability {
+            Durability::Now => self.sync_logs()?,
+            Durability::Later if self.0.has_unsynced.swap(true, Relaxed) => {}
+            Durability::Later => write_record(&*self.0.disk, UNSYNCED, &height)?,
+        }
         let file_bytes = self.0.retention.file_bytes();
         if let Some(body) = body {
             self.0.bodies.append(height, body, file_bytes, durability)?;
@@ -282,19 +403,24 @@ impl History {
     }
 
     /// Removes some of the oldest files if the history is over its budget. The headers and receipts of
-    /// the expiry window always stay.
+    /// the expiry window always stay. It syncs first, so that no crash takes away what is left.
     pub fn prune(&self) -> Result<()> {
         let mut tail = self.writable_tail()?;
         let Tail::Header(last, _) = *tail else { return Ok(()) };
+        self.sync_logs().inspect_err(|_| *tail = Tail::Closed)?;
         let Retention { max_bytes, min_blocks } = self.0.retention;
         let budget = max_bytes.min(self.0.disk.free_bytes()?.saturating_add(self.disk_bytes()) / 4);
-        let window = min_blocks.max(EXPIRY_WINDOW + WINDOW_SLACK);
+        let window = min_blocks.max(RECENT_BLOCKS);
         // Headers link an old snapshot to the tip, and are small, so they outlive the rest.
-        let spares_headers = self.0.headers.bytes() <= budget / 8 || !self.0.archives.read().is_empty();
+        let header_bytes = self.0.headers.bytes() + self.0.earlier.header_bytes();
+        let spares_headers = header_bytes <= budget / 8 || !self.0.archives.read().is_empty();
         let headers = if spares_headers { u64::MAX } else { window };
         let kept_blocks =
             [(&self.0.bodies, min_blocks), (&self.0.receipts, window), (&self.0.headers, headers)];
         for _ in 0..PRUNED_FILES {
+            if self.disk_bytes() > budget && self.0.earlier.prune_oldest(!spares_headers)? {
+                continue;
+            }
             let candidates = kept_blocks.iter().filter_map(|&(log, kept)| {
                 let first = log.first_after_pruning()?;
                 (first <= (last + 1).saturating_sub(kept)).then_some((first, log))
@@ -309,12 +435,42 @@ impl History {
         Ok(())
     }
 
+    /// Ends the unbroken run, so that any block can be the next. Its blocks can still be read.
+    pub(crate) fn set_aside(&self) -> Result<()> {
+        if self.heights().is_empty() {
+            return Ok(());
+        }
+        self.start_again(|| {
+            self.sync_logs()?;
+            // Nothing reads the files by their old names from here on.
+            self.logs().into_iter().for_each(Log::close);
+            Self::set_aside_on(&*self.0.disk)?;
+            self.0.earlier.list()
+        })
+    }
+
+    /// Takes back a run of which no block has been synced.
+    pub(crate) fn abandon(&self) -> Result<()> {
+        self.start_again(|| self.clear_logs().and_then(|()| self.forget_unsynced()))
+    }
+
     /// Removes every block. A crash meanwhile leaves files that must be wiped, not opened.
     pub(crate) fn clear(&self) -> Result<()> {
+        self.start_again(|| {
+            while self.0.earlier.prune_oldest(true)? {}
+            self.clear_logs().and_then(|()| self.forget_unsynced())
+        })
+    }
+
+    fn clear_logs(&self) -> Result<()> {
+        self.logs().into_iter().try_for_each(Log::clear)?;
+        Ok(self.0.disk.sync()?)
+    }
+
+    fn start_again(&self, empty: impl FnOnce() -> Result<()>) -> Result<()> {
         let mut tail = self.writable_tail()?;
         *tail = Tail::Closed;
-        self.logs().into_iter().try_for_each(Log::clear)?;
-        self.0.disk.sync()?;
+        empty()?;
         *tail = Tail::Empty;
         Ok(())
     }
@@ -323,6 +479,11 @@ impl History {
     pub(crate) fn attach(&self, archive: History) {
         self.0.archives.write().push(archive);
     }
+}
+
+/// The height at which the synced blocks end, if others may follow them.
+fn synced_end(disk: &dyn Disk) -> Result<Option<Height>> {
+    read_record(disk, UNSYNCED)
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8], height: Height) -> Result<T> {

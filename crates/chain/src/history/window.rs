@@ -42,10 +42,11 @@ impl History {
 
     /// Whether a peer that takes the state at `height` can get its window and every later block here.
     pub(crate) fn supports_state_at(&self, height: Height) -> bool {
-        let held = self.0.headers.heights().start.max(self.0.receipts.heights().start);
+        let heights = self.heights();
+        let held = heights.start.max(self.0.receipts.heights().start);
         let has_successors =
-            self.last() == Some(height) || self.first().is_some_and(|first| first <= height + 1);
-        held <= *window_of(height).start() && has_successors
+            heights.end == height + 1 || self.first().is_some_and(|first| first <= height + 1);
+        heights.contains(&height) && held <= *window_of(height).start() && has_successors
     }
 
     /// All of a block but its body, where its absence would be damage.

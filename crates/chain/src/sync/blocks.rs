@@ -86,6 +86,7 @@ impl Peers {
             let (height, ours) = (after.height, after.hash());
             let (sealed, headers) = self.blocking(move |_| (seals_of_run(from, &headers), headers)).await;
             self.check_seals(peer, sealed?, "one of its headers has a bad seal").await?;
+            self.note_final(height + headers.len() as u64);
             match &headers[0].0 {
                 first if first.parent == ours => Ok(headers),
                 first => {

@@ -14,47 +14,37 @@ use futures::{FutureExt, StreamExt, future::try_join, stream};
 use std::path::Path;
 use stepwise_engine::{Runtimes, State};
 use stepwise_state::{Importer, Range, Store};
-use stepwise_types::{Hash, Header, encode};
+use stepwise_types::{Hash, Header, encode, limits::EXPIRY_WINDOW};
 
 /// The blocks whose receipts are on their way at once. Each may queue behind a peer's chunks.
 const PARALLEL_RECEIPTS: usize = 12;
-
-/// What becomes of a node's history when it takes a later state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Past {
-    /// It starts again with the new state's last blocks.
-    Dropped,
-    /// It goes on unbroken, with the blocks between, which are stored but not run. If the peers do not
-    /// give those, or the node crashes meanwhile, it is dropped after all.
-    Kept,
-}
 
 /// How much history goes with a state.
 #[derive(Clone, Copy)]
 enum Depth {
     /// The headers and receipts of its window.
     Window,
-    /// Those, and the whole blocks that [`Peers::recall`] gets.
-    Recall,
-    /// Every block after those that the history holds, or else as for `Recall`.
+    /// Every block after those that the history holds. If there are none, or peers have pruned them, the window and
+    /// the whole blocks that [`Peers::recall`] gets.
     Gap,
 }
 
 impl Peers {
     /// Replaces a node's state with a later finalized state. Nothing is given up before a peer
-    /// has offered one. After [`Error::Retry`], call it again: it goes on from where it stopped.
-    pub async fn sync(&self, data: &Data, past: Past, progress: &(dyn Fn(Transfer) + Sync)) -> Result<State> {
+    /// has offered one, and no block ever is. The blocks between are stored but not run. After [`Error::Retry`], call it again: it goes on from where it stopped.
+    pub async fn sync(&self, data: &Data, progress: &(dyn Fn(Transfer) + Sync)) -> Result<State> {
         self.learn_terms().await?;
-        let disk = data.disks().state.clone();
-        let interrupted = self.blocking(|_| interrupted_height(disk)).await;
-        let least = data.state().map_or(0, |state| state.height() + 1);
+        let (disk, history) = (data.disks().state.clone(), data.history());
+        let (interrupted, last) = self.blocking(move |_| (interrupted_height(disk), history.last())).await;
+        // Without a state, one a little before the history's end will do: the blocks after it are run.
+        let near_end = last.unwrap_or(0).saturating_sub(EXPIRY_WINDOW);
+        let least = data.state().map_or(near_end, |state| state.height() + 1);
         let mut lease = self.lease(interrupted, least).await?;
         lease.is_provisional = true;
         tracing::info!(height = lease.offer.height(), peers = lease.holders.len(), "leased a state");
         let (beginning, finishing) = (data.clone(), data.clone());
-        let store = self.blocking(move |_| beginning.begin_download(past)).await?;
-        let depth = if past == Past::Kept { Depth::Gap } else { Depth::Recall };
-        self.download(&lease, &store, &data.history(), depth, data.runtimes(), progress).await?;
+        let store = self.blocking(move |_| beginning.begin_download()).await?;
+        self.download(&lease, &store, &data.history(), Depth::Gap, data.runtimes(), progress).await?;
         self.blocking(move |peers| {
             finishing.learn(&Vec::from_iter(peers.epochs().handovers().cloned()))?;
             finishing.finish_download(store)
@@ -117,9 +107,14 @@ impl Peers {
             progress,
         );
         if let Some(sealed) = &lease.offer.sealed {
-            // A failed import lets the history end, or the next attempt could meet one of its writes.
-            let (tree, ()) = try_join(import.map(Ok), self.fetch_history(sealed, &history, depth)).await?;
+            // Either lets the other end if it must be tried again, or the next attempt could meet one of its writes.
+            let blocks = self.fetch_history(sealed, &history, depth).map(|fetched| match fetched {
+                Err(retry @ Error::Retry(_)) => Ok(Err(retry)),
+                fetched => fetched.map(Ok),
+            });
+            let (tree, blocks) = try_join(import.map(Ok), blocks).await?;
             let (tree, note) = (tree?, encode(&sealed.header));
+            blocks?;
             return self.blocking(move |_| Ok(store.commit(&tree, &note)?)).await;
         }
 
@@ -127,7 +122,10 @@ impl Peers {
         let found = move |peers: &Self| {
             let state = State::genesis(runtimes, tree, peers.genesis(), &code)?;
             commit_state(&store, &state)?;
-            history.clear()?;
+            if history.supports_state_at(0) {
+                return Ok(());
+            }
+            history.set_aside()?;
             history.append_header(state.header(), &[], None)
         };
         self.blocking(found).await
@@ -149,14 +147,11 @@ impl Peers {
 
     async fn fetch_history(&self, sealed: &Sealed, history: &History, depth: Depth) -> Result<()> {
         if let Depth::Gap = depth {
-            match self.fill_gap(sealed, history).await {
-                Err(error @ (Error::Retry(_) | Error::Pruned(_))) => {
-                    tracing::warn!(%error, "the history starts again, with the state's last blocks");
-                    let history = history.clone();
-                    self.blocking(move |_| history.clear()).await?;
-                }
-                filled => return filled,
+            if self.fill_gap(sealed, history).await? {
+                return Ok(());
             }
+            let history = history.clone();
+            self.blocking(move |_| history.set_aside()).await?;
         }
         let fetch = |header: Header| async move {
             self.receipts(&header).await.map(|receipts| Recalled { header, body: None, receipts })
@@ -165,7 +160,7 @@ impl Peers {
             let mut window = self.window_headers(&sealed.header).await?;
             let whole = match depth {
                 Depth::Window => Vec::new(),
-                Depth::Recall | Depth::Gap => self.recall(&sealed.header).await,
+                Depth::Gap => self.recall(&sealed.header).await,
             };
             window.truncate(window.len().saturating_sub(whole.len()));
             let older = stream::iter(window).map(fetch).buffered(PARALLEL_RECEIPTS);
@@ -181,10 +176,15 @@ impl Peers {
             let history = history.clone();
             self.blocking(move |_| history.sync()).await
         };
-        // The next attempt takes a later state, whose window the peers still hold.
-        fetch_all.await.map_err(|error| {
-            if let Error::Pruned(_) = error { Error::Retry(error.to_string()) } else { error }
-        })
+        match fetch_all.await {
+            // The next attempt takes a later state, whose window the peers still hold.
+            Err(error @ (Error::Retry(_) | Error::Pruned(_))) => {
+                let history = history.clone();
+                self.blocking(move |_| history.abandon()).await?;
+                Err(Error::Retry(error.to_string()))
+            }
+            fetched => fetched,
+        }
     }
 
     pub(super) async fn window_headers(&self, last: &Header) -> Result<Vec<Header>> {

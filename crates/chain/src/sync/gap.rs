@@ -3,38 +3,59 @@
 use super::{Peers, Sealed, recall::Recalled};
 use crate::{Error, History, Result};
 use futures::{StreamExt, TryStreamExt};
+use stepwise_types::Header;
 
 /// The blocks that are on their way at once. They share the link with the state's chunks.
 const PARALLEL_BLOCKS: usize = 6;
 
+/// The blocks are synced, and old ones pruned, whenever this much has been added.
+const SYNCED_BYTES: u64 = 32 << 20;
+
 impl Peers {
-    /// Appends every block up to `target` to `history`. It fails with [`Error::Retry`] or [`Error::Pruned`] if
-    /// that cannot be done.
-    pub(super) async fn fill_gap(&self, target: &Sealed, history: &History) -> Result<()> {
+    /// Appends every block up to `target` to `history`, and says whether that then supports the state there.
+    /// It does not if it is empty, or if peers have pruned a block. After [`Error::Retry`] it can go on.
+    pub(super) async fn fill_gap(&self, target: &Sealed, history: &History) -> Result<bool> {
         let (height, held) = (target.header.height, history.clone());
-        let last = self.blocking(move |_| held.last().map_or(Ok(None), |last| held.header(last))).await?;
-        let Some(last) = last.filter(|last| last.height <= height) else {
-            return Err(Error::Retry("it holds no block before that state".into()));
-        };
+        let Some(last) = self.blocking(move |_| held.resumption()).await? else { return Ok(false) };
         self.note_final(height);
-        let headers = self.all_headers(last.clone()).take((height - last.height) as usize);
+        let appended = self.append_after(last, target, history).await;
+        let held = history.clone();
+        let ours = self.blocking(move |_| held.prune().and_then(|()| held.header(height))).await;
+        match (appended, ours) {
+            (Err(error @ Error::Pruned(_)), _) => {
+                tracing::warn!(%error, "the history will lack some blocks before the new state");
+                Ok(false)
+            }
+            (Err(error), _) | (_, Err(error)) => Err(error),
+            (_, Ok(Some(ours))) if ours != target.header => {
+                let (theirs, evidence) = (Some(target.header.hash()), target.header.clone().into());
+                Err(Error::Conflict { height, ours: ours.hash(), theirs, evidence })
+            }
+            _ if (1..=height).contains(&history.heights().end) => {
+                Err(Error::Retry("the peers' blocks do not lead to that state".into()))
+            }
+            _ => Ok(history.supports_state_at(height)),
+        }
+    }
+
+    async fn append_after(&self, last: Header, target: &Sealed, history: &History) -> Result<()> {
+        let count = target.header.height.saturating_sub(last.height);
+        let headers = self.all_headers(last).take(count as usize);
         let fetch = |(header, seal)| async move { Ok((self.recall_one(header).await?, seal)) };
         let mut blocks = headers.map_ok(fetch).try_buffered(PARALLEL_BLOCKS).boxed();
-        let mut reached = last;
+        let mut synced_bytes = history.disk_bytes();
         while let Some((Recalled { header, body, receipts }, seal)) = blocks.try_next().await? {
-            reached = header.clone();
             let (history, seal) =
                 (history.clone(), (header == target.header).then(|| target.seal.clone()).or(seal));
-            self.blocking(move |_| {
+            let append = move |_: &Self| {
                 history.append_unsynced(&header, body.as_deref(), &receipts, seal.as_ref())?;
-                history.prune()
-            })
-            .await?;
+                if history.disk_bytes() < synced_bytes + SYNCED_BYTES {
+                    return Ok(synced_bytes);
+                }
+                history.prune().map(|()| history.disk_bytes())
+            };
+            synced_bytes = self.blocking(append).await?;
         }
-        if reached != target.header || !history.supports_state_at(height) {
-            return Err(Error::Retry("the peers' blocks do not lead to that state".into()));
-        }
-        let history = history.clone();
-        self.blocking(move |_| history.sync()).await
+        Ok(())
     }
 }

@@ -25,6 +25,9 @@ const ARCHIVE_SEARCH_PEERS: usize = 16;
 /// Peers that lack a block this far below a final one have lost it. Nearer, they may be about to store it.
 const SETTLED_BLOCKS: Height = 3;
 
+/// How long one peer alone must say that a block is pruned, while another that may hold it gives no answer.
+const LONE_WORD_PATIENCE: Duration = Duration::from_secs(30);
+
 /// One peer, over any transport.
 pub trait Source: Send + Sync {
     /// Sends a request and waits for its answer. The caller may drop the future at any time.
@@ -122,6 +125,8 @@ struct Standing {
     first_lie: Option<String>,
     /// The highest height that is known, by a certificate, to be final.
     final_height: Height,
+    /// When one peer alone first said that each of these blocks is pruned, by the steady clock.
+    lone_words: BTreeMap<Height, Duration>,
 }
 
 impl Peers {
@@ -148,6 +153,7 @@ impl Peers {
             timing: Timing::default(),
             first_lie: None,
             final_height: 0,
+            lone_words: BTreeMap::new(),
             turn: usize::from(u16::from_le_bytes(host.random())),
             sources,
         };
@@ -335,7 +341,7 @@ impl Peers {
         attempt: impl Fn(Peer) -> BoxFuture<'a, Attempt<T>>,
     ) -> Result<Option<T>> {
         let enough_behind = if exists { among.len() } else { self.witnesses() };
-        let mut waiting = among.into_iter();
+        let (count, mut waiting) = (among.len(), among.into_iter());
         let mut running = FuturesUnordered::new();
         let mut asked = Vec::new();
         let (mut behind, mut pruned, mut reason) = (0, Vec::new(), String::from("there is no peer to ask"));
@@ -379,15 +385,27 @@ impl Peers {
             }
         }
         let is_lost = |height: Height| {
-            height + SETTLED_BLOCKS <= self.final_height() && behind + pruned.len() >= self.witnesses()
+            let is_witnessed = match pruned.len() {
+                _ if height + SETTLED_BLOCKS <= self.final_height() => {
+                    behind + pruned.len() >= self.witnesses()
+                }
+                1 if behind > 0 => false,
+                claims => height <= self.final_height() && claims >= self.witnesses(),
+            };
+            is_witnessed && (pruned.len() > 1 || behind + 1 == count || self.has_long_been_said(height))
         };
         match pruned.first() {
-            Some(&height) if pruned.len() >= self.witnesses() || is_lost(height) => {
-                Err(Error::Pruned(height))
-            }
+            Some(&height) if is_lost(height) => Err(Error::Pruned(height)),
             _ if !exists && behind >= self.witnesses() => Ok(None),
             _ => Err(Error::Retry(format!("no peer gave a good answer ({reason})"))),
         }
+    }
+
+    /// Notes one peer's word that the block at `height` is pruned, and says whether the others have had their time.
+    fn has_long_been_said(&self, height: Height) -> bool {
+        let (now, words) = (self.0.host.elapsed(), &mut self.0.standing.lock().lone_words);
+        words.retain(|_, first| now < *first + 10 * LONE_WORD_PATIENCE);
+        now >= *words.entry(height).or_insert(now) + LONE_WORD_PATIENCE
     }
 
     pub(super) fn host(&self) -> &Host {

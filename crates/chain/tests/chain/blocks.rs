@@ -132,6 +132,27 @@ fn one_peer_of_three_cannot_hide_the_tip_or_force_a_state_sync() {
 }
 
 #[test]
+fn one_peer_of_two_cannot_say_that_a_block_is_pruned_while_the_other_may_hold_it() {
+    let data = Machine::at(10).open().unwrap();
+    simulate(0, async |host| {
+        let saying = |claim: Response| peer(host, &data, move |_, _| Some(claim.clone()));
+        // The next block does not exist yet, or has only just become final.
+        for final_height in [10, 11] {
+            let both = peers(host, [saying(Response::Pruned), honest(host, &data)]);
+            both.note_final(final_height);
+            assert!(!matches!(follow(&both, 10).await, Err(Error::Pruned(_))));
+        }
+        assert!(matches!(follow(&peers(host, [saying(Response::Pruned)]), 10).await, Err(Error::Retry(_))));
+
+        let both = peers(host, [saying(Response::Pruned), saying(Response::Unavailable)]);
+        both.note_final(10);
+        assert!(matches!(follow(&both, 2).await, Err(Error::Retry(_))));
+        host.sleep(Duration::from_secs(30)).await;
+        assert_eq!(follow(&both, 2).await, Err(Error::Pruned(3)));
+    });
+}
+
+#[test]
 fn pruned_blocks_are_reported_as_such() {
     let options = Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive: None };
     let pruning = Machine::at(0).open_with(options).unwrap();

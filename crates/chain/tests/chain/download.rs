@@ -12,9 +12,7 @@ use std::{
     },
     time::{Duration, SystemTime},
 };
-use stepwise_chain::{
-    Data, Error, Part, Past, Peers, Request, Response, Server, Snapshot, Source, SourceError,
-};
+use stepwise_chain::{Data, Error, Part, Peers, Request, Response, Server, Snapshot, Source, SourceError};
 use stepwise_engine::{State, item};
 use stepwise_host::Host;
 use stepwise_state::{Disk, Range};
@@ -24,7 +22,7 @@ use tempfile::TempDir;
 const STATE_BYTES: u64 = 4_800_000;
 
 async fn sync(peers: &Peers, data: &Data) -> Result<State, Error> {
-    peers.sync(data, Past::Dropped, &|_| {}).await
+    peers.sync(data, &|_| {}).await
 }
 
 /// An honest peer that counts the bytes of its chunks, and loses its lease after `limit` of them.
@@ -119,11 +117,10 @@ fn a_history_that_is_kept_goes_on_unbroken_unless_the_peers_lack_a_block() {
             let data = machine.open().unwrap();
             if lacked == 0 {
                 // This attempt loses its lease, and the next goes on from what it has stored.
-                let failed =
-                    peers(host, [metered(host, &source, 0).0]).sync(&data, Past::Kept, &|_| {}).await;
+                let failed = peers(host, [metered(host, &source, 0).0]).sync(&data, &|_| {}).await;
                 assert!(matches!(failed, Err(Error::Retry(_))));
             }
-            assert_state(&peers(host, [pruning]).sync(&data, Past::Kept, &|_| {}).await.unwrap(), MIGRATING);
+            assert_state(&peers(host, [pruning]).sync(&data, &|_| {}).await.unwrap(), MIGRATING);
         });
         machine.history.crash(lacked);
         let data = machine.open().unwrap();

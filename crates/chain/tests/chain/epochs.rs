@@ -156,7 +156,7 @@ fn blocks_states_and_snapshots_are_checked_through_several_changes() {
             let fresh = || peers(host, [honest(host, &source)]);
             let followed: Vec<_> = fresh().blocks(first_header()).try_collect().await.unwrap();
             assert_eq!(followed.len() as u64, height(&source));
-            fresh().sync(&synced.run().unwrap(), stepwise_chain::Past::Dropped, &|_| {}).await.unwrap();
+            fresh().sync(&synced.run().unwrap(), &|_| {}).await.unwrap();
             // It has none of the blocks at which the validators changed, and still passes on the evidence.
             let relay = synced.run().unwrap();
             peers(host, [honest(host, &relay)]).save(dir.path(), RUNTIMES.clone(), &|_| {}).await.unwrap();
@@ -203,10 +203,7 @@ fn one_honest_peer_or_a_memory_of_the_change_defeats_a_removed_set() {
         let (alone, dir) = (peers(host, [usurper(host, &source)]), TempDir::new().unwrap());
         assert!(alone.save(dir.path(), RUNTIMES.clone(), &|_| {}).await.is_err());
         let data = Machine::default().run().unwrap();
-        assert!(
-            alone.sync(&data, stepwise_chain::Past::Dropped, &|_| {}).await.is_err()
-                && data.state().is_none()
-        );
+        assert!(alone.sync(&data, &|_| {}).await.is_err() && data.state().is_none());
     });
 }
 

@@ -112,6 +112,8 @@ fn a_flipped_byte_is_damage_and_never_a_wrong_or_absent_block() {
             };
             match open(&disk, SMALL).and_then(read_all) {
                 Err(Error::Damaged(_)) => {}
+                // No record depends on a file's first bytes.
+                Ok(read) if offset < 8 => assert_eq!(read.into_iter().flatten().collect::<Vec<_>>(), entries),
                 // The last header cannot be told from a torn one. `Data` can, since the state names it.
                 Ok(read) if name.starts_with("headers") => {
                     assert_eq!(
@@ -149,8 +151,10 @@ fn a_missing_file_is_damage_unless_it_was_the_oldest() {
 fn a_later_format_is_refused_and_left_alone() {
     let (disk, _) = filled(&entries(1, 10), SMALL);
     let name = &disk.list().unwrap()[0];
-    disk.open(name).unwrap().write_at(7, &[2]).unwrap();
+    disk.open(name).unwrap().write_at(7, b"\x02another kind of record").unwrap();
+    let bytes = disk.read(name).unwrap();
     assert!(matches!(open(&disk, SMALL), Err(Error::Refused(_))));
+    assert_eq!(disk.read(name).unwrap(), bytes);
 }
 
 #[test]
@@ -218,4 +222,87 @@ fn a_damaged_block_that_no_state_needs_is_missing_and_no_fault() {
     assert!(matches!(read(&history, EXPIRY_WINDOW + 50), Err(Error::Damaged(_))));
     // An audit of a copy must hear of it.
     assert!(matches!(read(&History::open_read_only(Arc::new(disk)).unwrap(), 1), Err(Error::Damaged(_))));
+}
+
+/// The oldest file of each kind.
+pub fn oldest_files(disk: &MemDisk) -> [String; 3] {
+    let oldest = |kind| disk.list().unwrap().into_iter().find(|name| name.starts_with(kind)).unwrap();
+    ["bodies", "receipts", "headers"].map(oldest)
+}
+
+/// Where the record with this index starts.
+pub fn record_start(disk: &MemDisk, name: &str, index: usize) -> u64 {
+    let bytes = disk.read(name).unwrap();
+    let next = |at: usize| at + 20 + u32::from_le_bytes(bytes[at + 8..][..4].try_into().unwrap()) as usize;
+    (0..index).fold(8, |at, _| next(at)) as u64
+}
+
+#[test]
+fn damage_to_the_start_of_an_old_record_or_of_its_file_costs_no_other_block() {
+    // The oldest file of each kind is the one that grows, or a full one.
+    for count in [200, 1300] {
+        let entries = entries(count, 100);
+        let (disk, _) = filled(&entries[..count as usize - 1], Retention::default());
+        for name in oldest_files(&disk) {
+            let fifth = record_start(&disk, &name, 4);
+            for (offset, bytes, lost) in [(fifth + 2, &[1][..], 5), (7, &[3], 0), (0, &[0; 10], 1)] {
+                let disk = disk.copy();
+                disk.open(&name).unwrap().write_at(offset, bytes).unwrap();
+                append(&open(&disk, Retention::default()).unwrap(), entries.last().unwrap()).unwrap();
+                let history = open(&disk, Retention::default()).unwrap();
+                for (height, entry) in (1..).zip(&entries) {
+                    let expected = (height != lost).then_some(entry);
+                    assert_eq!(read(&history, height).unwrap().as_ref(), expected, "{name} at {height}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn an_unreadable_sector_costs_the_old_blocks_near_it_and_is_damage_in_a_late_one() {
+    let entries = entries(400, 100);
+    let (disk, _) = filled(&entries, Retention::default());
+    for name in oldest_files(&disk) {
+        for index in [0, 100] {
+            let disk = disk.copy();
+            disk.lose_sector(&name, record_start(&disk, &name, index)).unwrap();
+            let history = open(&disk, Retention::default()).unwrap();
+            let held = Vec::from_iter((1..=400).filter_map(|height| read(&history, height).unwrap()));
+            assert!((330..400).contains(&held.len()), "{name}: {}", held.len());
+            assert!(held.iter().all(|entry| *entry == entries[entry.0.header.height as usize - 1]));
+        }
+        // It must not pass for a torn write, which is cut off.
+        let (disk, size) = (disk.copy(), disk.read(&name).unwrap().len() as u64);
+        disk.lose_sector(&name, record_start(&disk, &name, 399)).unwrap();
+        assert!(matches!(open(&disk, Retention::default()), Err(Error::Damaged(_))), "{name}");
+        assert_eq!(disk.open(&name).unwrap().size().unwrap(), size);
+    }
+}
+
+#[test]
+fn a_record_that_a_client_has_planted_in_a_block_is_never_read_as_the_next() {
+    let mut entries = entries(200, 10);
+    // The record of another block 2, as a file would hold it.
+    let (other, _) = filled(&self::entries(2, 20), Retention::default());
+    let [bodies, ..] = oldest_files(&other);
+    let planted = other.read(&bodies).unwrap().split_off(record_start(&other, &bodies, 1) as usize);
+    entries[0].0.body.governance = vec![Message::Upload(planted)];
+    let (disk, _) = filled(&entries, Retention::default());
+    assert!(disk.flip(&bodies, 9));
+    let history = open(&disk, Retention::default()).unwrap();
+    assert_eq!(read(&history, 2), Ok(None));
+    assert_eq!(read(&history, 3), Ok(Some(entries[2].clone())));
+}
+
+#[test]
+fn pruning_passes_over_a_file_that_was_removed_by_hand() {
+    let entries = entries(60, 900);
+    let (disk, history) = filled(&entries[..10], SMALL);
+    disk.remove(&oldest_files(&disk)[0]).unwrap();
+    for entry in &entries[10..] {
+        append(&history, entry).unwrap();
+        history.prune().unwrap();
+    }
+    assert!(history.first() > Some(10));
 }

@@ -8,4 +8,5 @@ mod epochs;
 mod fixture;
 mod golden;
 mod history;
+mod mending;
 mod snapshot;

@@ -5,7 +5,7 @@ use crate::{Node, condition::stale_after};
 use futures::{StreamExt, future::join};
 use parking_lot::Mutex;
 use std::{convert::Infallible, time::Duration};
-use stepwise_chain::{Data, Error, Past, Peers, Result, Sealed, Transfer};
+use stepwise_chain::{Data, Error, Peers, Result, Sealed, Transfer};
 use stepwise_types::{Header, Height, quorum};
 
 /// The pause before peers are asked again. All may be asking all, so it grows with their number.
@@ -83,12 +83,11 @@ impl Node {
         let before = self.condition.lock().height();
         loop {
             let header = self.condition.lock().state.as_ref().map(|state| state.header().clone());
-            let mut past = Past::Dropped;
             if let Some(header) = header {
                 peers.note_final(self.condition.lock().network_height);
                 match self.apply_blocks(header, data, peers).await {
                     Ok(Stop::AtEnd) => break,
-                    Ok(Stop::ForState(tip)) if self.give_up_state_below(tip).await => past = Past::Kept,
+                    Ok(Stop::ForState(tip)) if self.give_up_state_below(tip).await => {}
                     Err(Error::Pruned(height)) if self.give_up_state_below(height).await => {
                         tracing::warn!(height, "peers have pruned the next block");
                     }
@@ -100,7 +99,7 @@ impl Node {
                     Err(error) => return Err(error),
                 }
             }
-            self.sync(data, peers, past).await?;
+            self.sync(data, peers).await?;
         }
         let mut condition = self.condition.lock();
         condition.has_fetched |= condition.height() > before;
@@ -136,7 +135,7 @@ impl Node {
     /// Gives up the state, unless consensus has brought the block at `height` meanwhile. A sync would
     /// then wait for a later state, on a chain that may be waiting for this validator.
     async fn give_up_state_below(&self, height: Height) -> bool {
-        self.blocking(move |node| {
+        let forget = move |node: &Self| {
             if !node.forget_state_below(height) {
                 return false;
             }
@@ -144,11 +143,16 @@ impl Node {
             let mut condition = node.condition.lock();
             (condition.state, condition.caught_up) = (None, None);
             true
-        })
-        .await
+        };
+        let is_forgotten = self.blocking(forget).await;
+        if is_forgotten {
+            // Whatever holds a state keeps its files on the disk, which may have no room for a second.
+            self.pool.ask(|owner, _| owner.let_go()).await;
+        }
+        is_forgotten
     }
 
-    async fn sync(&self, data: &Data, peers: &Peers, past: Past) -> Result<()> {
+    async fn sync(&self, data: &Data, peers: &Peers) -> Result<()> {
         tracing::info!("fetching the state from peers");
         let logged = Mutex::new(self.host.elapsed());
         let progress = |Transfer { done_bytes, total_bytes, height }| {
@@ -159,7 +163,7 @@ impl Node {
             }
         };
         let state = loop {
-            match peers.sync(data, past, &progress).await {
+            match peers.sync(data, &progress).await {
                 Err(error @ (Error::Retry(_) | Error::Pruned(_))) => {
                     tracing::debug!(%error, "state sync waits")
                 }

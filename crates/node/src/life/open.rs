@@ -1,4 +1,4 @@
-//! Opens a node's data, or drops it if it is damaged.
+//! Opens a node's data, or drops what is damaged in it.
 
 use crate::{
     Halt, Node, Storage,
@@ -49,7 +49,7 @@ impl Node {
         }
         tracing::warn!("dropping damaged data, to fetch it again from peers");
         self.blocking(move |node| {
-            Data::reset(&node.storage.disks)?;
+            Data::mend(&node.storage.disks)?;
             // A restart from here on must resume the sync, and not drop it.
             node.write_record(Halt::Fault {
                 height,

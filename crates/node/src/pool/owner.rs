@@ -90,6 +90,11 @@ impl Owner {
         self.follow(state, calls);
     }
 
+    /// Drops the state, until the next [`Owner::jump`].
+    pub fn let_go(&mut self) {
+        self.state = None;
+    }
+
     /// Moves to a state whose blocks were not seen one by one. What is past its expiry may have run in
     /// a block that this node never held, so it is forgotten and not called expired.
     pub(super) fn jump(&mut self, statuses: &Statuses, state: State) {

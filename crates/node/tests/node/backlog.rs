@@ -1,9 +1,9 @@
 //! A node that is far behind takes the faster way, and loses no history by it.
 
-use crate::cluster::{BLOCK_TIME, Cluster, simulate};
+use crate::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
 use std::time::Duration;
 use stepwise_producer::Effort;
-use stepwise_types::Height;
+use stepwise_types::{Height, Protocol};
 
 /// Puts a node back by 90 blocks, which cost it `each`. Gives the blocks that it ran, and those until it was level.
 async fn put_back(cluster: &mut Cluster, index: usize, each: Duration) -> (usize, Height) {
@@ -47,5 +47,32 @@ fn a_follower_runs_every_block() {
         cluster.start(follower).await;
         cluster.reach(3, &[follower]).await;
         assert!(put_back(cluster, follower, BLOCK_TIME / 4).await.0 >= 89);
+    });
+}
+
+#[test]
+fn a_state_that_is_given_up_for_lack_of_room_is_not_kept_open_and_the_blocks_stay() {
+    simulate_from(genesis_of(20_000, 6_000_000, 1_000_000), Protocol::newest(), 4, 43, async |cluster| {
+        let backup = cluster.sites[3].folders.copy();
+        cluster.traffic(90, &[0, 1, 2]).await;
+        cluster.crash(3).await;
+        let disk = backup.state.clone();
+        cluster.sites[3].folders = backup;
+        cluster.start(3).await;
+        let cost = |effort| if let Effort::Commit { .. } = effort { BLOCK_TIME / 4 } else { Duration::ZERO };
+        cluster.node(3).model_costs(cost);
+        cluster.until("opened", || cluster.node(3).health().header.is_some()).await;
+        let size = disk.used_bytes();
+        disk.set_capacity(Some(size * 2));
+        cluster.sim.set_delay(Duration::from_millis(100)..=Duration::from_millis(120));
+        cluster.until("gave up its state", || disk.used_bytes() < size / 2).await;
+        assert_eq!(disk.removed_but_open_bytes(), 0);
+
+        // The power fails in the middle of the download.
+        cluster.crash(3).await;
+        disk.set_capacity(None);
+        cluster.start(3).await;
+        cluster.settle(&[0, 3]).await;
+        assert_eq!(cluster.node(3).history().unwrap().first(), Some(1));
     });
 }

@@ -177,6 +177,23 @@ fn damaged_state_is_fetched_again() {
 }
 
 #[test]
+fn a_state_with_an_unreadable_sector_is_fetched_again() {
+    simulate(17, async |cluster| {
+        cluster.traffic(3, ALL).await;
+        cluster.crash(3).await;
+        let state = cluster.sites[3].folders.state.clone();
+        for name in state.list().unwrap().iter().filter(|name| name.ends_with(".segment")) {
+            state.lose_sector(name, 0).unwrap();
+        }
+        cluster.start(3).await;
+        cluster.until("halted", || matches!(halt(cluster, 3), Some(Halt::Fault { damaged: true, .. }))).await;
+        cluster.until("voted", || cluster.node(3).health().voting).await;
+        cluster.settle(ALL).await;
+        assert_eq!(cluster.node(3).history().unwrap().first(), Some(1));
+    });
+}
+
+#[test]
 fn validators_that_all_report_damage_do_not_wait_for_each_other_for_ever() {
     simulate(13, async |cluster| {
         cluster.traffic(2, ALL).await;

@@ -4,7 +4,7 @@ use crate::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
 use futures::future::join_all;
 use std::{ops::Range, sync::Arc, time::Duration};
 use stepwise_consensus::{Ancestors, App};
-use stepwise_node::Work;
+use stepwise_node::{Halt, Work, recorded_halt};
 use stepwise_producer::Effort;
 use stepwise_state::Disk;
 use stepwise_types::{Height, Phase, Protocol};
@@ -203,6 +203,37 @@ fn a_validator_whose_staged_files_are_damaged_stages_again_in_time_for_the_next_
             assert!(work.sweep < BLOCK_TIME / 20 && work.recovery.is_zero(), "{work:?}");
         }
     });
+}
+
+#[test]
+fn a_staged_file_that_is_lost_or_cut_between_a_block_and_its_commit_is_no_damage() {
+    for is_removed in [true, false] {
+        simulate_from(
+            genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
+            Protocol::newest(),
+            4,
+            31,
+            async |cluster| {
+                (0..4).for_each(|index| model(cluster, index, 100));
+                let enactment = cluster.upgrade_at_full_pace().await;
+                cluster.sim.set_delay(Duration::from_millis(100)..=Duration::from_millis(120));
+                cluster.reach(enactment - 1, ALL).await;
+                cluster.node(3).stored().await;
+                let disk = cluster.sites[3].folders.state.clone();
+                let (committed, view) = (disk.list().unwrap(), cluster.node(3).health().view);
+                // It has run the next block, which is not final yet.
+                cluster.until("notarized", || cluster.node(3).health().view > view).await;
+                for name in disk.list().unwrap().iter().filter(|name| !committed.contains(name)) {
+                    if is_removed { disk.remove(name) } else { disk.open(name).unwrap().truncate(1) }
+                        .unwrap();
+                }
+                cluster.until("halted", || recorded_halt(&cluster.sites[3].folders.home).is_some()).await;
+                let halt = recorded_halt(&cluster.sites[3].folders.home);
+                assert!(matches!(halt, Some(Halt::Fault { damaged: false, .. })), "{halt:?}");
+                cluster.reach(enactment + 2, ALL).await;
+            },
+        );
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Disk, DiskFile, DiskLock};
+use super::{Disk, DiskFile, DiskLock, Unreadable};
 
 /// A folder in memory, for tests and simulation. Clones share the folder.
 #[derive(Clone, Default)]
@@ -25,6 +25,7 @@ struct Folder {
     names: BTreeMap<String, Inode>,
     durable_names: BTreeMap<String, Inode>,
     unsynced: Vec<NameChange>,
+    removed: Vec<Weak<Mutex<Content>>>,
     /// Counts crashes, so that handles from before one stop working.
     boot: u64,
     writer: Weak<()>,
@@ -48,6 +49,8 @@ struct Content {
     /// What the device holds, by offset, where a failed sync has dropped writes. Reads still give the
     /// written bytes, and later syncs succeed without them, as on ext4 and XFS.
     dropped: Vec<(usize, Vec<u8>)>,
+    /// The numbers of the sectors that cannot be read.
+    lost: Vec<usize>,
 }
 
 /// What one unsynced write or truncation replaced.
@@ -125,10 +128,22 @@ impl MemDisk {
         self.folder.lock().used_bytes()
     }
 
+    /// The size of the files that have been removed and are still open. A real device cannot free those either.
+    pub fn removed_but_open_bytes(&self) -> u64 {
+        let removed = self.folder.lock().removed.clone();
+        removed.iter().filter_map(Weak::upgrade).map(|inode| inode.lock().bytes.len() as u64).sum()
+    }
+
     /// Inverts one stored byte. Returns false if there is no such byte.
     pub fn flip(&self, name: &str, offset: u64) -> bool {
         let Ok(inode) = self.folder.lock().find(name) else { return false };
         inode.lock().bytes.get_mut(offset as usize).map(|byte| *byte = !*byte).is_some()
+    }
+
+    /// Makes the sector that holds this byte unreadable, for as long as the file exists.
+    pub fn lose_sector(&self, name: &str, offset: u64) -> io::Result<()> {
+        self.folder.lock().find(name)?.lock().lost.push(offset as usize / SECTOR);
+        Ok(())
     }
 
     fn handle(&self, name: &str, writable: bool) -> io::Result<Arc<dyn DiskFile>> {
@@ -278,8 +293,11 @@ impl Disk for MemDisk {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut folder = self.folder.lock();
-        folder.find(name)?;
-        folder.change(Some(name), None)
+        let inode = Arc::downgrade(&folder.find(name)?);
+        folder.change(Some(name), None)?;
+        folder.removed.retain(|inode| inode.strong_count() > 0);
+        folder.removed.push(inode);
+        Ok(())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -348,6 +366,12 @@ impl DiskFile for MemFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let _folder = self.powered()?;
         let content = self.inode.lock();
+        let (start, length) = (offset as usize, buffer.len());
+        if content.lost.iter().any(|lost| (start / SECTOR..(start + length).div_ceil(SECTOR)).contains(lost))
+        {
+            let (file, cause) = ("a simulated file".to_owned(), io::Error::other("its sector is lost"));
+            return Err(io::Error::other(Unreadable { file, offset, length, cause }));
+        }
         let bytes = content.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -11,6 +11,23 @@ pub use os::OsDisk;
 /// Keeps other writers out of a folder until it is dropped.
 pub type DiskLock = Box<dyn Any + Send + Sync>;
 
+/// The device or the file system cannot give back bytes that it took. That is damage, as a flipped bit is.
+#[derive(Debug, thiserror::Error)]
+#[error("{length} bytes at byte {offset} of {file} cannot be read: {cause}")]
+pub struct Unreadable {
+    file: String,
+    offset: u64,
+    length: usize,
+    cause: io::Error,
+}
+
+impl Unreadable {
+    /// Whether `error` is one.
+    pub fn is(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}
+
 /// One folder of flat files.
 ///
 /// A file's bytes are durable after [`DiskFile::sync`]. A creation, rename or removal is durable
@@ -70,7 +87,8 @@ pub trait DiskFile: Send + Sync {
     /// A number that changes when anyone writes to the file. It fails once the file is removed.
     fn version(&self) -> io::Result<u64>;
 
-    /// Fills `buffer`. Reading past the end is [`io::ErrorKind::UnexpectedEof`].
+    /// Fills `buffer`. Reading past the end is [`io::ErrorKind::UnexpectedEof`], and a lost sector is
+    /// [`Unreadable`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Writes all of `bytes`, growing the file if needed.

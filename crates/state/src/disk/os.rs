@@ -19,7 +19,7 @@ use {
     std::num::NonZero,
 };
 
-use super::{Disk, DiskFile, DiskLock};
+use super::{Disk, DiskFile, DiskLock, Unreadable};
 
 /// Freeing a removed file of this size takes about a millisecond.
 const SLOW_CLOSE_BYTES: u64 = 8 << 20;
@@ -54,7 +54,7 @@ impl OsDisk {
     fn open_with(&self, name: &str, options: &OpenOptions) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.folder.join(name);
         let file = options.open(&path).map_err(|error| naming(&path, error))?;
-        Ok(Arc::new(OsFile { file: Some(file), writing: Mutex::new(()) }))
+        Ok(Arc::new(OsFile { file: Some(file), path, writing: Mutex::new(()) }))
     }
 
     fn open_folder(&self) -> io::Result<File> {
@@ -64,6 +64,16 @@ impl OsDisk {
 
 fn naming(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// How a device reports a sector that it cannot read, and a file system one that fails its checksum.
+fn is_lost_sector(error: &io::Error) -> bool {
+    match error.raw_os_error() {
+        Some(libc::EIO | libc::EBADMSG) => true,
+        #[cfg(target_os = "linux")]
+        Some(libc::EUCLEAN | libc::ENODATA) => true,
+        _ => false,
+    }
 }
 
 impl Disk for OsDisk {
@@ -123,6 +133,7 @@ impl Disk for OsDisk {
 struct OsFile {
     /// `None` only while it is being dropped.
     file: Option<File>,
+    path: PathBuf,
     /// The kernel runs one buffered write per file at a time, and the others would spin meanwhile.
     writing: Mutex<()>,
 }
@@ -130,6 +141,12 @@ struct OsFile {
 impl OsFile {
     fn file(&self) -> &File {
         self.file.as_ref().expect("the file is open")
+    }
+
+    /// A change in the middle of a sector has to read it first, and fails for good if it is lost.
+    fn explain(&self, error: io::Error, offset: u64) -> io::Error {
+        let before = offset.checked_sub(1).filter(|_| is_lost_sector(&error));
+        before.and_then(|before| self.read_at(before, &mut [0]).err()).filter(Unreadable::is).unwrap_or(error)
     }
 }
 
@@ -146,12 +163,23 @@ impl DiskFile for OsFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file().read_exact_at(buffer, offset)
+        let length = buffer.len();
+        let mut read = || self.file().read_exact_at(buffer, offset);
+        // A read that fails only once has lost nothing.
+        match read().or_else(|error| if is_lost_sector(&error) { read() } else { Err(error) }) {
+            Err(cause) if is_lost_sector(&cause) => Err(io::Error::other(Unreadable {
+                file: self.path.display().to_string(),
+                offset,
+                length,
+                cause,
+            })),
+            result => result,
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let writing = self.writing.lock();
-        self.file().write_all_at(bytes, offset)?;
+        self.file().write_all_at(bytes, offset).map_err(|error| self.explain(error, offset))?;
         drop(writing);
         #[cfg(target_os = "linux")]
         if bytes.len() >= EARLY_WRITE_BYTES {
@@ -161,7 +189,7 @@ impl DiskFile for OsFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.file().set_len(size)
+        self.file().set_len(size).map_err(|error| self.explain(error, size))
     }
 
     fn sync(&self) -> io::Result<()> {

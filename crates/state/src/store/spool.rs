@@ -9,12 +9,12 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, Weak,
-        atomic::{AtomicU32, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst},
         mpsc,
     },
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::{
     Store,
@@ -44,6 +44,8 @@ struct Spooled {
     synced: AtomicU32,
     /// The file's version after the spool's last write.
     version: AtomicU64,
+    /// Whether a check has found that something else changed or removed the file.
+    was_changed: AtomicBool,
 }
 
 /// Writes excerpts to a store's folder. Dropping it, and all that it wrote, frees what no commit has used.
@@ -61,7 +63,7 @@ pub struct Spool {
 #[derive(Clone, Default)]
 pub struct Seal(Vec<Arc<Spooled>>);
 
-/// The store's list of spooled segments. Only commits take its locks.
+/// The store's list of spooled segments. A spool takes none of its locks.
 pub struct Register {
     sender: mpsc::Sender<Arc<Spooled>>,
     receiver: Mutex<mpsc::Receiver<Arc<Spooled>>>,
@@ -79,6 +81,13 @@ impl Store {
         }
         let (open, pins, bulk, made) = Default::default();
         Ok(Spool { store: self.clone(), open, pins, bulk, made })
+    }
+
+    /// Whether something else has changed or removed a staged file that may be in use. Damage that a fork meets
+    /// then says nothing about the commits: if they have any, it shows again once the store is reopened.
+    pub fn has_lost_staged_file(&self) -> bool {
+        let known = self.shared.spooled.known().clone();
+        known.iter().any(|spooled| spooled.check().is_err() && spooled.was_changed.load(SeqCst))
     }
 }
 
@@ -168,7 +177,9 @@ impl Spool {
         is_borrowed: bool,
     ) -> Arc<Spooled> {
         let (synced, version) = (AtomicU32::new(0), AtomicU64::new(0));
-        let spooled = Arc::new(Spooled { number, file, has_only_branches, is_borrowed, synced, version });
+        let was_changed = AtomicBool::new(false);
+        let spooled =
+            Arc::new(Spooled { number, file, has_only_branches, is_borrowed, synced, version, was_changed });
         spooled.set_version(if is_borrowed { 0 } else { BEING_WRITTEN });
         self.made.push(Arc::downgrade(&spooled));
         self.store.shared.spooled.sender.send(spooled.clone()).expect("the store has the receiver");
@@ -211,8 +222,9 @@ impl Spooled {
         if is_same || before == BEING_WRITTEN || self.version.load(SeqCst) != before {
             return Ok(());
         }
+        self.was_changed.fetch_or(before != SPOILED, SeqCst);
         self.set_version(SPOILED);
-        Err(Fault::Damaged(format!("{} was changed after it was staged", segment::file_name(self.number))))
+        Err(Fault::Unstaged(segment::file_name(self.number)))
     }
 }
 
@@ -224,10 +236,15 @@ impl Default for Register {
 }
 
 impl Register {
-    /// Adds the spooled segments to those of a commit, as far as they are synced.
-    pub fn offer_to(&self, segments: &mut Segments) -> Pinned {
+    fn known(&self) -> MutexGuard<'_, Vec<Arc<Spooled>>> {
         let mut known = self.known.lock();
         known.extend(self.receiver.lock().try_iter());
+        known
+    }
+
+    /// Adds the spooled segments to those of a commit, as far as they are synced.
+    pub fn offer_to(&self, segments: &mut Segments) -> Pinned {
+        let mut known = self.known();
         known.retain(|spooled| {
             // In this order: once it is no longer pinned, it does not grow.
             let (is_pinned, size) = (Arc::strong_count(spooled) > 1, spooled.synced.load(SeqCst));
