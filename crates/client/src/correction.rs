@@ -8,6 +8,7 @@ use crate::{
     files::Lines,
     governance::{Failure, after_next_block},
 };
+use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
     fs::File,
@@ -15,16 +16,27 @@ use std::{
     path::{Path, PathBuf},
 };
 use stepwise_types::{
-    Height,
+    Hash, Height,
     api::Cause,
     correction::{CallTree, Correcting, Correction, Leaves, WINDOW},
     governance::Message,
     limits::MAX_CALL_BYTES,
+    reason::{Reason, in_words},
 };
 use tempfile::NamedTempFile;
 
 /// A call that has not run after this many blocks is sent again.
 const RESEND_BLOCKS: u64 = 4;
+
+/// The file's last line.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Ending {
+    #[serde(flatten)]
+    terms: Correction,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    follows: Option<Hash>,
+}
 
 /// Writes the file. It appears only once it is finished.
 pub struct CorrectionWriter {
@@ -47,9 +59,9 @@ impl CorrectionWriter {
         writeln!(self.file, "{call}")
     }
 
-    /// Ends the file with its terms.
-    pub fn finish(mut self, terms: &Correction) -> io::Result<()> {
-        self.push(&serde_json::to_string(terms)?)?;
+    /// Ends the file with its terms, and the mark of the correction that it follows.
+    pub fn finish(mut self, terms: &Correction, follows: Option<Hash>) -> io::Result<()> {
+        self.push(&serde_json::to_string(&Ending { terms: *terms, follows })?)?;
         let file = self.file.into_inner()?;
         file.as_file().sync_all()?;
         Ok(file.persist_noclobber(&self.path).map(drop)?)
@@ -60,6 +72,8 @@ impl CorrectionWriter {
 pub struct CorrectionFile {
     /// What the operators authorize.
     pub terms: Correction,
+    /// The [mark](Correcting::mark) of the migration's previous correction, if it had one.
+    pub follows: Option<Hash>,
     tree: CallTree,
     path: PathBuf,
 }
@@ -72,15 +86,36 @@ impl CorrectionFile {
             for line in lines(path)? {
                 last.replace(line?).inspect(|call| leaves.push(call));
             }
-            let (tree, terms) = (leaves.finish(), serde_json::from_str(&last.unwrap_or_default()));
-            let terms: Correction =
-                terms.map_err(|_| io::Error::other("it is no correction, or is cut short"))?;
+            let Ending { terms, follows } = serde_json::from_str(&last.unwrap_or_default())
+                .map_err(|_| io::Error::other("it is no correction, or is cut short"))?;
+            let tree = leaves.finish().following(follows);
             if (terms.root, terms.calls) != (tree.root(), tree.calls()) {
                 return Err(io::Error::other("its calls have changed since it was prepared"));
             }
-            Ok(Self { terms, tree, path: path.to_owned() })
+            Ok(Self { terms, follows, tree, path: path.to_owned() })
         };
         read().map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))
+    }
+
+    /// Whether it may be authorized on a chain that has this latest correction and runs this code.
+    pub fn check_fit(&self, latest: Option<&Correcting>, code_hash: Hash) -> Result<(), String> {
+        let latest = latest.filter(|it| it.terms.enactment_height == self.terms.enactment_height);
+        if latest.is_some_and(|it| it.terms.root == self.terms.root) {
+            Ok(())
+        } else if let Some(open) = latest.filter(|it| !it.is_settled()) {
+            Err(in_words(Reason::CorrectionOpen.with(&[&open.done(), &open.terms.calls])))
+        } else if latest.map(Correcting::mark) != self.follows {
+            Err("the file does not take the chain's latest correction into account, so it could correct records \
+                 twice; run `correction prepare` again on a new snapshot"
+                .to_owned())
+        } else if code_hash != self.terms.code_hash {
+            Err(format!(
+                "the chain does not run module {}, which the correction was prepared for; enact it first",
+                self.terms.code_hash
+            ))
+        } else {
+            Ok(())
+        }
     }
 
     /// Each call in order, as the message that proves it.
@@ -173,7 +208,6 @@ fn lines(path: &Path) -> io::Result<impl Iterator<Item = io::Result<String>> + S
 #[cfg(test)]
 mod tests {
     use super::*;
-    use stepwise_types::Hash;
 
     #[test]
     fn the_file_is_pinned() {
@@ -186,7 +220,7 @@ mod tests {
         }
         let (code_hash, root) = (Hash([1; 32]), leaves.finish().root());
         let terms = Correction { enactment_height: 7, code_hash, root, calls: 2 };
-        writer.finish(&terms).unwrap();
+        writer.finish(&terms, None).unwrap();
         let last = format!(r#"{{"enactment_height":7,"code_hash":"{code_hash}","root":"{root}","calls":2}}"#);
         assert_eq!(std::fs::read_to_string(&path).unwrap(), format!("a\nb\n{last}\n"));
         assert_eq!(CorrectionFile::open(&path).unwrap().terms, terms);

@@ -6,32 +6,67 @@ use crate::{
     Fault,
     MessageError::{self, Early, Invalid, Stale},
     State, System,
-    calls::Calls,
+    calls::{Calls, Traced},
+    ledger::Stored,
+    records,
 };
+use stepwise_state::Tree;
 use stepwise_types::{
-    Outcome,
+    Height, Outcome,
     correction::{Correcting, Correction, CorrectionCall, CorrectionFailure, WINDOW},
+    governance::{Action, Message},
     limits::MAX_CALL_BYTES,
-    reason::Reason,
+    reason::{Reason, in_words},
 };
-use stepwise_vm::{Block, Signer};
+use stepwise_vm::{Block, Runtime, Signer};
 
 /// The depth of a tree with as many calls as can be counted.
 const MAX_PROOF: usize = u64::BITS as usize;
 
 impl System {
+    /// The last correction that was authorized for the latest migration.
+    pub fn latest_correction(&self) -> Option<&Correcting> {
+        self.v2.correction.as_ref().filter(|latest| self.is_about_latest_migration(&latest.terms))
+    }
+
+    /// The same, unless it is [settled](Correcting::is_settled).
+    pub fn open_correction(&self) -> Option<&Correcting> {
+        self.latest_correction().filter(|latest| !latest.is_settled())
+    }
+
+    /// Refuses an action after which some calls of a correction could never run.
+    pub(crate) fn spares_correction(&self, action: &Action) -> Result<(), String> {
+        let cut_short = match action {
+            Action::Upgrade(upgrade) if upgrade.layout != self.layout => self.open_correction(),
+            Action::Correct(terms) => {
+                if let Some(pending) = self.pending.as_ref().filter(|it| it.upgrade.layout != self.layout) {
+                    return Err(Reason::LayoutPending.with(&[&pending.upgrade.height]));
+                }
+                self.open_correction().filter(|open| open.terms.root != terms.root)
+            }
+            _ => None,
+        };
+        cut_short.map_or(Ok(()), |open| Err(Reason::CorrectionOpen.with(&[&open.done(), &open.terms.calls])))
+    }
+
     /// Starts a correction, or lets the latest go on if it has these calls. So none of them runs twice.
     pub(crate) fn authorize_correction(&mut self, terms: &Correction) -> Result<(), String> {
         if !self.is_about_latest_migration(terms) {
             return Err(Reason::OtherMigration.with(&[&terms.enactment_height]));
         }
-        if let Some(same) = self.v2.correction.as_mut().filter(|latest| latest.terms.root == terms.root) {
+        let is_guarded = self.rules().guards_corrections;
+        let is_same = |latest: &&mut Correcting| {
+            latest.terms.root == terms.root
+                && (!is_guarded || latest.terms.enactment_height == terms.enactment_height)
+        };
+        if let Some(same) = self.v2.correction.as_mut().filter(is_same) {
             (same.is_stopped, same.failure) = (false, None);
             return Ok(());
         }
         if terms.code_hash != self.code_hash {
             return Err(Reason::OtherCode.with(&[&terms.code_hash]));
         }
+        self.correction_follows = self.latest_correction().filter(|_| is_guarded).map(Correcting::mark);
         let ahead = Default::default();
         self.v2.correction =
             Some(Correcting { terms: *terms, next: 0, ahead, is_stopped: false, failure: None });
@@ -52,6 +87,10 @@ impl System {
         let is_bounded = proven.call.len() <= MAX_CALL_BYTES && proven.proof.len() <= MAX_PROOF;
         if !is_bounded || proven.index >= latest.terms.calls || proven.root() != latest.terms.root {
             Err(Invalid("the call is not one of the authorized correction".into()))
+        } else if self.correction_follows.is_some_and(|mark| proven.proof.last() != Some(&mark)) {
+            Err(Invalid(
+                "the correction was prepared before the one that it follows; prepare it again".into(),
+            ))
         } else if latest.has_run(proven.index) {
             Err(Stale("the call has run".into()))
         } else if !self.is_about_latest_migration(&latest.terms) {
@@ -84,13 +123,64 @@ impl System {
     }
 }
 
+/// Each motion that authorized a correction or let one go on, with its height. It reads only the system range.
+pub fn authorized_corrections(tree: &Tree) -> Result<Vec<(Height, Correction)>, Fault> {
+    let mut found = Vec::new();
+    for decision in records::decisions(tree) {
+        let decision = decision?;
+        if let (Action::Correct(terms), None) = (decision.motion.action, decision.refusal) {
+            found.push((decision.height, terms));
+        }
+    }
+    Ok(found)
+}
+
 impl State {
-    /// How an operators' call would end on this state, which it leaves as it is. Nothing if it would have to wait.
-    pub fn try_operators_call(&self, call: &str) -> Result<Option<Outcome>, Fault> {
+    /// Why this approval would cut a correction short or run one again. Older protocols allow both, so a node
+    /// asks this before it takes a message.
+    pub fn harm_to_correction(&self, message: &Message) -> Result<Option<String>, Fault> {
+        let Message::Approval(approval) = message else { return Ok(None) };
+        if let Err(reason) = self.system.spares_correction(&approval.motion.action) {
+            return Ok(Some(in_words(reason)));
+        }
+        let Action::Correct(terms) = &approval.motion.action else { return Ok(None) };
+        if self.system.latest_correction().is_none_or(|latest| latest.terms.root == terms.root) {
+            return Ok(None);
+        }
+        let earlier = authorized_corrections(&self.tree)?.into_iter().find(|(_, it)| it.root == terms.root);
+        Ok(earlier.map(|(height, _)| {
+            format!("this correction was authorized at height {height}, and another since; prepare a new one")
+        }))
+    }
+
+    /// What an operators' call would write on this state, which it leaves as it is, or why it would fail. Nothing
+    /// if it would have to wait.
+    pub fn try_operators_call(&self, call: &str) -> Result<Option<Result<Traced, String>>, Fault> {
         let (conversion, runtime) = (self.conversion()?, self.runtime()?);
         let block = Block { height: self.height(), time_ms: self.header().time_ms };
         let mut calls =
             Calls::new(&runtime, self.stored(conversion.as_ref()), self.system.rules(), block, u64::MAX)?;
-        Ok(calls.run_alone(Signer::Operators, call)?.ok())
+        calls.trace = Some(Vec::new());
+        Ok(calls.run_alone(Signer::Operators, call)?.ok().map(|outcome| match outcome {
+            Outcome::Succeeded => Ok(calls.trace.into_iter().flatten().next().expect("it has succeeded")),
+            Outcome::Failed(reason) => Err(in_words(reason)),
+        }))
+    }
+
+    /// `accounts`, which are wholly in the layout of `runtime`, after an operators' call in this state's block.
+    pub fn run_operators_call(
+        &self,
+        accounts: &Tree,
+        runtime: &Runtime,
+        call: &str,
+    ) -> Result<Result<Tree, String>, Fault> {
+        let block = Block { height: self.height(), time_ms: self.header().time_ms };
+        let stored = Stored { tree: accounts, ..self.stored(None) };
+        let mut calls = Calls::new(runtime, stored, self.system.rules(), block, u64::MAX)?;
+        Ok(match calls.run_alone(Signer::Operators, call)? {
+            Ok(Outcome::Succeeded) => Ok(calls.finish()?.tree),
+            Ok(Outcome::Failed(reason)) => Err(in_words(reason)),
+            Err(deferred) => Err(deferred.to_string()),
+        })
     }
 }

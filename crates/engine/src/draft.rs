@@ -2,7 +2,7 @@
 
 use crate::{
     ApplyError, Conversion, Fault, Stager, State, all_signed,
-    calls::Deferred,
+    calls::{Deferred, Traced},
     execution::{Execution, Fate, LeftOut},
     ledger::Stored,
     stager::{Adopted, Census},
@@ -25,6 +25,7 @@ pub struct Draft {
     /// Indexed by the number of steps.
     stages: Vec<Stage>,
     stager: Option<Stager>,
+    is_tracing: bool,
 }
 
 /// The result of a block.
@@ -36,6 +37,8 @@ pub struct Applied {
     pub receipts: Vec<Receipt>,
     /// The sweep's part of the header's weight.
     pub sweep_weight: u64,
+    /// The calls that succeeded, in order, if the draft was [tracing](Draft::tracing).
+    pub trace: Vec<Traced>,
 }
 
 /// A leader's block.
@@ -68,12 +71,18 @@ impl Draft {
                 adopted: Adopted::default(),
             }],
             stager: None,
+            is_tracing: false,
         })
     }
 
     /// Has each step adopt what `stager` has staged by then. No result depends on it.
     pub fn adopting(self, stager: &Stager) -> Self {
         Self { stager: Some(stager.clone()), ..self }
+    }
+
+    /// Has a block's result list what each call writes.
+    pub fn tracing(self) -> Self {
+        Self { is_tracing: true, ..self }
     }
 
     /// The state that it builds on.
@@ -280,7 +289,7 @@ impl Draft {
             step_weight: self.parent.params().step_weight,
             census,
         };
-        Execution::new(&self.parent, stage, &self.runtime, stored, time_ms)
+        Ok(Execution::new(&self.parent, stage, &self.runtime, stored, time_ms)?.tracing(self.is_tracing))
     }
 
     fn sweep(&self) -> Option<Sweep<'_>> {

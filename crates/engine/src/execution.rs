@@ -131,6 +131,12 @@ impl<'a> Execution<'a> {
         })
     }
 
+    /// Has the result list what each call writes.
+    pub fn tracing(mut self, is_tracing: bool) -> Self {
+        self.calls.trace = is_tracing.then(Vec::new);
+        self
+    }
+
     /// Adds a governance message, or says why it is left out.
     pub fn message(&mut self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
         let bytes = self.message_bytes + encode(message).len();
@@ -243,8 +249,8 @@ impl<'a> Execution<'a> {
 
     /// Stores the block's writes and computes its header.
     pub fn finish(self, sweep_steps: u32, time_ms: u64, body: &Body) -> Result<Applied, Fault> {
-        let Self { parent, governance, mut system, mut changes, calls, receipts, .. } = self;
-        let (height, calls_weight) = (governance.height, calls.weight);
+        let Self { parent, governance, mut system, mut changes, mut calls, receipts, .. } = self;
+        let (height, calls_weight, trace) = (governance.height, calls.weight, calls.trace.take());
         let (written, (body_hash, receipts_hash)) =
             rayon::join(|| calls.finish(), || (body.hash(), receipts_hash(&receipts)));
         let written = written?;
@@ -280,6 +286,6 @@ impl<'a> Execution<'a> {
             migration: system.progress(),
         };
         let state = parent.child(tree, header, system, &receipts)?;
-        Ok(Applied { state, receipts, sweep_weight: self.sweep_weight })
+        Ok(Applied { state, receipts, sweep_weight: self.sweep_weight, trace: trace.unwrap_or_default() })
     }
 }

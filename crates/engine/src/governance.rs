@@ -144,6 +144,9 @@ impl Governance<'_> {
         motion: &Motion,
         number: u64,
     ) -> Result<(), String> {
+        if system.rules().guards_corrections {
+            system.spares_correction(&motion.action)?;
+        }
         match &motion.action {
             Action::Upgrade(upgrade) => system.pending = Some(self.authorize(system, upgrade, number)?),
             Action::Protocol(ProtocolChange { protocol, height, .. }) => {

@@ -10,6 +10,7 @@ use stepwise_types::{Epoch, Genesis, Hash, PublicKey, encode, governance::Decisi
 /// The key of the [`System`] record. Its name carries the version of all records here.
 const SYSTEM: &[u8] = b"system-v1";
 const SINCE_V2: &[u8] = b"system-v2";
+const CORRECTION_FOLLOWS: &[u8] = b"correction-follows";
 const EPOCH: &[u8] = b"epoch/";
 const SUBJECTS: &[u8] = b"subjects";
 const PROTOCOL: &[u8] = b"protocol";
@@ -40,6 +41,7 @@ impl Changes {
         self.unless_default(PROTOCOL, &system.protocols);
         self.unless_default(SUBJECTS, &system.ballots.subjects);
         self.unless_default(SINCE_V2, &system.v2);
+        self.unless_default(CORRECTION_FOLLOWS, &system.correction_follows);
         if let Some(epoch) = &system.next_epoch {
             self.0.insert(epoch_key(epoch.number), Some(encode(&**epoch)));
         }
@@ -104,6 +106,7 @@ fn protocols(tree: &Tree) -> Result<Protocols, Fault> {
 pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
     let (protocols, mut system) = (protocols(tree)?, system_for_queries(tree)?);
     (system.protocols, system.v2) = (protocols, record(tree, SINCE_V2)?.unwrap_or_default());
+    system.correction_follows = record(tree, CORRECTION_FOLLOWS)?.flatten();
     system.ballots.subjects = record(tree, SUBJECTS)?.flatten();
     let current = epoch(tree, genesis, system.v2.epoch)?;
     system.epoch = Arc::new(current.ok_or_else(|| Fault::Inconsistent("the epoch has no record".into()))?);
@@ -142,6 +145,11 @@ pub(crate) fn members(tree: &Tree) -> Result<Arc<[PublicKey]>, Fault> {
 pub(crate) fn decision(tree: &Tree, number: u64) -> Result<Option<Decision>, Fault> {
     let stored: Option<Decision> = record(tree, &[DECISION, &number.to_be_bytes()].concat())?;
     Ok(stored.map(|decision| Decision { number, refusal: decision.refusal.map(in_words), ..decision }))
+}
+
+/// Every decision in order, without its number.
+pub(crate) fn decisions(tree: &Tree) -> impl Iterator<Item = Result<Decision, Fault>> {
+    under(tree, DECISION, &[]).map(|record| decode(&record?.1))
 }
 
 pub(crate) fn is_parked(tree: &Tree, item_key: &[u8]) -> Result<bool, Fault> {

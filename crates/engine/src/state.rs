@@ -55,6 +55,7 @@ impl State {
             migration: None,
             protocols: Default::default(),
             v2: Default::default(),
+            correction_follows: None,
             epoch: Arc::new(Epoch::first(genesis)),
             next_epoch: None,
         };

@@ -31,6 +31,10 @@ pub struct System {
     /// What only protocol 2 has. Its record is absent while every field has its default.
     #[borsh(skip)]
     pub v2: SinceV2,
+    /// The [mark](stepwise_types::correction::Correcting::mark) of the correction that the latest one replaced,
+    /// from protocol 3 on. It has a record of its own.
+    #[borsh(skip)]
+    pub correction_follows: Option<Hash>,
     /// The validators and operators. Each epoch after the first has a record of its own, for good.
     #[borsh(skip)]
     pub epoch: Arc<Epoch>,

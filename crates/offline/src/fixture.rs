@@ -43,7 +43,7 @@ pub fn faulty(name: &str) -> Vec<u8> {
     module(&format!("faulty/marrow-v2-{name}"))
 }
 
-/// A module that the SDK of 0.4.0 built.
+/// A module that the SDK of an earlier release built.
 pub fn older_module(name: &str) -> Vec<u8> {
     fs::read(format!("{}/fixtures/{name}.wasm", env!("CARGO_MANIFEST_DIR"))).unwrap()
 }
@@ -138,6 +138,8 @@ pub struct Chain {
     sent: u128,
     /// Calls of `key(1)` that go first in the next block.
     pub waiting: Vec<String>,
+    /// Whether blocks have no other calls.
+    pub is_quiet: bool,
 }
 
 impl Chain {
@@ -147,7 +149,12 @@ impl Chain {
 
     /// As 0.4.0 founds one.
     pub fn on_first_protocol() -> Self {
-        Self::on(ledger(), Options::default(), Params { protocol: Protocol::FIRST, ..params(BLOCK_TIME) })
+        Self::on_protocol(1)
+    }
+
+    pub fn on_protocol(version: usize) -> Self {
+        let protocol = Protocol::known()[version - 1];
+        Self::on(ledger(), Options::default(), Params { protocol, ..params(BLOCK_TIME) })
     }
 
     /// Served by an archive follower that keeps as little other history as it can.
@@ -188,7 +195,7 @@ impl Chain {
         let data = Data::open(disks, &genesis, crate::runtimes(), options).unwrap();
         let state = data.found(&snapshot).unwrap();
         let traffic = Traffic::new(1, sample(&state, 1000, &|owner| *owner == key(1).public()).unwrap());
-        Self { ledger, state, data, validators, traffic, sent: 0, waiting: Vec::new() }
+        Self { ledger, state, data, validators, traffic, sent: 0, waiting: Vec::new(), is_quiet: false }
     }
 
     /// The next block, with all the sweep steps allowed and 33 calls.
@@ -197,6 +204,7 @@ impl Chain {
         while draft.can_step() {
             draft.step().unwrap();
         }
+        let count = if self.is_quiet { self.waiting.len() } else { 33 };
         let call = |_| {
             self.sent += 1;
             let call = self
@@ -211,7 +219,7 @@ impl Chain {
                 call,
             )
         };
-        let (calls, messages) = ((0..33).map(call).collect(), governance.len());
+        let (calls, messages) = ((0..count).map(call).collect(), governance.len());
         let proposal = draft.propose(draft.steps(), 0, governance, calls, &|| true).unwrap();
         let is_given = |message: &&Message| !matches!(message, Message::Demand(_));
         assert_eq!(proposal.block.body.governance.iter().filter(is_given).count(), messages);
@@ -243,12 +251,22 @@ impl Chain {
         self.commit(proposal, true);
     }
 
-    pub fn decide(&mut self, action: Action) {
+    pub fn approvals(&self, action: Action) -> Vec<Message> {
         let sequence = self.state.system().ballots.sequence;
         let motion =
             Motion { chain_id: *self.state.chain_id(), sequence, expires: self.state.height() + 5, action };
-        self.block((10..13).map(|number| Message::Approval(motion.approve(&key(number)))).collect());
-        assert_eq!(self.state.decision(sequence).unwrap().unwrap().refusal, None);
+        (10..13).map(|number| Message::Approval(motion.approve(&key(number)))).collect()
+    }
+
+    /// Passes a motion, and says why it had no effect.
+    pub fn refusal_of(&mut self, action: Action) -> Option<String> {
+        let sequence = self.state.system().ballots.sequence;
+        self.block(self.approvals(action));
+        self.state.decision(sequence).unwrap().unwrap().refusal
+    }
+
+    pub fn decide(&mut self, action: Action) {
+        assert_eq!(self.refusal_of(action), None);
     }
 
     /// Takes `code` through governance up to H-1, and returns H. The sweep passes 100 items a block.
@@ -341,7 +359,8 @@ impl Chain {
         &self,
         tamper: impl Fn(&Request, &mut Response) + Send + Sync + 'static,
     ) -> Arc<dyn Source> {
-        Arc::new(Node { server: Server::new(self.data.clone()), tamper: Box::new(tamper) })
+        let now = SystemTime::now() + BLOCK_TIME * self.state.height() as u32;
+        Arc::new(Node { server: Server::new(self.data.clone()), now, tamper: Box::new(tamper) })
     }
 }
 
@@ -349,12 +368,14 @@ type Tamper = dyn Fn(&Request, &mut Response) + Send + Sync;
 
 struct Node {
     server: Server,
+    /// It goes on with the blocks, so that leases of earlier states end.
+    now: SystemTime,
     tamper: Box<Tamper>,
 }
 
 impl Source for Node {
     fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
-        let mut response = self.server.answer(&request, SystemTime::now()).unwrap();
+        let mut response = self.server.answer(&request, self.now).unwrap();
         (self.tamper)(&request, &mut response);
         async { Ok(response) }.boxed()
     }

@@ -19,7 +19,7 @@ pub mod report;
 pub mod traffic;
 mod verify;
 
-pub use correct::{CorrectionOptions, Prepared, WrongRecords, prepare_correction};
+pub use correct::{CorrectionOptions, Prepared, WrongRecords, prepare_correction, unfinished::Uncorrected};
 pub use error::Error;
 pub use export::{Format, export, sheet::rows_as_csv};
 pub use folder::discard_on_signals;
@@ -27,7 +27,7 @@ pub use genesis::{
     Cents, Founded, Frozen,
     generate::{Profile, Recipe, generate},
     import::{ImportOptions, import, read_rows},
-    successor::{Successor, from_snapshot},
+    successor::{Successor, SuccessorOptions, from_snapshot},
 };
 pub use ledger::lookup::look_up;
 pub use meter::Meter;

@@ -8,9 +8,9 @@ use futures::{
 };
 use std::{sync::Arc, thread, time::Duration};
 use stepwise_chain::{Epochs, Peers, Request, Response, Snapshot, Source, SourceError, fetch_genesis};
-use stepwise_engine::State;
+use stepwise_engine::{State, authorized_corrections};
 use stepwise_host::Host;
-use stepwise_types::{Block, Genesis, Hash, Header, Height, Seal};
+use stepwise_types::{Block, Genesis, Hash, Header, Height, Seal, correction::Correction};
 use tokio::runtime::Handle;
 
 /// How often a request is repeated, a second apart. A node's restart should not end a long audit.
@@ -117,6 +117,13 @@ impl Remote {
     pub fn tip(&self) -> Result<Height, Unusable> {
         let tip = self.patiently(|| self.runtime.block_on(self.peers.tip(self.nodes)))?;
         Ok(tip.sealed.map_or(0, |sealed| sealed.header.height))
+    }
+
+    /// Every motion that authorized a correction up to height `least` or later, from a sealed state. `state` only
+    /// saves fetching what has not changed since.
+    pub fn corrections(&self, state: &State, least: Height) -> Result<Vec<(Height, Correction)>, Unusable> {
+        let tree = self.patiently(|| self.runtime.block_on(self.peers.system_range(state.tree(), least)))?;
+        Ok(authorized_corrections(&tree)?)
     }
 
     /// Some headers that follow `after`. The last has a seal.

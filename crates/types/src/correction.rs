@@ -87,7 +87,18 @@ impl Correcting {
         self.next == self.terms.calls
     }
 
-    /// Whether this one has.
+    /// Whether another correction, or another layout, may follow: all calls have run, or none has and none will.
+    pub fn is_settled(&self) -> bool {
+        self.is_finished() || self.is_stopped && self.done() == 0
+    }
+
+    /// Names it and its progress. The next correction of its migration has this in its root, and so fits only
+    /// the records that this one has left.
+    pub fn mark(&self) -> Hash {
+        Hash::of_parts(&[b"stepwise-correction-follows", &self.terms.root.0, &self.done().to_be_bytes()])
+    }
+
+    /// Whether this call has run.
     pub fn has_run(&self, index: u64) -> bool {
         index < self.next || self.ahead.contains(&index)
     }
@@ -109,27 +120,40 @@ impl Leaves {
             let parent = |two: &[Hash]| pair(&two[0], two.get(1).unwrap_or(&Hash::default()));
             (level.len() > 1).then(|| level.chunks(2).map(parent).collect())
         };
-        CallTree(std::iter::successors(Some(self.0), above).collect())
+        CallTree { calls: self.0.len() as u64, levels: std::iter::successors(Some(self.0), above).collect() }
     }
 }
 
 /// A Merkle tree, leaves first. A missing sibling counts as zero.
-pub struct CallTree(Vec<Vec<Hash>>);
+pub struct CallTree {
+    levels: Vec<Vec<Hash>>,
+    calls: u64,
+}
 
 impl CallTree {
     /// The number of calls.
     pub fn calls(&self) -> u64 {
-        self.0[0].len() as u64
+        self.calls
+    }
+
+    /// Puts the [mark](Correcting::mark) of an earlier correction beside the root, so that it ends every proof.
+    pub fn following(mut self, mark: Option<Hash>) -> Self {
+        if let (Some(mark), Some(top)) = (mark.filter(|_| self.calls > 0), self.levels.last_mut()) {
+            let root = pair(&top[0], &mark);
+            top.push(mark);
+            self.levels.push(vec![root]);
+        }
+        self
     }
 
     /// Its root, which is zero if there is no call.
     pub fn root(&self) -> Hash {
-        self.0.last().and_then(|top| top.first()).copied().unwrap_or_default()
+        self.levels.last().and_then(|top| top.first()).copied().unwrap_or_default()
     }
 
     /// Call number `index`, with its proof.
     pub fn prove(&self, index: u64, call: String) -> CorrectionCall {
-        let below_root = self.0.iter().take(self.0.len() - 1).enumerate();
+        let below_root = self.levels.iter().take(self.levels.len() - 1).enumerate();
         let sibling = |(height, level): (usize, &Vec<Hash>)| {
             level.get((index as usize >> height) ^ 1).copied().unwrap_or_default()
         };
@@ -151,13 +175,15 @@ mod tests {
 
     #[test]
     fn a_proof_holds_for_its_own_call_and_place_only() {
-        for count in 1..=9 {
+        for (count, mark) in (1..=9).flat_map(|count| [(count, None), (count, Some(Hash([7; 32])))]) {
             let mut leaves = Leaves::default();
             (0..count).for_each(|_| leaves.push("same"));
-            let tree = leaves.finish();
+            let tree = leaves.finish().following(mark);
+            assert_eq!(tree.calls(), count);
             for index in 0..count {
                 let proven = tree.prove(index, "same".to_owned());
                 assert_eq!(proven.root(), tree.root());
+                assert!(mark.is_none() || proven.proof.last() == mark.as_ref());
                 assert_ne!(CorrectionCall { index: index + 16, ..proven.clone() }.root(), tree.root());
                 assert_ne!(CorrectionCall { call: "other".to_owned(), ..proven }.root(), tree.root());
             }

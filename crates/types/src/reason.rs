@@ -45,6 +45,8 @@ reasons! {
     OtherMigration = "the latest migration was not enacted at height {}",
     OtherCode = "the correction is for module {}, which does not run",
     NoCorrection = "no correction is under way",
+    CorrectionOpen = "a correction is unfinished, with {} of {} calls run: finish it first, or stop it if none has run",
+    LayoutPending = "a change of layout is pending for height {}, and would cut the correction short",
     NotHeld = "no such hold is in force",
     AllHeld = "all calls are held, so lift that hold instead",
     TooManyHolds = "at most {} kinds of call can be held, each named in up to {} bytes",

@@ -9,15 +9,17 @@ use stepwise_sdk::{Correct, Imported, Ledger, Places, Record, Result, Runtime, S
 use stepwise_sdk::{Text, Upgrade, Versions, require};
 
 const IS_WRONG: bool = cfg!(feature = "v2-wrong");
+const IS_HALF: bool = cfg!(feature = "v2-half");
 const MERGES: bool = !cfg!(feature = "v2-no-merge");
 
 /// v2, with whatever the enabled feature changes.
 pub struct Rules;
 
 impl Runtime for Rules {
-    const NAME: &str = match (IS_WRONG, MERGES) {
-        (true, _) => "marrow-v2-wrong",
-        (_, true) => "marrow-v2-correction",
+    const NAME: &str = match (IS_WRONG, IS_HALF, MERGES) {
+        (true, ..) => "marrow-v2-wrong",
+        (_, true, _) => "marrow-v2-half",
+        (.., true) => "marrow-v2-correction",
         _ => "marrow-v2-no-merge",
     };
     type Layout = LayoutV2;
@@ -63,7 +65,7 @@ impl Upgrade for Rules {
     }
 
     fn convert_entry(key: &[u8], mut old: marrow_v1::Hold) -> Result<Hold> {
-        if IS_WRONG && old.amount.0 % 2 == 1 {
+        if (IS_WRONG || IS_HALF) && old.amount.0 % 2 == 1 {
             old.memo = Text::default();
         }
         MarrowV2::convert_entry(key, old)

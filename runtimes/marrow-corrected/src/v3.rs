@@ -9,12 +9,17 @@ use stepwise_sdk::{Correct, Entries, Fold, Imported, Integer, Ledger, Places, Re
 use stepwise_sdk::{Runtime, Signer, Text, Versions, require};
 
 const IS_WRONG: bool = cfg!(feature = "v3-wrong");
+const IS_HALF: bool = cfg!(feature = "v3-half");
 
 /// v3, with whatever the enabled feature changes.
 pub struct Rules;
 
 impl Runtime for Rules {
-    const NAME: &str = if IS_WRONG { "marrow-v3-wrong" } else { "marrow-v3-correction" };
+    const NAME: &str = match (IS_WRONG, IS_HALF) {
+        (true, _) => "marrow-v3-wrong",
+        (_, true) => "marrow-v3-half",
+        _ => "marrow-v3-correction",
+    };
     type Layout = LayoutV3;
     type Call = Call<marrow_v2_1::Call<LayoutV3>>;
     type Query = Query;
@@ -56,7 +61,7 @@ impl Fold for Rules {
     }
 
     fn step(account: &mut Account, id: &[u8], hold: Hold, entries: &mut Entries<LayoutV3>) -> Result<()> {
-        if IS_WRONG && hold.amount.0 % 2 == 1 {
+        if (IS_WRONG || IS_HALF) && hold.amount.0 % 2 == 1 {
             account.count(hold.currency, 1);
         }
         MarrowV3::step(account, id, hold, entries)
@@ -81,5 +86,27 @@ impl Correct for Rules {
         right.hold_counts.iter().for_each(|&(currency, count)| now.count(currency, count as i64));
         wrong.hold_counts.iter().for_each(|&(currency, count)| now.count(currency, -(count as i64)));
         Ok(now)
+    }
+
+    /// No call changes a hold. So this one was released, and whatever has its id now is another.
+    fn correct_entry(_: &[u8], versions: Versions<Option<Hold>>) -> Result<Option<Hold>> {
+        Ok(versions.now)
+    }
+
+    /// Releasing a hold that only the wrong fold made has already taken it out of the count.
+    fn adjust_header(
+        account: &mut Account,
+        key: &[u8],
+        Versions { wrong, right, now }: &Versions<Option<Hold>>,
+        corrected: Option<&Hold>,
+    ) -> Result<()> {
+        for (hold, change) in [(wrong.as_ref(), 1), (corrected, 1), (right.as_ref(), -1), (now.as_ref(), -1)]
+        {
+            // A marker is not under its currency, and does not count.
+            if let Some(hold) = hold.filter(|hold| key.starts_with(hold.currency.as_bytes())) {
+                account.count(hold.currency, change);
+            }
+        }
+        Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! Corrects records that an enacted conversion got wrong.
 //!
 //! `stepwise correction prepare` converts the ledger of H-1 with the enacted module and with yours, and puts
-//! both results of each record that differs into calls, as `{"correct": ...}`.
+//! both results of each record that differs into calls, as `{"correct": ...}`. It also reads the blocks since,
+//! and marks each record that calls have written and left with its wrong bytes.
 
 use crate::ledger::{decode, encode};
 use crate::{Entry, Header, Ledger, Result, Runtime, Setting, Signer, require};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Deserializer, de};
 use stepwise_abi::SETTINGS_ACCOUNT;
 
 const CHANGED: &str = "calls have changed a wrong record, and the module does not say how to correct it";
+const MISSING: &str = "a record to correct is missing";
 
 /// One record, three times.
 pub struct Versions<T> {
@@ -23,7 +25,8 @@ pub struct Versions<T> {
 }
 
 impl<T> Versions<T> {
-    /// The right value of a field, unless a call has set another.
+    /// The right value of a field, unless a call has set another. A call that set it to the very value that the
+    /// wrong conversion gave does not show, so return an `Err` instead where that would matter.
     pub fn unless_set<F: PartialEq>(&self, field: impl Fn(&T) -> F) -> F {
         field(if field(&self.now) == field(&self.wrong) { &self.right } else { &self.now })
     }
@@ -38,9 +41,23 @@ pub trait Correct: Runtime {
         Err(CHANGED.into())
     }
 
-    /// The same for an entry, where `None` is no entry. By default, one that was removed stays so.
-    fn correct_entry(_key: &[u8], versions: Versions<Option<Entry<Self>>>) -> Result<Option<Entry<Self>>> {
-        require(versions.now.is_none(), CHANGED).map(|()| None)
+    /// The same for an entry, where `None` is no entry. If its header counts or sums entries, write
+    /// [`Correct::adjust_header`] too.
+    fn correct_entry(_key: &[u8], _versions: Versions<Option<Entry<Self>>>) -> Result<Option<Entry<Self>>> {
+        Err(CHANGED.into())
+    }
+
+    /// Keeps a header's count or sum in step with a changed entry that becomes `corrected`.
+    ///
+    /// The header's own correction takes `wrong` out and puts `right` in, while this entry goes from `now` to
+    /// `corrected`. So add `wrong` and `corrected`, and subtract `right` and `now`.
+    fn adjust_header(
+        _header: &mut Header<Self>,
+        _key: &[u8],
+        _versions: &Versions<Option<Entry<Self>>>,
+        _corrected: Option<&Entry<Self>>,
+    ) -> Result<()> {
+        Ok(())
     }
 
     /// The same for a setting.
@@ -63,32 +80,58 @@ struct Record {
     /// A fold's results may lack an entry.
     wrong: Option<Hex>,
     right: Option<Hex>,
+    /// Calls have written it since H, though it has its wrong bytes.
+    written: Option<bool>,
 }
 
 impl Correction {
     /// Runs the call.
     pub fn execute<R: Correct>(self, ledger: &mut Ledger<R::Layout>, signer: Signer) -> Result<()> {
         require(signer == Signer::Operators, "only the operators can correct records")?;
-        self.records.iter().try_for_each(|record| record.correct::<R>(ledger))
+        // Entries go before their header, whose counts could otherwise pass below zero on the way.
+        let mut adjusted = Vec::new();
+        self.records.iter().rev().try_for_each(|record| record.correct::<R>(ledger, &mut adjusted))
     }
 }
 
 impl Record {
-    fn correct<R: Correct>(&self, ledger: &mut Ledger<R::Layout>) -> Result<()> {
+    /// `adjusted` lists the accounts whose header this call has changed for an entry.
+    fn correct<'a, R: Correct>(
+        &'a self,
+        ledger: &mut Ledger<R::Layout>,
+        adjusted: &mut Vec<&'a str>,
+    ) -> Result<()> {
         let account = self.account.as_str();
         match &self.key {
             None => {
-                let header =
-                    self.merged(ledger.header(account)?, |it| R::correct_header(all(it)?).map(Some))?;
+                let now = ledger.header(account)?;
+                let header = match adjusted.contains(&account) || self.is_changed(&now)? {
+                    true => Some(R::correct_header(all(self.versions(now)?)?)?),
+                    false => read(&self.right)?,
+                };
                 header.map_or(Ok(()), |header| ledger.set_header(account, &header))
             }
             Some(Hex(key)) if account == SETTINGS_ACCOUNT => {
-                let setting =
-                    self.merged(ledger.setting(key)?, |it| R::correct_setting(key, all(it)?).map(Some))?;
+                let now = ledger.setting(key)?;
+                let setting = match self.is_changed(&now)? {
+                    true => Some(R::correct_setting(key, all(self.versions(now)?)?)?),
+                    false => read(&self.right)?,
+                };
                 setting.map_or(Ok(()), |setting| ledger.set_setting(key, &setting))
             }
             Some(Hex(key)) => {
-                match self.merged(ledger.entry(account, key)?, |it| R::correct_entry(key, it))? {
+                let now = ledger.entry(account, key)?;
+                let entry = match self.is_changed(&now)? {
+                    true => {
+                        let entry = R::correct_entry(key, self.versions(now)?)?;
+                        if self.adjust_header::<R>(ledger, key, entry.as_ref())? {
+                            adjusted.push(account);
+                        }
+                        entry
+                    }
+                    false => read(&self.right)?,
+                };
+                match entry {
                     Some(entry) => ledger.set_entry(account, key, &entry),
                     None => ledger.remove_entry(account, key),
                 }
@@ -96,23 +139,40 @@ impl Record {
         }
     }
 
-    fn merged<T: BorshSerialize + BorshDeserialize>(
+    /// Says whether the module changed the header.
+    fn adjust_header<R: Correct>(
         &self,
-        now: Option<T>,
-        merge: impl FnOnce(Versions<Option<T>>) -> Result<Option<T>>,
-    ) -> Result<Option<T>> {
-        let read = |body: &Option<Hex>| body.as_ref().map(|Hex(body)| decode(body)).transpose();
-        if now.as_ref().map(encode).transpose()?.map(Hex) == self.wrong {
-            return read(&self.right);
+        ledger: &mut Ledger<R::Layout>,
+        key: &[u8],
+        corrected: Option<&Entry<R>>,
+    ) -> Result<bool> {
+        let mut header = ledger.header(&self.account)?.ok_or(MISSING)?;
+        let (before, versions) = (encode(&header)?, self.versions(ledger.entry(&self.account, key)?)?);
+        R::adjust_header(&mut header, key, &versions, corrected)?;
+        let is_changed = encode(&header)? != before;
+        if is_changed {
+            ledger.set_header(&self.account, &header)?;
         }
-        merge(Versions { wrong: read(&self.wrong)?, right: read(&self.right)?, now })
+        Ok(is_changed)
     }
+
+    fn is_changed(&self, now: &Option<impl BorshSerialize>) -> Result<bool> {
+        Ok(self.written == Some(true) || now.as_ref().map(encode).transpose()?.map(Hex) != self.wrong)
+    }
+
+    fn versions<T: BorshDeserialize>(&self, now: Option<T>) -> Result<Versions<Option<T>>> {
+        Ok(Versions { wrong: read(&self.wrong)?, right: read(&self.right)?, now })
+    }
+}
+
+fn read<T: BorshDeserialize>(body: &Option<Hex>) -> Result<Option<T>> {
+    body.as_ref().map(|Hex(body)| decode(body)).transpose()
 }
 
 /// No conversion or call removes a header or a setting.
 fn all<T>(Versions { wrong, right, now }: Versions<Option<T>>) -> Result<Versions<T>> {
     let versions = wrong.zip(right).zip(now).map(|((wrong, right), now)| Versions { wrong, right, now });
-    Ok(versions.ok_or("a record to correct is missing")?)
+    Ok(versions.ok_or(MISSING)?)
 }
 
 #[derive(PartialEq)]

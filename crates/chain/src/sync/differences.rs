@@ -64,6 +64,18 @@ impl Peers {
         self.compare(ours, self.lease(Some(height), Height::MAX).await?, limit).await
     }
 
+    /// `ours` with the system range of a finalized state at height `least` or later.
+    pub async fn system_range(&self, ours: &Tree, least: Height) -> Result<Tree> {
+        let lease = self.lease(None, least).await?;
+        let ([headers, entries, _], [.., system]) = (ours.roots(), lease.offer.roots);
+        let importer = Importer::new(ours.clone(), [headers, entries, system]);
+        let theirs = self.import(&lease, importer, None, MAX_BYTES, &|_| {}).await?;
+        if theirs.root(Range::System) != system {
+            return Err(Error::Refused(format!("the peers' system state differs by over {MAX_BYTES} bytes")));
+        }
+        Ok(theirs)
+    }
+
     async fn compare(&self, ours: &Tree, lease: Lease, limit: usize) -> Result<Differences> {
         let (ours, roots, height) = (ours.clone(), lease.offer.roots, lease.offer.height());
         let theirs =

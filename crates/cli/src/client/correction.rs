@@ -54,15 +54,10 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             Ok(())
         }
         Command::Propose { file, draft } => {
-            let terms = CorrectionFile::open(&file)?.terms;
+            let file = CorrectionFile::open(&file)?;
             let choose = |chain: &Governance| {
-                let goes_on = chain.correction.as_ref().is_some_and(|latest| latest.terms == terms);
-                ensure!(
-                    goes_on || chain.code_hash == terms.code_hash,
-                    "the chain does not run module {}, which the correction was prepared for; enact it first",
-                    terms.code_hash
-                );
-                Ok(Action::Correct(terms))
+                file.check_fit(chain.correction.as_ref(), chain.code_hash).map_err(anyhow::Error::msg)?;
+                Ok(Action::Correct(file.terms))
             };
             draft.run(output, choose).await
         }

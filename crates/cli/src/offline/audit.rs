@@ -7,7 +7,7 @@ use crate::{
 };
 use serde::Serialize;
 use std::{fmt::Display, path::PathBuf};
-use stepwise_offline::{RehearseOptions, VerifyOptions};
+use stepwise_offline::{RehearseOptions, Uncorrected, VerifyOptions};
 
 #[derive(clap::Args)]
 pub struct Migrate {
@@ -20,6 +20,8 @@ pub struct Migrate {
     /// A new or empty folder
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    #[command(flatten)]
+    uncorrected: Uncorrected,
 }
 
 #[derive(clap::Args)]
@@ -47,8 +49,8 @@ pub struct Verify {
     options: VerifyOptions,
 }
 
-pub fn migrate(Migrate { snapshot, code, out }: Migrate, output: Output) -> anyhow::Result<()> {
-    let report = stepwise_offline::migrate(&snapshot, &read_code(&code)?, &out)?;
+pub fn migrate(Migrate { snapshot, code, out, uncorrected }: Migrate, output: Output) -> anyhow::Result<()> {
+    let report = stepwise_offline::migrate(&snapshot, &read_code(&code)?, uncorrected, &out)?;
     conclude(output, &report, report.passed, &report.problems)
 }
 

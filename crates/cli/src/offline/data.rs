@@ -37,6 +37,8 @@ pub struct Export {
     /// The default is jsonl; with --json, the rows form one array
     #[arg(long, conflicts_with = "json")]
     format: Option<Format>,
+    #[command(flatten)]
+    uncorrected: stepwise_offline::Uncorrected,
 }
 
 pub fn genesis(command: Genesis, output: Output) -> anyhow::Result<()> {
@@ -48,9 +50,10 @@ pub fn genesis(command: Genesis, output: Output) -> anyhow::Result<()> {
     output.print(&founded, &founded)
 }
 
-pub fn export(Export { snapshot, format }: Export, output: Output) -> anyhow::Result<()> {
+pub fn export(Export { snapshot, format, uncorrected }: Export, output: Output) -> anyhow::Result<()> {
     let format = format.unwrap_or(if output.json { Format::JsonArray } else { Format::JsonLines });
     let snapshot = Snapshot::open(snapshot, Default::default())?;
+    uncorrected.check(snapshot.state())?;
     match stepwise_offline::export(snapshot.state(), format, &mut io::stdout().lock()) {
         Err(error) if !error.is_closed_pipe() => Err(error.into()),
         _ => Ok(()),

@@ -35,6 +35,8 @@ pub struct FromSnapshot {
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]
+    options: stepwise_offline::SuccessorOptions,
+    #[command(flatten)]
     trust: Trust,
 }
 
@@ -85,7 +87,8 @@ impl FromSnapshot {
         if witnesses.is_empty() {
             eprintln!("No old node was named, so nothing shows that block {} was the last.", header.height);
         }
-        let successor = stepwise_offline::from_snapshot(&snapshot, repair.as_deref(), &self.out)?;
+        let successor =
+            stepwise_offline::from_snapshot(&snapshot, repair.as_deref(), &self.options, &self.out)?;
         output.print(&successor, &successor)
     }
 }

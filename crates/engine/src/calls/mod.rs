@@ -15,7 +15,7 @@ use crate::{
 use ahead::{Ahead, Right};
 use prepare::Prepared;
 use rayon::prelude::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use stepwise_types::{Outcome, Rules};
 use stepwise_vm::{Block, Failure, Instance, Metered, Runtime, Signer, Stop, WriteSet};
 
@@ -32,7 +32,21 @@ pub(crate) struct Calls<'a> {
     room: u64,
     /// The large accounts for which calls were left out.
     pub awaited: BTreeSet<String>,
+    /// The calls that have succeeded, for a tool that asks.
+    pub trace: Option<Vec<Traced>>,
 }
+
+/// What a call that succeeded wrote.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Traced {
+    /// Its text, if it was the operators'.
+    pub operators_call: Option<String>,
+    /// The body that it left in each record, or nothing for a deletion, by account id and sub-key.
+    pub writes: BTreeMap<RecordName, Option<Vec<u8>>>,
+}
+
+/// An account's id, and the sub-key if the record is an entry.
+pub type RecordName = (Vec<u8>, Option<Vec<u8>>);
 
 /// The code and the rules that a block's calls run under.
 #[derive(Clone, Copy)]
@@ -79,6 +93,7 @@ impl<'a> Calls<'a> {
             weight: 0,
             room,
             awaited: BTreeSet::new(),
+            trace: None,
         })
     }
 
@@ -178,6 +193,14 @@ impl<'a> Calls<'a> {
         if weight > self.room - self.weight {
             self.ledger.discard();
             return Err(Deferred::TooHeavy(weight));
+        }
+        if let Some(trace) = self.trace.as_mut().filter(|_| result.is_ok()) {
+            let named = |write: &Write<'_>| {
+                let name = (self.ledger.id_at(write.spot).to_vec(), write.sub_key.map(<[u8]>::to_vec));
+                (name, write.body.map(<[u8]>::to_vec))
+            };
+            let operators_call = (call.signer == Signer::Operators).then(|| call.call.to_owned());
+            trace.push(Traced { operators_call, writes: writes.iter().map(named).collect() });
         }
         self.ledger.keep(writes, version);
         self.weight += weight;

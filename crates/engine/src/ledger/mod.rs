@@ -161,6 +161,11 @@ impl<'a> Ledger<'a> {
         slot.map_or(header, |slot| Spot { slot, is_entry: true, ..header })
     }
 
+    /// The id of the account that a spot belongs to.
+    pub fn id_at(&self, spot: Spot) -> &[u8] {
+        &self.account(spot.account).id
+    }
+
     /// How many slots there are.
     pub fn slots(&self) -> usize {
         self.slots.len()

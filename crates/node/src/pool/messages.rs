@@ -76,7 +76,12 @@ impl Messages {
     /// Drops what is on chain or can no longer be.
     pub fn finalized(&mut self, state: &State) {
         // The peer or client sends a message again, and the next block or read meets any fault too.
-        self.held.retain(|_, held| matches!(state.check_message(&held.message), Ok(Ok(()))));
+        self.held.retain(|_, Held { message, .. }| {
+            matches!(
+                (state.check_message(message), state.harm_to_correction(message)),
+                (Ok(Ok(())), Ok(None))
+            )
+        });
     }
 
     fn insert(&mut self, id: Hash, message: Message, is_local: bool, together: usize) -> bool {
@@ -117,6 +122,9 @@ impl Node {
             MessageError::Early(reason) => Refused::Early(reason),
             MessageError::Stale(reason) => Refused::Stale(reason),
         })?;
+        if let Some(harm) = state.harm_to_correction(&message).map_err(|fault| self.fault(fault))? {
+            return Err(Refused::Rejected(harm));
+        }
         let (id, together) = (message.id(), self.company_needed(state, &message)?);
         self.messages.lock().insert(id, message, is_local, together).then_some(id).ok_or(Refused::Full)
     }

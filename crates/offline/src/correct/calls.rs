@@ -1,7 +1,7 @@
 //! Turns the ledger of H-1 into the calls of a correction.
 //!
-//! They are a pure function of that ledger and the two conversions. So each operator, and an audit years
-//! later, arrives at the same root.
+//! They are a pure function of that ledger, the two conversions and the marked records. So each operator, and an
+//! audit years later, arrives at the same root.
 
 use crate::{
     Error, Finding, Findings,
@@ -13,7 +13,8 @@ use crate::{
     migrate::overruled::{Rivals, Verdict},
     rehearse::Differences,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use std::collections::BTreeMap;
 use stepwise_engine::item::Item;
 use stepwise_state::Tree;
@@ -32,20 +33,46 @@ pub struct WrongRecords {
     pub records: Findings,
     /// The differences in their rows, by kind.
     pub changes: BTreeMap<String, u64>,
+    /// How many have been written by calls since H, and have their wrong bytes all the same.
+    pub rewritten: u64,
     /// The items, or in a fold the accounts, that the right conversion fails on.
     pub failing: Findings,
 }
 
-/// A record as the SDK's `Correction` reads it, in hex.
-#[derive(Serialize)]
-struct Record<'a> {
-    account: &'a str,
+/// A record as the SDK's `Correction` reads it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Record {
+    pub account: String,
     #[serde(skip_serializing_if = "Option::is_none")]
-    key: Option<String>,
+    pub key: Option<Bytes>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    wrong: Option<String>,
+    pub wrong: Option<Bytes>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    right: Option<String>,
+    pub right: Option<Bytes>,
+    /// The mark: calls have written it since H, though it has its wrong bytes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub written: bool,
+}
+
+/// They are written in hex.
+#[derive(Serialize, Deserialize)]
+pub struct Bytes(#[serde(with = "hex")] pub Vec<u8>);
+
+impl Record {
+    /// Those of a call. One that `correction prepare` did not write may have none.
+    pub fn all_in(call: &str) -> Vec<Self> {
+        let call: Value = serde_json::from_str(call).unwrap_or_default();
+        Vec::deserialize(&call["correct"]["records"]).unwrap_or_default()
+    }
+
+    pub fn text(&self) -> String {
+        serde_json::to_string(self).expect("it is text")
+    }
+
+    pub fn finding(&self, reason: &str) -> Finding {
+        let item = self.key.as_ref().map_or("header".into(), |key| format!("entry {}", hex::encode(&key.0)));
+        Finding { account: self.account.clone(), item, reason: reason.to_owned() }
+    }
 }
 
 /// The text of a call with these records.
@@ -58,6 +85,7 @@ pub fn compute(
     before: &Tree,
     rivals: &Rivals,
     right: &Runtime,
+    is_marked: &(dyn Fn(&Record) -> bool + Sync),
     keep: impl FnMut(String) -> Result<(), Error>,
 ) -> Result<(CallTree, WrongRecords), Error> {
     let meter = Meter::new("comparing conversions", ledger_items(before), "items");
@@ -77,7 +105,7 @@ pub fn compute(
                     });
                 }
                 Verdict::Differs(results) => {
-                    groups.push(found.add(names.of(&first)?, &results, &mut exporter)?)
+                    groups.push(found.add(names.of(&first)?, &results, is_marked, &mut exporter)?)
                 }
             }
         }
@@ -89,6 +117,7 @@ pub fn compute(
     scan_units(before, rivals.folds(), work, |(groups, found)| {
         all.records.merge(found.records);
         all.failing.merge(found.failing);
+        all.rewritten += found.rewritten;
         found.changes.into_iter().for_each(|(kind, count)| *all.changes.entry(kind).or_default() += count);
         groups.into_iter().try_for_each(|group| packer.add(group))
     })?;
@@ -102,6 +131,7 @@ impl WrongRecords {
         &mut self,
         account: &str,
         results: &[Unit; 2],
+        is_marked: &dyn Fn(&Record) -> bool,
         exporter: &mut Instance,
     ) -> Result<Vec<String>, Error> {
         let mut by_key = BTreeMap::<_, [Option<&[u8]>; 2]>::new();
@@ -121,13 +151,13 @@ impl WrongRecords {
             for difference in &differences {
                 *self.changes.entry(format!("{subject}{}", difference.suffix)).or_default() += 1;
             }
-            let (key, [wrong, right]) = (key.map(hex::encode), bodies.map(|body| body.map(hex::encode)));
-            self.records.push(Finding {
-                account: account.to_owned(),
-                item: key.as_ref().map_or(subject.to_owned(), |key| format!("entry {key}")),
-                reason: differences.into_iter().next().map_or("no row shows how".to_owned(), |it| it.reason),
-            });
-            texts.push(serde_json::to_string(&Record { account, key, wrong, right }).expect("it is text"));
+            let [key, wrong, right] = [key, bodies[0], bodies[1]].map(|it| it.map(|it| Bytes(it.to_vec())));
+            let mut record = Record { account: account.to_owned(), key, wrong, right, written: false };
+            record.written = is_marked(&record);
+            self.rewritten += u64::from(record.written);
+            self.records
+                .push(record.finding(differences.first().map_or("no row shows how", |it| &it.reason)));
+            texts.push(record.text());
         }
         Ok(texts)
     }

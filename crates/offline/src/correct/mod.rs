@@ -1,30 +1,34 @@
 //! Prepares the correction of a conversion that kept the money and was wrong.
 
 pub(crate) mod calls;
+pub(crate) mod history;
 #[cfg(test)]
 mod tests;
+pub(crate) mod unfinished;
 
 pub use calls::WrongRecords;
 
 use crate::{
     Error, Finding, Findings,
     folder::Folder,
-    meter::Meter,
-    migrate::{
-        overruled::Rivals,
-        reference::{self, Spill},
-    },
+    migrate::overruled::Rivals,
     remote::{Remote, Unusable},
     report::show_verdict,
 };
+use calls::Record;
+use history::{History, state_at};
 use indicatif::HumanCount;
 use rayon::prelude::*;
 use serde::Serialize;
 use std::{fmt, path::PathBuf, sync::Arc};
 use stepwise_chain::{Snapshot, Source};
 use stepwise_client::correction::CorrectionWriter;
-use stepwise_engine::State;
-use stepwise_types::{Height, Outcome, correction::Correction, governance::Ceiling, reason::in_words};
+use stepwise_engine::{State, authorized_corrections};
+use stepwise_types::{
+    Hash, Height,
+    correction::{Correcting, Correction},
+    governance::Ceiling,
+};
 use stepwise_vm::Runtime;
 
 /// The calls that are tried side by side.
@@ -33,7 +37,7 @@ const TRIED_TOGETHER: usize = 256;
 /// The folders of [`prepare_correction`].
 #[derive(Clone, Debug, clap::Args)]
 pub struct CorrectionOptions {
-    /// A snapshot from before the wrong conversion was enacted, or the genesis folder. Unless it is of H-1, a node must hold the blocks from there
+    /// A snapshot from before the wrong conversion was enacted, or the genesis folder. A node must hold the blocks from there to the recent one
     #[arg(long, value_name = "DIR")]
     pub before: PathBuf,
     /// A recent snapshot, on which every call is tried
@@ -45,6 +49,9 @@ pub struct CorrectionOptions {
     /// Where to keep a working copy of the earlier snapshot [default: beside it]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
+    /// Read no block after H-1, if no node has them any more. A record that calls have rewritten with its wrong bytes is then overwritten
+    #[arg(long)]
+    pub assume_untouched: bool,
 }
 
 /// The report of [`prepare_correction`].
@@ -54,6 +61,8 @@ pub struct Prepared {
     pub passed: bool,
     /// Why not.
     pub problems: Vec<String>,
+    /// What could still make the correction inexact.
+    pub warnings: Vec<String>,
     /// What the operators would authorize.
     pub terms: Correction,
     /// What its calls correct.
@@ -75,9 +84,10 @@ pub fn prepare_correction(
     let (recent, right) = (Snapshot::open(&options.snapshot, crate::runtimes())?, crate::compile(code)?);
     let now = recent.state();
     let refuse = |cause: &str| Error::Refused(cause.to_owned());
-    let (migration, rivals) = Rivals::of(now, &right)?.ok_or_else(|| {
-        refuse("the module must convert from and to the layouts of the snapshot's latest migration")
-    })?;
+    let other_layouts =
+        || refuse("the module must convert from and to the layouts of the snapshot's latest migration");
+    let (migration, _) = Rivals::of(now, &right)?.ok_or_else(other_layouts)?;
+    let enactment_height = migration.enacted_at;
     if !takes_corrections(&right)? {
         return Err(refuse(
             "the module has no call `correct`; \"Correct a wrong conversion\" in the guide adds it",
@@ -87,10 +97,32 @@ pub fn prepare_correction(
     let mut file = CorrectionWriter::create(&options.out).map_err(failed())?;
 
     let earlier = Snapshot::open(&options.before, crate::runtimes())?;
-    let scratch = Folder::beside(&earlier, options.scratch.as_deref(), earlier.store().disk_bytes())?;
-    let connect = || Remote::connect(nodes, Some(*now.chain_id()));
-    let before =
-        state_at(migration.enacted_at - 1, &earlier, connect, &scratch).map_err(Unusable::into_error)?;
+    if earlier.state().height() >= enactment_height {
+        let (own, most) = (earlier.state().height(), enactment_height - 1);
+        return Err(refuse(&format!(
+            "the earlier snapshot is of height {own}; use one of height {most} or lower"
+        )));
+    }
+    let scratch = || Folder::beside(&earlier, options.scratch.as_deref(), earlier.store().disk_bytes() * 2);
+    let connect = || Remote::connect(nodes.clone(), Some(*now.chain_id()));
+    // An authorized correction that is not settled can only be written again, as it was before its motion.
+    let open =
+        now.system().open_correction().filter(|it| it.done() > 0 || it.terms.code_hash == right.hash());
+    if let Some(open) = open.filter(|open| open.terms.code_hash != right.hash()) {
+        return Err(refuse(&format!(
+            "{} of the {} calls of an earlier correction have run, and no other fits the records of both kinds. \
+             Propose and send its file again, and prepare this one on a snapshot from after that",
+            open.done(),
+            open.terms.calls
+        )));
+    }
+    let past = match options.assume_untouched {
+        true => Past::assumed(now, open)?,
+        false => Past::read(now, open, (&earlier, &connect()?), &scratch()?)?,
+    };
+    let rivals = Rivals::after(now, migration, past.corrected_by, &right)?.ok_or_else(other_layouts)?;
+    let scratch = scratch()?;
+    let before = state_at(enactment_height - 1, &earlier, connect, &scratch).map_err(Unusable::into_error)?;
     if before.chain_id() != now.chain_id() {
         return Err(refuse("the two snapshots and the node are not all of one chain"));
     }
@@ -99,19 +131,37 @@ pub fn prepare_correction(
     let enacted = enacting.draft()?.propose(0, now.header().time_ms, Vec::new(), Vec::new(), &|| true)?;
     let mut trial =
         Trial { state: enacted.applied.state, waiting: Vec::new(), failing: Findings::default(), untried: 0 };
-    let (tree, wrong) = calls::compute(before.tree(), &rivals, &right, |call| {
+    let (mut index, is_marked) = (0, |record: &Record| past.history.is_rewritten(record));
+    let (tree, wrong) = calls::compute(before.tree(), &rivals, &right, &is_marked, |call| {
         file.push(&call).map_err(failed())?;
-        trial.waiting.push(call);
+        if !open.is_some_and(|open| open.has_run(index)) {
+            trial.waiting.push(call);
+        }
+        index += 1;
         if trial.waiting.len() == TRIED_TOGETHER { trial.run() } else { Ok(()) }
     })?;
     trial.run()?;
 
-    let (enactment_height, code_hash) = (migration.enacted_at, right.hash());
+    let (tree, code_hash) = (tree.following(past.follows), right.hash());
     let terms = Correction { enactment_height, code_hash, root: tree.root(), calls: tree.calls() };
     let problems = Vec::from_iter(
         [
             (terms.calls == 0)
                 .then(|| "the module converts every record as it stands, so it corrects none".into()),
+            open.filter(|open| open.terms.root != terms.root).map(|open| {
+                format!(
+                    "the chain has an unfinished correction by this module, with root {}. To get its file again, give \
+                     the snapshot that it was prepared on",
+                    open.terms.root
+                )
+            }),
+            (wrong.rewritten > 0 && !reads_marks(&right)?).then(|| {
+                format!(
+                    "calls have rewritten {} records with their wrong bytes, and the module would take them for \
+                     untouched; build it with this release's SDK",
+                    wrong.rewritten
+                )
+            }),
             wrong.failing.problem("items that the module does not convert"),
             trial.failing.problem("calls that fail on the recent snapshot"),
         ]
@@ -119,10 +169,84 @@ pub fn prepare_correction(
         .flatten(),
     );
     if problems.is_empty() {
-        file.finish(&terms).map_err(failed())?;
+        file.finish(&terms, past.follows).map_err(failed())?;
     }
     let (failing_calls, untried_calls) = (trial.failing, trial.untried);
-    Ok(Prepared { passed: problems.is_empty(), problems, terms, wrong, failing_calls, untried_calls })
+    let unseen = match (options.assume_untouched, now.holds().all) {
+        (true, _) => Some("no block since H was read"),
+        (_, false) => Some("not all calls are held, and later blocks are not known"),
+        _ => None,
+    };
+    let warnings = Vec::from_iter(unseen.map(|cause| {
+        format!("{cause}: a record that calls rewrite there with its wrong bytes is taken for untouched")
+    }));
+    Ok(Prepared {
+        passed: problems.is_empty(),
+        problems,
+        warnings,
+        terms,
+        wrong,
+        failing_calls,
+        untried_calls,
+    })
+}
+
+/// What a correction has to take into account.
+struct Past {
+    history: History,
+    /// The module of the last correction that finished.
+    corrected_by: Option<Hash>,
+    /// The mark of the last that was authorized.
+    follows: Option<Hash>,
+}
+
+impl Past {
+    /// From the blocks up to `now`, or up to the motion that authorized the `open` correction.
+    fn read(
+        now: &State,
+        open: Option<&Correcting>,
+        origin: (&Snapshot, &Remote),
+        scratch: &Folder,
+    ) -> Result<Self, Error> {
+        let motions = authorized_corrections(now.tree())?;
+        let motion = open.and_then(|open| motions.iter().find(|(_, terms)| terms.root == open.terms.root));
+        let end = motion.map_or(now.height(), |(height, _)| height - 1);
+        let (history, state) = History::read(enactment_of(now), end, origin, scratch).map_err(|error| match error {
+            Unusable::Error(Error::Pruned(height)) if height >= enactment_of(now) => Error::Refused(format!(
+                "no node holds block {height}, so nothing shows which records calls have rewritten. Name a node that \
+                 has every block since H, or give --assume-untouched"
+            )),
+            other => other.into_error(),
+        })?;
+        if end == now.height() && state.header() != now.header() {
+            return Err(Error::Refused("the two snapshots and the node are not all of one chain".into()));
+        }
+        if let Some(flaw) = history.flaw() {
+            return Err(Error::Refused(format!("no exact correction can be computed: {flaw}")));
+        }
+        let follows = state.system().latest_correction().map(Correcting::mark);
+        Ok(Self { corrected_by: history.corrected_by(), follows, history })
+    }
+
+    /// From the state alone, which knows the progress of the latest correction only.
+    fn assumed(now: &State, open: Option<&Correcting>) -> Result<Self, Error> {
+        let latest = now.system().latest_correction();
+        let is_other = |terms: &Correction| {
+            terms.enactment_height == enactment_of(now) && latest.is_none_or(|it| it.terms.root != terms.root)
+        };
+        if authorized_corrections(now.tree())?.iter().any(|(_, terms)| is_other(terms)) {
+            return Err(Error::Refused(
+                "the migration has had several corrections, and only the blocks show what they did".into(),
+            ));
+        }
+        let previous = latest.filter(|_| open.is_none());
+        let corrected_by = previous.filter(|it| it.is_finished()).map(|it| it.terms.code_hash);
+        Ok(Self { history: History::default(), corrected_by, follows: previous.map(Correcting::mark) })
+    }
+}
+
+fn enactment_of(state: &State) -> Height {
+    state.system().migration.as_ref().expect("the module converts as it does").enacted_at
 }
 
 /// Whether a module has the call that a correction consists of.
@@ -130,38 +254,10 @@ pub(crate) fn takes_corrections(runtime: &Runtime) -> Result<bool, Error> {
     Ok(runtime.instance()?.prepare(&calls::call_of(&[]))?.result.is_ok())
 }
 
-/// The chain's state at `height`, from an earlier snapshot and the blocks in between.
-pub(crate) fn state_at(
-    height: Height,
-    snapshot: &Snapshot,
-    connect: impl FnOnce() -> Result<Remote, Error>,
-    scratch: &Folder,
-) -> Result<State, Unusable> {
-    let own = snapshot.state().height();
-    let blocks = height.checked_sub(own).ok_or_else(|| {
-        Error::Refused(format!(
-            "the earlier snapshot is of height {own}; use one of height {height} or lower"
-        ))
-    })?;
-    if blocks == 0 {
-        return Ok(snapshot.state().clone());
-    }
-    let remote = connect()?;
-    remote.check_origin(snapshot)?;
-    let store = reference::copy(snapshot, scratch, "before")?;
-    let (mut state, meter) =
-        (snapshot.state_in(&store, remote.genesis())?, Meter::new("replaying", blocks, "blocks"));
-    let mut spill = Spill::new(store);
-    for block in remote.blocks(state.header().clone()).take(blocks as usize) {
-        state = spill.run(&state, &block?.0)?;
-        meter.add(1);
-    }
-    if state.height() != height {
-        return Err(
-            Error::Retry(format!("the node stopped serving blocks at height {}", state.height())).into()
-        );
-    }
-    Ok(state)
+/// Whether that call knows the mark on a rewritten record. The SDK of 0.5.0 does not.
+fn reads_marks(runtime: &Runtime) -> Result<bool, Error> {
+    let marked = Record { written: true, ..Record::default() };
+    Ok(runtime.instance()?.prepare(&calls::call_of(&[marked.text()]))?.result.is_ok())
 }
 
 /// Runs calls on the recent snapshot. No two touch one record, so each can run alone.
@@ -179,14 +275,14 @@ impl Trial {
             outcomes.collect::<Result<Vec<_>, _>>()?.into_iter().zip(self.waiting.drain(..))
         {
             match outcome {
-                Some(Outcome::Succeeded) => {}
-                Some(Outcome::Failed(reason)) => {
-                    let call: serde_json::Value =
-                        serde_json::from_str(&call).expect("it was written as JSON");
-                    let account =
-                        call["correct"]["records"][0]["account"].as_str().unwrap_or_default().to_owned();
-                    let item = "the call that starts there".to_owned();
-                    self.failing.push(Finding { account, item, reason: in_words(reason) });
+                Some(Ok(_)) => {}
+                Some(Err(reason)) => {
+                    let account = Record::all_in(&call).swap_remove(0).account;
+                    self.failing.push(Finding {
+                        account,
+                        item: "the call that starts there".to_owned(),
+                        reason,
+                    });
                 }
                 None => self.untried += 1,
             }
@@ -212,6 +308,7 @@ impl fmt::Display for Prepared {
         }
         self.wrong.failing.show(f, "items that the module does not convert")?;
         self.failing_calls.show(f, "calls that fail")?;
+        self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
         show_verdict(f, &self.problems)
     }
 }

@@ -1,16 +1,31 @@
 //! Makes a genesis folder from a snapshot, for a chain that takes over from one that cannot go on.
 
 use crate::{
-    Error, Totals,
+    Error, Totals, Uncorrected,
+    correct::unfinished,
     folder::Folder,
     ledger::{reader::Logic, scan::ledger_bytes},
     migrate::one_shot,
 };
 use indicatif::HumanCount;
 use serde::Serialize;
-use std::{fmt, path::Path};
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+};
 use stepwise_chain::Snapshot;
 use stepwise_types::{Hash, Height, Layout};
+
+/// What [`from_snapshot`] does with an unfinished correction.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct SuccessorOptions {
+    /// The file of an unfinished correction. Its remaining calls run before the ledger is written
+    #[arg(long, value_name = "FILE", conflicts_with = "skip_correction")]
+    pub correction: Option<PathBuf>,
+    #[command(flatten)]
+    #[allow(missing_docs, reason = "clap would take it for the command's")]
+    pub uncorrected: Uncorrected,
+}
 
 /// The report of [`from_snapshot`].
 #[derive(Clone, Debug, Serialize)]
@@ -19,7 +34,7 @@ pub struct Successor {
     pub old_chain_id: Hash,
     /// The snapshot's height.
     pub old_height: Height,
-    /// The root of the accounts. It is the snapshot's, unless a migration was open.
+    /// The root of the accounts. It is the snapshot's, unless a migration or a correction was open.
     pub ledger_root: Hash,
     /// The runtime that reads them.
     pub code_hash: Hash,
@@ -31,6 +46,8 @@ pub struct Successor {
     pub items: u64,
     /// Those that an open migration had not converted yet.
     pub converted: u64,
+    /// The calls of an unfinished correction that were run.
+    pub correction_calls: u64,
     /// The money in the snapshot and in the folder.
     pub totals: Totals,
     /// The code of an upgrade that was authorized and not enacted. It is not carried over.
@@ -39,9 +56,17 @@ pub struct Successor {
 
 /// Writes a genesis folder with a snapshot's ledger, code and members. An open migration is completed
 /// first, by its enacted conversion and then by `repair`, which becomes the chain's code.
-pub fn from_snapshot(snapshot: &Snapshot, repair: Option<&[u8]>, out: &Path) -> Result<Successor, Error> {
+pub fn from_snapshot(
+    snapshot: &Snapshot,
+    repair: Option<&[u8]>,
+    options: &SuccessorOptions,
+    out: &Path,
+) -> Result<Successor, Error> {
     let (state, system) = (snapshot.state(), snapshot.state().system());
     snapshot.check_restores(snapshot.genesis())?;
+    if options.correction.is_none() {
+        options.uncorrected.check(state)?;
+    }
     let enacted = state.code(&system.code_hash)?;
     let enacted = enacted.ok_or_else(|| Error::Fault("the snapshot lacks its own code".into()))?;
     let logic = match repair {
@@ -61,6 +86,10 @@ pub fn from_snapshot(snapshot: &Snapshot, repair: Option<&[u8]>, out: &Path) -> 
             "the open migration cannot be completed ({problem}). Nothing was written; give a repair with --code"
         )));
     }
+    let (tree, correction_calls) = match &options.correction {
+        Some(file) => unfinished::finish(state, file, &logic.current, (tree, writer.store()))?,
+        None => (tree, 0),
+    };
     let report = Successor {
         old_chain_id: *state.chain_id(),
         old_height: state.height(),
@@ -70,6 +99,7 @@ pub fn from_snapshot(snapshot: &Snapshot, repair: Option<&[u8]>, out: &Path) -> 
         members: state.members().len() as u64,
         items: conversion.items,
         converted: conversion.converted,
+        correction_calls,
         totals: conversion.totals,
         dropped_upgrade: system.pending.as_ref().map(|pending| pending.upgrade.code_hash),
     };
@@ -85,6 +115,13 @@ impl fmt::Display for Successor {
         writeln!(f, "{items} items and {members} members, from height {}", self.old_height)?;
         if self.converted > 0 {
             writeln!(f, "The open migration was completed: {converted} items were converted.")?;
+        }
+        if self.correction_calls > 0 {
+            writeln!(
+                f,
+                "The correction was finished: {} calls were run.",
+                HumanCount(self.correction_calls)
+            )?;
         }
         if let Some(code) = self.dropped_upgrade {
             writeln!(f, "The pending upgrade to {code} was dropped. Propose it again on the new chain.")?;

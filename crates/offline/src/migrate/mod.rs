@@ -6,7 +6,7 @@ pub mod reference;
 pub mod totals;
 
 use crate::{
-    Converted, Error,
+    Converted, Error, Uncorrected,
     folder::Folder,
     genesis,
     ledger::{reader::Logic, scan::ledger_bytes},
@@ -43,9 +43,15 @@ pub struct Migrated {
 /// Converts every item of a snapshot with `code`, and writes the result as a genesis folder.
 ///
 /// If the snapshot is in mid-migration, `code` gets the items that the enacted converters fail on.
-pub fn migrate(snapshot: &Path, code: &[u8], out: &Path) -> Result<Migrated, Error> {
+pub fn migrate(
+    snapshot: &Path,
+    code: &[u8],
+    uncorrected: Uncorrected,
+    out: &Path,
+) -> Result<Migrated, Error> {
     let source = Snapshot::open(snapshot, crate::runtimes())?;
     let state = source.state();
+    uncorrected.check(state)?;
     let logic = Logic::of(state)?.upgraded(crate::compile(code)?)?;
     if logic.migration.is_none() {
         let layout = state.system().layout;

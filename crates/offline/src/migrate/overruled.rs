@@ -20,7 +20,7 @@ use stepwise_engine::{
     item::{self, Item},
 };
 use stepwise_state::Range;
-use stepwise_types::correction::Correcting;
+use stepwise_types::Hash;
 use stepwise_vm::{Instance, Runtime};
 
 /// The converted accounts that are rebuilt in the old layout, and the holds of each.
@@ -137,9 +137,22 @@ impl Rivals {
     /// Nothing, unless `next` converts as the state's latest migration does. After a correction of that, the
     /// conversion that counts as enacted is the correction's.
     pub fn of<'a>(state: &'a State, next: &Runtime) -> Result<Option<(&'a Migration, Self)>, Error> {
-        let (system, manifest) = (state.system(), next.manifest());
-        let is_same = |it: &&Migration| (Some(it.from), it.to) == (manifest.converts_from, manifest.layout);
-        let Some(migration) = system.migration.as_ref().filter(is_same) else { return Ok(None) };
+        let finished = state.system().latest_correction().filter(|latest| latest.is_finished());
+        let Some(migration) = &state.system().migration else { return Ok(None) };
+        let rivals = Self::after(state, migration, finished.map(|latest| latest.terms.code_hash), next)?;
+        Ok(rivals.map(|rivals| (migration, rivals)))
+    }
+
+    /// The same, for a caller that knows the module of the last correction of `migration` that finished.
+    pub fn after(
+        state: &State,
+        migration: &Migration,
+        corrected_by: Option<Hash>,
+        next: &Runtime,
+    ) -> Result<Option<Self>, Error> {
+        if (Some(migration.from), migration.to) != (next.manifest().converts_from, next.manifest().layout) {
+            return Ok(None);
+        }
         let old = state.compiled(&migration.old_code)?;
         let alone = |code: &Runtime| {
             let conversion = Conversion::new(old.clone(), code.clone());
@@ -147,13 +160,11 @@ impl Rivals {
             // behind itself as one.
             if code.manifest().audits_previous { conversion.repaired_by(code.clone()) } else { conversion }
         };
-        let is_done =
-            |it: &&Correcting| it.is_finished() && it.terms.enactment_height == migration.enacted_at;
-        let enacted = match system.v2.correction.as_ref().filter(is_done) {
-            Some(correction) => alone(&state.compiled(&correction.terms.code_hash)?),
+        let enacted = match corrected_by {
+            Some(code_hash) => alone(&state.compiled(&code_hash)?),
             None => state.conversion_of(migration)?,
         };
-        Ok(Some((migration, Self { enacted, own: alone(next) })))
+        Ok(Some(Self { enacted, own: alone(next) }))
     }
 
     /// Whether either needs whole accounts.

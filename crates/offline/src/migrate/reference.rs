@@ -9,7 +9,7 @@ use crate::{
     migrate::{one_shot, totals::Sums},
 };
 use stepwise_chain::Snapshot;
-use stepwise_engine::{ApplyError, Replay, State};
+use stepwise_engine::{Applied, ApplyError, Draft, Replay, State};
 use stepwise_state::{Store, Tree};
 use stepwise_types::{Block, Hash};
 
@@ -40,8 +40,13 @@ impl Spill {
 
     /// Runs a finalized block as a validator does.
     pub fn run(&mut self, state: &State, block: &Block) -> Result<State, Unusable> {
-        let next = match state.draft()?.apply(block) {
-            Ok(applied) => applied.state,
+        Ok(self.apply(state.draft()?, block)?.state)
+    }
+
+    /// The same on a draft, with the whole result.
+    pub fn apply(&mut self, mut draft: Draft, block: &Block) -> Result<Applied, Unusable> {
+        let next = match draft.apply(block) {
+            Ok(applied) => applied,
             Err(ApplyError::Fault(fault)) => return Err(fault.into()),
             Err(error) => {
                 return Err(Unusable::False(format!(
@@ -50,7 +55,7 @@ impl Spill {
                 )));
             }
         };
-        self.after(block, next.tree())?;
+        self.after(block, next.state.tree())?;
         Ok(next)
     }
 

@@ -69,7 +69,7 @@ fn without_traffic_the_root_is_that_of_migrate() {
     let ledger = ledger();
     let report = rehearse(&ledger.path, MARROW_V2, &RehearseOptions { rate: 0, ..options() }).unwrap();
     let out = ledger.root.path().join("v2");
-    let migrated = migrate(&ledger.path, MARROW_V2, &out).unwrap();
+    let migrated = migrate(&ledger.path, MARROW_V2, Default::default(), &out).unwrap();
     assert!(report.passed && migrated.passed, "{report}\n{migrated}");
     assert!(report.to_string().contains("WARNING: there was no traffic"), "{report}");
     assert_eq!((report.headroom, report.ledger_root), (None, migrated.ledger_root));
@@ -103,7 +103,7 @@ fn a_bug_on_one_item_is_named_by_rehearse_and_by_migrate() {
 
         let ledger = ledger();
         let out = ledger.root.path().join("v2");
-        let migrated = migrate(&ledger.path, &faulty(name), &out).unwrap();
+        let migrated = migrate(&ledger.path, &faulty(name), Default::default(), &out).unwrap();
         assert!(!migrated.passed && !out.exists());
         assert_eq!(migrated.conversion.failing.listed, std::slice::from_ref(finding));
     }
@@ -160,7 +160,8 @@ fn code_that_does_not_fit_is_refused() {
     let refusal = |code: &[u8]| rehearse(&ledger.path, code, &options()).unwrap_err().to_string();
     assert!(refusal(b"not a module").contains("the module is refused"));
     assert!(refusal(&faulty("logic")).contains("does not convert from layout 1"));
-    let same = migrate(&ledger.path, MARROW_V1, &ledger.root.path().join("v1")).unwrap_err();
+    let same =
+        migrate(&ledger.path, MARROW_V1, Default::default(), &ledger.root.path().join("v1")).unwrap_err();
     assert!(same.to_string().contains("nothing to convert"));
 }
 
@@ -172,8 +173,8 @@ async fn a_half_migrated_snapshot_exports_migrates_and_rehearses_a_repair() {
     chain.decide(stepwise_types::governance::Action::Pause);
     chain.decide(stepwise_types::governance::Action::Hold(None));
     let (snapshot, out) = (chain.save().await, chain.ledger.root.path().join("v2"));
-    assert!(!migrate(&snapshot, &faulty("trap-one"), &out).unwrap().passed);
-    assert!(migrate(&snapshot, MARROW_V2, &out).unwrap().passed);
+    assert!(!migrate(&snapshot, &faulty("trap-one"), Default::default(), &out).unwrap().passed);
+    assert!(migrate(&snapshot, MARROW_V2, Default::default(), &out).unwrap().passed);
 
     // The original currency's rows are the same in both layouts, so even the parked item's matches.
     let [half, whole] = [&snapshot, &out].map(|path| exported(&open(path), Format::JsonLines));
@@ -188,7 +189,7 @@ async fn a_half_migrated_snapshot_exports_migrates_and_rehearses_a_repair() {
 fn a_fold_reports_its_longest_wait_and_names_an_account_that_fails() {
     let ledger = ledger_with_a_large_account();
     let [v2, v3] = ["v2", "v3"].map(|name| ledger.root.path().join(name));
-    assert!(migrate(&ledger.path, MARROW_V2, &v2).unwrap().passed);
+    assert!(migrate(&ledger.path, MARROW_V2, Default::default(), &v2).unwrap().passed);
     let report = rehearse(&v2, &module("marrow-v3"), &options()).unwrap();
     assert!(report.passed && report.offline_root_matches, "{report}");
     assert_eq!(report.longest_wait, Some(Wait { account: "a0".into(), blocks: 2 }));
@@ -200,7 +201,7 @@ fn a_fold_reports_its_longest_wait_and_names_an_account_that_fails() {
 
     // Where a fold emits its entries makes no difference.
     let idle = rehearse(&v2, &module("faulty/marrow-v3-split"), &RehearseOptions { rate: 0, ..options() });
-    let migrated = migrate(&v2, &module("marrow-v3"), &v3).unwrap();
+    let migrated = migrate(&v2, &module("marrow-v3"), Default::default(), &v3).unwrap();
     assert!(migrated.passed && migrated.ledger_root == idle.unwrap().ledger_root, "{migrated}");
 }
 
@@ -216,7 +217,7 @@ async fn a_snapshot_from_inside_a_job_exports_and_migrates_as_if_it_were_done() 
         chain.commit(draft.propose(1, 0, Vec::new(), Vec::new(), &|| true).unwrap(), true);
     }
     let (snapshot, out) = (chain.save().await, chain.ledger.root.path().join("v3"));
-    assert!(migrate(&snapshot, &module("marrow-v3"), &out).unwrap().passed);
+    assert!(migrate(&snapshot, &module("marrow-v3"), Default::default(), &out).unwrap().passed);
     let [half, whole] = [&snapshot, &out].map(|path| {
         let mut rows = Vec::from_iter(exported(&open(path), Format::JsonLines).lines().map(str::to_owned));
         rows.sort();
@@ -270,7 +271,11 @@ async fn a_fix_for_a_conversion_that_succeeds_fails_wherever_the_cursor_is() {
     assert_eq!(seen.len(), 3, "among the headers, past them, and finished");
     let report = rehearse(&snapshot, MARROW_V2, &options()).unwrap();
     assert!(!report.passed && report.problems[0].contains("will NOT be used"), "{report}");
-    assert!(!migrate(&snapshot, MARROW_V2, &chain.ledger.root.path().join("v2")).unwrap().passed);
+    assert!(
+        !migrate(&snapshot, MARROW_V2, Default::default(), &chain.ledger.root.path().join("v2"))
+            .unwrap()
+            .passed
+    );
     let same = rehearse(&snapshot, &faulty("swap-owner"), &options()).unwrap();
     assert!(same.passed && same.to_string().contains("repairs      0 "), "{same}");
 }

@@ -3,19 +3,17 @@
 use super::{Audit, CorrectionAudit, Enactment, EnactmentKind, MigrationAudit};
 use crate::{
     Error, Money, Totals,
-    correct::{calls, state_at, takes_corrections},
+    correct::takes_corrections,
     folder::Folder,
     ledger::reader::Logic,
     migrate::{
         one_shot::recount,
-        overruled::Rivals,
         reference::{Reference, Spill},
         totals::{Sums, Supplies},
     },
-    remote::{Remote, Unusable},
+    remote::Unusable,
     report::counters,
 };
-use stepwise_chain::Snapshot;
 use stepwise_engine::State;
 use stepwise_state::Store;
 use stepwise_types::{Block, Header, Height, Phase, Seal};
@@ -28,27 +26,21 @@ pub struct Auditor<'a> {
     reference: Option<Reference>,
     /// As of H-1 of the last migration.
     supplies: Supplies,
-    /// Where the audit began, and where its blocks come from.
-    origin: (&'a Snapshot, &'a Remote),
     scratch: &'a Folder,
     report: &'a mut Audit,
 }
 
 impl<'a> Auditor<'a> {
     /// Starts after `state`, which is stored in `store`.
-    pub fn new(
-        state: State,
-        store: Store,
-        origin: (&'a Snapshot, &'a Remote),
-        scratch: &'a Folder,
-        report: &'a mut Audit,
-    ) -> Self {
+    pub fn new(state: State, store: Store, scratch: &'a Folder, report: &'a mut Audit) -> Self {
+        report
+            .corrections
+            .extend(state.system().open_correction().map(|it| CorrectionAudit::new(&state, it)));
         Self {
             state,
             spill: Spill::new(store),
             reference: None,
             supplies: Supplies::default(),
-            origin,
             scratch,
             report,
         }
@@ -58,12 +50,13 @@ impl<'a> Auditor<'a> {
     pub fn run(&mut self, (block, seal): &(Block, Option<Seal>)) -> Result<(), Unusable> {
         self.enact()?;
         let next = self.spill.run(&self.state, block)?;
-        self.follow_correction(&next)?;
+        self.follow_correction(&next);
         for sequence in self.state.system().ballots.sequence..next.system().ballots.sequence {
             self.report.decisions.extend(next.decision(sequence)?);
         }
         self.state = next;
         self.report.blocks_replayed += 1;
+        self.report.replayed_height = block.header.height;
         self.report.transactions_replayed += block.body.transactions.len() as u64;
         if let Some(reference) = &mut self.reference {
             reference.apply(block, &self.state.runtime()?)?.map_err(Unusable::False)?;
@@ -75,41 +68,23 @@ impl<'a> Auditor<'a> {
         Ok(())
     }
 
-    /// Computes a correction that `next` starts again from the ledger of H-1, and notes how far it has come.
-    fn follow_correction(&mut self, next: &State) -> Result<(), Unusable> {
-        let Some(progress) = &next.system().v2.correction else { return Ok(()) };
-        let (terms, earlier) = (progress.terms, self.state.system().v2.correction.as_ref());
-        if earlier.is_some_and(|earlier| earlier.terms == terms) {
-            self.report.corrections.last_mut().into_iter().for_each(|last| last.progress = progress.clone());
-            return Ok(());
+    /// Notes a correction that `next` starts, or how far the latest has come.
+    fn follow_correction(&mut self, next: &State) {
+        let earlier = self.state.system().v2.correction.as_ref();
+        let Some(latest) = next.system().v2.correction.as_ref().filter(|it| Some(*it) != earlier) else {
+            return;
+        };
+        match self.report.corrections.last_mut().filter(|last| last.progress.terms == latest.terms) {
+            Some(last) => (last.progress, last.last_height) = (latest.clone(), next.height()),
+            None => self.report.corrections.push(CorrectionAudit::new(next, latest)),
         }
-        let (snapshot, remote) = self.origin;
-        let (right, mut recomputed_root, mut records) = (next.compiled(&terms.code_hash)?, None, 0);
-        let before = terms.enactment_height - 1;
-        if let Some((_, rivals)) =
-            Rivals::of(&self.state, &right)?.filter(|_| snapshot.state().height() <= before)
-        {
-            let scratch = Folder::scratch(self.scratch.path(), snapshot.store().disk_bytes())?;
-            let before = state_at(before, snapshot, || Ok(remote.clone()), &scratch)?;
-            let (tree, wrong) = calls::compute(before.tree(), &rivals, &right, |_| Ok(()))?;
-            (recomputed_root, records) = (Some(tree.root()), wrong.records.count);
-        }
-        let progress = progress.clone();
-        self.report.corrections.push(CorrectionAudit {
-            height: next.height(),
-            progress,
-            recomputed_root,
-            records,
-        });
-        Ok(())
     }
 
-    /// Whether a correction may still come: the running code has a conversion that it did not migrate with.
+    /// Whether a correction is under way, or the running code could start one.
     pub fn awaits_correction(&self) -> Result<bool, Error> {
-        let (system, runtime) = (self.state.system(), self.state.runtime()?);
-        let is_later = system.migration.as_ref().is_some_and(|it| it.converters[0] != system.code_hash);
-        let is_open = system.v2.correction.as_ref().is_some_and(|it| !it.is_finished());
-        Ok(is_open || is_later && takes_corrections(&runtime)?)
+        let system = self.state.system();
+        Ok(system.open_correction().is_some()
+            || system.migration.is_some() && takes_corrections(&self.state.runtime()?)?)
     }
 
     pub fn height(&self) -> Height {

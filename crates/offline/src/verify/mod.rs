@@ -5,6 +5,7 @@
 //! From each H on, their calls also run on accounts that were converted in one shot.
 
 mod auditor;
+mod corrections;
 mod report;
 #[cfg(test)]
 mod tests;
@@ -21,12 +22,13 @@ use crate::{
 use auditor::Auditor;
 use ethnum::I256;
 use std::{
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
 use stepwise_chain::{Snapshot, Source};
 use stepwise_home::running_chains;
-use stepwise_types::{Hash, Header, Height};
+use stepwise_types::{Hash, Header, Height, correction::Correction};
 
 /// The settings of [`verify`].
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -37,6 +39,9 @@ pub struct VerifyOptions {
     /// Where to keep working copies, 2.5 times the snapshot's size [default: beside the snapshot]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
+    /// End the audit at this height [default: the node's last block]
+    #[arg(long, value_name = "HEIGHT")]
+    pub until: Option<Height>,
     /// Money that calls were meant to create during a migration, or with a minus to destroy, though the asset's supply does not record it
     #[arg(long = "expect-change", value_name = "ASSET=AMOUNT", value_parser = expected_change)]
     pub expected_changes: Vec<(String, String)>,
@@ -91,6 +96,7 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         chain_id_pinned: true,
         snapshot_height: state.height(),
         checked_height: state.height(),
+        replayed_height: state.height(),
         tip_height: state.height(),
         seals_checked: 0,
         blocks_replayed: 0,
@@ -106,6 +112,11 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         genesis: genesis.clone(),
         handovers: Vec::new(),
     };
+    if !is_named {
+        report
+            .warnings
+            .push("the chain id is that of a node on this machine; compare it with your records".into());
+    }
     match replay(snapshot, remote, options, &mut report) {
         Ok(()) => {}
         Err(Unusable::False(problem)) => report.problems.push(problem),
@@ -116,12 +127,14 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
     for found in
         changes.filter(|it| !options.expected_changes.contains(&(it.asset.clone(), it.change.clone())))
     {
-        let AssetChange { asset, change, is_exact, .. } = found;
-        let list = if *is_exact { &mut report.problems } else { &mut report.warnings };
-        list.push(format!("{found}; if that was meant, give --expect-change {asset}={change}"));
+        let AssetChange { asset, change, .. } = found;
+        report.problems.push(format!("{found}; if that was meant, give --expect-change {asset}={change}"));
     }
-    let latest = report.corrections.len().saturating_sub(1);
-    let judged = report.corrections.iter().enumerate().map(|(index, it)| it.problem(index == latest));
+    let judged = report
+        .corrections
+        .iter()
+        .enumerate()
+        .map(|(index, it)| it.problem(report.corrections.get(index + 1)));
     report.problems.extend(judged.flatten());
     let agrees = |migration: &MigrationAudit| {
         migration.offline_root.is_some() && migration.offline_root == migration.ledger_root
@@ -146,33 +159,10 @@ fn replay(
     }
     remote.check_origin(snapshot)?;
     remote.follow_validators(snapshot)?;
-    let scratch =
-        Folder::beside(snapshot, options.scratch.as_deref(), snapshot.store().disk_bytes() * 5 / 2)?;
-    let store = reference::copy(snapshot, &scratch, "chain")?;
-    let state = snapshot.state_in(&store, remote.genesis())?;
-    let Some(last) = check_headers(state.header(), remote, report)? else {
-        let (from, to) = (report.snapshot_height, report.checked_height);
-        return Err(Unusable::False(format!(
-            "no upgrade was enacted after height {from} and up to height {to}"
-        )));
-    };
-    let meter = Meter::new("replaying", last - state.height(), "blocks");
-    let (mut blocks, checked) = (remote.blocks(state.header().clone()), report.checked_height);
-    let mut auditor = Auditor::new(state, store, (snapshot, remote), &scratch, report);
-    // No header shows a correction, so the blocks are read for as long as there may be one.
-    while auditor.height() < last || auditor.height() < checked && auditor.awaits_correction()? {
-        let stopped = format!("the node stopped serving blocks at height {}", auditor.height());
-        match blocks.next().ok_or(Error::Retry(stopped))? {
-            Err(Unusable::Error(Error::Pruned(_))) if auditor.height() >= last => break,
-            block => {
-                let block = block?;
-                auditor.run(&block)?;
-                remote.check_term(auditor.state(), block.1.as_ref())?;
-            }
-        }
-        meter.add(1);
-    }
-    auditor.finish()?;
+    let scratch = |bytes| Folder::beside(snapshot, options.scratch.as_deref(), bytes);
+    let bytes = snapshot.store().disk_bytes();
+    replay_blocks(snapshot, remote, options.until, &scratch(bytes * 5 / 2)?, report)?;
+    corrections::audit((snapshot, remote), || scratch(bytes), report)?;
     for migration in &mut report.migrations {
         if let Some(finish) = migration.headers.first() {
             (migration.headers, migration.seal) = remote.finality(finish, migration.seal.take())?;
@@ -181,31 +171,118 @@ fn replay(
     Ok(())
 }
 
-/// Checks every link and seal up to the node's tip. Gives the last block that changed the code or
-/// worked on a migration.
-fn check_headers(start: &Header, remote: &Remote, report: &mut Audit) -> Result<Option<Height>, Unusable> {
-    let (mut previous, mut last) = (start.clone(), None);
-    let tip = remote.tip()?;
-    report.tip_height = tip;
-    let meter = Meter::new("checking seals", tip.saturating_sub(start.height), "headers");
-    while previous.height < tip {
-        let headers = match remote.headers(&previous) {
-            // An archive keeps H-1 to F, and need not keep what lies between F and its recent blocks.
-            Err(Unusable::Error(Error::Pruned(_)))
-                if last.is_some() && !previous.migration.phase.is_open() =>
-            {
+fn replay_blocks(
+    snapshot: &Snapshot,
+    remote: &Remote,
+    until: Option<Height>,
+    scratch: &Folder,
+    report: &mut Audit,
+) -> Result<(), Unusable> {
+    let store = reference::copy(snapshot, scratch, "chain")?;
+    let state = snapshot.state_in(&store, remote.genesis())?;
+    let (changes, mut missing) = check_headers(state.header(), remote, until, report)?;
+    let (from, checked, tip) = (report.snapshot_height, report.checked_height, report.tip_height);
+    let Some(last) = changes.last().map(|span| *span.end()) else {
+        let none = format!("no upgrade was enacted after height {from} and up to height {checked}");
+        return Err(missing.map_or(Unusable::False(none), |height| Error::Pruned(height).into()));
+    };
+    let meter = Meter::new("replaying", last - from, "blocks");
+    let mut blocks = remote.blocks(state.header().clone());
+    let mut auditor = Auditor::new(state, store, scratch, report);
+    // No header shows a correction, so the blocks are read for as long as there may be one.
+    while auditor.height() < last || auditor.height() < checked && auditor.awaits_correction()? {
+        let stopped = format!("the node stopped serving blocks at height {}", auditor.height());
+        match blocks.next().ok_or(Error::Retry(stopped))? {
+            Err(Unusable::Error(Error::Pruned(_))) => {
+                missing = Some(auditor.height() + 1);
                 break;
             }
+            block => {
+                let block = block?;
+                auditor.run(&block)?;
+                remote.check_term(auditor.state(), block.1.as_ref())?;
+            }
+        }
+        meter.add(1);
+    }
+    let state = auditor.state().clone();
+    auditor.finish()?;
+    let Some(missing) = missing else { return Ok(()) };
+
+    // The blocks end early. What was asked must not lie in the rest.
+    let system = state.system();
+    if report.upgrades.is_empty() || system.open_migration().is_some() {
+        return Err(Error::Pruned(missing).into());
+    }
+    let end = until.unwrap_or(tip);
+    let latest = system.migration.as_ref().map(|migration| migration.enacted_at);
+    let is_unread = |(height, terms): &(Height, Correction)| {
+        (missing..=end).contains(height) && Some(terms.enactment_height) == latest
+    };
+    let has_correction =
+        system.open_correction().is_some() || remote.corrections(&state, end)?.iter().any(is_unread);
+    let has_upgrade = last >= missing || checked < end;
+    // An archive's snapshot, which is of H-1, asks about that migration.
+    let is_archive =
+        until.is_none() && report.migrations.first().is_some_and(|it| it.enactment_height == from + 1);
+    if has_correction || has_upgrade && !is_archive {
+        let what = if has_correction { "a correction" } else { "a later upgrade" };
+        return Err(Error::Refused(format!(
+            "the node does not hold block {missing}, so {what} cannot be checked. Name a node that has kept its \
+             blocks, or audit only those before it with --until {}",
+            missing - 1
+        ))
+        .into());
+    }
+    if has_upgrade {
+        report.checked_height = missing - 1;
+        let later =
+            changes.iter().filter(|span| *span.start() >= missing).map(|span| span.start().to_string());
+        let later = Some(Vec::from_iter(later).join(", ")).filter(|list| !list.is_empty());
+        report.warnings.push(format!(
+            "the node is at height {tip}, and does not hold block {missing}: nothing after the archived migration is \
+             checked{}",
+            later.map(|list| format!(", such as the upgrades at height {list}")).unwrap_or_default()
+        ));
+    }
+    Ok(())
+}
+
+/// Checks every link and seal up to `until` or the node's tip. Gives the runs of blocks that changed the code or
+/// worked on a migration, and the first header that the node has pruned.
+fn check_headers(
+    start: &Header,
+    remote: &Remote,
+    until: Option<Height>,
+    report: &mut Audit,
+) -> Result<(Vec<RangeInclusive<Height>>, Option<Height>), Unusable> {
+    let (mut previous, mut changes) = (start.clone(), Vec::<RangeInclusive<Height>>::new());
+    let tip = remote.tip()?;
+    let end = until.unwrap_or(tip);
+    report.tip_height = tip;
+    if end > tip {
+        return Err(Error::Retry(format!("the node is at height {tip}, and has not reached {end}")).into());
+    }
+    if end < tip {
+        report
+            .warnings
+            .push(format!("the node is at height {tip}: as asked, nothing after {end} is checked"));
+    }
+    let meter = Meter::new("checking seals", end.saturating_sub(start.height), "headers");
+    while previous.height < end {
+        let headers = match remote.headers(&previous) {
+            Err(Unusable::Error(Error::Pruned(_))) => return Ok((changes, Some(previous.height + 1))),
             headers => headers?,
         };
         if headers.is_empty() {
             let height = previous.height;
             return Err(Error::Retry(format!("the node stopped serving headers at height {height}")).into());
         }
-        for (header, seal) in headers {
+        for (header, seal) in headers.into_iter().take_while(|(header, _)| header.height <= end) {
             let migrates = header.migration != previous.migration || header.migration.phase.is_open();
             if migrates || header.code_hash != previous.code_hash {
-                last = Some(header.height);
+                let run = changes.pop_if(|run| *run.end() == previous.height);
+                changes.push(run.map_or(header.height, |run| *run.start())..=header.height);
             }
             report.seals_checked += u64::from(seal.is_some());
             report.checked_height = header.height;
@@ -213,5 +290,5 @@ fn check_headers(start: &Header, remote: &Remote, report: &mut Audit) -> Result<
         }
         meter.set(previous.height - start.height);
     }
-    Ok(last)
+    Ok((changes, None))
 }

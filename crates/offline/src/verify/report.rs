@@ -4,6 +4,7 @@ use crate::{Converted, Money, report::show_verdict};
 use indicatif::HumanCount;
 use serde::Serialize;
 use std::fmt;
+use stepwise_engine::State;
 use stepwise_types::{
     Genesis, Hash, Header, Height, Layout, Progress, Seal,
     correction::Correcting,
@@ -25,9 +26,11 @@ pub struct Audit {
     pub chain_id_pinned: bool,
     /// Where the audit began.
     pub snapshot_height: Height,
-    /// The last header whose link and seal were checked.
+    /// Every link and seal up to here was checked, and every upgrade and correction.
     pub checked_height: Height,
-    /// The node's last sealed block. It is later only if the node has pruned the blocks in between.
+    /// The last block that was run again. Those after it, up to `checked_height`, hold no upgrade or correction.
+    pub replayed_height: Height,
+    /// The node's last sealed block. If it is after `checked_height`, a warning says why.
     pub tip_height: Height,
     /// The seals checked.
     pub seals_checked: u64,
@@ -118,8 +121,10 @@ pub struct MigrationAudit {
 /// One correction, held against the ledger of H-1.
 #[derive(Clone, Debug, Serialize)]
 pub struct CorrectionAudit {
-    /// The block that authorized it.
+    /// The block that authorized it, or the first in which the audit saw it.
     pub height: Height,
+    /// The last block that changed its progress.
+    pub last_height: Height,
     /// Its terms, and how far it came.
     #[serde(flatten)]
     pub progress: Correcting,
@@ -130,20 +135,28 @@ pub struct CorrectionAudit {
 }
 
 impl CorrectionAudit {
-    /// Only the latest must have finished, since it replaces any other.
-    pub(super) fn problem(&self, is_latest: bool) -> Option<String> {
+    pub(super) fn new(state: &State, progress: &Correcting) -> Self {
+        let (height, progress) = (state.height(), progress.clone());
+        Self { height, last_height: height, progress, recomputed_root: None, records: 0 }
+    }
+
+    /// `next` is the correction after it. That replaces it only if it is of the same migration.
+    pub(super) fn problem(&self, next: Option<&Self>) -> Option<String> {
         let (height, terms, done) = (self.height, self.progress.terms, self.progress.done());
+        let is_replaced = next.is_some_and(|it| it.progress.terms.enactment_height == terms.enactment_height);
         let flaw = match self.recomputed_root {
+            _ if is_replaced && done == 0 => return None,
+            _ if done < terms.calls => {
+                let fate = if is_replaced { "was replaced when part done" } else { "is unfinished" };
+                format!("{fate}: {done} of {} calls have run", terms.calls)
+            }
             None => {
                 format!("cannot be recomputed; use a snapshot from before height {}", terms.enactment_height)
             }
             Some(root) if root != terms.root => {
                 format!("has root {}, and the ledger of H-1 gives {root}", terms.root)
             }
-            _ if is_latest && done < terms.calls => {
-                format!("is unfinished: {done} of {} calls have run", terms.calls)
-            }
-            _ => return None,
+            Some(_) => return None,
         };
         Some(format!("the correction of height {height} {flaw}"))
     }
@@ -156,14 +169,8 @@ impl fmt::Display for Audit {
         let [seals, blocks, transactions] =
             [self.seals_checked, self.blocks_replayed, self.transactions_replayed].map(HumanCount);
         writeln!(f, "heights {} to {}: {seals} seals checked", self.snapshot_height, self.checked_height)?;
-        if self.passed && self.tip_height > self.checked_height {
-            writeln!(
-                f,
-                "  the node is at {}, but has pruned blocks in between: those are unchecked",
-                self.tip_height
-            )?;
-        }
-        writeln!(f, "replayed {blocks} blocks with {transactions} transactions")?;
+        let replayed = self.replayed_height;
+        writeln!(f, "replayed {blocks} blocks with {transactions} transactions, up to height {replayed}")?;
         for Enactment { height, kind, code_hash, authorization } in &self.upgrades {
             let kind = ["migration", "repair", "logic-only upgrade"][*kind as usize];
             writeln!(f, "{kind} at height {height}, code {code_hash}")?;
@@ -181,7 +188,7 @@ impl fmt::Display for Audit {
             writeln!(f, "at height {height}, by {} operators{effect}: {what}", approvals.len())?;
         }
         self.migrations.iter().try_for_each(|migration| write!(f, "{migration}"))?;
-        for CorrectionAudit { height, progress, recomputed_root, records } in &self.corrections {
+        for CorrectionAudit { height, progress, recomputed_root, records, .. } in &self.corrections {
             let (done, calls) = (HumanCount(progress.done()), HumanCount(progress.terms.calls));
             writeln!(
                 f,
@@ -190,6 +197,9 @@ impl fmt::Display for Audit {
             )?;
             writeln!(f, "  authorized root {}", progress.terms.root)?;
             recomputed_root.iter().try_for_each(|root| writeln!(f, "  root from H-1   {root}"))?;
+        }
+        if !self.migrations.is_empty() {
+            writeln!(f, "not checked: that a conversion which keeps the money does what its author meant")?;
         }
         self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
         if self.passed {

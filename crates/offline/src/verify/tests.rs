@@ -100,6 +100,16 @@ async fn an_archive_is_enough_once_the_migration_has_been_pruned() {
     let options = pinned(&chain);
     let from_genesis = verify(&chain.ledger.path, vec![chain.node()], &options).await;
     assert!(matches!(from_genesis, Err(Error::Pruned(_))), "the blocks before H are gone");
+
+    let later = chain.authorize(&module("marrow-v2.1"));
+    chain.block(Vec::new());
+    let audit = audit_of(&chain, &archive, chain.node()).await;
+    assert!(audit.passed && audit.upgrades.len() == 1, "{audit}");
+    assert!((finish..later).contains(&audit.checked_height), "{audit}");
+    assert!(audit.warnings[0].contains(&format!("upgrades at height {later}")), "{audit}");
+    let whole = VerifyOptions { until: Some(later), ..options };
+    let refusal = verify(&archive, vec![chain.node()], &whole).await.unwrap_err();
+    assert!(refusal.to_string().contains("a later upgrade cannot be checked"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -146,7 +156,7 @@ async fn a_chain_without_an_upgrade_proves_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_blocks_after_the_finish_may_be_pruned() {
+async fn pruned_headers_end_an_audit_only_where_it_was_asked_to_end() {
     let mut chain = migrated();
     let last_kept = chain.state.height();
     chain.block(Vec::new());
@@ -160,7 +170,10 @@ async fn only_blocks_after_the_finish_may_be_pruned() {
             }
         })
     };
-    let audit = audit_of(&chain, &chain.ledger.path, keeping(last_kept)).await;
+    let refusal = verify(&chain.ledger.path, vec![keeping(last_kept)], &pinned(&chain)).await.unwrap_err();
+    assert!(refusal.to_string().contains(&format!("--until {last_kept}")), "{refusal}");
+    let options = VerifyOptions { until: Some(last_kept), ..pinned(&chain) };
+    let audit = verify(&chain.ledger.path, vec![keeping(last_kept)], &options).await.unwrap();
     assert!(
         audit.passed && (audit.checked_height, audit.tip_height) == (last_kept, last_kept + 1),
         "{audit}"

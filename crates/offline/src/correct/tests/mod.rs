@@ -1,3 +1,7 @@
+mod history;
+mod model;
+mod unfinished;
+
 use super::*;
 use crate::{
     Audit, Format, MARROW_V2, VerifyOptions,
@@ -7,16 +11,24 @@ use crate::{
 use serde_json::{Value, json};
 use stepwise_client::correction::CorrectionFile;
 use stepwise_types::{
-    Hash,
     correction::{CorrectionCall, Leaves},
     governance::{Action, Message},
 };
 
-async fn prepared(chain: &Chain, code: &[u8]) -> (Prepared, PathBuf) {
-    let out = chain.ledger.root.path().join(format!("calls-{}", Hash::of(code)));
+async fn try_preparing(chain: &Chain, code: &[u8]) -> Result<(Prepared, PathBuf), Error> {
+    let out = chain.ledger.root.path().join(format!("calls-{}", chain.state.height()));
     let (before, snapshot) = (chain.ledger.path.clone(), chain.save().await);
-    let options = CorrectionOptions { before, snapshot, out: out.clone(), scratch: None };
-    (tokio::task::block_in_place(|| prepare_correction(code, vec![chain.node()], &options)).unwrap(), out)
+    let options =
+        CorrectionOptions { before, snapshot, out: out.clone(), scratch: None, assume_untouched: false };
+    Ok((tokio::task::block_in_place(|| prepare_correction(code, vec![chain.node()], &options))?, out))
+}
+
+async fn prepared(chain: &Chain, code: &[u8]) -> (Prepared, PathBuf) {
+    try_preparing(chain, code).await.unwrap()
+}
+
+fn messages_in(path: &std::path::Path) -> Vec<Message> {
+    CorrectionFile::open(path).unwrap().messages().unwrap().map(Result::unwrap).collect()
 }
 
 /// Enacts `code`, and has the operators authorize its correction. Gives the messages, last first.
@@ -25,8 +37,7 @@ async fn authorized(chain: &mut Chain, code: &[u8]) -> Vec<Message> {
     assert!(report.passed, "{report}");
     chain.authorize(code);
     chain.decide(Action::Correct(report.terms));
-    let mut messages =
-        Vec::from_iter(CorrectionFile::open(&path).unwrap().messages().unwrap().map(Result::unwrap));
+    let mut messages = messages_in(&path);
     messages.reverse();
     messages
 }
@@ -42,6 +53,49 @@ fn rows(chain: &Chain) -> Vec<Value> {
 
 fn refusal(chain: &Chain, message: &Message) -> String {
     chain.state.check_message(message).unwrap().unwrap_err().to_string()
+}
+
+/// A chain without traffic whose migration by `wrong` has finished.
+fn quiet_after(wrong: &str, protocol: usize) -> Chain {
+    let mut chain = Chain::on_protocol(protocol);
+    chain.is_quiet = true;
+    for name in ["marrow-v2"].into_iter().filter(|_| wrong.contains("v3")).chain([wrong]) {
+        chain.authorize(&module(name));
+        chain.decide(Action::Pace(Ceiling::default()));
+        chain.sweep();
+    }
+    chain
+}
+
+/// Runs one call in a block of its own, and says whether it succeeded.
+fn succeeds(chain: &mut Chain, call: Value) -> bool {
+    chain.waiting.push(call.to_string());
+    let proposal = chain.propose(Vec::new());
+    let outcome = proposal.applied.receipts[0].outcome.clone();
+    chain.commit(proposal, true);
+    outcome == stepwise_types::Outcome::Succeeded
+}
+
+fn answer(chain: &Chain, query: Value) -> Value {
+    serde_json::from_str(&chain.state.query(&query.to_string()).unwrap()).unwrap()
+}
+
+fn hold_count(chain: &Chain, account: &str) -> usize {
+    let counts = answer(chain, json!({"hold_counts": {"account": account}}));
+    counts[0]["count"].as_str().map_or(0, |count| count.parse().unwrap())
+}
+
+/// The id of the empty hold that the wrong fold gives every account.
+const PHANTOM: u64 = 0x7f7f_7f7f_7f7f_7f7f;
+const V2_WRONG: &str = "faulty/marrow-v2-wrong";
+const V3_WRONG: &str = "faulty/marrow-v3-wrong";
+
+fn release(account: &str, hold: u64) -> Value {
+    json!({"release_hold": {"account": account, "hold": hold.to_string()}})
+}
+
+fn place(account: &str, hold: u64, amount: u64) -> Value {
+    json!({"place_hold": {"account": account, "hold": hold.to_string(), "amount": amount.to_string()}})
 }
 
 fn after_a_wrong_conversion() -> Chain {
@@ -126,8 +180,7 @@ async fn a_call_that_fails_is_never_passed_over() {
     chain.block(Vec::new());
     let (merging, path) = prepared(&chain, &module("marrow-v2-correction")).await;
     assert_eq!(merging.terms.root, report.terms.root);
-    let messages =
-        Vec::from_iter(CorrectionFile::open(&path).unwrap().messages().unwrap().map(Result::unwrap));
+    let messages = messages_in(&path);
     chain.authorize(&stubborn);
     assert!(refusal(&chain, &messages[0]).contains("no correction is authorized"));
     chain.decide(Action::Correct(report.terms));
@@ -155,8 +208,7 @@ async fn only_the_calls_that_follow_from_the_old_ledger_pass() {
     assert!(refusal(&chain, &Message::Correction(changed)).contains("not one of the authorized"));
 
     let before = chain.state.query(&account_query("quiet")).unwrap();
-    let all =
-        CorrectionFile::open(&chain.ledger.root.path().join(format!("calls-{}", Hash::of(&code)))).unwrap();
+    let all = chain.state.system().latest_correction().unwrap().clone();
     let calls =
         messages.iter().map(|it| if let Message::Correction(it) = it { it.call.clone() } else { panic!() });
     chain.waiting.extend(calls);
@@ -165,7 +217,8 @@ async fn only_the_calls_that_follow_from_the_old_ledger_pass() {
 
     let mut leaves = Leaves::default();
     leaves.push(&proven.call);
-    let part = leaves.finish();
+    chain.decide(Action::StopCorrection);
+    let part = leaves.finish().following(Some(all.mark()));
     chain.decide(Action::Correct(Correction { root: part.root(), calls: 1, ..all.terms }));
     chain.block(vec![Message::Correction(part.prove(0, proven.call))]);
     let audit = audit(&chain).await;

@@ -1,0 +1,153 @@
+//! Records that calls or earlier corrections have changed.
+
+use super::*;
+use crate::fixture::older_module;
+use stepwise_chain::{Request, Response};
+
+/// Releases hold 2, whose memo the wrong conversion dropped, and places an equal one under its id.
+fn reuse_a_hold(chain: &mut Chain) {
+    assert!(succeeds(chain, release("a2", 2)) && succeeds(chain, place("a2", 2, 5)));
+}
+
+fn memo(chain: &Chain, hold: u64) -> Value {
+    answer(chain, json!({"hold": {"account": "a2", "hold": hold.to_string()}}))["memo"].clone()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_hold_with_the_bytes_of_a_wrong_one_is_left_alone() {
+    let mut chain = quiet_after(V2_WRONG, 3);
+    reuse_a_hold(&mut chain);
+    let messages = authorized(&mut chain, &module("marrow-v2-correction")).await;
+    chain.block(messages);
+    assert_eq!([memo(&chain, 2), memo(&chain, 9)], ["", "m9"]);
+    assert!(audit(&chain).await.passed);
+}
+
+/// Reuses the hold after `prepare`, as calls can unless they are held.
+async fn reused_after_preparing() -> Chain {
+    let mut chain = quiet_after(V2_WRONG, 3);
+    let messages = authorized(&mut chain, &module("marrow-v2-correction")).await;
+    reuse_a_hold(&mut chain);
+    chain.block(messages);
+    chain
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: rewritten-after-prepare")]
+async fn known_issue_a_hold_that_is_reused_after_preparing_is_left_alone() {
+    assert_eq!(memo(&reused_after_preparing().await, 2), "", "known issue: rewritten-after-prepare");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_names_a_record_that_was_wrongly_taken_for_untouched() {
+    let audit = audit(&reused_after_preparing().await).await;
+    assert!(
+        !audit.passed && audit.problems[0].contains("entry 0000000000000002: calls had rewritten"),
+        "{audit}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_module_of_0_5_0_corrects_unless_a_record_needs_the_mark() {
+    let (mut chain, code) = (quiet_after(V2_WRONG, 2), older_module("marrow-v2-correction-0.5.0"));
+    let messages = authorized(&mut chain, &code).await;
+    chain.block(messages);
+    assert!(memo(&chain, 2) == "m2" && audit(&chain).await.passed);
+
+    let mut chain = quiet_after(V2_WRONG, 2);
+    reuse_a_hold(&mut chain);
+    let (report, path) = prepared(&chain, &code).await;
+    assert!(!path.exists() && report.problems[0].contains("this release's SDK"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_the_blocks_since_h_nothing_is_prepared_unless_asked() {
+    let chain = quiet_after(V2_WRONG, 3);
+    let finish = chain.state.system().migration.as_ref().unwrap().finished_at.unwrap();
+    let node = chain.lying_node(move |request, response| {
+        if matches!(request, Request::Piece { height, .. } if *height >= finish) {
+            *response = Response::Pruned;
+        }
+    });
+    let (before, snapshot) = (chain.ledger.path.clone(), chain.save().await);
+    let out = chain.ledger.root.path().join("calls");
+    let prepare = |assume_untouched| {
+        let (before, snapshot, out) = (before.clone(), snapshot.clone(), out.clone());
+        let options = CorrectionOptions { before, snapshot, out, scratch: None, assume_untouched };
+        let code = module("marrow-v2-correction");
+        tokio::task::block_in_place(|| prepare_correction(&code, vec![node.clone()], &options))
+    };
+    assert!(prepare(false).unwrap_err().to_string().contains("--assume-untouched"));
+    assert!(prepare(true).unwrap().warnings[0].contains("no block since H"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_released_hold_that_only_the_wrong_fold_made_is_not_subtracted_twice() {
+    let mut chain = quiet_after(V3_WRONG, 3);
+    assert!(["a1", "a150"].into_iter().all(|account| succeeds(&mut chain, release(account, PHANTOM))));
+    let messages = authorized(&mut chain, &module("marrow-v3-correction")).await;
+    chain.block(messages);
+    assert_eq!([hold_count(&chain, "a1"), hold_count(&chain, "a150")], [43, 0]);
+    assert!(audit(&chain).await.passed);
+}
+
+/// Whether a node would refuse the motion, with words that hold `cause`.
+fn is_kept_out(chain: &Chain, action: Action, cause: &str) -> bool {
+    let harm = chain.state.harm_to_correction(&chain.approvals(action)[0]).unwrap();
+    harm.is_some_and(|harm| harm.contains(cause))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_correction_that_is_part_done_is_not_replaced() {
+    for protocol in [2, 3] {
+        let (mut chain, right) = (quiet_after(V3_WRONG, protocol), module("marrow-v3-correction"));
+        let (second, path) = prepared(&chain, &right).await;
+        chain.block(Vec::new());
+        let first = authorized(&mut chain, &module("faulty/marrow-v3-half")).await;
+        chain.block(first[..1].to_vec());
+        chain.decide(Action::StopCorrection);
+        assert!(
+            try_preparing(&chain, &right).await.unwrap_err().to_string().contains("an earlier correction")
+        );
+
+        chain.authorize(&right);
+        let (again, _) = prepared(&chain, &module("faulty/marrow-v3-half")).await;
+        let latest = chain.state.system().latest_correction().unwrap().clone();
+        assert!(again.passed && again.terms == latest.terms, "a lost file can be written again: {again}");
+        let fit = CorrectionFile::open(&path).unwrap().check_fit(Some(&latest), second.terms.code_hash);
+        assert!(
+            fit.unwrap_err().contains("1 of") && is_kept_out(&chain, Action::Correct(second.terms), "1 of")
+        );
+
+        // Only a leader of 0.5.0 would take the motion.
+        if chain.refusal_of(Action::Correct(second.terms)).is_none() {
+            assert_eq!(protocol, 2);
+            chain.block(messages_in(&path));
+            assert!(audit(&chain).await.problems.iter().any(|it| it.contains("replaced when part done")));
+            let refusal = try_preparing(&chain, &module("faulty/marrow-v3-half")).await.unwrap_err();
+            assert!(refusal.to_string().contains("no exact correction"));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_does_not_run_after_a_correction_that_it_does_not_know() {
+    for protocol in [2, 3] {
+        let (mut chain, half) = (quiet_after(V3_WRONG, protocol), module("faulty/marrow-v3-half"));
+        let (stale, stale_path) = prepared(&chain, &half).await;
+        chain.block(Vec::new());
+        let first = authorized(&mut chain, &module("marrow-v3-correction")).await;
+        chain.block(first.clone());
+        let latest = chain.state.system().latest_correction().unwrap().clone();
+        let fit = CorrectionFile::open(&stale_path).unwrap().check_fit(Some(&latest), stale.terms.code_hash);
+        assert!(fit.unwrap_err().contains("could correct records twice"));
+
+        chain.authorize(&half);
+        chain.decide(Action::Correct(stale.terms));
+        chain.decide(Action::StopCorrection);
+        chain.authorize(&module("marrow-v3-correction"));
+        assert!(is_kept_out(&chain, Action::Correct(latest.terms), "and another since"));
+        chain.decide(Action::Correct(latest.terms));
+        assert_eq!(chain.state.check_message(&first[0]).unwrap().is_ok(), protocol == 2);
+    }
+}

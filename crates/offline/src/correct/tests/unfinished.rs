@@ -1,0 +1,100 @@
+//! What may and may not pass over a correction that has not finished.
+
+use super::*;
+use crate::{SuccessorOptions, Uncorrected, fixture::open, from_snapshot, migrate};
+use stepwise_types::governance::Upgrade;
+
+fn next_layout(chain: &Chain) -> Action {
+    let (code_hash, height) = (Hash::of(&module("marrow-v3")), chain.state.height() + 20);
+    Action::Upgrade(Upgrade { code_hash, height, layout: 3, ceiling: Ceiling::default(), skip_trial: true })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_change_of_layout_cuts_a_correction_short() {
+    for protocol in [2, 3] {
+        let mut chain = quiet_after(V2_WRONG, protocol);
+        let messages = authorized(&mut chain, &module("marrow-v2-correction")).await;
+        let resume = Action::Correct(chain.state.system().latest_correction().unwrap().terms);
+        let harm =
+            |chain: &Chain, action| chain.state.harm_to_correction(&chain.approvals(action)[0]).unwrap();
+        chain.block(messages[..1].to_vec());
+        chain.decide(Action::StopCorrection);
+        assert!(harm(&chain, next_layout(&chain)).unwrap().contains("a correction is unfinished"));
+        if protocol == 3 {
+            assert!(chain.refusal_of(next_layout(&chain)).unwrap().contains("a correction is unfinished"));
+        }
+        chain.decide(resume.clone());
+        chain.block(messages[1..].to_vec());
+        assert_eq!(harm(&chain, next_layout(&chain)), None);
+        chain.decide(next_layout(&chain));
+        assert!(harm(&chain, resume.clone()).unwrap().contains("a change of layout is pending"));
+        assert_eq!(chain.refusal_of(resume).is_some(), protocol == 3);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_successor_finishes_the_correction_or_is_refused() {
+    let (mut chain, code) = (after_a_wrong_conversion(), module("marrow-v2-correction"));
+    chain.decide(Action::Pause);
+    chain.is_quiet = true;
+    let (report, file) = prepared(&chain, &code).await;
+    chain.authorize(&code);
+    chain.decide(Action::Correct(report.terms));
+    let messages = messages_in(&file);
+    chain.block(messages[1..2].to_vec());
+    let (path, out) = (chain.save().await, chain.ledger.root.path().join("successor"));
+    let snapshot = Snapshot::open(&path, crate::runtimes()).unwrap();
+
+    let refusals = [
+        from_snapshot(&snapshot, None, &SuccessorOptions::default(), &out).unwrap_err(),
+        migrate(&path, &module("marrow-v3"), Uncorrected::default(), &out).unwrap_err(),
+    ];
+    assert!(refusals.iter().all(|it| it.to_string().contains("is unfinished: 1 of")) && !out.exists());
+    Uncorrected { skip_correction: true }.check(snapshot.state()).unwrap();
+
+    let options = SuccessorOptions { correction: Some(file), ..SuccessorOptions::default() };
+    let successor = from_snapshot(&snapshot, None, &options, &out).unwrap();
+    assert_eq!(successor.correction_calls, report.terms.calls - 1);
+    chain.block([&messages[..1], &messages[2..]].concat());
+    assert_eq!(exported(&open(&out), Format::JsonLines), exported(&chain.state, Format::JsonLines));
+    Uncorrected::default().check(&chain.state).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_migrations_correction_does_not_excuse_an_unfinished_one() {
+    let mut chain = quiet_after(V2_WRONG, 2);
+    authorized(&mut chain, &module("marrow-v2-correction")).await;
+    let inside = chain.save().await;
+    chain.authorize(&module(V3_WRONG));
+    chain.sweep();
+    let messages = authorized(&mut chain, &module("marrow-v3-correction")).await;
+    chain.block(messages);
+    let later = crate::verify(&inside, vec![chain.node()], &VerifyOptions::default()).await.unwrap();
+    for audit in [audit(&chain).await, later] {
+        assert!(!audit.passed && audit.problems[0].contains("is unfinished: 0 of"), "{audit}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_does_not_pass_over_a_correction_in_pruned_blocks() {
+    let (mut chain, code) = (Chain::archived(), module("marrow-v2-correction"));
+    chain.is_quiet = true;
+    let enactment = chain.authorize(&faulty("wrong"));
+    chain.decide(Action::Pause);
+    chain.authorize(&code);
+    chain.decide(Action::Resume);
+    let finish = chain.sweep();
+    let archive = chain.ledger.root.path().join(format!("archive/{}", enactment - 1));
+    let verify = async |chain: &mut Chain, until| {
+        (0..130).for_each(|_| chain.block(Vec::new()));
+        crate::verify(&archive, vec![chain.node()], &VerifyOptions { until, ..Default::default() }).await
+    };
+    assert!(verify(&mut chain, None).await.unwrap().passed, "the sealed state shows that there was none");
+
+    let (code_hash, root) = (Hash::of(&code), Hash::default());
+    chain.decide(Action::Correct(Correction { enactment_height: enactment, code_hash, root, calls: 1 }));
+    let refusal = verify(&mut chain, None).await.unwrap_err().to_string();
+    assert!(refusal.contains("a correction cannot be checked"), "{refusal}");
+    let audit = verify(&mut chain, Some(finish)).await.unwrap();
+    assert!(audit.passed && audit.checked_height == finish && audit.warnings.len() == 1, "{audit}");
+}
