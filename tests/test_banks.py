@@ -188,10 +188,30 @@ def test_a_proof_that_does_not_parse_is_false_and_the_next_node_is_asked(migrati
         assert attempt(*get, f"{url},{migrating.apis[1]}").returncode == 0
 
 
-def test_a_saved_proof_has_every_handover_that_checked_it(devnet):
-    devnet.run("devnet", "replace", "--dir=net", "--node=3")
-    get = ["proof", "get", ACCOUNT, *trust(devnet), "--max-age=1h"]
-    devnet.run(*get, "--out=whole.json")
+@pytest.fixture(scope="module")
+def replaced(tmp_path_factory):
+    """A network with a proof from before a change of validators, and one from after it."""
+    with Devnet(tmp_path_factory.mktemp("replaced")) as network:
+        get = ["proof", "get", ACCOUNT, *trust(network), "--max-age=1h"]
+        network.run(*get, "--out=before.json")
+        network.run("devnet", "replace", "--dir=net", "--node=3")
+        network.run(*get, "--out=whole.json")
+        yield network, get
+
+
+def test_a_block_from_before_a_known_handover_proves_nothing(replaced):
+    devnet, get = replaced
+    before, since = devnet.folder / "before.json", ["--since", devnet.folder / "whole.json"]
+    check = ["proof", "check", before, *trust(devnet)]
+    assert (attempt(*check).returncode, attempt(*check, *since).returncode) == (0, 3)
+    with liar(before.read_bytes()) as url:
+        assert attempt(*get, "--node", url, *since, "--timeout=1s").returncode == 4
+        given = stepwise(*get, "--node", f"{url},{devnet.apis[0]}")
+    assert given["height"] > json.loads(before.read_text())["height"]
+
+
+def test_a_saved_proof_has_every_handover_that_checked_it(replaced):
+    devnet, get = replaced
     whole = json.loads((devnet.folder / "whole.json").read_text())
     assert whole.pop("handovers")
     with liar(whole) as url:

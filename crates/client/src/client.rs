@@ -174,6 +174,9 @@ impl Client {
         if proven.height < min_height || proven.query != request.trim_ascii() {
             return Err(lie("it is of another query, or of an earlier block".to_owned()));
         }
+        verifier.learn(&proven.handovers).map_err(|error| lie(error.0))?;
+        // An honest node that is behind gives such a block too.
+        verifier.check_term(proven.height).map_err(|reason| Problem::new(Cause::Stale, reason))?;
         verifier.check(&proven).map_err(|error| lie(error.0))?;
         Ok(proven)
     }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use stepwise_chain::Epochs;
 use stepwise_engine::{Runtimes, check_query};
-use stepwise_types::{Genesis, api::ProvenAnswer};
+use stepwise_types::{Genesis, Height, api::ProvenAnswer};
 
 /// Why a proven read must not be believed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -11,7 +11,7 @@ use stepwise_types::{Genesis, api::ProvenAnswer};
 pub struct FalseProof(pub String);
 
 /// Checks the proofs of one chain. It keeps the modules that it has compiled, and each change of validators
-/// that it has seen: from then on the former ones prove nothing about later blocks.
+/// that it has seen: from then on the former ones prove nothing.
 pub struct Verifier {
     genesis: Arc<Genesis>,
     epochs: Mutex<Epochs>,
@@ -37,10 +37,22 @@ impl Verifier {
         Ok(epochs.clone())
     }
 
+    /// Refuses a block from before the latest known handover. Those who left can seal another one at that height, with any stamp.
+    pub(crate) fn check_term(&self, height: Height) -> Result<(), FalseProof> {
+        let first = self.learn(&[])?.latest().committee.first_height();
+        if height.saturating_add(1) < first {
+            return Err(FalseProof(format!(
+                "block {height} is from before the validators' handover at {first}, so it cannot be told from a forgery"
+            )));
+        }
+        Ok(())
+    }
+
     /// Succeeds only if `result` is the answer to `query` at the finalized block `height`. The caller
     /// must still see that this is the query that it asked, and that the block is recent enough.
     pub fn check(&self, proven: &ProvenAnswer) -> Result<(), FalseProof> {
         let ProvenAnswer { height, result, query, header, seal, proof, handovers } = proven;
+        self.check_term(*height)?;
         if *height != header.height || !self.learn(handovers)?.verify(header, seal) {
             let chain_id = self.genesis.chain_id();
             return Err(FalseProof(format!("the validators of {chain_id} did not seal this block {height}")));

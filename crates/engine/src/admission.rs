@@ -13,6 +13,9 @@ use stepwise_types::{Hash, Transaction};
 /// The most single checks that one bad signature can cause.
 const GROUP: usize = 32;
 
+/// What a call's `prepare` may use. A block reads the call again, within the limit of `execute`.
+const READING_GAS: u64 = stepwise_vm::gas::EXECUTE_LIMIT / 4 * 3;
+
 /// Says whether every signature in a batch holds.
 type Verifier = fn(&Hash, &[Transaction]) -> bool;
 
@@ -75,7 +78,10 @@ impl State {
 
     fn flaws_of_form(&self, calls: &[&str]) -> Result<Vec<Option<Rejection>>, Fault> {
         for_each_call(&self.runtime()?, calls, |instance, call| {
-            Ok(instance.prepare(call)?.result.err().map(|failure| Rejection::Malformed(clipped(failure))))
+            let prepared = instance.prepare(call)?;
+            let too_dear =
+                (prepared.gas > READING_GAS).then(|| "reading it leaves too little gas to run it".to_owned());
+            Ok(prepared.result.err().map(clipped).or(too_dear).map(Rejection::Malformed))
         })
     }
 

@@ -62,7 +62,7 @@ pub struct Get {
 
 #[derive(clap::Args)]
 pub struct Since {
-    /// A proof that you saved earlier. Validators that had been removed by then can forge nothing later
+    /// A proof that you saved earlier. Validators that had been removed by then can then prove nothing
     #[arg(long, value_name = "FILE")]
     since: Option<PathBuf>,
 }

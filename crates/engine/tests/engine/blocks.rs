@@ -27,6 +27,24 @@ fn holding(chain: &Chain, transactions: Vec<Transaction>) -> Block {
 }
 
 #[test]
+fn a_call_that_is_admitted_has_gas_left_to_run() {
+    for mut chain in [Chain::new(&accounts(2, 0)), Chain::on_v2(&accounts(2, 0))] {
+        let padded =
+            |zeros| json!({"transfer": {"from": "a0", "to": "a1", "amount": "0".repeat(zeros) + "1"}});
+        let memo = "\u{1}".repeat(16_384);
+        let longest = json!({"place_hold": {"account": "a0", "hold": "1", "amount": "1", "memo": memo}});
+        let calls = [longest].into_iter().chain((1..=12).map(|step| padded(step * 10_000)));
+        let signed = Vec::from_iter(calls.map(|call| chain.sign(&call)));
+        let verdicts = chain.state.admit(signed).unwrap();
+        assert!(verdicts[..2].iter().all(Result::is_ok));
+        for checked in verdicts.iter().flatten() {
+            let block = chain.propose(0, Vec::new(), vec![Transaction::clone(checked)]).block;
+            assert_eq!(chain.finalize(block), [Outcome::Succeeded]);
+        }
+    }
+}
+
+#[test]
 fn a_header_that_misstates_any_result_is_a_mismatch() {
     let mut chain = Chain::new(&accounts(2, 0));
     let transaction = chain.sign(&transfer("a0", "a1", 1));

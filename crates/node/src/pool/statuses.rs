@@ -61,7 +61,9 @@ impl Filed {
     pub fn status(&self, id: &Hash, served: Height) -> TransactionStatus {
         use TransactionStatus::{Expired, Failed, Pending, Succeeded, Unknown};
         match (self.outcomes.get(id), self.pending.get(id)) {
-            (Some(Succeeded { height } | Failed { height, .. }), _) if height > served => Pending,
+            (Some(Succeeded { height } | Failed { height, .. }), held) if height > served => {
+                held.map_or(Unknown, |_| Pending)
+            }
             (Some(status), _) => status,
             (None, Some(&expires)) if expires > served => Pending,
             // What expired before a jump may have run in a block that this node never held.
@@ -98,6 +100,16 @@ mod tests {
     use super::*;
     use TransactionStatus::{Expired, Pending, Succeeded, Unknown};
     use stepwise_types::Outcome;
+
+    #[test]
+    fn only_what_a_client_sent_here_is_pending_while_its_block_is_not_served() {
+        let (statuses, id) = (Statuses::new(Outcomes::new([0; 16], 1 << 20)), Hash([1; 32]));
+        statuses.note(1, Progress::Block([Receipt { id, expires: 9, outcome: Outcome::Succeeded }].into()));
+        assert_eq!(
+            [0, 1].map(|served| statuses.lock().status(&id, served)),
+            [Unknown, Succeeded { height: 1 }]
+        );
+    }
 
     #[test]
     fn answers_follow_the_served_height_without_the_owner() {
