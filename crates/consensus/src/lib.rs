@@ -28,7 +28,7 @@ mod shared;
 mod voter;
 
 pub use app::{Ancestors, App};
-pub use comeback::{Discard, Provenance, Wait};
+pub use comeback::{Birthmarks, Discard, Provenance, Wait};
 pub use network::{Link, Links, Network};
 pub use protocol::{Committee, Keys, Recovery, RecoveryFile, SignedRecovery, Term, Testimony};
 pub use voter::{Seat, StartingPoint, Status, Voter, Votes};

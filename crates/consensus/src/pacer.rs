@@ -43,6 +43,8 @@ struct Deadlines {
     early_ends: u32,
     /// Who has given up the current view or the next.
     given_up: BTreeMap<u64, BTreeSet<usize>>,
+    /// The highest view that each validator has given up.
+    last_given_up: BTreeMap<usize, u64>,
     /// The highest view about which each validator has sent something.
     heard: BTreeMap<usize, u64>,
     /// When the leader must have shown that it has got this far.
@@ -88,9 +90,21 @@ impl Pacer {
 
     pub fn gave_up(&self, view: u64, validator: usize) {
         let mut deadlines = self.deadlines.lock();
+        let last = deadlines.last_given_up.entry(validator).or_default();
+        *last = view.max(*last);
         if (deadlines.view..=deadlines.view + 1).contains(&view) {
             deadlines.given_up.entry(view).or_default().insert(validator);
         }
+    }
+
+    /// How many other validators have given up `view`, and none since.
+    pub fn others_that_gave_up(&self, view: u64) -> usize {
+        let deadlines = self.deadlines.lock();
+        deadlines
+            .last_given_up
+            .iter()
+            .filter(|(validator, last)| **validator != self.index && **last == view)
+            .count()
     }
 
     /// Ends the view if more validators have given it up than a quorum can `spare`.

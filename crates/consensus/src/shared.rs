@@ -2,7 +2,7 @@
 
 use crate::{
     Committee, Link,
-    comeback::{Attendance, Wait, Witness},
+    comeback::{Attendance, Origin, Wait, Witness},
     network::Inbox,
     pacer::Pacer,
     protocol::{Certificate, Commitment, Gate, Timeouts},
@@ -39,12 +39,15 @@ pub struct Shared {
     /// Whom the muster waits for.
     pub awaited: Mutex<Option<Wait>>,
     pub has_lost_record: AtomicBool,
+    pub origin: Origin,
+    /// Whether the home is known to be an original.
+    pub is_original: AtomicBool,
     /// The view from which the vote record is complete.
     pub complete_from: Mutex<Option<u64>>,
     /// The highest proposal that we have voted to finalize.
     pub finalize: Mutex<Option<Proposal<Commitment>>>,
     pub is_retired: AtomicBool,
-    /// Whether the muster is complete.
+    /// Whether the muster is over.
     pub answered: watch::Sender<bool>,
     pub caught_up: AtomicBool,
     /// Whether the vote record covers the current view.
@@ -86,8 +89,16 @@ impl Shared {
         if self.has_lost_record.load(Ordering::SeqCst) {
             lost.insert(self.committee.members()[self.index]);
         }
-        let awaited = self.awaited.lock().clone();
-        awaited.or((lost.len() > self.committee.faults()).then_some(Wait::LostRecords(lost)))
+        let is_stopped = lost.len() > self.committee.faults();
+        let is_new = self.committee.term().number() == 0 && self.witness.lock().highest().next().is_none();
+        match self.awaited.lock().clone() {
+            Some(wait @ (Wait::Briefly(_) | Wait::Silent(_))) => Some(wait),
+            wait if is_new && !lost.is_empty() && (is_stopped || wait.is_some()) => {
+                Some(Wait::SecondHomes(lost))
+            }
+            _ if is_stopped => Some(Wait::LostRecords(lost)),
+            wait => wait,
+        }
     }
 
     fn connected_where(&self, is_wanted: impl Fn(&Attendance, usize) -> bool) -> BTreeSet<PublicKey> {

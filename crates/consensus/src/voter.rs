@@ -104,7 +104,6 @@ pub struct Voter {
     shared: Arc<Shared>,
     marshal: Marshal,
     engine: Arc<Handle<()>>,
-    provenance: Provenance,
 }
 
 impl Network {
@@ -128,6 +127,7 @@ impl Network {
         let term = committee.term().number();
         if let Some(record) = self.open_record(term).await {
             record.mark(Some(comeback::MARGIN + 1)).await;
+            self.origin.renew(self.origin.last_vote());
             self.past.lock().unused_from = Some(term + 1);
         }
     }
@@ -160,6 +160,8 @@ impl Network {
         let mut witness = Witness::new(committee.members().len());
         witness.heard_of(committee.base());
         record.read(context.child("journal"), &prefix, &committee, &mut witness).await;
+        let last_vote = committee.own_view(self.origin.last_vote());
+        record.compare(last_vote);
         let (height, anchor) = match start {
             StartingPoint::Anchor(header) if header.height == committee.base() => {
                 (header.height, Anchor::Genesis(header))
@@ -182,6 +184,8 @@ impl Network {
             attendance: Mutex::new(Attendance::new(committee.members().len())),
             awaited: Mutex::default(),
             has_lost_record: AtomicBool::new(false),
+            origin: self.origin.clone(),
+            is_original: AtomicBool::new(self.origin.provenance == Provenance::Original),
             complete_from: Mutex::new(record.memory.complete_from),
             finalize: Mutex::new(record.finalize.take()),
             is_retired: AtomicBool::new(false),
@@ -214,16 +218,17 @@ impl Network {
         // Storage that cannot be opened is a panic, which stops the host and this task with it.
         let Ok(marshal) = marshal.await else { return std::future::pending().await };
         let past = &mut *self.past.lock();
-        let is_unused = past.unused_from.is_some_and(|from| from <= term);
+        let is_unused = past.unused_from.is_some_and(|from| from <= term) && last_vote == Some(0);
         let is_recovered = is_named && height == shared.committee.base();
-        let provenance = match self.provenance {
+        let provenance = match self.origin.provenance {
             _ if is_unused || is_recovered => Provenance::Original,
+            _ if last_vote.is_none() => Provenance::Copy,
             // Only the first term can be begun a second time from the genesis document.
-            Provenance::Replacement if term > 0 => Provenance::Unmarked,
+            Provenance::Replacement if term > 0 => Provenance::Copy,
             provenance => provenance,
         };
         host.spawn("roll call", comeback::run(shared.clone(), record, provenance, is_unused));
-        Ok(Some(past.voter.insert(Voter { shared, marshal, engine: Arc::new(engine), provenance }).clone()))
+        Ok(Some(past.voter.insert(Voter { shared, marshal, engine: Arc::new(engine) }).clone()))
     }
 }
 
@@ -323,7 +328,7 @@ impl Voter {
         }
         let (view, final_view) =
             (finalize.map_or(0, |it| it.view().get()), shared.witness.lock().final_view());
-        let is_original = self.provenance != Provenance::Copy || shared.gate.is_open(shared.pacer.view().0);
+        let is_original = shared.is_original.load(Ordering::SeqCst);
         let has_record =
             shared.complete_from.lock().is_some_and(|from| from <= final_view.max(comeback::MARGIN) + 1);
         Votes { is_intact: is_original && has_record, view, final_view, is_whole, blocks }

@@ -1,17 +1,17 @@
 //! How a folder knows that it is a copy.
 //!
 //! A birthmark is an empty file that is named after the moment of its own creation. No copying tool can keep
-//! that moment, so in a copy the name is wrong. A running validator replaces one of its marks at every block.
-//! So a backup that is put over the original, by a tool that skips or overwrites the files that both have,
-//! still has to create one.
+//! that moment, so in a copy the name is wrong. A validator replaces one of its marks before each vote to finalize
+//! leaves. So a backup that is put over the original, by a tool that skips or overwrites the files that both have,
+//! has to create one. If the backup missed that mark, the folder is left with none, or with one that names a
+//! vote which the backup's record lacks.
 
-use super::{Home, HomeError, at};
 use std::{
-    fs::{self, File},
+    fs::{self, File, Metadata},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::UNIX_EPOCH,
+    time::{SystemTime, UNIX_EPOCH},
 };
 use stepwise_consensus::Provenance;
 
@@ -22,142 +22,131 @@ const LASTING: &str = "first";
 const CHANGING: &str = "last";
 const UNNAMED: &str = "new";
 
-/// The moment of a file's creation, or its inode on a filesystem that keeps no such time.
-fn birth(path: &Path) -> io::Result<String> {
-    let metadata = fs::metadata(path)?;
-    let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(created.map_or(metadata.ino().into(), |time| time.as_nanos()).to_string())
-}
+/// The most seconds between making a mark and naming it.
+const NAMING_SECONDS: u64 = 1;
 
-struct Mark {
-    path: PathBuf,
+pub struct Mark {
+    pub name: String,
     is_lasting: bool,
     is_true: bool,
+    pub written: SystemTime,
 }
 
-fn list(dir: &Path) -> io::Result<Vec<Mark>> {
-    let entries = match fs::read_dir(dir.join(FOLDER)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries?,
-    };
-    let mut marks = Vec::new();
-    for entry in entries {
-        let entry = entry?;
-        if let Some((kind, born)) = entry.file_name().to_string_lossy().split_once('-') {
-            let path = entry.path();
-            marks.push(Mark { is_lasting: kind == LASTING, is_true: birth(&path)? == born, path });
+/// The vote that a mark's name holds, or zero.
+pub fn vote_in(name: &str) -> u64 {
+    let vote = name.split_once('-').and_then(|(kind, _)| kind.split_once('.'));
+    vote.and_then(|(_, vote)| vote.parse().ok()).unwrap_or(0)
+}
+
+/// The birthmarks of one folder.
+pub struct Folder {
+    path: PathBuf,
+    /// Tests stand in for a filesystem that keeps no creation times.
+    created: fn(&Metadata) -> io::Result<SystemTime>,
+}
+
+impl Folder {
+    pub fn of(dir: &Path) -> Self {
+        Self { path: dir.join(FOLDER), created: Metadata::created }
+    }
+
+    /// The moment of a file's creation, or its inode and time on a filesystem that keeps no such moment.
+    fn birth(&self, file: &Metadata) -> String {
+        match (self.created)(file).ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()) {
+            Some(time) => time.as_nanos().to_string(),
+            None => format!("{}.{}", file.ino(), file.mtime()),
         }
     }
-    Ok(marks)
-}
 
-fn read(dir: &Path) -> io::Result<Provenance> {
-    let marks = list(dir)?;
-    Ok(match (marks.is_empty(), marks.iter().all(|mark| mark.is_true)) {
-        (true, _) => Provenance::Unmarked,
-        (false, true) => Provenance::Original,
-        (false, false) => Provenance::Copy,
-    })
-}
-
-/// Makes `dir` an original. Nothing is synced: an earlier mark serves as well after a power loss.
-pub(super) fn renew(dir: &Path) -> io::Result<()> {
-    let (folder, mut old) = (dir.join(FOLDER), list(dir)?);
-    fs::create_dir_all(&folder)?;
-    let create = |kind: &str| {
-        let unnamed = folder.join(UNNAMED);
-        File::create(&unnamed)?;
-        let path = folder.join(format!("{kind}-{}", birth(&unnamed)?));
-        fs::rename(unnamed, &path).map(|()| path)
-    };
-    if old.extract_if(.., |mark| mark.is_lasting && mark.is_true).count() == 0 {
-        create(LASTING)?;
-    }
-    // Two that are made within one tick of the clock have the same name.
-    let new = create(CHANGING)?;
-    old.iter().filter(|mark| mark.path != new).try_for_each(|mark| fs::remove_file(&mark.path))
-}
-
-fn touch(path: &Path) -> io::Result<()> {
-    if path.exists() { Ok(()) } else { File::create(path).map(drop) }
-}
-
-impl Home {
-    /// This file says that the keys have served on this chain. It outlasts the consensus folder.
-    fn served(&self) -> PathBuf {
-        self.dir.join("served")
+    fn mark(&self, name: String) -> io::Result<Option<Mark>> {
+        let Some((kind, born)) = name.split_once('-') else { return Ok(None) };
+        let (file, is_lasting) = (fs::metadata(self.path.join(&name))?, kind == LASTING);
+        // A file that is put back may get its old inode, and a tool may give it its old time. But that shows in the
+        // time of its last change. Marks of 0.5.0 hold the inode alone.
+        let is_true = match (self.created)(&file) {
+            Ok(_) => born == self.birth(&file),
+            Err(_) => {
+                (born == self.birth(&file) || born == file.ino().to_string())
+                    && (is_lasting || file.ctime().abs_diff(file.mtime()) <= NAMING_SECONDS)
+            }
+        };
+        Ok(Some(Mark { name, is_lasting, is_true, written: file.modified()? }))
     }
 
-    /// What a validator's home knows about itself.
-    pub fn provenance(&self) -> Result<Provenance, HomeError> {
-        Ok(match read(&self.consensus_dir()).map_err(at(&self.dir))? {
-            Provenance::Unmarked if self.served().exists() => Provenance::Replacement,
-            provenance => provenance,
-        })
+    fn list(&self) -> io::Result<Vec<Mark>> {
+        let entries = match fs::read_dir(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let mark = |entry: io::Result<fs::DirEntry>| self.mark(entry?.file_name().to_string_lossy().into());
+        entries.filter_map(|entry| mark(entry).transpose()).collect()
     }
 
-    /// Marks the home as the one that holds the validator's latest votes.
-    pub fn mark_original(&self) -> Result<(), HomeError> {
-        renew(&self.consensus_dir()).map_err(at(&self.dir))
+    /// Whether the folder is an original, a copy or unmarked, and the marks that change.
+    pub fn read(&self) -> io::Result<(Provenance, Vec<Mark>)> {
+        let mut marks = self.list()?;
+        let (is_unmarked, are_true) = (marks.is_empty(), marks.iter().all(|mark| mark.is_true));
+        marks.retain(|mark| !mark.is_lasting);
+        let provenance = match (is_unmarked, are_true && !marks.is_empty()) {
+            (true, _) => Provenance::Unmarked,
+            (false, true) => Provenance::Original,
+            (false, false) => Provenance::Copy,
+        };
+        Ok((provenance, marks))
     }
 
-    /// Notes that the chain has begun, so that this home never founds it again.
-    pub fn mark_served(&self) -> Result<(), HomeError> {
-        touch(&self.served()).map_err(at(&self.dir))
+    fn create(&self, kind: &str) -> io::Result<Mark> {
+        let unnamed = self.path.join(UNNAMED);
+        let name = format!("{kind}-{}", self.birth(&File::create(&unnamed)?.metadata()?));
+        fs::rename(unnamed, self.path.join(&name))?;
+        self.mark(name)?.ok_or_else(|| ErrorKind::InvalidData.into())
     }
 
-    /// Tells a new home what the folder that its keys came from knows of their earlier homes. A copy of that
-    /// folder knows nothing, and neither does one that cannot be written to.
-    pub fn inherit_from(&self, keys: &Path) -> Result<(), HomeError> {
-        let joined = keys.join(format!("joined-{:.16}", self.genesis.chain_id()));
-        if joined.exists() {
-            self.mark_served()
-        } else if touch(&joined).is_ok() && read(keys).map_err(at(keys))? == Provenance::Original {
-            self.mark_original()
-        } else {
-            Ok(())
+    /// Makes the folder an original. `synced` gets the new mark's name once that is durable, while the old mark is
+    /// still there. So an original stays one wherever the power fails.
+    pub fn renew(&self, last_vote: u64, synced: impl FnOnce(&str)) -> io::Result<()> {
+        let mut old = self.list()?;
+        fs::create_dir_all(&self.path)?;
+        if old.extract_if(.., |mark| mark.is_lasting && mark.is_true).count() == 0 {
+            let new = self.create(LASTING)?;
+            old.retain(|mark| mark.name != new.name);
         }
+        let kind = format!("{CHANGING}.{last_vote}");
+        let mut new = self.create(&kind)?;
+        if !new.is_true {
+            // The disk stalled while the mark was named.
+            old.push(std::mem::replace(&mut new, self.create(&kind)?));
+        }
+        sync(&self.path)?;
+        synced(&new.name);
+        // Two that are made within one tick of the clock have the same name.
+        old.retain(|mark| mark.name != new.name);
+        old.iter().try_for_each(|mark| fs::remove_file(self.path.join(&mark.name)))?;
+        if old.is_empty() || old.iter().any(|mark| !mark.is_true) {
+            // The false marks must not come back, nor a new folder vanish.
+            self.path.ancestors().take(2).try_for_each(sync)?;
+        }
+        Ok(())
     }
+}
+
+pub fn sync(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Config;
     use std::{process::Command, time::Duration};
-    use stepwise_consensus::Keys;
-    use stepwise_types::{Genesis, Hash, Params};
 
-    #[test]
-    fn only_the_first_home_from_the_original_keys_may_found_a_chain() {
-        let dir = tempfile::tempdir().unwrap();
-        let (keys, backup) = (dir.path().join("keys"), dir.path().join("backup"));
-        crate::write_new_keys(&keys, &Keys::generate()).unwrap();
-        assert!(
-            Command::new("sh")
-                .args(["-ec", "sleep 0.02; cp -a keys backup"])
-                .current_dir(&dir)
-                .status()
-                .unwrap()
-                .success()
-        );
-        let join = |name: &str, keys: &Path, block_seconds| {
-            let genesis = Genesis {
-                ledger_root: Hash::default(),
-                code_hash: Hash::default(),
-                members: Vec::new(),
-                operators: Vec::new(),
-                validators: Vec::new(),
-                params: Params::for_devnet(Duration::from_secs(block_seconds), 1),
-            };
-            let home = Home { dir: dir.path().join(name), config: Config::default(), genesis, keys: None };
-            let home = home.save().unwrap();
-            home.inherit_from(keys).and_then(|()| home.provenance()).unwrap()
-        };
-        assert_eq!(join("first", &keys, 6), Provenance::Original);
-        assert_eq!(join("again", &keys, 6), Provenance::Replacement);
-        assert_eq!(join("restored", &backup, 6), Provenance::Unmarked);
-        assert_eq!(join("another-chain", &keys, 5), Provenance::Original);
+    fn shell(dir: &Path, script: &str) {
+        // File times move in ticks of up to 10 ms.
+        let script = format!("sleep 0.02; {script}; sleep 0.02");
+        assert!(Command::new("sh").args(["-ec", &script]).current_dir(dir).status().unwrap().success());
+    }
+
+    fn provenance(folder: &Folder) -> Provenance {
+        folder.read().unwrap().0
     }
 
     #[test]
@@ -167,25 +156,57 @@ mod tests {
             "cp -a backup/. home",
             "cp -rn backup/. home || true",
             "tar -C backup -c . | tar -C home -x",
+            // As `rsync --delete` leaves it, from a backup that missed the changing mark.
+            "rm home/birthmarks/last*",
         ] {
             let dir = tempfile::tempdir().unwrap();
-            let home = dir.path().join("home");
-            let shell = |script: &str| {
-                // File times move in ticks of up to 10 ms.
-                let script = format!("sleep 0.02; {script}; sleep 0.02");
-                assert!(
-                    Command::new("sh").args(["-ec", &script]).current_dir(&dir).status().unwrap().success()
-                );
-            };
-            assert_eq!(read(&home).unwrap(), Provenance::Unmarked);
-            renew(&home).unwrap();
-            shell("cp -a home backup; chmod -R go-rwx home; mv home away; mv away home");
-            assert_eq!(read(&home).unwrap(), Provenance::Original);
-            renew(&home).unwrap();
-            shell(restore);
-            assert_eq!(read(&home).unwrap(), Provenance::Copy, "{restore}");
-            renew(&home).unwrap();
-            assert_eq!((read(&home).unwrap(), list(&home).unwrap().len()), (Provenance::Original, 2));
+            let home = Folder::of(&dir.path().join("home"));
+            assert_eq!(provenance(&home), Provenance::Unmarked);
+            home.renew(3, |_| ()).unwrap();
+            shell(dir.path(), "cp -a home backup; chmod -R go-rwx home; mv home away; mv away home");
+            assert_eq!(provenance(&home), Provenance::Original);
+            home.renew(4, |_| ()).unwrap();
+            shell(dir.path(), restore);
+            assert_eq!(provenance(&home), Provenance::Copy, "{restore}");
+            home.renew(5, |_| ()).unwrap();
+            assert_eq!((provenance(&home), home.list().unwrap().len()), (Provenance::Original, 2));
         }
+    }
+
+    #[test]
+    fn an_original_stays_one_while_its_mark_is_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = Folder::of(dir.path());
+        home.renew(3, |_| ()).unwrap();
+        let halfway = |_: &str| {
+            let (provenance, marks) = home.read().unwrap();
+            let votes = marks.iter().map(|mark| vote_in(&mark.name));
+            assert_eq!((provenance, votes.sum()), (Provenance::Original, 3 + 4));
+        };
+        home.renew(4, halfway).unwrap();
+    }
+
+    #[test]
+    fn without_creation_times_a_mark_that_is_put_back_on_its_old_inode_is_false() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = Folder { created: |_| Err(ErrorKind::Unsupported.into()), ..Folder::of(dir.path()) };
+        home.renew(3, |_| ()).unwrap();
+        let (found, marks) = home.read().unwrap();
+        assert_eq!(found, Provenance::Original);
+        let (path, then) = (home.path.join(&marks[0].name), SystemTime::now() - Duration::from_secs(60));
+        let file = File::open(&path).unwrap();
+        let inode = file.metadata().unwrap().ino();
+
+        // A tool makes a mark of a minute ago, and may then give it its old time.
+        let old =
+            home.path.join(format!("last.2-{inode}.{}", then.duration_since(UNIX_EPOCH).unwrap().as_secs()));
+        fs::rename(path, &old).unwrap();
+        assert_eq!(provenance(&home), Provenance::Copy);
+        file.set_modified(then).unwrap();
+        assert_eq!(provenance(&home), Provenance::Copy);
+
+        // The same under the name that 0.5.0 gave it.
+        fs::rename(old, home.path.join(format!("last-{inode}"))).unwrap();
+        assert_eq!(provenance(&home), Provenance::Copy);
     }
 }

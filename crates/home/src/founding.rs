@@ -71,7 +71,7 @@ pub fn found(
         let home =
             Home { dir: site.home.clone(), config, genesis: genesis.clone(), keys: Some(keys) }.save()?;
         home.add_names(&names)?;
-        home.mark_original().map(|()| home)
+        home.mark_original(0).map(|()| home)
     });
     homes.collect()
 }

@@ -21,7 +21,7 @@ pub(super) fn write_keys(dir: &Path, keys: &Keys) -> Result<(), HomeError> {
 /// Writes keys that no home has held yet, into a folder that will know whether it is a copy.
 pub fn write_new_keys(dir: &Path, keys: &Keys) -> Result<(), HomeError> {
     write_keys(dir, keys)?;
-    super::birthmarks::renew(dir).map_err(at(dir))
+    super::birthmarks::Folder::of(dir).renew(0, |_| ()).map_err(at(dir))
 }
 
 /// Reads the keys in a folder.

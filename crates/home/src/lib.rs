@@ -7,12 +7,14 @@ mod founding;
 mod keys;
 mod lock;
 mod names;
+mod provenance;
 
 pub use ceremony::{Card, CeremonyError, Charter};
 pub use config::Config;
 pub use founding::{Site, found, split_address};
 pub use keys::{read_keys, write_new_keys};
 pub use lock::{Lock, running_chains, running_pid};
+pub use provenance::{Findings, MAX_AGE};
 
 use keys::{KEYS, write_keys};
 use std::{

@@ -7,7 +7,7 @@ use crate::{
 };
 use std::cmp::Reverse;
 use stepwise_engine::{OpenMotion, State};
-use stepwise_node::{Health, Unavailable, Wait};
+use stepwise_node::{Health, Unavailable};
 use stepwise_types::{
     PublicKey,
     api::{self, Condition},
@@ -66,7 +66,8 @@ fn without_notices(app: &App) -> api::NodeStatus {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         condition: match health.unavailable {
             None => Condition::Serving,
-            Some(Unavailable::Stale | Unavailable::Waiting(Wait::LostRecords(_))) => Condition::Stale,
+            Some(Unavailable::Stale) => Condition::Stale,
+            Some(Unavailable::Waiting(ref wait)) if wait.has_stopped() => Condition::Stale,
             Some(Unavailable::Syncing | Unavailable::Waiting(_)) => Condition::Syncing,
             Some(Unavailable::Halted(_)) => Condition::Halted,
         },

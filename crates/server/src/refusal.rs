@@ -6,7 +6,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use stepwise_engine::Rejection;
-use stepwise_node::{Refused, Unanswered, Unavailable, Wait};
+use stepwise_node::{Refused, Unanswered, Unavailable};
 use stepwise_types::{
     Height,
     api::{Cause, Problem},
@@ -41,7 +41,7 @@ impl From<Unavailable> for Refusal {
         Self(match unavailable {
             Unavailable::Syncing => Problem::new(Cause::Syncing, "it answers once it has the latest block"),
             Unavailable::Stale => Problem::new(Cause::Stale, "it is cut off, or the network has no quorum"),
-            Unavailable::Waiting(wait @ Wait::LostRecords(_)) => Problem::new(Cause::Stale, wait),
+            Unavailable::Waiting(wait) if wait.has_stopped() => Problem::new(Cause::Stale, wait),
             Unavailable::Waiting(wait) => Problem::new(Cause::Syncing, wait),
             Unavailable::Halted(halt) => {
                 Problem { retry_after: Some(5), ..Problem::new(Cause::Halted, halt) }

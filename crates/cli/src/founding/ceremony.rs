@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 use stepwise_client::keys;
-use stepwise_consensus::Keys;
+use stepwise_consensus::{Keys, Provenance};
 use stepwise_devnet::network::{open_genesis, seed};
 use stepwise_home::{self as home, Card, Charter, Config, Home};
 use stepwise_types::{Genesis, Hash};
@@ -179,7 +179,13 @@ impl Join {
         if let Some(dir) = &self.check.genesis {
             seed(&[&home], &open_genesis(dir)?)?;
         }
-        home.inherit_from(&self.keys)?;
+        if home.inherit_from(&self.keys)? == Provenance::Replacement {
+            eprintln!(
+                "These keys have joined this chain before, so this home will not help to found it. Only if no \
+                 earlier home of theirs ever ran, say so with `stepwise node vouch --home {}`",
+                self.home.display()
+            );
+        }
         Ok((charter, genesis))
     }
 }

@@ -113,8 +113,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Join(arguments) => vec![join(arguments).await?],
         Command::Vouch { home } => {
             let home = Home::open(&home)?;
-            let _lock = home.lock()?;
-            home.mark_original()?;
+            home.vouch()?;
             vec![home]
         }
         Command::Names { home, charter } => {

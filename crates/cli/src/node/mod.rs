@@ -1,6 +1,7 @@
 //! `stepwise node`: the process around a validator or a follower.
 
 mod log;
+mod marks;
 mod may_stop;
 mod process;
 mod ready;

@@ -1,13 +1,13 @@
 //! The process around a node: threads, logs, the API and signals.
 
-use super::{log, restart, upstream::Http};
+use super::{log, marks::Marks, restart, upstream::Http};
 use crate::output::Output;
 use anyhow::Context;
 use sd_notify::NotifyState;
 use serde_json::json;
 use std::{io, mem::ManuallyDrop, process, sync::Arc, thread, time::Duration};
 use stepwise_client::Client;
-use stepwise_consensus::{Network, Provenance};
+use stepwise_consensus::Network;
 use stepwise_home::{Config, Home};
 use stepwise_host::{Host, HostConfig};
 use stepwise_node::{Node, Role, Upstream, Validator, give_way_to_blocks};
@@ -52,11 +52,7 @@ fn serve(home: &Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<(
             .await?
             .with_context(|| format!("cannot listen on {api}"))?;
         let stopped = stop_requested(stop_with_stdin)?;
-        let provenance = home.provenance()?;
-        let role = role(&host, home, provenance).await?;
-        if home.keys().is_some() {
-            host.spawn("birthmarks", keep_marked(host.clone(), node.clone(), home.clone()));
-        }
+        let role = role(&host, home, &node).await?;
         tracing::info!(%api, chain = %node.chain_id(), "started");
         let rate = home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND);
         let (hosts, names) = (home.config().api_hosts.clone(), home.names()?);
@@ -103,24 +99,7 @@ async fn tell_systemd(node: Node) {
     }
 }
 
-/// Marks the home as the original at every block, once its vote record is known to be good.
-async fn keep_marked(host: Host, node: Node, home: Home) {
-    let (home, mut heights) = (Arc::new(home), node.heights());
-    while heights.changed().await.is_ok() {
-        // Borrowing the watch channel locks it, so the borrow must end before the node is asked anything.
-        let has_begun = *heights.borrow() > 0;
-        let (home, is_original) = (home.clone(), !node.is_rejoining());
-        let marked = host.blocking(move || {
-            has_begun.then(|| home.mark_served()).transpose()?;
-            is_original.then(|| home.mark_original()).transpose()
-        });
-        if let Err(error) = marked.await {
-            tracing::warn!(%error, "could not mark the home as the original");
-        }
-    }
-}
-
-async fn role(host: &Host, home: &Home, provenance: Provenance) -> anyhow::Result<Role> {
+async fn role(host: &Host, home: &Home, node: &Node) -> anyhow::Result<Role> {
     let config = home.config();
     let Some(keys) = home.keys().cloned() else {
         let connect = |url: &String| Ok(Arc::new(Http(Client::new(url)?)) as Arc<dyn Upstream>);
@@ -135,7 +114,10 @@ async fn role(host: &Host, home: &Home, provenance: Provenance) -> anyhow::Resul
         config.address.as_deref(),
     )
     .await?;
-    let network = network.with_provenance(provenance);
+    let marks = Marks::open(home)?;
+    host.spawn("birthmarks", marks.clone().keep_fresh(host.clone()));
+    host.spawn("served", marks.clone().note_service(host.clone(), node.clone()));
+    let network = network.with_provenance(marks.provenance()).with_birthmarks(marks);
     Ok(Role::Validator(Box::new(Validator { keys, network, links, failed_runs: restart::panics() })))
 }
 

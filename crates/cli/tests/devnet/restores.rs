@@ -37,11 +37,18 @@ fn a_quorum_that_is_put_back_reverts_nothing_and_says_why_it_waits() {
     for restore in [
         "rm -r net/$node; cp -a backup/$node net",
         "rm -r net/$node/*; tar -C backup -c $node | tar -C net -x",
+        // A slow backup of a running home misses the mark that changes, and is put back around the one that lasts.
+        "rm backup/$node/consensus/birthmarks/last*; mv net/$node/consensus/birthmarks/first* .; rm -r net/$node; \
+         cp -a backup/$node net; mv first* net/$node/consensus/birthmarks",
+        // A whole disk image, in which every file keeps the moment of its creation.
+        "mv net/$node/consensus/birthmarks/first* marks/$node; rm -r net/$node; cp -a backup/$node net; \
+         rm net/$node/consensus/birthmarks/*; mv marks/$node/* net/$node/consensus/birthmarks",
         "rm -r net/$node/state net/$node/history net/$node/consensus",
     ] {
         let network = Network::up(50);
         run_a_while(&network);
-        for_three(&network, "mkdir -p backup; cp -a net/$node backup");
+        for_three(&network, "mkdir -p backup marks/$node; cp -a net/$node backup");
+        for_three(&network, "ln net/$node/consensus/birthmarks/last* marks/$node");
         network.run("devnet up --dir net");
         let (height, intact) = run_a_while(&network);
         for_three(&network, restore);
@@ -58,6 +65,19 @@ fn a_quorum_that_is_put_back_reverts_nothing_and_says_why_it_waits() {
         }
         let _intact = start(&network, 3..4);
         (0..4).for_each(|node| refuses(&network, node, "vote records", height));
+    }
+}
+
+#[test]
+fn copies_that_have_all_answered_stay_copies_after_a_restart() {
+    let network = Network::up(50);
+    let (height, _) = run_a_while(&network);
+    for_three(&network, "cp -a net/$node moved; rm -r net/$node; mv moved net/$node");
+    for _ in 0..2 {
+        let _all = start(&network, 0..4);
+        (0..4).for_each(|node| refuses(&network, node, "stop it and run `stepwise node vouch`", height));
+        let is_intact = |node| network.ask(node, async |client| client.testimony().await).unwrap().is_intact;
+        assert_eq!([0, 1, 2, 3].map(is_intact), [false, false, false, true]);
     }
 }
 

@@ -76,6 +76,12 @@ fn resume(version: &str) -> Network {
     Network::with_genesis(|dir| {
         unpack(version, dir);
         move_to_free_ports(dir);
+        // Unpacking makes copies of homes that have birthmarks. Older ones cannot know, and go on once all answer.
+        for home in fs::read_dir(dir.join("net")).unwrap().map(|entry| entry.unwrap().path()) {
+            if home.join("consensus/birthmarks").exists() {
+                run(dir, &format!("node vouch --home {}", home.display()));
+            }
+        }
     })
 }
 

@@ -11,10 +11,21 @@ pub enum Wait {
     Briefly(BTreeSet<PublicKey>),
     /// Too many homes are copies or replacements, so only these silent validators may hold the last blocks.
     Silent(BTreeSet<PublicKey>),
+    /// All have answered, but too few from homes that are originals. These are the others.
+    Doubtful(BTreeSet<PublicKey>),
+    /// Nobody knows of a vote, but these validators' keys have had other homes, which may have founded the chain.
+    SecondHomes(BTreeSet<PublicKey>),
     /// The vote records of these validators, who are more than f, are lost or old.
     LostRecords(BTreeSet<PublicKey>),
     /// It is not a validator of the present epoch.
     NoSeat,
+}
+
+impl Wait {
+    /// Whether the chain stays stopped until a person acts.
+    pub fn has_stopped(&self) -> bool {
+        matches!(self, Self::Doubtful(_) | Self::SecondHomes(_) | Self::LostRecords(_))
+    }
 }
 
 /// The most validators that a message names.
@@ -40,9 +51,24 @@ impl fmt::Display for Wait {
             }
             Self::Silent(silent) => write!(
                 f,
-                "too many homes are copies or new to tell how far the chain got, so it waits for validators \
-                 that may hold later blocks: {}. Start them. If they are gone for good, see docs/disaster-recovery.md",
+                "too many homes are copies, new or long unused to tell how far the chain got, so it waits for \
+                 validators that may hold later blocks: {}. Start them. If they are gone for good, see `stepwise \
+                 node vouch` and docs/disaster-recovery.md",
                 names(silent)
+            ),
+            Self::Doubtful(doubtful) => write!(
+                f,
+                "the chain has stopped, because too many homes are copies, new or long unused to tell how far it \
+                 got: {}. For each that is its validator's latest home, and no backup or disk image, stop it and \
+                 run `stepwise node vouch`. Otherwise it needs a recovery: see docs/disaster-recovery.md",
+                names(doubtful)
+            ),
+            Self::SecondHomes(second) => write!(
+                f,
+                "the chain cannot begin, because these validators' keys have joined it before: {}. Only if this \
+                 chain never had a block, stop them and run `stepwise node vouch` on each. Otherwise their vote \
+                 records are lost, and it needs a recovery: see docs/disaster-recovery.md",
+                names(second)
             ),
             Self::LostRecords(lost) => write!(
                 f,

@@ -2,12 +2,13 @@
 
 mod attendance;
 mod muster;
+mod origin;
 mod record;
 mod rules;
 mod witness;
 
 pub use attendance::{Attendance, Wait};
-pub use muster::Provenance;
+pub use origin::{Birthmarks, Origin, Provenance};
 pub use record::{Discard, Record, journal_partition, term_prefix};
 pub use rules::MARGIN;
 pub use witness::Witness;
@@ -23,6 +24,7 @@ use commonware_consensus::Viewable;
 use muster::Standing;
 use rules::{Reply, Rules, Situation, Waits};
 use std::{
+    collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -41,7 +43,8 @@ enum Message {
     Answer(Answer),
     Restarted(Answer),
     Doubtful(Answer),
-    /// Follows each call of a validator whose record does not cover the present view.
+    /// Follows each call of a validator whose record does not cover the present view. It also precedes each answer of
+    /// one that has served before, while it knows of no certificate.
     LostRecord,
     Stopped,
 }
@@ -65,6 +68,12 @@ struct RollCall {
     nonce: [u8; 32],
     started: Duration,
     permit: Permit,
+    /// Whether it has made the home an original.
+    has_marked: bool,
+    /// When everyone had first answered.
+    everyone_at: Option<Duration>,
+    /// The peers that have said, since their last answer, that their record is lost.
+    lost: BTreeSet<usize>,
 }
 
 /// Calls the roll until the validator votes again, and answers the others' calls until the term ends.
@@ -83,6 +92,9 @@ pub async fn run(shared: Arc<Shared>, mut record: Record, provenance: Provenance
         nonce: host.random(),
         started: host.elapsed(),
         permit: Permit::default(),
+        has_marked: false,
+        everyone_at: None,
+        lost: BTreeSet::new(),
         shared: shared.clone(),
     };
     if is_unused {
@@ -129,6 +141,7 @@ impl RollCall {
             idle: if view == 0 { Duration::ZERO } else { idle },
             certified: certified.unwrap_or(0),
             caught_up: self.shared.caught_up.load(Ordering::SeqCst),
+            given_up_by: self.shared.pacer.others_that_gave_up(view),
         }
     }
 
@@ -149,7 +162,7 @@ impl RollCall {
             }
         }
         // On a stalled chain nothing else would bring simplex to the latest view.
-        if self.rules.muster().is_complete() {
+        if self.rules.muster().is_over() {
             let witness = shared.witness.lock();
             witness
                 .highest()
@@ -158,7 +171,24 @@ impl RollCall {
         }
     }
 
+    /// A home becomes an original only once it may vote for blocks. It has then stored a certificate above all that
+    /// an earlier run voted for, or there is none. Anything less, and a restart would pass it off as knowing more.
+    fn mark_if_earned(&mut self, permit: Permit) {
+        let Shared { origin, committee, pacer, .. } = &*self.shared;
+        if !self.has_marked && permit.from.is_some_and(|from| from <= pacer.view().0.max(MARGIN + 1)) {
+            // A recovery may have given up a later term.
+            let stands = |view: &u64| committee.term().recoveries == 0 || committee.own_view(*view).is_some();
+            let last_vote = Some(origin.last_vote()).filter(stands);
+            origin.renew(last_vote.unwrap_or(committee.chain_view(0)));
+            self.has_marked = true;
+        }
+    }
+
     fn apply(&mut self, permit: Permit) {
+        self.mark_if_earned(permit);
+        self.shared.is_original.store(self.has_marked || self.rules.is_original(), Ordering::SeqCst);
+        self.everyone_at =
+            self.everyone_at.or(self.rules.muster().has_everyone().then(|| self.shared.host.elapsed()));
         if self.shared.gate.set(permit) {
             self.shared.pacer.expire();
         }
@@ -172,7 +202,7 @@ impl RollCall {
             .store(self.rules.has_lost_record(self.situation().certified), Ordering::SeqCst);
         *self.shared.complete_from.lock() = self.rules.complete_from();
         *self.shared.awaited.lock() = self.awaited();
-        let answered = self.rules.muster().is_complete();
+        let answered = self.rules.muster().is_over();
         self.shared.answered.send_if_modified(|known| std::mem::replace(known, answered) != answered);
     }
 
@@ -182,11 +212,22 @@ impl RollCall {
         if muster.is_complete() || !muster.has_quorum() && muster.own() != Standing::Doubtful {
             return None;
         }
-        let others =
-            shared.committee.members().iter().enumerate().filter(|(index, _)| *index != shared.index);
-        let silent =
-            others.filter(|(index, _)| !muster.has_answered(*index)).map(|(_, peer)| *peer).collect();
-        Some(if muster.is_bounded() { Wait::Briefly(silent) } else { Wait::Silent(silent) })
+        let standing =
+            |index: usize| if index == shared.index { Some(muster.own()) } else { muster.standing(index) };
+        let those = |wanted: Option<Standing>| {
+            let members = shared.committee.members().iter().enumerate();
+            members.filter(|(index, _)| standing(*index) == wanted).map(|(_, peer)| *peer).collect()
+        };
+        // A peer's standing may rise once it has heard everyone too, which takes it a call and us another.
+        let settling = 2 * shared.timeouts.last_roll_call + shared.timeouts.retry;
+        Some(match self.everyone_at {
+            Some(at) if shared.host.elapsed() >= at + settling => {
+                Wait::Doubtful(those(Some(Standing::Doubtful)))
+            }
+            Some(_) => Wait::Briefly(those(Some(Standing::Doubtful))),
+            None if muster.is_bounded() => Wait::Briefly(those(None)),
+            None => Wait::Silent(those(None)),
+        })
     }
 
     fn receive(&mut self, peer: PublicKey, message: &[u8]) {
@@ -200,6 +241,7 @@ impl RollCall {
             Ok(Message::Restarted(answer)) => self.take(index, answer, Standing::Restarted),
             Ok(Message::Doubtful(answer)) => self.take(index, answer, Standing::Doubtful),
             Ok(Message::LostRecord) => {
+                self.lost.insert(index);
                 self.shared.attendance.lock().lost_record(index, self.shared.host.elapsed());
             }
             Ok(Message::Stopped) => self.shared.attendance.lock().abstains(index),
@@ -209,10 +251,11 @@ impl RollCall {
 
     fn take(&mut self, index: usize, answer: Answer, standing: Standing) {
         let Answer { nonce, informed, stuck, testimony } = answer;
+        let has_lost_record = self.lost.remove(&index) && !informed;
         // Answers count only until we vote again. After that, a vote of ours in one may be from this run.
         if nonce == self.nonce && !self.shared.gate.is_settled() && self.weigh(*testimony).is_some() {
             let stuck_at = stuck.then(|| self.situation().now);
-            self.rules.reply(index, Reply { informed, standing, stuck_at });
+            self.rules.reply(index, Reply { informed, standing, has_lost_record, stuck_at });
         }
     }
 
@@ -230,6 +273,9 @@ impl RollCall {
             Standing::Restarted => Message::Restarted(answer),
             Standing::Doubtful => Message::Doubtful(answer),
         };
+        if self.situation().certified == 0 && self.rules.has_lost_record(0) {
+            shared.roll_call.send(caller, encode(&Message::LostRecord).into());
+        }
         shared.roll_call.send(caller, encode(&answer).into());
     }
 

@@ -156,6 +156,19 @@ impl Record {
         journal.sync_all().await.expect("cannot sync the vote journal");
     }
 
+    /// Holds the journal to the vote that the birthmarks name, which is `None` if it is of a later term. The library
+    /// takes a damaged page for a torn write, and cuts the journal there without a word.
+    pub fn compare(&mut self, last_vote: Option<u64>) {
+        self.memory.last_vote = last_vote.unwrap_or(0);
+        if last_vote.is_none() || self.memory.lacks_last_vote() {
+            tracing::warn!(
+                view = last_vote,
+                "the vote record lacks our last vote: it is damaged, or an old copy"
+            );
+            self.memory.complete_from = None;
+        }
+    }
+
     /// Makes the mark durable, if it has changed.
     pub async fn mark(mut self, complete_from: Option<u64>) -> Self {
         let term = Some(self.term).filter(|term| *term > 0);

@@ -1,6 +1,9 @@
 //! When a validator that has just started may sign. No clock, disk or socket.
 
-use super::muster::{Muster, Provenance, Standing};
+use super::{
+    Provenance,
+    muster::{Muster, Standing},
+};
 use crate::protocol::Permit;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,6 +41,18 @@ pub struct Memory {
     /// The highest final view in the journal. Votes up to it may have been pruned.
     pub finalized: u64,
     pub ballots: BTreeSet<Ballot>,
+    /// The view of our last vote to finalize, by the birthmarks.
+    pub last_vote: u64,
+}
+
+impl Memory {
+    /// Whether the journal lacks the vote that the birthmarks name. It was synced first, so it is old or cut short.
+    pub fn lacks_last_vote(&self) -> bool {
+        let is_it = |ballot: &Ballot| ballot.finalize && ballot.view == self.last_vote;
+        self.complete_from.is_some_and(|from| self.last_vote >= from)
+            && self.last_vote > self.finalized
+            && !self.ballots.iter().any(is_it)
+    }
 }
 
 /// What the validator sees now.
@@ -51,6 +66,8 @@ pub struct Situation {
     /// The highest view with a verified certificate, from the disk or any peer.
     pub certified: u64,
     pub caught_up: bool,
+    /// How many others have given up the view.
+    pub given_up_by: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +75,8 @@ pub struct Reply {
     /// Whether the peer has a record, and so remembers the certificates behind its own votes.
     pub informed: bool,
     pub standing: Standing,
+    /// Whether it says that it may have cast votes which its record lacks.
+    pub has_lost_record: bool,
     /// When it last said that it cannot sign, or that its view is overdue.
     pub stuck_at: Option<Duration>,
 }
@@ -87,6 +106,7 @@ pub struct Rules {
     given_up: Option<u64>,
     /// Whether this process knows that its key has cast no vote in this term.
     is_unused: bool,
+    is_first_term: bool,
     /// Whether it started with no record, in the chain's first term. Any later term looks new to an image that was
     /// taken as it began, so silent validators get their full time there.
     may_be_founder: bool,
@@ -100,12 +120,18 @@ impl Rules {
         provenance: Provenance,
         memory: Memory,
     ) -> Self {
-        let voted = memory.ballots.last().map_or(0, |ballot| ballot.view);
+        let voted = memory.ballots.last().map_or(0, |ballot| ballot.view).max(memory.last_vote);
+        let provenance = match provenance {
+            // A home of 0.4.0, whose backups look the same.
+            Provenance::Unmarked if memory.complete_from.is_some() => Provenance::Aged,
+            provenance => provenance,
+        };
         Self {
             validators,
             waits,
             provenance,
-            muster: Muster::new(validators, provenance, memory.complete_from.is_some()),
+            muster: Muster::new(validators),
+            is_first_term,
             may_be_founder: is_first_term && memory.complete_from.is_none(),
             memory,
             replies: BTreeMap::new(),
@@ -138,7 +164,30 @@ impl Rules {
 
     /// Whether the chain has begun, and this validator cannot help it past its present view.
     pub fn has_lost_record(&self, certified: u64) -> bool {
-        (certified > 0 || self.provenance == Provenance::Replacement) && !self.has_record_of(certified + 1)
+        (certified > 0 || self.voted > 0 || self.provenance == Provenance::Replacement)
+            && !self.has_record_of(certified + 1)
+    }
+
+    /// Whether the home counts as the validator's latest. One that may be a disk image does once every validator has
+    /// shown what it remembers. A home that was made again shows nothing, so its answer is as good as silence.
+    pub fn is_original(&self) -> bool {
+        match self.provenance {
+            Provenance::Original => true,
+            Provenance::Aged => {
+                self.muster.has_everyone() && self.replies.values().all(|reply| reply.informed)
+            }
+            Provenance::Unmarked | Provenance::Copy | Provenance::Replacement => false,
+        }
+    }
+
+    /// Whether every validator has answered, and none knows of a vote or of an earlier home. Copied homes and keys
+    /// may found a chain then.
+    fn is_ceremony(&self, bound: u64) -> bool {
+        self.is_first_term
+            && bound == MARGIN
+            && self.muster.has_everyone()
+            && self.provenance != Provenance::Replacement
+            && !self.replies.values().any(|reply| reply.has_lost_record)
     }
 
     fn has_record_of(&self, view: u64) -> bool {
@@ -195,7 +244,11 @@ impl Rules {
         let bound = (situation.certified + MARGIN).max(self.voted);
         let is_new = bound == MARGIN;
         let limit = if is_new && self.may_be_founder { FOUNDING_WAIT } else { self.waits.muster };
+        self.muster.set_sound(self.is_original() && !self.has_lost_record(situation.certified));
         self.muster.review(situation.now, limit);
+        if self.is_ceremony(bound) {
+            self.muster.waive();
+        }
         if !self.muster.is_complete() {
             return Permit::default();
         }
@@ -235,11 +288,14 @@ impl Rules {
     }
 
     /// Giving up a view conflicts only with a vote to finalize it, which needs a notarization. So a
-    /// notarized view is given up only as a last resort: its block is lost or invalid.
+    /// notarized view is given up only as a last resort: its block is lost or invalid. A copy may have lost its vote to
+    /// finalize it, so it goes after f + 1 others, who would not all have given up a final view.
     fn may_give_up(&self, situation: &Situation) -> bool {
         situation.view > situation.certified
             || self.given_up == Some(situation.view)
-            || situation.view == situation.certified && situation.idle >= self.waits.stall
+            || situation.view == situation.certified
+                && situation.idle >= self.waits.stall
+                && (self.is_original() || situation.given_up_by > faults(self.validators))
     }
 }
 
@@ -249,10 +305,17 @@ mod tests {
 
     const PATIENCE: Duration = Duration::from_secs(10);
     const WAITS: Waits = Waits { stall: PATIENCE, muster: Duration::from_secs(15) };
-    const INFORMED: Reply = Reply { informed: true, standing: Standing::Checked, stuck_at: None };
+    const INFORMED: Reply =
+        Reply { informed: true, standing: Standing::Checked, has_lost_record: false, stuck_at: None };
     const CLOSED: Permit = Permit { from: None, nullify: None };
-    const AT_TIP: Situation =
-        Situation { now: Duration::ZERO, view: 21, idle: Duration::ZERO, certified: 20, caught_up: true };
+    const AT_TIP: Situation = Situation {
+        now: Duration::ZERO,
+        view: 21,
+        idle: Duration::ZERO,
+        certified: 20,
+        caught_up: true,
+        given_up_by: 0,
+    };
     const STALLED: Situation = Situation { idle: PATIENCE, ..AT_TIP };
 
     fn ballot(view: u64) -> Ballot {
@@ -261,7 +324,7 @@ mod tests {
 
     /// One of seven validators, with this many answers from peers that have a record.
     fn rules(complete_from: Option<u64>, answers: usize) -> Rules {
-        let memory = Memory { complete_from, finalized: 15, ballots: [ballot(16)].into() };
+        let memory = Memory { complete_from, finalized: 15, ballots: [ballot(16)].into(), last_vote: 16 };
         let mut rules = Rules::new(7, true, WAITS, Provenance::Original, memory);
         (0..answers).for_each(|peer| rules.reply(peer, INFORMED));
         rules

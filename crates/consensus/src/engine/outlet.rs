@@ -1,5 +1,5 @@
-//! The ways in and out for votes. Their senders are noted as they come, and in a simulation they are
-//! noted as they leave.
+//! The ways in and out for votes. Their senders are noted as they come. A vote to finalize is kept in the
+//! birthmarks before it leaves, and a simulation notes every vote.
 
 use crate::{
     network::{Inbox, Sender},
@@ -42,10 +42,14 @@ impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         let message = message.into();
+        let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
+        let view = self.shared.committee.chain_view(vote.view().get());
+        // This holds up the library's voter, so no certificate with the vote leaves or is delivered earlier either.
+        if matches!(vote, Vote::Finalize(_)) && view > self.shared.origin.last_vote() {
+            self.shared.origin.renew(view);
+        }
         if let Some(boot) = self.shared.host.context().and_then(Context::boot) {
-            let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
             let signer = self.shared.committee.members()[self.shared.index];
-            let view = self.shared.committee.chain_view(vote.view().get());
             boot.observe(SignedVote { signer, view, choice: choice(&vote) });
         }
         self.inner.map_or(Unreliable::new(Feedback::Ok), |inner| inner.send(message, priority))

@@ -11,7 +11,8 @@ pub(crate) use link::Sender;
 pub use link::{Link, Links};
 
 use crate::{
-    Committee, Error, Keys, Provenance,
+    Committee, Error, Keys,
+    comeback::Origin,
     protocol::{Peer, Scheme, Timeouts, Variant, chain_namespace, to_public},
 };
 use bytes::Bytes;
@@ -71,7 +72,7 @@ pub struct Network {
     channels: [Channel; 6],
     /// As in the first term.
     pub(crate) roll_call: Link,
-    pub(crate) provenance: Provenance,
+    pub(crate) origin: Origin,
     pub(crate) past: Mutex<crate::voter::Past>,
     /// Only a simulation sets it.
     pub(crate) wrap: Option<crate::hooks::Wrap>,
@@ -186,7 +187,7 @@ impl Network {
             keys: keys.clone(),
             addresses: peers.clone(),
             roll_call: link(roll_calls.open(0, SMALL), &census.members),
-            provenance: Provenance::default(),
+            origin: Origin::default(),
             past: Mutex::default(),
             wrap: None,
             founders,
@@ -196,11 +197,6 @@ impl Network {
         };
         network.expect(&network.founders);
         Ok((network, links))
-    }
-
-    /// Says what the validator's home knows about itself. A host's storage counts as original otherwise.
-    pub fn with_provenance(self, provenance: Provenance) -> Self {
-        Self { provenance, ..self }
     }
 
     /// The validators of the genesis document.

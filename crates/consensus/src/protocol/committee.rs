@@ -192,6 +192,12 @@ impl Committee {
         self.term().number() << VIEW_BITS | view
     }
 
+    /// The view in this term that [`Self::chain_view`] numbers so, or zero for one of an earlier term. `None` means
+    /// a later term.
+    pub(crate) fn own_view(&self, chain_view: u64) -> Option<u64> {
+        Some(chain_view.saturating_sub(self.chain_view(0))).filter(|view| view >> VIEW_BITS == 0)
+    }
+
     /// The validators' identity keys, in the order in which they lead.
     pub fn members(&self) -> &[PublicKey] {
         &self.0.identities

@@ -23,6 +23,8 @@ pub struct Node {
 pub struct Backup {
     pub consensus: DiskImage,
     pub ledger: Vec<Entry>,
+    /// What its birthmarks name.
+    pub last_vote: u64,
 }
 
 pub struct Cluster {
@@ -30,8 +32,8 @@ pub struct Cluster {
     pub genesis: Genesis,
     pub nodes: Vec<Node>,
     pub terms: Arc<Mutex<Vec<Term>>>,
-    /// The node that a scenario expects to vote twice.
-    pub excused: Option<usize>,
+    /// The nodes that a scenario allows to vote twice.
+    pub excused: Vec<usize>,
 }
 
 /// Runs a scenario, and then checks that no height has two blocks and that nobody voted twice.
@@ -49,7 +51,7 @@ pub fn run<T>(
         let keys = toy::keys(size);
         let genesis = toy::genesis(&keys, block_time);
         let nodes = keys.into_iter().map(|keys| Node::new(sim.machine(), keys)).collect();
-        let mut cluster = Cluster { sim, genesis, nodes, terms: Arc::default(), excused: None };
+        let mut cluster = Cluster { sim, genesis, nodes, terms: Arc::default(), excused: Vec::new() };
         let output = scenario(&mut cluster).await;
         cluster.check(seed);
         output
@@ -84,12 +86,14 @@ impl Node {
     }
 
     pub fn backup(&self) -> Backup {
-        Backup { consensus: self.machine.disk_image(), ledger: self.ledger.lock().clone() }
+        let (ledger, last_vote) = (self.ledger.lock().clone(), self.behaviour.lock().last_vote);
+        Backup { consensus: self.machine.disk_image(), ledger, last_vote }
     }
 
     pub fn restore(&self, backup: &Backup) {
         self.machine.restore_disk(&backup.consensus);
         *self.ledger.lock() = backup.ledger.clone();
+        self.behaviour.lock().last_vote = backup.last_vote;
     }
 }
 
@@ -191,9 +195,10 @@ impl Cluster {
     }
 
     fn check(&self, seed: u64) {
-        let excused = self.excused.map(|index| self.nodes[index].keys.identity.public());
+        let excused =
+            Vec::from_iter(self.excused.iter().map(|&index| self.nodes[index].keys.identity.public()));
         let mut double_votes = self.sim.double_votes();
-        double_votes.retain(|(vote, _)| Some(vote.signer) != excused);
+        double_votes.retain(|(vote, _)| !excused.contains(&vote.signer));
         assert_eq!(double_votes, [], "seed {seed}");
         let longest = self.nodes.iter().max_by_key(|node| node.height()).unwrap().ledger.lock().clone();
         for node in &self.nodes {

@@ -12,7 +12,7 @@ fn last_view_voted(cluster: &Cluster, index: usize) -> u64 {
 }
 
 /// Returns within a fraction of a network delay of the node's next vote of some kind.
-async fn next_vote(cluster: &Cluster, index: usize, is_wanted: fn(&Choice) -> bool) {
+pub async fn next_vote(cluster: &Cluster, index: usize, is_wanted: fn(&Choice) -> bool) {
     let count = || cluster.votes_of(index).iter().filter(|vote| is_wanted(&vote.choice)).count();
     let before = count();
     while count() == before {
@@ -295,6 +295,32 @@ fn a_notarized_block_that_is_invalid_does_not_block_the_restart() {
 /// disk is exactly what an earlier crash would have left. The validator counts as one of the f.
 #[test]
 fn a_vote_that_nobody_saw_can_be_contradicted_from_a_restored_disk_without_a_fork() {
+    assert_eq!(double_votes_after_losing_an_unseen_vote(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: unseen vote")]
+fn known_issue_a_restored_disk_can_contradict_a_vote_that_nobody_saw() {
+    assert_eq!(double_votes_after_losing_an_unseen_vote(), 0, "known issue: unseen vote");
+}
+
+/// One of the three founders stops for good, as a liar may. The fourth cannot know that it never voted.
+#[test]
+#[should_panic(expected = "known issue: missed founding")]
+fn known_issue_a_validator_that_missed_the_founding_cannot_replace_one_that_stops() {
+    run(11, 4, BLOCK_TIME, async |cluster| {
+        cluster.start(0..3);
+        cluster.advance(2).await;
+        cluster.sleep(SECOND).await;
+        cluster.crash([2]).await;
+        let height = cluster.height();
+        cluster.start([3]);
+        cluster.sleep(5 * MINUTE).await;
+        assert!(cluster.height() > height, "known issue: missed founding");
+    });
+}
+
+fn double_votes_after_losing_an_unseen_vote() -> usize {
     run_started(10, 4, async |cluster| {
         cluster.crash([3]).await;
         cluster.turn_of(1).await;
@@ -310,9 +336,9 @@ fn a_vote_that_nobody_saw_can_be_contradicted_from_a_restored_disk_without_a_for
         cluster.sim.heal();
         cluster.start([0]);
         cluster.advance(3).await;
-        assert_eq!(cluster.sim.double_votes().len(), 1);
-        cluster.excused = Some(0);
-    });
+        cluster.excused = vec![0];
+        cluster.sim.double_votes().len()
+    })
 }
 
 /// The validator may not sign before it holds that block, and the chain cannot move until it signs.

@@ -3,6 +3,7 @@
 mod cluster;
 mod coming_back;
 mod crowd;
+mod disasters;
 mod formats;
 mod links;
 mod random_faults;

@@ -1,8 +1,14 @@
 //! More than f homes that are put back or made again. Every run also fails on a fork or a double vote.
 
-use crate::cluster::{BLOCK_TIME, Backup, Cluster, run, run_started};
+use crate::{
+    cluster::{BLOCK_TIME, Backup, Cluster, Node, run, run_started},
+    coming_back::next_vote,
+    toy::Entry,
+};
+use futures::future::join_all;
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 use stepwise_consensus::{Provenance, Wait};
+use stepwise_host::sim::Choice;
 use stepwise_types::{PublicKey, faults, quorum};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -64,16 +70,221 @@ fn a_restored_quorum_waits_for_the_rest_takes_their_blocks_and_names_the_lost_re
     }
 }
 
+/// They cannot know that they were only moved: backups from before a change of validators see the same.
 #[test]
-fn homes_that_were_only_moved_resume_once_all_have_answered() {
+fn homes_that_were_only_moved_wait_until_more_than_f_are_vouched_for() {
     run_started(1, 4, async |cluster| {
         cluster.crash(0..4).await;
+        let votes = cluster.sim.votes().len();
         set_provenance(cluster, 0..4, Provenance::Copy);
         cluster.start(0..3);
         cluster.sleep(MINUTE).await;
         assert_waits(cluster, 0..3, &Wait::Silent(identities(cluster, 3..4)));
         cluster.start([3]);
+        for vouched in 0..2 {
+            cluster.sleep(MINUTE).await;
+            assert_waits(cluster, 0..4, &Wait::Doubtful(identities(cluster, vouched..4)));
+            assert_eq!(cluster.sim.votes().len(), votes);
+            cluster.crash([vouched]).await;
+            set_provenance(cluster, vouched..vouched + 1, Provenance::Original);
+            cluster.start([vouched]);
+        }
         assert!(cluster.advance(1).await < BLOCK_TIME);
+    });
+}
+
+/// Puts the first three back to before two blocks, of which the fourth has the only trace. All are left off.
+async fn put_back_three(cluster: &Cluster, provenance: Provenance) {
+    cluster.sleep(SECOND).await;
+    let backups = Vec::from_iter(cluster.nodes[..3].iter().map(Node::backup));
+    cluster.advance(2).await;
+    cluster.crash(0..4).await;
+    cluster.nodes.iter().zip(&backups).for_each(|(node, backup)| node.restore(backup));
+    set_provenance(cluster, 0..3, provenance);
+}
+
+async fn intact(cluster: &Cluster) -> Vec<bool> {
+    let voters = Vec::from_iter(cluster.nodes.iter().filter_map(|node| node.voter.lock().clone()));
+    join_all(voters.iter().map(async |voter| voter.votes().await.is_intact)).await
+}
+
+#[test]
+fn a_home_that_is_made_again_releases_no_backups_or_old_images_however_often_they_restart() {
+    // Backups of 0.4.0 are unmarked, and backups without their birthmarks seem replaced.
+    for provenance in [Provenance::Copy, Provenance::Aged, Provenance::Unmarked, Provenance::Replacement] {
+        run_started(5, 4, async |cluster| {
+            put_back_three(cluster, provenance).await;
+            let votes = cluster.sim.votes().len();
+            cluster.start(0..3);
+            cluster.sleep(MINUTE).await;
+            assert_waits(cluster, 0..3, &Wait::Silent(identities(cluster, 3..4)));
+            cluster.nodes[3].restore(&Backup::default());
+            set_provenance(cluster, 3..4, Provenance::Replacement);
+            for _ in 0..3 {
+                cluster.crash(0..3).await;
+                cluster.start((0..4).filter(|&index| !cluster.nodes[index].machine.is_running()));
+                cluster.sleep(MINUTE).await;
+                assert_eq!((cluster.sim.votes().len(), intact(cluster).await), (votes, vec![false; 4]));
+                assert_waits(cluster, 0..4, &Wait::Doubtful(identities(cluster, 0..4)));
+                assert_eq!(cluster.nodes[3].height(), cluster.nodes[0].height());
+            }
+        });
+    }
+}
+
+#[test]
+fn a_copy_that_peers_have_cleared_becomes_an_original_only_when_it_may_vote() {
+    run_started(6, 4, async |cluster| {
+        cluster.crash([0]).await;
+        set_provenance(cluster, 0..1, Provenance::Copy);
+        cluster.start([0]);
+        let node = &cluster.nodes[0];
+        cluster.until("its muster", || node.status().is_some_and(|status| status.dependable)).await;
+        assert_eq!((node.behaviour.lock().provenance, node.is_signing()), (Provenance::Copy, false));
+        cluster.all_sign().await;
+        assert_eq!(node.behaviour.lock().provenance, Provenance::Original);
+    });
+}
+
+#[test]
+fn after_a_long_power_cut_all_resume_once_all_have_answered() {
+    for provenance in [Provenance::Aged, Provenance::Unmarked] {
+        run_started(7, 4, async |cluster| {
+            cluster.crash(0..4).await;
+            set_provenance(cluster, 0..4, provenance);
+            cluster.start(0..3);
+            cluster.sleep(MINUTE).await;
+            assert_waits(cluster, 0..3, &Wait::Silent(identities(cluster, 3..4)));
+            cluster.start([3]);
+            assert!(cluster.advance(1).await < BLOCK_TIME);
+        });
+    }
+}
+
+/// As after the library has cut the journals at a bad page, or with images on machines that remember the votes.
+#[test]
+fn journals_that_lack_the_vote_in_the_birthmarks_are_not_intact_and_sign_nothing() {
+    run_started(8, 4, async |cluster| {
+        put_back_three(cluster, Provenance::Original).await;
+        for index in 0..3 {
+            let mut votes = cluster.votes_of(index).into_iter();
+            let last = votes.rfind(|vote| matches!(vote.choice, Choice::Finalize(_))).unwrap();
+            cluster.nodes[index].behaviour.lock().last_vote = last.view;
+        }
+        let votes = cluster.sim.votes().len();
+        for _ in 0..2 {
+            cluster.start(0..3);
+            cluster.sleep(MINUTE).await;
+            assert_eq!((cluster.sim.votes().len(), intact(cluster).await), (votes, vec![false; 3]));
+            assert_waits(cluster, 0..3, &Wait::Silent(identities(cluster, 3..4)));
+            cluster.crash(0..3).await;
+        }
+    });
+}
+
+/// Only they knew the block to be final, and the one original that voted with them is outnumbered.
+#[test]
+fn copies_that_lack_only_their_votes_to_finalize_do_not_give_up_a_final_view() {
+    run_started(13, 4, async |cluster| {
+        let check_in = |nodes: Range<usize>, time| {
+            cluster.nodes[nodes].iter().for_each(|node| node.behaviour.lock().checking = time);
+        };
+        cluster.turn_of(0).await;
+        check_in(1..3, SECOND);
+        check_in(3..4, 2 * MINUTE);
+        next_vote(cluster, 0, |choice| matches!(choice, Choice::Finalize(_))).await;
+        cluster.sleep(SECOND / 5).await;
+        let (backups, height) = ([1, 2].map(|index| cluster.nodes[index].backup()), cluster.height());
+        cluster.partition(&[1, 2], &[0, 3]);
+        cluster.advance(1).await;
+        cluster.crash(0..4).await;
+        let last =
+            cluster.nodes.iter().find_map(|node| node.ledger.lock().get(height as usize).cloned()).unwrap();
+        cluster.nodes[1..].iter().zip(&backups).for_each(|(node, backup)| node.restore(backup));
+        set_provenance(cluster, 1..3, Provenance::Copy);
+        check_in(1..3, 2 * MINUTE);
+        cluster.sim.heal();
+        cluster.start(0..4);
+        cluster.sleep(MINUTE).await;
+        check_in(0..4, Duration::ZERO);
+        cluster.advance(2).await;
+        assert!(!replaces(cluster, &last).await);
+    });
+}
+
+#[test]
+fn a_copy_that_the_quorum_needs_gives_up_an_invalid_block_after_the_originals() {
+    run_started(14, 4, async |cluster| {
+        cluster.nodes.iter().for_each(|node| node.behaviour.lock().checking = SECOND);
+        cluster.turn_of(1).await;
+        cluster.nodes[2].behaviour.lock().tamper = Some(|block| block.header.ledger_root.0[0] ^= 1);
+        cluster.turn_of(2).await;
+        next_vote(cluster, 2, |choice| matches!(choice, Choice::Notarize(_))).await;
+        cluster.sleep(SECOND / 2).await;
+        cluster.crash(0..4).await;
+        set_provenance(cluster, 0..1, Provenance::Copy);
+        cluster.start([0, 1, 3]);
+        cluster.advance(1).await;
+    });
+}
+
+#[test]
+fn no_vote_to_finalize_leaves_before_the_birthmarks_name_it() {
+    run_started(9, 4, async |cluster| {
+        for _ in 0..3 {
+            next_vote(cluster, 0, |choice| matches!(choice, Choice::Finalize(_))).await;
+            let mut votes = cluster.votes_of(0).into_iter();
+            let last = votes.rfind(|vote| matches!(vote.choice, Choice::Finalize(_))).unwrap();
+            assert_eq!(cluster.nodes[0].behaviour.lock().last_vote, last.view);
+        }
+    });
+}
+
+#[test]
+fn second_homes_hold_up_a_founding_and_name_the_remedy() {
+    for (second, others) in [(2, Provenance::Original), (1, Provenance::Unmarked)] {
+        run(10, 4, BLOCK_TIME, async |cluster| {
+            set_provenance(cluster, 0..second, Provenance::Replacement);
+            set_provenance(cluster, second..4, others);
+            cluster.start(0..4);
+            cluster.sleep(MINUTE).await;
+            assert_waits(cluster, 0..4, &Wait::SecondHomes(identities(cluster, 0..second)));
+            cluster.crash(0..second).await;
+            set_provenance(cluster, 0..second, Provenance::Original);
+            cluster.start(0..second);
+            cluster.advance(1).await;
+        });
+    }
+}
+
+/// Whether the first node comes to hold another block in the place of `last`.
+async fn replaces(cluster: &Cluster, last: &Entry) -> bool {
+    cluster.sleep(2 * MINUTE).await;
+    let (header, ledger) = (&last.block.header, cluster.nodes[0].ledger.lock());
+    ledger.get(header.height as usize - 1).is_some_and(|entry| entry.block.header != *header)
+}
+
+#[test]
+#[should_panic(expected = "known issue: young disk images")]
+fn known_issue_young_images_of_a_quorum_on_rebooted_machines_fork_the_chain() {
+    run_started(11, 4, async |cluster| {
+        put_back_three(cluster, Provenance::Original).await;
+        let last = cluster.nodes[3].ledger.lock().last().cloned().unwrap();
+        cluster.start(0..3);
+        assert!(!replaces(cluster, &last).await, "known issue: young disk images");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: founded twice")]
+fn known_issue_founders_that_are_all_made_again_found_the_chain_anew() {
+    run_started(12, 4, async |cluster| {
+        cluster.crash(0..4).await;
+        let last = cluster.nodes[3].ledger.lock().last().cloned().unwrap();
+        cluster.nodes.iter().for_each(|node| node.restore(&Backup::default()));
+        set_provenance(cluster, 0..4, Provenance::Unmarked);
+        cluster.start(0..4);
+        assert!(!replaces(cluster, &last).await, "known issue: founded twice");
     });
 }
 

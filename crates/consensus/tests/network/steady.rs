@@ -274,7 +274,7 @@ fn twins_vote_twice_and_are_seen_to_but_cannot_fork_the_chain() {
     run(11, 4, BLOCK_TIME, async |cluster| {
         let twin = Node::new(cluster.sim.twin(&cluster.nodes[3].machine), cluster.nodes[3].keys.clone());
         cluster.nodes.push(twin);
-        cluster.excused = Some(3);
+        cluster.excused = vec![3];
         // Each twin comes back while the other is cut off. Then they share out the peers.
         cluster.start(0..4);
         cluster.advance(2).await;

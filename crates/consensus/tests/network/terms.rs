@@ -15,15 +15,15 @@ use stepwise_types::Height;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn add_machines(cluster: &mut Cluster, count: u8) {
+pub fn add_machines(cluster: &mut Cluster, count: u8) {
     let nodes = (0..count).map(|index| Node::new(cluster.sim.machine(), Keys::from_seed([100 + index; 32])));
     cluster.nodes.extend(Vec::from_iter(nodes));
 }
 
-fn schedule(cluster: &Cluster, first_height: Height, members: impl IntoIterator<Item = usize>) {
+pub fn schedule(cluster: &Cluster, first_height: Height, members: impl IntoIterator<Item = usize>) {
     let validators = Vec::from_iter(members.into_iter().map(|index| cluster.nodes[index].keys.validator()));
     let (genesis, mut terms) = (&cluster.genesis, cluster.terms.lock());
-    let number = terms.len() as u64 + 1;
+    let number = terms.last().map_or(0, |term| term.committee.term().epoch) + 1;
     let committee =
         Committee::of_epoch(genesis.chain_id(), genesis.params, number, first_height, &validators);
     terms.push(Term { committee: committee.unwrap(), kept: Vec::new() });

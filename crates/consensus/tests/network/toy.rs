@@ -9,7 +9,8 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 use stepwise_consensus::{
-    Ancestors, App, Committee, Discard, Keys, Link, Network, Provenance, Seat, StartingPoint, Voter,
+    Ancestors, App, Birthmarks, Committee, Discard, Keys, Link, Network, Provenance, Seat, StartingPoint,
+    Voter,
 };
 use stepwise_host::Host;
 use stepwise_types::{
@@ -89,10 +90,26 @@ pub struct Behaviour {
     /// What it removes before it votes.
     pub discard: Option<Discard>,
     pub provenance: Provenance,
+    /// What its birthmarks name.
+    pub last_vote: u64,
     /// Builds on an epoch's last block, and votes for that.
     pub overruns: bool,
     /// Has no time for repairs, nor to fetch blocks by itself.
     pub is_busy: bool,
+}
+
+struct Marks(Arc<Mutex<Behaviour>>);
+
+impl Birthmarks for Marks {
+    fn last_vote(&self) -> u64 {
+        self.0.lock().last_vote
+    }
+
+    fn renew(&self, last_vote: u64) -> Result<(), String> {
+        let mut behaviour = self.0.lock();
+        (behaviour.provenance, behaviour.last_vote) = (Provenance::Original, last_vote);
+        Ok(())
+    }
 }
 
 /// A term after the first. Toys know them all without asking.
@@ -129,6 +146,7 @@ impl Toy {
         let (network, links) =
             Network::start(&self.host, &self.keys, &self.genesis, listen, &peers).await.unwrap();
         let network = network.with_provenance(self.behaviour.lock().provenance);
+        let network = network.with_birthmarks(Arc::new(Marks(self.behaviour.clone())));
         let discard = self.behaviour.lock().discard;
         if let Some(what) = discard {
             network.discard(what).await.unwrap();

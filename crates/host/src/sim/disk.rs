@@ -102,6 +102,16 @@ impl DiskImage {
         }
     }
 
+    /// Damages one byte in the last two files of the last partition whose name ends so.
+    pub fn damage_end(&mut self, suffix: &str, seed: u64) {
+        if let Some((name, files)) = self.0.iter_mut().rfind(|(name, _)| name.ends_with(suffix)) {
+            let last = std::iter::from_fn(|| files.pop_last()).take(2).collect();
+            let mut end = Self([(name.clone(), last)].into());
+            end.damage(seed);
+            files.extend(end.0.into_values().flatten());
+        }
+    }
+
     /// The bytes in all files.
     pub fn bytes(&self) -> usize {
         self.0.values().flat_map(BTreeMap::values).map(Vec::len).sum()

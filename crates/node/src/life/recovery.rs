@@ -41,7 +41,10 @@ impl Node {
             operators: epoch.operators.clone(),
             is_stopped: matches!(
                 self.serving(),
-                Err(Unavailable::Stale | Unavailable::Waiting(Wait::LostRecords(_) | Wait::Silent(_)))
+                Err(Unavailable::Stale
+                    | Unavailable::Waiting(
+                        Wait::LostRecords(_) | Wait::Silent(_) | Wait::Doubtful(_) | Wait::SecondHomes(_)
+                    ))
             ),
             known_height: self.known_height().max(last.height),
             may_know_more,

@@ -78,15 +78,15 @@ fn names_and_birthmarks_keep_their_format() {
     assert_eq!(home.names().unwrap().0, [(PublicKey([1; 32]), "Bänk".to_owned())].into());
     assert_eq!(fs::read_to_string(path).unwrap(), text);
 
-    home.mark_original().unwrap();
+    home.mark_original(7).unwrap();
     let mut kinds = Vec::new();
     for mark in fs::read_dir(home.dir().join("consensus/birthmarks")).unwrap().map(Result::unwrap) {
         let (name, metadata) = (mark.file_name().into_string().unwrap(), mark.metadata().unwrap());
-        let born = metadata.created().map(|time| time.duration_since(UNIX_EPOCH).unwrap().as_nanos());
-        kinds.push(name.replace(&born.unwrap_or(metadata.ino().into()).to_string(), "TIME"));
+        let born = metadata.created().map(|it| it.duration_since(UNIX_EPOCH).unwrap().as_nanos().to_string());
+        kinds.push(name.replace(&born.unwrap_or(format!("{}.{}", metadata.ino(), metadata.mtime())), "TIME"));
     }
     kinds.sort();
-    assert_eq!(kinds, ["first-TIME", "last-TIME"]);
+    assert_eq!(kinds, ["first-TIME", "last.7-TIME"]);
 
     let joined = format!("joined-{}", &home.genesis().chain_id().to_string()[..16]);
     fs::write(dir.path().join(joined), "").unwrap();

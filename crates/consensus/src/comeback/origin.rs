@@ -1,0 +1,64 @@
+//! What a validator's home knows about itself, apart from the vote record.
+
+use crate::Network;
+use std::sync::Arc;
+
+/// Whether a home holds the validator's latest files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Provenance {
+    /// Its files are the ones that the validator wrote, or its keys have never been in another home.
+    #[default]
+    Original,
+    /// It looks original, but was last written so long ago that it may be a disk image.
+    Aged,
+    /// It bears no mark either way.
+    Unmarked,
+    /// It was copied, so it may be a backup.
+    Copy,
+    /// Its keys have served on this chain, with a vote record that it no longer has.
+    Replacement,
+}
+
+/// The marks that make a home an original. They also name its last vote to finalize, so that a journal which
+/// lacks that vote is known to be old or cut short. Views are numbered as by [`crate::Committee::chain_view`].
+pub trait Birthmarks: Send + Sync {
+    /// The view of the last vote, or zero.
+    fn last_vote(&self) -> u64;
+
+    /// Durably makes the home an original whose last vote is in this view.
+    fn renew(&self, last_vote: u64) -> Result<(), String>;
+}
+
+/// Without marks, a host's storage counts as original.
+#[derive(Clone, Default)]
+pub struct Origin {
+    pub provenance: Provenance,
+    marks: Option<Arc<dyn Birthmarks>>,
+}
+
+impl Origin {
+    pub fn last_vote(&self) -> u64 {
+        self.marks.as_ref().map_or(0, |marks| marks.last_vote())
+    }
+
+    /// Blocks until the marks are synced. A failure is a panic, as with the rest of the vote record.
+    pub fn renew(&self, last_vote: u64) {
+        if let Some(marks) = &self.marks {
+            marks.renew(last_vote).expect("cannot write the birthmarks");
+        }
+    }
+}
+
+impl Network {
+    /// Says what the validator's home knows about itself. A host's storage counts as original otherwise.
+    pub fn with_provenance(mut self, provenance: Provenance) -> Self {
+        self.origin.provenance = provenance;
+        self
+    }
+
+    /// Has these marks renewed once the home has earned them, and before each vote to finalize leaves.
+    pub fn with_birthmarks(mut self, marks: Arc<dyn Birthmarks>) -> Self {
+        self.origin.marks = Some(marks);
+        self
+    }
+}
