@@ -2,9 +2,11 @@
 
 import json
 import re
+import socket
 import subprocess
 
-from harness import ROOT, RUNTIMES, eventually, fetch, own_ports, running
+import urllib3
+from harness import HANG_SECONDS, ROOT, RUNTIMES, eventually, fetch, own_ports, running
 
 
 def test_only_a_client_with_a_certificate_gets_through(devnet, tmp_path):
@@ -42,6 +44,16 @@ def test_only_a_client_with_a_certificate_gets_through(devnet, tmp_path):
             ask = ["curl", "--silent", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}"]
             url = f"http://127.0.0.1:{inner}/v1/status"
             assert subprocess.check_output([*ask, "-H", f"Host: {host}:{inner}", url]) == status
+
+        # Each of these is answered by the node itself, which the header shows.
+        large = urllib3.request(
+            "POST", f"http://127.0.0.1:{inner}/v1/recovery", body=b" " * (9 << 20), timeout=HANG_SECONDS
+        )
+        assert (large.status, large.headers.get("Stepwise-Chain")) == (400, chain)
+        with socket.create_connection(("127.0.0.1", inner), HANG_SECONDS) as unfinished:
+            head = b"POST /v1/query HTTP/1.1\r\nHost: localhost\r\nContent-Length: 8000000\r\n\r\n"
+            unfinished.sendall(head + b" " * 100_000)
+            assert chain.encode() in unfinished.recv(4096), "the body was spooled"
 
         node, code = f"--node=127.0.0.1:{inner}", RUNTIMES / "marrow-v2-padded.wasm"
         sent = devnet.run("tx", "send", '{"open": {"account": "alice"}}', "--key=genesis/keys/0.key", node)
