@@ -78,6 +78,17 @@ def test_the_hash_does_not_depend_on_the_folder_or_the_environment(tmp_path, env
     assert os.fsencode(tmp_path) not in (first / "dist/next.wasm").read_bytes()
 
 
+@pytest.mark.parametrize("is_home", [False, True])
+def test_a_profile_from_outside_the_project_is_refused(tmp_path, env, is_home):
+    settings = tmp_path / ("home" if is_home else ".cargo") / "config.toml"
+    settings.parent.mkdir()
+    settings.write_text('[profile.release]\nlto = "thin"\n')
+    stepwise("runtime", "new", tmp_path / "next")
+    home = {"CARGO_HOME": str(settings.parent)} if is_home else {}
+    ended = attempt("runtime", "build", tmp_path / "next", env=env | home)
+    assert (ended.returncode, f"{settings} sets profile.release" in ended.stderr) == (1, True), ended.stderr
+
+
 def test_a_float_is_refused_with_its_line(tmp_path, env):
     stepwise("runtime", "new", tmp_path, "--name=fees", "--from=marrow-v2.1", "--convert=nothing")
     source, old = tmp_path / "src/lib.rs", "Call::Transfer(call) => call.execute(ledger, signer),"

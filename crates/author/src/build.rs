@@ -4,7 +4,7 @@ use crate::explain;
 use anyhow::{Context, bail, ensure};
 use cargo_metadata::{Metadata, MetadataCommand, Package};
 use std::{
-    fs,
+    env, fs,
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
@@ -38,6 +38,7 @@ impl Build {
             "{} does not exist; `stepwise runtime new` makes a project",
             manifest.display()
         );
+        check_outside_settings(&self.dir)?;
         let metadata = MetadataCommand::new().cargo_path("cargo").current_dir(&self.dir).exec();
         let metadata =
             metadata.context("cannot read the project with cargo, which comes from https://rustup.rs")?;
@@ -132,6 +133,26 @@ impl Toolchain {
     }
 }
 
+/// Cargo's settings above a project, or in its own home, override the project's profile.
+fn check_outside_settings(project: &Path) -> anyhow::Result<()> {
+    let project = project.canonicalize()?;
+    let above = project.ancestors().skip(1).map(|dir| dir.join(".cargo"));
+    let home = env::var_os("CARGO_HOME").map(PathBuf::from).or(env::home_dir().map(|dir| dir.join(".cargo")));
+    for path in above.chain(home).flat_map(|dir| ["config.toml", "config"].map(|name| dir.join(name))) {
+        let Ok(text) = fs::read_to_string(&path) else { continue };
+        let settings: toml::Table =
+            text.parse().with_context(|| format!("cannot read {}", path.display()))?;
+        for (table, key) in [("profile", "release"), ("build", "rustc")] {
+            ensure!(
+                settings.get(table).and_then(|table| table.get(key)).is_none(),
+                "{} sets {table}.{key}, so the hash would differ on other machines. Remove that, or build where it does not apply",
+                path.display()
+            );
+        }
+    }
+    Ok(())
+}
+
 /// In a build folder that projects share, Cargo can take another project's crate for this one's.
 fn forget_other_projects(metadata: &Metadata, toolchain: &Toolchain) -> anyhow::Result<()> {
     if metadata.target_directory.starts_with(&metadata.workspace_root) {
@@ -147,7 +168,7 @@ fn forget_other_projects(metadata: &Metadata, toolchain: &Toolchain) -> anyhow::
 /// A command of the pinned toolchain, without the variables that would change its output.
 fn rust_command(program: &str, version: &str) -> Command {
     let mut command = Command::new(program);
-    for (name, _) in std::env::vars_os() {
+    for (name, _) in env::vars_os() {
         let name = name.to_string_lossy();
         if name.starts_with("CARGO_PROFILE_") || ["RUSTC", "RUSTC_WRAPPER"].contains(&&*name) {
             command.env_remove(&*name);
