@@ -1,12 +1,16 @@
 //! Bounds the requests and the memory of each kind of work. Past a bound, a request is refused at once.
 
-use crate::{connections::Origin, rate::Rate, refusal::Refusal};
+use crate::{
+    connections::{self, Origin},
+    rate::Rate,
+    refusal::Refusal,
+};
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
     extract::{Extension, Request, State},
-    http::StatusCode,
+    http::{StatusCode, header},
     middleware::Next,
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use futures::StreamExt;
@@ -83,7 +87,10 @@ pub async fn admit(
     }
     // The body comes first, so that a slow sender holds no place among the requests.
     let body = lane.receive(body).await?;
-    let _place = lane.requests.try_acquire().map_err(|_| busy("requests"))?;
+    let Ok(_place) = lane.requests.try_acquire() else {
+        // Left open, the connections of refused requests would take the other lanes' share.
+        return Ok(([(header::CONNECTION, "close")], busy("requests")).into_response());
+    };
     let (parts, answer) = next.run(Request::from_parts(parts, body.clone().into())).await.into_parts();
     drop(body);
     // A 4xx would tell the sender that nothing was taken.
@@ -97,8 +104,10 @@ pub async fn admit(
 }
 
 impl Lane {
+    /// Each request that waits holds a connection, so no lane gets more than half of those.
     pub fn new(limits: Limits, requests_per_second: NonZeroU32) -> Self {
-        let (requests, memory) = (Semaphore::new(limits.requests), Semaphore::new(limits.memory_bytes));
+        let requests = Semaphore::new(limits.requests.min(connections::limit() / 2));
+        let memory = Semaphore::new(limits.memory_bytes);
         let rate = Rate::new(requests_per_second).into();
         Self { limits, requests: requests.into(), memory: memory.into(), rate, crowded: Arc::default() }
     }
@@ -182,7 +191,6 @@ pub fn busy(what: &str) -> Refusal {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::connections;
     use axum::{Router, middleware::from_fn_with_state, routing::post};
     use std::net::SocketAddr;
     use tokio::{
