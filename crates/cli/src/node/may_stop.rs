@@ -10,6 +10,9 @@ use stepwise_devnet::network::local_url;
 use stepwise_home::Home;
 use stepwise_types::api::{Condition, NodeStatus};
 
+/// These releases count only their links, which halted validators keep too.
+const UNCOUNTING: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
+
 #[derive(clap::Args)]
 pub struct MayStop {
     /// The node's folder
@@ -43,6 +46,10 @@ pub fn verdict(node: &NodeStatus) -> (bool, String) {
         _ if node.identity.is_none() => (true, "a follower does not vote".to_owned()),
         _ if node.condition == Condition::Halted => (true, "it has halted, and does not vote".to_owned()),
         Some(voters) => (voters.may_stop, status::voters(voters)),
+        None if UNCOUNTING.contains(&node.version.as_str()) => {
+            let advice = "stop it only while /readyz succeeds on every other validator";
+            (false, format!("it runs {}, which cannot tell who votes; {advice}", node.version))
+        }
         None => (false, "it cannot tell yet who votes".to_owned()),
     };
     (may_stop, format!("it {} stop now: {reason}", if may_stop { "may" } else { "may NOT" }))

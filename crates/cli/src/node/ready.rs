@@ -223,6 +223,13 @@ mod tests {
     }
 
     #[test]
+    fn a_release_that_counts_no_votes_is_named() {
+        let old = NodeStatus { version: "0.4.0".into(), identity: Some(Default::default()), ..node() };
+        let (may_stop, reason) = crate::node::may_stop::verdict(&old);
+        assert!(!may_stop && reason.contains("0.4.0") && reason.contains("/readyz"), "{reason}");
+    }
+
+    #[test]
     fn one_late_block_in_twenty_is_forgiven() {
         let holds = |late, catching_up| {
             let block = |height| {
