@@ -14,7 +14,7 @@ use std::{
 };
 use stepwise_client::keys;
 use stepwise_consensus::{Keys, Provenance};
-use stepwise_devnet::network::{open_genesis, seed};
+use stepwise_devnet::network::{check_genesis, open_genesis, seed};
 use stepwise_home::{self as home, Card, Charter, Config, Home};
 use stepwise_types::{Genesis, Hash};
 
@@ -139,7 +139,9 @@ impl Assemble {
             }
         }
         ensure!(faults.is_empty(), Exit::CheckFailed(faults.join("\n")));
-        let charter = Charter::new(open_genesis(&self.genesis)?.genesis(), self.terms.params()?, cards);
+        let accounts = open_genesis(&self.genesis)?;
+        check_genesis(&accounts)?;
+        let charter = Charter::new(accounts.genesis(), self.terms.params()?, cards);
         let genesis = check_against(&charter, &self.roster)?;
         write_json(&self.out, &charter)?;
         Ok((charter, genesis))
@@ -154,7 +156,9 @@ impl Check {
             let founding =
                 |it: &Genesis| (it.ledger_root, it.code_hash, it.members.clone(), it.params.epoch_blocks);
             let differs = format!("the charter has other accounts, code or members than {}", dir.display());
-            ensure!(founding(open_genesis(dir)?.genesis()) == founding(&genesis), Exit::CheckFailed(differs));
+            let accounts = open_genesis(dir)?;
+            ensure!(founding(accounts.genesis()) == founding(&genesis), Exit::CheckFailed(differs));
+            check_genesis(&accounts)?;
         }
         if let Some(expected) = self.chain_id.filter(|&expected| expected != genesis.chain_id()) {
             bail!(Exit::CheckFailed(format!(

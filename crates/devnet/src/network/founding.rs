@@ -159,6 +159,7 @@ fn found(
         keys: dir.join(KEYS),
         operators: dir.join(OPERATORS),
         nodes: homes.iter().map(Validator::new).collect(),
+        rival: None,
         dir: dir.to_owned(),
         _claims: claims,
     };
@@ -168,9 +169,18 @@ fn found(
 
 /// Gives each home its own copy of a snapshot's state, and shows the progress.
 pub fn seed(homes: &[&homes::Home], snapshot: &Snapshot) -> Result<()> {
+    // A later snapshot is checked as it is restored. Damage in the first state would be on every node, with no cure.
+    if !homes.is_empty() && snapshot.state().height() == 0 {
+        check_genesis(snapshot)?;
+    }
     let folders = homes.iter().map(|home| home.dir().to_owned()).collect();
     let _meter = stepwise_offline::Meter::copying(snapshot.store().disk_bytes(), folders);
     Ok(homes.par_iter().try_for_each(|home| home.seed(snapshot))?)
+}
+
+/// Reads every page, since the ledger root that operators compare is only the folder's claim.
+pub fn check_genesis(snapshot: &Snapshot) -> Result<()> {
+    snapshot.check(&|_| {}).context("the genesis folder cannot be used")
 }
 
 /// Opens a folder that a network can be founded on.

@@ -8,7 +8,7 @@ mod processes;
 mod recovery;
 mod replacement;
 
-pub use founding::{Plan, open_genesis, seed};
+pub use founding::{Plan, check_genesis, open_genesis, seed};
 pub use machine::{Machine, local_url};
 pub use operators::check_follows;
 pub use processes::{Lifetime, Processes};
@@ -46,6 +46,9 @@ pub struct Devnet {
     pub operators: PathBuf,
     /// The validators.
     pub nodes: Vec<Validator>,
+    /// While a validator is being replaced: its place, and the other node that may hold its seat.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rival: Option<(usize, Validator)>,
     #[serde(skip)]
     dir: PathBuf,
     /// Keeps other users' devnets off a new one's ports until its nodes listen.
@@ -88,7 +91,7 @@ impl Devnet {
             .with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(devnet.format == FORMAT, "{} has format {}, not {FORMAT}", path.display(), devnet.format);
         // The folder may have been moved or copied, and a copy must never stop the original's nodes.
-        for node in &mut devnet.nodes {
+        for node in devnet.nodes.iter_mut().chain(devnet.rival.as_mut().map(|(_, node)| node)) {
             node.home = dir.join(node.home.file_name().context("a node in devnet.json has no home")?);
             node.identity = node.identity.or_else(|| Home::open(&node.home).ok()?.identity());
         }

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use std::{
     fs::{self, File},
-    os::unix::process::CommandExt,
+    os::unix::{fs::MetadataExt, process::CommandExt},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     thread,
@@ -155,6 +155,10 @@ impl Devnet {
         ports::renew(&self.dir)?;
         let mut started = Processes::start(&mut self.nodes, program, lifetime)?;
         self.save()?;
+        if self.rival.is_some() {
+            started.release();
+            self.settle_seat(program).await?;
+        }
         let is_ready = async |_, client: &Client| {
             client.ready().await?;
             ensure!(client.status().await?.chain_id == self.chain_id, "another chain's node has its port");
@@ -174,21 +178,29 @@ impl Devnet {
 
     /// Stops every running node, and says how many there were.
     pub fn stop(&self) -> Result<usize> {
-        stop(&self.nodes)
+        stop(&Vec::from_iter(self.nodes.iter().chain(self.rival.as_ref().map(|(_, node)| node)).cloned()))
     }
 }
 
-/// The processes that hold the homes' locks, whoever started them. A stored pid is never trusted,
-/// since the system may have given it to another program.
+/// The processes that hold the homes' locks, whoever started them.
 fn running(nodes: &[Validator]) -> Result<Vec<u32>> {
     Ok(nodes.iter().filter_map(|node| running_pid(&node.home).transpose()).collect::<Result<_, _>>()?)
+}
+
+/// A node's process, if it can be signalled from here. In a container or on another machine, its number is another program's.
+fn reachable(node: &Validator) -> Option<Pid> {
+    let pid = running_pid(&node.home).ok()??;
+    let identity = |path: PathBuf| fs::metadata(path).ok().map(|file| (file.dev(), file.ino()));
+    let lock = identity(node.home.join("node.pid"))?;
+    let mut files = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
+    files.any(|file| identity(file.path()) == Some(lock)).then(|| Pid::from_raw(pid.try_into().ok()?))?
 }
 
 pub(super) fn stop(nodes: &[Validator]) -> Result<usize> {
     let count = running(nodes)?.len();
     // A paused process acts on a request to end only once it is woken.
     for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
-        for pid in running(nodes)?.into_iter().filter_map(|pid| Pid::from_raw(pid.try_into().ok()?)) {
+        for pid in nodes.iter().filter_map(reachable) {
             // It may have ended by itself. The lock tells.
             signals.iter().for_each(|&signal| _ = kill_process(pid, signal));
         }
@@ -200,5 +212,9 @@ pub(super) fn stop(nodes: &[Validator]) -> Result<usize> {
             thread::sleep(POLL);
         }
     }
-    bail!("cannot stop processes {:?}", running(nodes)?)
+    let left = nodes.iter().filter(|node| !matches!(running_pid(&node.home), Ok(None)));
+    bail!(
+        "cannot stop the nodes of {:?}. If one runs in a container, on another machine or as another user, stop it there",
+        Vec::from_iter(left.map(|node| &node.home))
+    )
 }

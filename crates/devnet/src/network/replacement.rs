@@ -2,7 +2,7 @@
 
 use super::{Devnet, Lifetime, Processes, Validator, ports, processes::stop};
 use anyhow::{Context, Result, bail, ensure};
-use std::{path::Path, slice, time::Duration};
+use std::{mem, path::Path, slice, time::Duration};
 use stepwise_client::{Nodes, governance};
 use stepwise_consensus::Keys;
 use stepwise_home::{Config, Home};
@@ -15,6 +15,7 @@ impl Devnet {
     /// Gives validator `index`'s seat to one with new keys, a new address and an empty disk. It returns the first
     /// height of the new epoch once the newcomer votes, and the old validator has stopped.
     pub async fn replace(&mut self, index: usize, program: &Path) -> Result<u64> {
+        self.settle_seat(program).await?;
         let count = self.nodes.len();
         let old = self
             .nodes
@@ -45,6 +46,9 @@ impl Devnet {
         }
         home.add_names(&Names([(keys.identity.public(), name)].into()))?;
         let mut new = Validator::new(&home);
+        // Whenever this is interrupted, `down` and `up` must know of both nodes.
+        self.rival = Some((index, new.clone()));
+        self.save()?;
         let mut started = Processes::start(slice::from_mut(&mut new), program, Lifetime::Detached)?;
 
         let change = RosterChange {
@@ -53,9 +57,8 @@ impl Devnet {
             ..RosterChange::default()
         };
         let height = self.enact(&nodes, change).await?;
-        // From here on the chain counts on it, so the devnet must know it whatever happens.
         started.release();
-        self.nodes[index] = new.clone();
+        (self.nodes[index], self.rival) = (new.clone(), Some((index, old)));
         self.save()?;
         self.back_up_keys()?;
         let votes = async |_, client: &stepwise_client::Client| {
@@ -66,8 +69,32 @@ impl Devnet {
             Ok(())
         };
         started.await_each(slice::from_ref(&new), self.params.block_time() * 10, votes).await?;
-        stop(&[old])?;
+        self.dismiss_rival()?;
         Ok(height)
+    }
+
+    /// Ends a replacement that was interrupted: the node that the chain seats stays, and the other stops.
+    pub(super) async fn settle_seat(&mut self, program: &Path) -> Result<()> {
+        let Some((index, mut rival)) = self.rival.clone() else { return Ok(()) };
+        let nodes = self.connect()?;
+        Processes::start(slice::from_mut(&mut rival), program, Lifetime::Detached)?.release();
+        let seated = loop {
+            let chain = nodes.retry(|client| async move { client.governance().await }).await?;
+            if chain.roster_change.is_none_or(|change| change.ending.is_some()) {
+                break chain.validators;
+            }
+            tokio::time::sleep(self.params.block_time()).await;
+        };
+        if rival.identity.is_some_and(|identity| seated.contains(&identity)) {
+            self.rival = Some((index, mem::replace(&mut self.nodes[index], rival)));
+            self.back_up_keys()?;
+        }
+        self.dismiss_rival()
+    }
+
+    fn dismiss_rival(&mut self) -> Result<()> {
+        stop(&Vec::from_iter(self.rival.take().map(|(_, node)| node)))?;
+        self.save()
     }
 
     /// Has `change` authorized until it is enacted, and gives its height.

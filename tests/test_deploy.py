@@ -1,0 +1,76 @@
+"""Commands that start and stop nodes touch only the right homes and processes."""
+
+import fcntl
+import signal
+import subprocess
+
+import pytest
+from harness import PROGRAM, attempt, stepwise
+
+
+@pytest.fixture
+def host(tmp_path):
+    """The folder of one machine with four homes, which never start."""
+    stepwise(
+        "genesis",
+        "generate",
+        "--profile=standin",
+        "--accounts=3000",
+        "--seed=1",
+        "--out=genesis",
+        cwd=tmp_path,
+    )
+    stepwise("keys", "new", "--count=4", "--out=operators", cwd=tmp_path)
+    (tmp_path / "hosts.txt").write_text("127.0.0.1 4\n")
+    terms = ["--hosts=hosts.txt", "--genesis=genesis", "--operators=operators/public.txt"]
+    stepwise("deploy", "init", *terms, "--out=hosts", cwd=tmp_path)
+    yield tmp_path / "hosts/127.0.0.1"
+    attempt("deploy", "down", "--dir", tmp_path / "hosts/127.0.0.1")
+
+
+def test_a_process_that_only_has_the_nodes_number_is_not_signalled(host):
+    with (
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE) as bystander,
+        open(host / "node0/node.pid", "w") as lock,
+    ):
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        print(bystander.pid, file=lock, flush=True)
+        ended = attempt("deploy", "down", "--dir", host)
+        assert (ended.returncode, bystander.poll()) == (1, None)
+        assert "container" in ended.stderr
+
+
+def test_no_home_is_seeded_from_a_damaged_genesis_folder(host, tmp_path):
+    segment = max((tmp_path / "genesis/state").iterdir(), key=lambda file: file.stat().st_size)
+    data = bytearray(segment.read_bytes())
+    data[len(data) // 2] ^= 1
+    segment.write_bytes(data)
+    for command in (["node", "seed", "--home", host / "node0"], ["deploy", "up", "--dir", host]):
+        ended = attempt(*command, "--genesis", tmp_path / "genesis")
+        assert (ended.returncode, "damaged" in ended.stderr) == (1, True), ended.stderr
+
+
+def running_homes(folder):
+    def is_held(lock):
+        with open(lock) as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return True
+        return False
+
+    return sorted(lock.parent.name for lock in folder.glob("*/node.pid") if is_held(lock))
+
+
+def test_down_and_up_finish_a_replacement_that_was_interrupted(devnet):
+    net = devnet.folder / "net"
+    command = [PROGRAM, "devnet", "replace", "--node=0", "--dir", net]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as replacing:
+        next(line for line in replacing.stderr if "authorized" in line)
+        replacing.send_signal(signal.SIGINT)
+    devnet.run("devnet", "down", "--dir=net")
+    assert running_homes(net) == []
+    nodes = devnet.run("devnet", "up", "--dir=net")["nodes"]
+    seated = devnet.run("upgrade", "status", "--node", nodes[0]["api"])["validators"]
+    assert sorted(seated) == sorted(node["identity"] for node in nodes)
+    assert running_homes(net) == sorted(node["home"].rsplit("/", 1)[1] for node in nodes)
