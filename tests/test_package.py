@@ -1,11 +1,12 @@
 """The release archive and the Debian package, unpacked away from the checkout."""
 
 import json
+import platform
 import subprocess
 import sys
 
 import pytest
-from harness import ROOT
+from harness import PROGRAM, ROOT
 from test_docs import dead_links
 
 
@@ -33,6 +34,12 @@ def test_both_hold_the_same_files_and_run_the_demo(prefixes, tmp_path):
     # A busy machine may miss the budget.
     assert [problem for problem in report["problems"] if problem["check"] != "budget"] == []
     assert report["roots_agree"] and report["offline_root_matches"]
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="other processors have one set of routines")
+def test_the_signatures_code_has_routines_for_old_and_new_processors():
+    symbols = set(subprocess.check_output(["nm", PROGRAM], text=True).split())
+    assert {"mul_mont_384", "mulx_mont_384"} <= symbols
 
 
 def test_the_manual_has_no_dead_link(prefixes):
