@@ -130,6 +130,11 @@ impl Ahead {
         }
     }
 
+    /// How many calls it orders.
+    pub fn calls(&self) -> usize {
+        self.turns.len()
+    }
+
     /// The guess at call `index`, which has been [made](Self::guess), if it holds. Then `ledger` has charged for its items.
     pub fn right<'g>(
         &'g self,

@@ -22,6 +22,9 @@ use stepwise_vm::{Block, Failure, Instance, Metered, Runtime, Signer, Stop, Writ
 /// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
 pub const CALLS_PER_THREAD: usize = 64;
 
+/// About this many entries are read before any is weighed. Each has up to 64 KiB.
+const ENTRIES_AT_ONCE: usize = 1024;
+
 /// The calls of one block, on top of its stored accounts.
 pub(crate) struct Calls<'a> {
     logic: Logic<'a>,
@@ -55,10 +58,10 @@ struct Logic<'a> {
     rules: &'static Rules,
 }
 
-/// A batch whose items are in the ledger. Each of its calls must be run or skipped, in order.
+/// A batch whose headers are in the ledger, with the entries of its first calls. Each of its calls must be run or skipped, in order.
 pub(crate) struct Loaded<'c> {
     calls: Vec<Prepared<'c>>,
-    /// Absent if one thread is enough.
+    /// Absent if one thread is enough, and past those calls.
     ahead: Option<Ahead>,
     next: usize,
 }
@@ -102,13 +105,25 @@ impl<'a> Calls<'a> {
         self.ledger.reserve(calls);
     }
 
-    /// Takes in the next batch of a [`Preparer`] that serves this block alone.
+    /// Takes in the next batch of a [`Preparer`] that serves this block alone. It reads the calls' entries until
+    /// those alone would fill the block. A later call that does get its turn reads its own.
     pub fn load<'c>(&mut self, Batch { calls, headers, first }: Batch<'c>) -> Result<Loaded<'c>, Fault> {
-        let entries =
-            calls.iter().flat_map(Prepared::named).filter_map(|(number, _, entry)| Some((number, entry?)));
-        self.ledger.prefetch(first, headers, entries)?;
-        let is_parallel = calls.len() > CALLS_PER_THREAD && rayon::current_num_threads() > 1;
-        Ok(Loaded { ahead: is_parallel.then(|| Ahead::plan(&calls, &mut self.ledger)), calls, next: 0 })
+        self.ledger.take_headers(first, headers);
+        let (mut loaded, mut weight) = (0, self.weight);
+        while loaded < calls.len() && weight <= self.room {
+            let mut entries = Vec::new();
+            while let Some(call) = calls.get(loaded).filter(|_| entries.len() < ENTRIES_AT_ONCE) {
+                entries.extend(call.named().filter_map(|(number, _, entry)| Some((number, entry?))));
+                loaded += 1;
+            }
+            weight = weight.saturating_add(self.ledger.prefetch(entries)?);
+        }
+        let is_parallel = loaded > CALLS_PER_THREAD && rayon::current_num_threads() > 1;
+        Ok(Loaded {
+            ahead: is_parallel.then(|| Ahead::plan(&calls[..loaded], &mut self.ledger)),
+            calls,
+            next: 0,
+        })
     }
 
     /// Runs a call that was not prepared.
@@ -213,6 +228,7 @@ impl Loaded<'_> {
     fn advance(&mut self, block: &Calls<'_>) -> Result<usize, Fault> {
         let Self { calls, ahead, next } = self;
         let index = std::mem::replace(next, *next + 1);
+        ahead.take_if(|ahead| index >= ahead.calls());
         ahead.as_mut().map(|ahead| ahead.guess(index, calls, block.logic, &block.ledger)).transpose()?;
         Ok(index)
     }

@@ -68,8 +68,8 @@ impl<'a> Preparer<'a> {
         self.fetched.reserve(calls);
     }
 
-    /// Asks the runtime what each call will touch, and reads those headers, on all cores. In a fold, the
-    /// batch ends early once they weigh more than `most`, but never before its first call.
+    /// Asks the runtime what each call will touch, and reads those headers, on all cores. The batch
+    /// ends early once they are heavy, which in a fold is more than `most`, but never before its first call.
     pub fn prepare<'c>(&mut self, transactions: &[&'c Transaction], most: u64) -> Result<Batch<'c>, Fault> {
         let mut calls = for_each_call(self.runtime, transactions, |instance, transaction| {
             let (signer, call) = (Signer::Member(transaction.signer), transaction.call.as_str());
@@ -89,7 +89,7 @@ impl<'a> Preparer<'a> {
             }
         }
         let headers = self.stored.headers(&new, least, most)?;
-        if !self.stored.folds() {
+        if !self.stored.folds() && headers.len() == new.len() {
             self.width = BATCH.max(BATCH_PER_THREAD * rayon::current_num_threads().min(16));
             return Ok(Batch { calls, headers, first: known });
         }

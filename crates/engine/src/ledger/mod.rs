@@ -135,23 +135,22 @@ impl<'a> Ledger<'a> {
         self.slots.reserve(accounts + accounts / 2);
     }
 
-    /// Takes more `headers`, which are numbered from `first` on. Then it reads and converts `entries`,
-    /// each under such a number, on all cores.
-    pub fn prefetch<'p>(
-        &mut self,
-        first: usize,
-        Headers(headers): Headers,
-        entries: impl Iterator<Item = (u32, &'p [u8])>,
-    ) -> Result<(), Fault> {
+    /// Takes more `headers`, which are numbered from `first` on.
+    pub fn take_headers(&mut self, first: usize, Headers(headers): Headers) {
         self.prefetched.truncate(first);
         assert_eq!(self.prefetched.len(), first, "a batch was passed over");
         for (account, slot) in headers.into_iter().flatten() {
             let header = self.add(account, slot);
             self.prefetched.push(header);
         }
-        self.load_entries(
-            entries.map(|(number, key)| (self.prefetched[number as usize].account, key)).collect(),
-        )
+    }
+
+    /// Reads and converts `entries`, each under such a number, on all cores. Gives the weight of those that are new.
+    pub fn prefetch(&mut self, mut entries: Vec<(u32, &[u8])>) -> Result<u64, Fault> {
+        entries.iter_mut().for_each(|(number, _)| *number = self.prefetched[*number as usize].account);
+        let known = self.slots.len();
+        self.load_entries(entries)?;
+        Ok(self.slots[known..].iter().map(|slot| slot.load_weight).sum())
     }
 
     /// Where the header of a prefetched account is, or one of its prefetched entries.

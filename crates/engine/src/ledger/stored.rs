@@ -23,6 +23,11 @@ const PARALLEL_ITEMS: usize = 64;
 /// A fold reads up to a page for each of this many accounts before it weighs any.
 const ACCOUNTS_PER_READ: usize = 4096;
 
+/// Outside a fold, this many headers are read before any is weighed, and a batch ends once they weigh this much.
+/// Small ones never do, but each may have 64 KiB.
+const HEADERS_PER_READ: usize = 2 * ACCOUNTS_PER_READ;
+const MAX_HEADERS_WEIGHT: u64 = 1 << 28;
+
 /// In a fold, the entries of an old account, if they have been read.
 type OldEntries = Option<Vec<OldEntry>>;
 
@@ -60,10 +65,11 @@ impl Stored<'_> {
         self.conversion.is_some_and(Conversion::folds)
     }
 
-    /// Reads and converts the headers of these distinct accounts in their order, on all cores. In a fold it ends
-    /// once those weigh more than `most`, but it reads the first `least` in any case.
+    /// Reads and converts the headers of these distinct accounts in their order, on all cores. It ends once
+    /// those are heavy, which in a fold is more than `most`, but it reads the first `least` in any case.
     pub fn headers(&self, ids: &[&[u8]], least: usize, most: u64) -> Result<Headers, Fault> {
-        let (width, most) = if self.folds() { (ACCOUNTS_PER_READ, most) } else { (usize::MAX, u64::MAX) };
+        let (width, most) =
+            if self.folds() { (ACCOUNTS_PER_READ, most) } else { (HEADERS_PER_READ, MAX_HEADERS_WEIGHT) };
         let is_due = |index: usize, spent: u64| index < least || spent <= most;
         let (mut headers, mut count, mut weight) = (Vec::new(), 0, 0);
         for ids in ids.chunks(width) {

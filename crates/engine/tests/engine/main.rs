@@ -5,6 +5,7 @@ mod chain;
 mod containment;
 mod fold;
 mod golden;
+mod loading;
 mod migration;
 mod motions;
 mod parallel;

@@ -31,6 +31,7 @@ struct Folder {
     writer: Weak<()>,
     capacity: Option<u64>,
     writes: u64,
+    read_bytes: u64,
     fail_from: Option<u64>,
 }
 
@@ -121,6 +122,11 @@ impl MemDisk {
     /// How many changes and syncs have succeeded.
     pub fn writes(&self) -> u64 {
         self.folder.lock().writes
+    }
+
+    /// How many bytes have been read.
+    pub fn read_bytes(&self) -> u64 {
+        self.folder.lock().read_bytes
     }
 
     /// The total size of the files.
@@ -364,7 +370,8 @@ impl DiskFile for MemFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _folder = self.powered()?;
+        let mut folder = self.powered()?;
+        folder.read_bytes += buffer.len() as u64;
         let content = self.inode.lock();
         let (start, length) = (offset as usize, buffer.len());
         if content.lost.iter().any(|lost| (start / SECTOR..(start + length).div_ceil(SECTOR)).contains(lost))
