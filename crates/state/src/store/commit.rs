@@ -47,6 +47,15 @@ type Unwritten = BTreeMap<Stream, Vec<Vec<(u32, Arc<Slot>)>>>;
 /// The nodes to write, and where.
 type Plan = Vec<(Location, Arc<Slot>)>;
 
+/// The new records of a commit.
+pub(super) struct Placed {
+    pub plan: Plan,
+    /// The segments that get swept entries, which must not push the headers out of memory.
+    pub bulk: Vec<u32>,
+    /// The size of the pages that calls wrote.
+    pub page_bytes: u64,
+}
+
 impl Store {
     /// The steps of [`Store::commit`]. After a failure `segments` no longer matches the disk.
     pub(super) fn write_commit(&self, segments: &mut Segments, tree: &Tree, note: &[u8]) -> Result<()> {
@@ -54,7 +63,7 @@ impl Store {
         let pinned = self.shared.spooled.offer_to(segments);
         let written = self.count_stored_records(segments, tree, &pinned)?;
         let full_size = segment::full_size(Range::ALL.map(|range| tree.totals(range).bytes).iter().sum());
-        let (plan, bulk) = self.place_new_records(segments, &written, full_size)?;
+        let Placed { plan, bulk, page_bytes } = self.place_new_records(segments, &written, full_size)?;
         let (waiting, unused): (Vec<_>, Vec<_>) = (segments.all)
             .extract_if(.., |_, segment| segment.usage.live == 0)
             .partition(|(number, _)| pinned.contains(*number));
@@ -92,7 +101,7 @@ impl Store {
         settle(plan, tree, &manifest, &files);
         let mut cleanable = manifest.clone();
         cleanable.segments.retain(|number, _| !pinned.contains(*number));
-        *tree.origin.write() = Cleaning::after(&cleanable);
+        *tree.origin.write() = Cleaning::after(&cleanable, page_bytes);
         let spooled_bytes = waiting.iter().map(|(_, segment)| u64::from(segment.usage.size)).sum();
         let _previous = std::mem::replace(
             &mut *self.shared.latest.write(),
@@ -149,14 +158,13 @@ impl Store {
         Ok(tally.finish())
     }
 
-    /// Gives a place to each node of `tree` that is still in memory, and counts it as live. Also returns
-    /// the segments that get swept entries, which must not push the headers out of memory.
+    /// Gives a place to each node of `tree` that is still in memory, and counts it as live.
     pub(super) fn place_new_records(
         &self,
         segments: &mut Segments,
         tree: &Tree,
         full_size: u32,
-    ) -> Result<(Plan, Vec<u32>)> {
+    ) -> Result<Placed> {
         let mut unwritten = Unwritten::new();
         for range in Range::ALL {
             if let Some(top) = tree.top(range) {
@@ -164,7 +172,7 @@ impl Store {
             }
         }
         let mut plan = Vec::with_capacity(unwritten.values().flatten().map(Vec::len).sum());
-        let mut bulk = Vec::new();
+        let (mut bulk, mut page_bytes) = (Vec::new(), 0);
         for (stream, lists) in unwritten {
             for (size, slot) in lists.into_iter().flatten() {
                 let location =
@@ -174,6 +182,7 @@ impl Store {
                 if stream == Stream::ColdPages(Range::Entries) && bulk.last() != Some(&location.segment) {
                     bulk.push(location.segment);
                 }
+                page_bytes += if matches!(stream, Stream::HotPages(_)) { u64::from(size) } else { 0 };
                 plan.push((location, slot));
             }
         }
@@ -184,7 +193,7 @@ impl Store {
         plan.par_iter().with_min_len(PARALLEL_NODES).for_each(|(location, slot)| {
             slot.planned.set(*location).expect("a node is written once");
         });
-        Ok((plan, bulk))
+        Ok(Placed { plan, bulk, page_bytes })
     }
 
     /// Starts loading all that encoding these nodes will wait for.

@@ -135,7 +135,7 @@ impl Store {
         let tree = Tree {
             tops: stored_tops(manifest.tops.clone(), &files),
             cursors: [manifest.page_cursor.clone(), manifest.branch_cursor.clone()],
-            origin: Arc::new(RwLock::new(Cleaning::after(&manifest))),
+            origin: Arc::new(RwLock::new(Cleaning::after(&manifest, 0))),
         };
         let shared = Shared {
             disk,

@@ -19,7 +19,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::{
     Store,
     cache::Cache,
-    commit::settle_all,
+    commit::{Placed, settle_all},
     files::Files,
     segment::{self, Segment, Segments, Usage},
 };
@@ -100,7 +100,7 @@ impl Spool {
         let (store, before) = (&self.store, self.open.size());
         let placed = store.place_new_records(&mut self.open, &excerpt.tree, segment::full_size(store_bytes));
         self.register();
-        let (plan, bulk) = placed?;
+        let Placed { plan, bulk, .. } = placed?;
         let runs = plan.chunk_by(|(a, _), (b, _)| a.segment == b.segment);
         let numbers = BTreeSet::from_iter(runs.map(|run| run[0].0.segment));
         let mut seal = Seal(numbers.iter().map(|number| self.pins[number].clone()).collect());

@@ -26,8 +26,6 @@ use crate::{
 
 /// How many parts run between two looks at the limits.
 const WAVE_PARTS: usize = 64;
-/// One call stops once it has copied this much.
-const MAX_MOVED_BYTES: u64 = 96 << 20;
 /// One round looks at no more records than this in a call, which bounds what it reads.
 const MAX_LOOKS: u64 = 1 << 20;
 
@@ -83,7 +81,8 @@ impl Tree {
         for (round, cleaning) in Round::ALL.into_iter().zip(cleanings) {
             let all: u64 = Range::ALL.map(|range| round.looks(range, self.totals(range).bytes)).iter().sum();
             let mut looks_left = (all * cleaning.share_per_million).div_ceil(1_000_000).min(MAX_LOOKS);
-            let mover = Mover::new(round, |segment| cleaning.segments.binary_search(&segment).is_ok());
+            let is_leaving = |segment| cleaning.segments.binary_search(&segment).is_ok();
+            let mover = Mover { room: cleaning.moved_bytes, ..Mover::new(round, is_leaving) };
             // The first range comes up twice if the round began in its middle.
             for _ in 0..=Range::ALL.len() {
                 if looks_left > 0 && mover.has_room() {
@@ -131,12 +130,14 @@ pub struct Mover<F> {
     round: Round,
     is_leaving: F,
     moved_bytes: AtomicU64,
+    /// The cleaner stops once it has moved this much.
+    room: u64,
 }
 
 impl<F: Fn(u32) -> bool> Mover<F> {
     /// Moves records out of the segments that `is_leaving` names.
     pub fn new(round: Round, is_leaving: F) -> Self {
-        Self { round, is_leaving, moved_bytes: AtomicU64::new(0) }
+        Self { round, is_leaving, moved_bytes: AtomicU64::new(0), room: u64::MAX }
     }
 
     /// An equal subtree with no record in those segments, or `None` if `link` already is one.
@@ -184,6 +185,6 @@ impl<F: Fn(u32) -> bool> Mover<F> {
     }
 
     fn has_room(&self) -> bool {
-        self.moved_bytes.load(Relaxed) < MAX_MOVED_BYTES
+        self.moved_bytes.load(Relaxed) < self.room
     }
 }

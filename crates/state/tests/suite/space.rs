@@ -51,6 +51,27 @@ fn the_cleaner_keeps_up_with_steady_traffic() {
     }
 }
 
+/// Each new entry is too large for a patch, so a block writes a fifth of the pages again.
+#[test]
+fn the_cleaner_keeps_up_with_large_entries_at_the_full_rate() {
+    let (random, (disk, store)) = (&mut random(0), new_store());
+    let mut builder = store.builder();
+    for key in BTreeSet::from_iter((0..700_000).map(|_| bytes(random, 32))) {
+        builder.push(Range::Entries, &key, &[0; 1000]).unwrap();
+    }
+    store.commit(&builder.finish().unwrap(), b"").unwrap();
+    for block in 0..14 {
+        let keys = BTreeSet::from_iter((0..18_000).map(|_| bytes(random, 32)));
+        let entries = keys.into_iter().map(|key| (key, Some(vec![1; 600]))).collect();
+        store.commit(&store.latest().0.tidy().unwrap().apply(Range::Entries, entries).unwrap(), b"").unwrap();
+        let (used, live) = (disk.used_bytes(), store.live_bytes());
+        assert!(
+            used <= live + 500_000_000,
+            "after block {block}, {used} bytes on disk hold {live} live ones"
+        );
+    }
+}
+
 #[test]
 fn a_sweep_gives_back_the_old_files_as_it_goes() {
     let (disk, store) = new_store();
