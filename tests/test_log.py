@@ -3,6 +3,7 @@
 import fcntl
 import os
 import shutil
+import socket
 import subprocess
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -65,3 +66,25 @@ def test_a_panic_whose_report_nobody_reads_still_starts_the_node_again(devnet):
 
         eventually("another run", has_started_again)
         assert any("panicked at" in line for line in log)
+
+
+def test_a_node_that_has_started_itself_again_writes_no_pid_and_outlasts_a_failed_start(devnet):
+    home, api = devnet.homes[1], devnet.apis[1]
+    stop(home)
+    host, port = api.removeprefix("http://").split(":")
+    # As a run leaves things when it replaces itself. The file's time shows any write.
+    script = 'printf "%-10s\\n" $$ >"$1/node.pid"; touch -d @1 "$1/node.pid"; exec "$0" node --home "$1"'
+    environment = os.environ | {"STEPWISE_CONSENSUS_PANICS": "0"}
+    with (
+        socket.create_server((host, int(port))) as obstacle,
+        subprocess.Popen(
+            ["sh", "-c", script, PROGRAM, home], env=environment, stderr=subprocess.PIPE, text=True
+        ) as node,
+    ):
+        try:
+            assert any("could not start" in line for line in node.stderr)
+            obstacle.close()
+            eventually("the node", lambda: fetch(f"{api}/readyz"))
+            assert (home / "node.pid").stat().st_mtime == 1
+        finally:
+            node.kill()

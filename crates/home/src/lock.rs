@@ -24,14 +24,20 @@ impl Home {
     /// Claims the home for this process.
     pub fn lock(&self) -> Result<Lock, HomeError> {
         let path = self.dir.join(FILE);
-        let file =
-            OpenOptions::new().write(true).create(true).truncate(false).open(&path).map_err(at(&path))?;
+        // A fixed width overwrites in place, which a full disk allows.
+        let line = format!("{:<10}\n", process::id());
+        // A node that starts again keeps its id, and its disk may take no writes for now.
+        let is_written = || fs::read(&path).is_ok_and(|held| held == line.as_bytes());
+        let file = match is_written() {
+            true => File::open(&path),
+            false => OpenOptions::new().write(true).create(true).truncate(false).open(&path),
+        };
+        let file = file.map_err(at(&path))?;
         for _ in 0..ATTEMPTS {
             match file.try_lock() {
+                Ok(()) if is_written() => return Ok(Lock(file)),
                 Ok(()) => {
-                    // A fixed width overwrites in place, which a full disk allows.
-                    file.write_all_at(format!("{:<10}\n", process::id()).as_bytes(), 0).map_err(at(&path))?;
-                    return Ok(Lock(file));
+                    return file.write_all_at(line.as_bytes(), 0).map(|()| Lock(file)).map_err(at(&path));
                 }
                 Err(TryLockError::WouldBlock) => thread::sleep(PAUSE),
                 Err(TryLockError::Error(error)) => return Err(HomeError::new(&path, error)),

@@ -24,7 +24,7 @@ const ASYNC_THREADS: usize = 8;
 pub fn run(home: Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
     let _lock = home.lock()?;
     log::start(home.config().log_json == Some(true))?;
-    serve(&home, stop_with_stdin, output).inspect_err(|_| end_soon(1))
+    restart::persevere(|| serve(&home, stop_with_stdin, output)).inspect_err(|_| end_soon(1))
 }
 
 fn serve(home: &Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
@@ -58,6 +58,7 @@ fn serve(home: &Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<(
         let (hosts, names) = (home.config().api_hosts.clone(), home.names()?);
         let server = api_threads.spawn(stepwise_server::serve(node.clone(), listener, rate, hosts, names));
         api_threads.spawn(tell_systemd(node.clone()));
+        api_threads.spawn(restart::watch_votes(node.clone()));
         let runner = tokio::spawn({
             let node = node.clone();
             async move { node.run(role).await }
