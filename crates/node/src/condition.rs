@@ -66,6 +66,8 @@ pub struct Condition {
     pub voter: Option<Voter>,
     /// Whether the latest block is durable in the history only, and its state is still being written.
     pub is_storing: bool,
+    /// The blocks of damaged data, while the node waits for peers that can replace its state.
+    pub salvaged: Option<stepwise_chain::History>,
     pub work: BTreeMap<Height, Work>,
     pub over_budget_blocks: u64,
 }

@@ -188,7 +188,9 @@ impl Node {
         }
         self.blocking(move |node| {
             let Some((_, server)) = node.opened.get().filter(|_| !node.condition.lock().is_damaged()) else {
-                return Response::Unavailable;
+                let history = node.condition.lock().salvaged.clone();
+                let response = history.and_then(|history| Server::answer_from(&history, &request).ok());
+                return response.unwrap_or(Response::Unavailable);
             };
             server.answer(&request, node.host.now()).unwrap_or_else(|error| {
                 node.fault(error);

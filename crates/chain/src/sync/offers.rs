@@ -76,6 +76,12 @@ impl Peers {
         Err(Error::Retry(format!("no peer offers a state at height {least} or later ({reason})")))
     }
 
+    /// Whether over a third of the peers asked offer a state at `height` or above. A tip does not show that: a node
+    /// that was put back still gives the highest block that it ever held.
+    pub async fn offer_state_from(&self, height: Height) -> bool {
+        self.lease(None, height).await.is_ok_and(|lease| !lease.is_last_resort)
+    }
+
     /// Whether far more peers could serve a download than hold `lease`. A node that has just started takes
     /// one from the first peer to connect, which alone would set its speed.
     pub(super) fn can_improve_on(&self, lease: &Lease) -> bool {

@@ -4,7 +4,7 @@ use super::{
     Offer, Part, Request, Response, Sealed,
     protocol::{MAX_HEADERS, MAX_SEALS, PIECE_BYTES},
 };
-use crate::{Data, Handover, Result, history::window_of};
+use crate::{Data, Handover, History, Result, history::window_of};
 use std::time::SystemTime;
 use stepwise_consensus::Term;
 use stepwise_state::{ChunkId, Marks};
@@ -30,7 +30,7 @@ impl Server {
             (&Request::Handovers { epoch, recoveries }, _) => {
                 return Ok(self.handovers(Term { epoch, recoveries }));
             }
-            (_, None) => return Ok(Response::Unavailable),
+            (_, None) => return Self::answer_from(&self.data.history(), request),
             (_, Some(state)) => state,
         };
         match *request {
@@ -44,13 +44,28 @@ impl Server {
             {
                 Ok(Response::Behind)
             }
-            Request::Headers { from } => self.headers(from, state.height()),
-            Request::Window(height) => self.window(height),
-            Request::Piece { part, height, index } => self.piece(part, height, index),
+            Request::Headers { from } => Self::headers(&self.data.history(), from, state.height()),
+            Request::Window(height) => Self::window(&self.data.history(), height),
+            Request::Piece { part, height, index } => Self::piece(&self.data.history(), part, height, index),
             Request::Lease(height) => self.lease(height, now),
             Request::Chunk(height, ref id) => self.chunk(height, id, &Marks::default(), now),
             Request::Changes(height, ref id, ref marks) => self.chunk(height, id, marks, now),
         }
+    }
+
+    /// Answers for a node that has blocks and no usable state. It may be their only holder. What it lacks says
+    /// nothing about the chain, so it is never behind and has pruned nothing.
+    pub fn answer_from(history: &History, request: &Request) -> Result<Response> {
+        let Some(last) = history.last() else { return Ok(Response::Unavailable) };
+        let response = match *request {
+            Request::Headers { from } if from <= last => Self::headers(history, from, last)?,
+            Request::Window(height) if height <= last => Self::window(history, height)?,
+            Request::Piece { part, height, index } if height <= last => {
+                Self::piece(history, part, height, index)?
+            }
+            _ => Response::Unavailable,
+        };
+        Ok(if let Response::Behind | Response::Pruned = response { Response::Unavailable } else { response })
     }
 
     /// Ends the leases that are too old, idle or costly. Call it once a block.
@@ -60,8 +75,7 @@ impl Server {
         self.data.leases().expire(now, free_bytes);
     }
 
-    fn headers(&self, from: Height, last: Height) -> Result<Response> {
-        let history = self.data.history();
+    fn headers(history: &History, from: Height, last: Height) -> Result<Response> {
         let (mut headers, mut sealed, mut seals) = (Vec::new(), 0, 0);
         for height in from..=last.min(from + MAX_HEADERS - 1) {
             let Some((header, seal)) = history.header_and_seal(height)? else { break };
@@ -93,17 +107,16 @@ impl Server {
         Response::Handovers(later.take_while(fits).cloned().collect())
     }
 
-    fn window(&self, height: Height) -> Result<Response> {
-        let history = self.data.history();
+    fn window(history: &History, height: Height) -> Result<Response> {
         let headers =
             window_of(height).map(|height| Ok(history.header(height)?.map(|header| (header, None))));
         Ok(headers.collect::<Result<Option<_>>>()?.map_or(Response::Pruned, Response::Headers))
     }
 
-    fn piece(&self, part: Part, height: Height, index: u32) -> Result<Response> {
+    fn piece(history: &History, part: Part, height: Height, index: u32) -> Result<Response> {
         let bytes = match part {
-            Part::Body => self.data.history().encoded_body(height)?,
-            Part::Receipts => self.data.history().encoded_receipts(height)?,
+            Part::Body => history.encoded_body(height)?,
+            Part::Receipts => history.encoded_receipts(height)?,
         };
         Ok(bytes.map_or(Response::Pruned, |bytes| {
             Response::Piece(bytes.chunks(PIECE_BYTES).nth(index as usize).unwrap_or_default().to_vec())

@@ -4,6 +4,7 @@ use crate::{
     fixture::{CHAIN, LAST, Machine, advance, assert_state, honest, peer, peers, simulate},
     history::{oldest_files, record_start},
 };
+use futures::StreamExt;
 use std::{
     ops::RangeInclusive,
     sync::{
@@ -155,4 +156,17 @@ fn a_download_that_an_earlier_release_left_unfinished_loses_no_block() {
     let data = machine.open().unwrap();
     assert_state(&sync(&data, &source, 100).unwrap(), LAST);
     assert_holds(&data, 1..=4);
+}
+
+#[test]
+fn a_node_without_a_state_serves_its_blocks_and_vouches_for_nothing_else() {
+    let machine = Machine::at(5);
+    Data::mend(&machine.disks()).unwrap();
+    let data = machine.open().unwrap();
+    simulate(0, async |host| {
+        let holder = peers(host, [honest(host, &data)]);
+        let blocks: Vec<_> = holder.blocks(CHAIN.header(0).clone()).take(6).collect().await;
+        assert!((1..=5).all(|height| blocks[height as usize - 1].as_ref() == Ok(CHAIN.block(height))));
+        assert!(matches!(blocks[5], Err(Error::Retry(_))) && !holder.offer_state_from(0).await);
+    });
 }

@@ -99,7 +99,7 @@ impl Node {
         let run = async {
             let peers = peers.clone()?;
             if let Some(Halt::Fault { height, damaged: true, .. }) = earlier {
-                self.drop_damaged(&peers, height).await?;
+                self.serving_history(self.drop_damaged(&peers, height)).await?;
             }
             self.wait_for_room().await;
             together!(work(self.open().await?, peers), self.forget_fault(), self.keep_warm())

@@ -7,7 +7,7 @@ use crate::{
     pool::{self, Outcomes},
 };
 use std::time::Duration;
-use stepwise_chain::{Data, Peers, Result, Server};
+use stepwise_chain::{Data, History, Peers, Result, Server};
 use stepwise_engine::{Stager, State};
 use stepwise_producer::Event;
 use stepwise_types::{Height, limits::EXPIRY_WINDOW};
@@ -39,7 +39,7 @@ impl Node {
     pub(super) async fn drop_damaged(&self, peers: &Peers, halted_at: Height) -> Result<()> {
         let height = halted_at.max(self.blocking(|node| node.storage.disks.last_height()).await.unwrap_or(0));
         let replaceable = async {
-            while self.fresh_tip(peers).await.0 < height {
+            while self.fresh_tip(peers).await.0 < height || !peers.offer_state_from(height).await {
                 self.host.sleep(self.retry_pause()).await;
             }
         };
@@ -59,6 +59,15 @@ impl Node {
             Ok(())
         })
         .await
+    }
+
+    /// Gives peers the blocks of unopened data during `wait`. They may need those to reach this node's height.
+    pub(super) async fn serving_history<T>(&self, wait: impl Future<Output = T>) -> T {
+        let history = self.blocking(|node| History::open_read_only(node.storage.disks.history.clone())).await;
+        self.condition.lock().salvaged = history.ok();
+        let result = wait.await;
+        self.condition.lock().salvaged = None;
+        result
     }
 
     /// Continues from a state that this process did not reach block by block.

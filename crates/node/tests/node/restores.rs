@@ -5,6 +5,7 @@ use std::sync::Arc;
 use stepwise_chain::{Data, Options, Storage};
 use stepwise_consensus::{App, Committee};
 use stepwise_node::{Halt, Unavailable, recorded_halt};
+use stepwise_state::Disk;
 use stepwise_types::{Block, Height};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
@@ -53,6 +54,28 @@ fn a_quorum_that_discarded_its_blocks_serves_nothing_old_and_takes_them_from_the
             cluster.settle(ALL).await;
         });
     }
+}
+
+#[test]
+fn the_only_holder_of_some_blocks_keeps_its_damaged_state_and_hands_them_out() {
+    simulate(6, async |cluster| {
+        cluster.traffic(30, ALL).await;
+        cluster.settle(ALL).await;
+        let (height, (_dir, snapshot)) = (stop_all(cluster).await, genesis_folder());
+        let state = cluster.sites[3].folders.state.clone();
+        assert!(state.flip("manifest", 20));
+        let files = state.list().unwrap();
+        cluster.start(3).await;
+        cluster.until("halted", || recorded_halt(&cluster.sites[3].folders.home).is_some()).await;
+        for &index in OTHERS {
+            open(cluster, &cluster.sites[index].folders).restore(&snapshot, true).unwrap();
+            cluster.start(index).await;
+        }
+        let held = |index: usize| cluster.node(index).health().header.map_or(0, |header| header.height);
+        cluster.until("dropped its state", || state.list().unwrap() != files).await;
+        assert!(OTHERS.iter().filter(|&&index| held(index) >= height).count() >= 2);
+        cluster.settle(ALL).await;
+    });
 }
 
 #[test]
