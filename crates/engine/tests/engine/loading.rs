@@ -11,7 +11,7 @@ fn a_leader_does_not_read_the_entries_of_all_its_candidates() {
     const HOLDS: usize = 4096;
     const BYTES: usize = 16 << 10;
     let mut chain = Chain::new(&accounts(1, HOLDS));
-    let padded = |(key, _)| (Vec::from(key), Some(item::entry_value(1, &[0; BYTES])));
+    let padded = |(key, _)| (key, Some(item::entry_value(1, &[0; BYTES])));
     let holds =
         BTreeMap::from_iter(chain.state.tree().items(Range::Entries, &[]).map(|it| padded(it.unwrap())));
     assert_eq!(holds.len(), HOLDS);
