@@ -159,7 +159,7 @@ impl Draft {
         &self,
         steps: u32,
         time_ms: u64,
-        governance: Vec<Message>,
+        mut governance: Vec<Message>,
         candidates: Vec<Transaction>,
         late: impl Iterator<Item = Vec<Transaction>>,
         in_time: &(dyn Fn() -> bool + Sync),
@@ -171,6 +171,7 @@ impl Draft {
         let census = self.census();
         let mut execution = self.execution(steps, time_ms, census.as_deref())?;
         let (mut body, mut set_aside) = (Body::default(), Vec::new());
+        self.stages[steps as usize].system.ration_demands(&mut governance);
         body.governance = execution.accepted(governance)?;
 
         // One very heavy call must not close the block to those behind it.

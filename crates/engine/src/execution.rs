@@ -174,7 +174,7 @@ impl<'a> Execution<'a> {
 
     /// Asks for each large account for which a call was left out.
     pub fn demands(&self) -> Vec<Message> {
-        self.calls.awaited.iter().cloned().map(Message::Demand).collect()
+        self.calls.awaited.iter().cloned().map(|account| self.system.ask_for(account)).collect()
     }
 
     /// Adds the block's transactions, whose signatures hold, and gives each one's id and fate. It stops

@@ -1,9 +1,9 @@
 //! What governance messages do. This is native code, so no runtime can close the path to its repair.
 
 use crate::{
-    Conversion, Ending, Fault, Job, MAX_DEMANDED,
+    Conversion, Ending, Fault, Job,
     MessageError::{self, Early, Invalid, Stale},
-    Migration, OpenMotion, Pause, Pending, Reports, Scheduled, System,
+    OpenMotion, Pause, Pending, Reports, Scheduled, System,
     ledger::Stored,
     records::Changes,
 };
@@ -29,6 +29,7 @@ pub(crate) enum Checked<'m> {
     Upload(&'m [u8], Manifest),
     Readiness(&'m Readiness),
     Demand(&'m str),
+    Urge(&'m str),
     Correction(u64),
 }
 
@@ -54,7 +55,10 @@ impl Governance<'_> {
                 system.check_correction(call).map(|()| Checked::Correction(call.index))
             }
             Message::Demand(account) => {
-                check_demand(system, stored, account)?.map(|()| Checked::Demand(account))
+                system.check_demand(stored, account, false)?.map(|()| Checked::Demand(account))
+            }
+            Message::Urge(account) => {
+                system.check_demand(stored, account, true)?.map(|()| Checked::Urge(account))
             }
         })
     }
@@ -99,6 +103,9 @@ impl Governance<'_> {
                 None => system.pending.as_mut().expect(PENDING).reports.add(report),
             },
             Checked::Correction(index) => system.count_correction(index, call_failure),
+            Checked::Urge(account) => {
+                system.open_migration_mut().expect("it was checked against the migration").jobs.urge(account);
+            }
             Checked::Demand(account) => {
                 let migration = system.open_migration_mut().expect("it was checked against the migration");
                 migration.jobs.add(Job { account: account.to_owned(), is_demanded: true });
@@ -292,26 +299,6 @@ fn check_upload(system: &System, stored: &Stored<'_>, code: &[u8]) -> Result<Man
     let manifest = stepwise_vm::check(code).map_err(|refusal| Invalid(refusal.to_string()))?;
     fits(system, stored.conversion, &manifest, &pending.upgrade).map_err(Invalid)?;
     Ok(manifest)
-}
-
-/// Only an account that no call can use may get a job, so a demand never makes anybody wait.
-fn check_demand(
-    system: &System,
-    stored: &Stored<'_>,
-    account: &str,
-) -> Result<Result<(), MessageError>, Fault> {
-    let Some(Migration { jobs, .. }) = system.open_migration() else {
-        return Ok(Err(Stale("no migration is open".into())));
-    };
-    Ok(if jobs.is_demanded(account) {
-        Err(Stale("the account is in demand already".into()))
-    } else if jobs.demanded().len() == MAX_DEMANDED {
-        Err(Early(format!("{MAX_DEMANDED} accounts are in demand already")))
-    } else if !stored.needs_job(account)? {
-        Err(Stale("the account does not wait for its conversion".into()))
-    } else {
-        Ok(())
-    })
 }
 
 /// Whether a module can follow the current one under these terms. `open` is the conversion under way.

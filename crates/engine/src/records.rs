@@ -20,6 +20,7 @@ const MEMBER: &[u8] = b"member/";
 const DECISION: &[u8] = b"decision/";
 const PARKED: &[u8] = b"parked/";
 const JOBS: &[u8] = b"jobs-v1";
+const URGED: &[u8] = b"jobs-urged";
 const BOOKMARK: &[u8] = b"bookmark-v1/";
 
 /// The genesis document lists every first member, so it is stored in parts.
@@ -46,6 +47,7 @@ impl Changes {
             self.0.insert(epoch_key(epoch.number), Some(encode(&**epoch)));
         }
         let jobs = system.open_migration().map(|migration| &migration.jobs);
+        self.unless_default(URGED, &jobs.map_or(0, |jobs| jobs.urged));
         self.0.insert(JOBS.to_vec(), jobs.filter(|jobs| !jobs.all().is_empty()).map(encode));
     }
 
@@ -107,6 +109,9 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
     let (protocols, mut system) = (protocols(tree)?, system_for_queries(tree)?);
     (system.protocols, system.v2) = (protocols, record(tree, SINCE_V2)?.unwrap_or_default());
     system.correction_follows = record(tree, CORRECTION_FOLLOWS)?.flatten();
+    if let Some(migration) = system.open_migration_mut() {
+        migration.jobs.urged = record(tree, URGED)?.unwrap_or_default();
+    }
     system.ballots.subjects = record(tree, SUBJECTS)?.flatten();
     let current = epoch(tree, genesis, system.v2.epoch)?;
     system.epoch = Arc::new(current.ok_or_else(|| Fault::Inconsistent("the epoch has no record".into()))?);

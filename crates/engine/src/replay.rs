@@ -61,7 +61,12 @@ impl Replay {
         let mut preparer = Preparer::new(runtime, stored);
 
         let governance = Governance { chain_id: &self.chain_id, genesis: &self.genesis, height };
-        for message in block.body.governance.iter().filter(|message| !matches!(message, Message::Demand(_))) {
+        for message in block
+            .body
+            .governance
+            .iter()
+            .filter(|message| !matches!(message, Message::Demand(_) | Message::Urge(_)))
+        {
             let checked =
                 governance.check(&self.system, &stored, message)?.map_err(|error| differs(&error))?;
             let mut failure = None;

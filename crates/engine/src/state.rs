@@ -296,6 +296,9 @@ impl State {
 
     /// Whether the next block can hold this message.
     pub fn check_message(&self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
+        if matches!(message, Message::Urge(_)) {
+            return Ok(Err(MessageError::Invalid("only a block's leader urges an account".into())));
+        }
         let conversion = self.conversion()?;
         Ok(self.next_governance().check(&self.system, &self.stored(conversion.as_ref()), message)?.map(drop))
     }

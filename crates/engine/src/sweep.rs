@@ -88,9 +88,15 @@ impl Stage {
     }
 
     /// An account in demand is converted on access, so neither a pause nor a ceiling on items holds it up.
-    fn has_work(&self) -> bool {
-        let sweeps = |Migration { progress, ceiling, .. }: &Migration| {
-            progress.phase == Phase::Migrating && ceiling.items.is_none_or(|most| self.visited < most)
+    fn has_work(&self, unit: Unit) -> bool {
+        let sweeps = |Migration { progress, ceiling, pause, retry, .. }: &Migration| {
+            // No call converts a large account, and none can demand it until the retry takes it off the list.
+            let repairs = self.system.rules().repairs_in_pause
+                && unit == Unit::Account
+                && *pause == Some(Pause::Operators)
+                && retry.is_some();
+            (progress.phase == Phase::Migrating || repairs)
+                && ceiling.items.is_none_or(|most| self.visited < most)
         };
         self.is_awaited() || self.system.open_migration().is_some_and(sweeps)
     }
@@ -109,7 +115,7 @@ impl Sweep<'_> {
     /// Whether the rules allow another step after `stage`, which is step number `steps`.
     pub fn can_step(&self, stage: &Stage, steps: u32) -> bool {
         let ceiling = stage.system.open_migration().and_then(|migration| migration.ceiling.steps);
-        stage.has_work()
+        stage.has_work(self.units.unit())
             && ceiling.is_none_or(|most| steps < most)
             && stage.weight + self.units.step_weight <= stage.system.chunk_weight(self.units.unit())
     }
@@ -122,7 +128,8 @@ impl Sweep<'_> {
             let migration = stage.migration();
             let limit =
                 Limit { weight, items: migration.ceiling.items.map_or(u64::MAX, |most| most - visited) };
-            if let Some(job) = migration.jobs.all().first().cloned() {
+            let is_due = |job: &&Job| job.is_demanded || migration.progress.phase == Phase::Migrating;
+            if let Some(job) = migration.jobs.all().first().filter(is_due).cloned() {
                 self.work_on(&mut stage, job, limit)?;
             } else if let Some(from) = migration.retry.take() {
                 self.retry_parked(&mut stage, &from, limit)?;
@@ -130,7 +137,7 @@ impl Sweep<'_> {
                 self.advance(&mut stage, limit)?;
             }
             stage.migration().settle(self.height);
-            if self.units.unit() == Unit::Item || stage.weight >= end || !stage.has_work() {
+            if self.units.unit() == Unit::Item || stage.weight >= end || !stage.has_work(self.units.unit()) {
                 return Ok(stage);
             }
         }
@@ -231,11 +238,13 @@ impl Sweep<'_> {
 
         let mut changes = Changes::default();
         changes.bookmark(&key, None);
+        let is_urged = stage.migration().jobs.is_urged(&job.account);
         stage.migration().jobs.remove(&job.account);
         match turn.end {
             End::Unfinished(bookmark) => {
                 changes.bookmark(&key, Some(&bookmark));
-                stage.migration().jobs.add(job);
+                let jobs = &mut stage.migration().jobs;
+                if is_urged { jobs.urge(&job.account) } else { jobs.add(job) }
             }
             End::Converted if job.is_demanded => {
                 stage.migration().count(items, Count::Remaining, Count::OnAccess)?

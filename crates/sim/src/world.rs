@@ -122,7 +122,12 @@ impl World {
                 if parent.system().layout != applied.state.system().layout {
                     record.before_earlier_migration = record.before_migration.replace(parent);
                 }
-                for _ in block.body.governance.iter().filter(|it| matches!(it, Message::Demand(_))) {
+                for _ in block
+                    .body
+                    .governance
+                    .iter()
+                    .filter(|it| matches!(it, Message::Demand(_) | Message::Urge(_)))
+                {
                     *record.counts.entry("demands").or_default() += 1;
                 }
                 self.latest.send_replace(applied.state);

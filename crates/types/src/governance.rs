@@ -22,6 +22,10 @@ pub enum Message {
     Demand(String),
     /// One call of the authorized correction.
     Correction(CorrectionCall),
+    /// A leader's word that it left out a signed call for this large account, which then goes before those that
+    /// were only demanded. No node takes one from a client or a peer.
+    #[serde(skip_deserializing)]
+    Urge(String),
 }
 
 impl Message {

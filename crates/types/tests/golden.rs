@@ -104,6 +104,7 @@ fn hashes_of_every_encoded_form_are_pinned() {
 #[test]
 fn demands_and_phases_are_pinned() {
     assert_eq!(encode(&Message::Demand("a".into())), b"\x03\x01\0\0\0a");
+    assert_eq!(encode(&Message::Urge("a".into())), b"\x05\x01\0\0\0a");
     let phases = [Phase::None, Phase::Migrating, Phase::Paused, Phase::NeedsRepair, Phase::Finished];
     assert_eq!(encode(&phases), [0, 1, 2, 3, 4]);
 }

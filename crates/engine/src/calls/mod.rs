@@ -164,6 +164,10 @@ impl<'a> Calls<'a> {
             Ok(ran) => return Ok(ran),
             Err(Halted::Blocked(account, Obstacle::Parked)) => Deferred::Parked(account),
             Err(Halted::Blocked(account, Obstacle::Converting)) => {
+                // All at once, or each further account would cost the call another round of blocks.
+                for (id, _) in call.places.names().filter(|(id, _)| self.ledger.is_converting(id)) {
+                    self.awaited.insert(String::from_utf8_lossy(id).into_owned());
+                }
                 self.awaited.insert(account.clone());
                 Deferred::Converting(account)
             }

@@ -8,6 +8,7 @@ use crate::{
     ledger::Stored,
     records, weight,
 };
+use std::collections::BTreeSet;
 use stepwise_state::{Batch, Range};
 
 /// The entries of a small account, converted in memory. A write to any part of the account stores all of it.
@@ -76,18 +77,35 @@ impl Stored<'_> {
 }
 
 impl State {
-    /// For each call, the account in demand that it says it will touch. A pool holds such a call back.
-    pub fn awaited_by(&self, calls: &[&str]) -> Result<Vec<Option<String>>, Fault> {
-        let jobs = self.system().open_migration().map(|migration| &migration.jobs);
-        let Some(jobs) = jobs.filter(|jobs| !jobs.demanded().is_empty()) else {
-            return Ok(vec![None; calls.len()]);
-        };
+    /// For each call, the accounts that it says it will touch.
+    pub fn accounts_named(&self, calls: &[&str]) -> Result<Vec<BTreeSet<String>>, Fault> {
         for_each_call(&self.runtime()?, calls, |instance, call| {
             let places = instance.prepare(call)?.result.unwrap_or_default();
-            Ok(places
-                .iter()
-                .find(|place| jobs.is_demanded(place.account))
-                .map(|place| place.account.to_owned()))
+            Ok(places.iter().map(|place| place.account.to_owned()).collect())
         })
+    }
+
+    /// For each call, an account that it names and that a leader has asked for.
+    pub fn awaited_by(&self, calls: &[&str]) -> Result<Vec<Option<String>>, Fault> {
+        let jobs = self.system().jobs_for_calls();
+        if jobs.is_empty() {
+            return Ok(vec![None; calls.len()]);
+        }
+        let awaited =
+            |named: BTreeSet<String>| named.into_iter().find(|it| jobs.iter().any(|job| job.account == *it));
+        Ok(self.accounts_named(calls)?.into_iter().map(awaited).collect())
+    }
+
+    /// Whether this account is of no use until a job has converted it. That can take converting a small one.
+    pub fn needs_job(&self, account: &str) -> Result<bool, Fault> {
+        self.stored(self.conversion()?.as_ref()).needs_job(account)
+    }
+
+    /// The same in two reads, for an account that has needed one.
+    pub fn still_needs_job(&self, account: &str) -> Result<bool, Fault> {
+        let key = account_key(account).0;
+        let Some(value) = self.tree.get(Range::Headers, &key)? else { return Ok(false) };
+        Ok(Item::parse(Range::Headers, &key, &value)?.layout != self.system.layout
+            && !records::is_parked(&self.tree, &key)?)
     }
 }

@@ -1,9 +1,19 @@
 //! The large accounts that are being converted, and the order in which they get steps.
 
+use crate::{
+    Fault,
+    MessageError::{self, Early, Invalid, Stale},
+    System,
+    ledger::Stored,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_types::governance::Message;
 
-/// The most accounts that can be in demand at once.
+/// The most accounts that can be in demand at once, and again that can be urged.
 pub const MAX_DEMANDED: usize = 64;
+
+/// Where demands have no ranks, a leader takes no demand from others once so many accounts are in demand.
+const MAX_UNRANKED: usize = 8;
 
 /// A large account whose conversion has been taken up.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,19 +24,29 @@ pub struct Job {
     pub is_demanded: bool,
 }
 
-/// The jobs in the order of their next turns. Those in demand come first, and take turns.
+/// The jobs in the order of their next turns. The urged take turns first, and then the others in demand.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Jobs(Vec<Job>);
+pub struct Jobs {
+    all: Vec<Job>,
+    /// How many are urged. It has a record of its own.
+    #[borsh(skip)]
+    pub(crate) urged: u32,
+}
 
 impl Jobs {
     /// All of them.
     pub fn all(&self) -> &[Job] {
-        &self.0
+        &self.all
     }
 
     /// Those that somebody waits for.
     pub fn demanded(&self) -> &[Job] {
-        &self.0[..self.0.partition_point(|job| job.is_demanded)]
+        &self.all[..self.all.partition_point(|job| job.is_demanded)]
+    }
+
+    /// Those among them that a signed call waits for, from protocol 3 on.
+    pub fn urged(&self) -> &[Job] {
+        &self.all[..self.urged as usize]
     }
 
     /// Whether somebody waits for this account.
@@ -37,10 +57,71 @@ impl Jobs {
     /// Gives a job the next turn after those in demand, in place of any other for its account.
     pub(crate) fn add(&mut self, job: Job) {
         self.remove(&job.account);
-        self.0.insert(self.demanded().len(), job);
+        self.all.insert(self.demanded().len(), job);
+    }
+
+    /// Gives an account the next turn after the urged ones, and counts it among them.
+    pub(crate) fn urge(&mut self, account: &str) {
+        self.remove(account);
+        self.all.insert(self.urged as usize, Job { account: account.to_owned(), is_demanded: true });
+        self.urged += 1;
+    }
+
+    pub(crate) fn is_urged(&self, account: &str) -> bool {
+        self.urged().iter().any(|job| job.account == account)
     }
 
     pub(crate) fn remove(&mut self, account: &str) {
-        self.0.retain(|job| job.account != account);
+        self.urged -= u32::from(self.is_urged(account));
+        self.all.retain(|job| job.account != account);
+    }
+}
+
+impl System {
+    /// The jobs that have the place which a leader would ask for, if it left out a call for their account.
+    pub fn jobs_for_calls(&self) -> &[Job] {
+        let jobs = self.open_migration().map(|migration| &migration.jobs);
+        jobs.map_or(&[], |jobs| if self.rules().ranks_demands { jobs.urged() } else { jobs.demanded() })
+    }
+
+    /// The message by which it asks.
+    pub(crate) fn ask_for(&self, account: String) -> Message {
+        if self.rules().ranks_demands { Message::Urge(account) } else { Message::Demand(account) }
+    }
+
+    /// Drops the unsigned demands that would slow a payment's job too much, under rules that treat all alike.
+    pub(crate) fn ration_demands(&self, messages: &mut Vec<Message>) {
+        if !self.rules().ranks_demands {
+            let mut places = self.jobs_for_calls().len()..MAX_UNRANKED;
+            messages.retain(|message| !matches!(message, Message::Demand(_)) || places.next().is_some());
+        }
+    }
+
+    /// Only an account that no call can use may get a job, so a demand never makes anybody wait.
+    pub(crate) fn check_demand(
+        &self,
+        stored: &Stored<'_>,
+        account: &str,
+        is_urgent: bool,
+    ) -> Result<Result<(), MessageError>, Fault> {
+        if is_urgent && !self.rules().ranks_demands {
+            return Ok(Err(Invalid(format!("{} has no such message", self.protocols.current))));
+        }
+        let Some(jobs) = self.open_migration().map(|migration| &migration.jobs) else {
+            return Ok(Err(Stale("no migration is open".into())));
+        };
+        let (has_place, taken) = match is_urgent {
+            true => (jobs.is_urged(account), jobs.urged().len()),
+            false => (jobs.is_demanded(account), jobs.demanded().len() - jobs.urged().len()),
+        };
+        Ok(if has_place {
+            Err(Stale("the account is in demand already".into()))
+        } else if taken == MAX_DEMANDED {
+            Err(Early(format!("{MAX_DEMANDED} accounts are in demand already")))
+        } else if !stored.needs_job(account)? {
+            Err(Stale("the account does not wait for its conversion".into()))
+        } else {
+            Ok(())
+        })
     }
 }

@@ -190,6 +190,11 @@ impl<'a> Ledger<'a> {
         self.slot(slot).obstacle.is_some()
     }
 
+    /// Whether an account is loaded, and waits for its job.
+    pub fn is_converting(&self, id: &[u8]) -> bool {
+        self.headers.get(id).is_some_and(|it| self.account(it.account).obstacle == Some(Obstacle::Converting))
+    }
+
     /// Charges the current call for a place, and says where it is.
     pub fn touch(&mut self, id: &[u8], entry: Option<&[u8]>) -> Result<Spot, Fault> {
         let header = self.touch_header(id)?;

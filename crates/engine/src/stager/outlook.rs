@@ -76,7 +76,8 @@ impl Outlook {
             jobs.push((records::bookmark(tree, &key)?, key));
         }
         let (demanded, others) = jobs.split_at(migration.jobs.demanded().len());
-        if let gap @ Some(_) = self.take_turns(table, demanded) {
+        let ranks = <[_; 2]>::from(demanded.split_at(migration.jobs.urged().len()));
+        if let gap @ Some(_) = ranks.into_iter().find_map(|rank| self.take_turns(table, rank)) {
             return Ok(gap);
         }
         if migration.progress.phase != Phase::Migrating {

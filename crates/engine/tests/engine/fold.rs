@@ -5,7 +5,7 @@ use serde_json::json;
 use stepwise_engine::{Job, MAX_DEMANDED, MessageError, Pause, QueryError};
 use stepwise_state::Range;
 use stepwise_types::{
-    Hash, Outcome, Phase,
+    Hash, Outcome, Params, Phase, Protocol,
     governance::{Action, Ceiling, Message},
     limits::MAX_PARKED,
 };
@@ -63,7 +63,7 @@ fn a_payment_moves_a_large_account_ahead_of_the_cursor_and_runs_once_it_is_conve
     let (waiting, served) = (chain.sign(&transfer("a1", "a0", 5)), chain.sign(&transfer("a1", "a2", 5)));
     let proposal = chain.propose(0, Vec::new(), vec![waiting.clone(), served.clone()]);
     assert_eq!((proposal.set_aside.len(), &proposal.block.body.transactions), (1, &vec![served]));
-    assert_eq!(proposal.block.body.governance, [demand("a0")]);
+    assert_eq!(proposal.block.body.governance, [Message::Urge("a0".into())]);
     chain.finalize(proposal.block);
 
     let mut blocks = 0;
@@ -94,7 +94,7 @@ fn the_operators_call_raises_a_demand_as_a_payment_does() {
     let motion = chain.motion(add(60));
     assert_eq!(chain.govern(approvals(&motion, 0..2)), 2);
     let block = chain.propose(0, approvals(&motion, 2..3), Vec::new()).block;
-    assert_eq!(block.body.governance, [demand("")]);
+    assert_eq!(block.body.governance, [Message::Urge(String::new())]);
     chain.finalize(block);
     chain.block(10, &[]);
     assert_eq!(chain.govern(approvals(&motion, 2..3)), 1);
@@ -131,6 +131,58 @@ fn only_a_large_old_account_can_be_demanded_and_only_so_many() {
     assert_eq!(chain.govern(demands.collect()), MAX_DEMANDED);
     assert!(matches!(check(&chain, "large64"), Err(MessageError::Early(_))));
     finishes_as_offline(&mut chain);
+}
+
+fn large_accounts(count: usize, holds: usize) -> Vec<Account> {
+    (0..count).map(|index| (format!("large{index}"), 100, vec![1; holds])).collect()
+}
+
+#[test]
+fn a_call_asks_for_all_its_large_accounts_at_once() {
+    let mut chain = before("marrow-v3", &[accounts(2, 0), large_accounts(6, 60)].concat());
+    let pair = |it| transfer(&format!("large{it}"), &format!("large{}", it + 1), 1)["transfer"].clone();
+    let batch = json!({"batch": {"transfers": [pair(0), pair(2), pair(4)]}});
+    assert_eq!((chain.block(0, std::slice::from_ref(&batch)), jobs(&chain).len()), (vec![], 6));
+    assert_eq!(chain.block(u32::MAX, &[batch]), [Outcome::Succeeded]);
+    finishes_as_offline(&mut chain);
+}
+
+/// The blocks of four steps until a payment from `account` runs, while a stranger demands `others` large ones.
+fn wait_beside_demands(protocol: Protocol, account: &str, others: usize) -> usize {
+    let params = Params { protocol, ..*Chain::new(&[]).state.params() };
+    let mut chain =
+        Chain::with_params(&[accounts(2, 200), large_accounts(MAX_DEMANDED, 200)].concat(), params);
+    chain.prepare("marrow-v2");
+    chain.sweep();
+    chain.prepare("marrow-v3");
+    chain.block(0, &[]);
+    let demands = Vec::from_iter((0..others).map(|index| demand(&format!("large{index}"))));
+    chain.govern(demands.clone());
+    let blocks = (1..).find(|_| {
+        chain.restart();
+        let payment = vec![chain.sign(&transfer(account, "a1", 5))];
+        !chain.finalize(chain.propose(4, demands.clone(), payment).block).is_empty()
+    });
+    finishes_as_offline(&mut chain);
+    blocks.unwrap()
+}
+
+#[test]
+fn unsigned_demands_do_not_delay_a_payment() {
+    let alone = wait_beside_demands(Protocol::newest(), "a0", 0);
+    for account in ["a0", "large63"] {
+        assert!(wait_beside_demands(Protocol::newest(), account, MAX_DEMANDED) <= alone);
+    }
+    assert!(wait_beside_demands(Protocol::known()[1], "a0", MAX_DEMANDED) <= 9 * alone);
+}
+
+#[test]
+fn only_a_leader_urges_an_account() {
+    let mut chain = before("marrow-v3", &accounts(1, 100));
+    chain.block(0, &[]);
+    let urge = chain.state.check_message(&Message::Urge("a0".into())).unwrap();
+    assert!(matches!(urge, Err(MessageError::Invalid(_))));
+    assert!(serde_json::from_value::<Message>(json!({"urge": "a0"})).is_err());
 }
 
 #[test]
@@ -200,6 +252,24 @@ fn a_failing_account_is_parked_intact_and_a_repair_converts_it() {
         finishes_as_offline(&mut chain);
         assert_eq!((chain.balance("small"), chain.balance("large")), (6, 1));
     }
+}
+
+#[test]
+fn a_repair_reaches_a_large_parked_account_in_a_pause() {
+    let mut chain = before(FAULTY[0].0, &with_bad_accounts());
+    let payment = [transfer("a1", "large", 5)];
+    chain.block(0, &payment);
+    chain.decide(Action::Pause);
+    chain.block(u32::MAX, &[]);
+    assert!(matches!(read(&chain, "large"), Err(QueryError::Parked(_))));
+    chain.prepare(REPAIR);
+    chain.block(u32::MAX, &[]);
+    assert_eq!(chain.block(u32::MAX, &payment), []);
+    assert_eq!(chain.state.header().sweep_steps, 0, "its job waits for a demand");
+    assert_eq!(chain.block(u32::MAX, &payment), [Outcome::Succeeded]);
+    assert_eq!((chain.phase(), chain.state.header().migration.swept), (Phase::Paused, 0));
+    chain.decide(Action::Resume);
+    finishes_as_offline(&mut chain);
 }
 
 #[test]

@@ -2,11 +2,8 @@
 
 use super::{Owner, queue::Admitted};
 use crate::{Node, Refused, Unavailable, condition::may_be_in_reach, give_way_to_blocks};
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, LazyLock},
-};
-use stepwise_engine::{CALLS_PER_THREAD, Checked, Fault, Holds, Rejected, Rejection, State};
+use std::sync::{Arc, LazyLock};
+use stepwise_engine::{CALLS_PER_THREAD, Checked, Fault, Rejected, Rejection, State};
 use stepwise_types::{Hash, Height, Transaction};
 
 pub type Verdicts = Vec<Result<Hash, Refused>>;
@@ -55,7 +52,7 @@ impl Owner {
             false => aside(calls.len(), || state.held(&calls))?,
         }
         .into_iter();
-        let (waits, mut accepted) = (must_wait(state, checked.iter().flatten())?, Vec::new());
+        let (waits, mut accepted) = (self.waits.judge(state, checked.iter().flatten())?, Vec::new());
         let mut place = |checked: Checked| {
             let (id, expires) = (checked.id(), checked.expires);
             let is_barred = held.next() == Some(true) && !self.queue.contains(&id);
@@ -91,36 +88,6 @@ fn refuse(
     let id = transaction.id(&node.chain_id);
     let has_run = node.pool.statuses.lock().has_run(&id);
     (has_run && transaction.is_signed(&node.chain_id)).then_some(id).ok_or(Refused::Invalid(rejection))
-}
-
-/// Whether each transaction is held by the operators, or waits for a large account's conversion. It gives nothing
-/// if the state keeps no call out.
-pub(super) fn must_wait<'a>(
-    state: &State,
-    transactions: impl Iterator<Item = &'a Checked>,
-) -> Result<Vec<(Hash, bool)>, Fault> {
-    if Obstacles::of(state) == Obstacles::default() {
-        return Ok(Vec::new());
-    }
-    let (ids, calls): (Vec<Hash>, Vec<&str>) = transactions.map(|it| (it.id(), &*it.call)).unzip();
-    let (held, awaited) = aside(calls.len(), || (state.held(&calls), state.awaited_by(&calls)));
-    let verdicts = held?.into_iter().zip(awaited?).map(|(is_held, account)| is_held || account.is_some());
-    Ok(ids.into_iter().zip(verdicts).collect())
-}
-
-/// What keeps calls out of the block after a state.
-#[derive(Default, PartialEq)]
-pub(super) struct Obstacles {
-    holds: Holds,
-    /// The large accounts that somebody waits for.
-    demanded: BTreeSet<String>,
-}
-
-impl Obstacles {
-    pub fn of(state: &State) -> Self {
-        let jobs = state.system().open_migration().into_iter().flat_map(|it| it.jobs.demanded());
-        Self { holds: state.holds().clone(), demanded: jobs.map(|job| job.account.clone()).collect() }
-    }
 }
 
 /// Runs parallel work on a second set of threads, which give way to blocks. On the first it would queue behind a

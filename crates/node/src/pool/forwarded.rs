@@ -4,7 +4,7 @@
 
 use super::{
     Owner,
-    admit::{aside, must_wait},
+    admit::aside,
     can_follow,
     queue::{Admitted, FRONT, is_large},
 };
@@ -121,7 +121,7 @@ impl Owner {
 
     /// Checks and pools the next batch. It pays for no signature that it has no use or no room for.
     pub(super) fn check_forwarded(&mut self, node: &Node) {
-        let Self { queue, forwarded, state, .. } = self;
+        let Self { queue, forwarded, state, waits } = self;
         let mut batch = forwarded.next_batch(node.condition.lock().view);
         let (Some(head), Some(finalized)) = (node.head.borrow().clone(), state) else { return };
         batch.retain(|(origin, transaction)| {
@@ -136,7 +136,7 @@ impl Owner {
         });
         let (origins, transactions): (Vec<Origin>, Vec<Transaction>) = batch.into_iter().unzip();
         let checked = aside(transactions.len(), || head.state.admit_forwarded(transactions));
-        let Ok(waits) = must_wait(finalized, checked.iter().flatten()).map_err(|fault| node.fault(fault))
+        let Ok(waits) = waits.judge(finalized, checked.iter().flatten()).map_err(|fault| node.fault(fault))
         else {
             return;
         };

@@ -104,7 +104,7 @@ fn share(message: &Message) -> (Discriminant<Message>, Option<PublicKey>) {
     let signer = match message {
         Message::Approval(approval) => Some(approval.operator),
         Message::Readiness(readiness) => Some(readiness.validator),
-        Message::Upload(_) | Message::Demand(_) | Message::Correction(_) => None,
+        Message::Upload(_) | Message::Demand(_) | Message::Urge(_) | Message::Correction(_) => None,
     };
     (discriminant(message), signer)
 }

@@ -13,6 +13,7 @@ mod owner;
 mod queue;
 mod shares;
 mod statuses;
+mod waits;
 
 pub use messages::{MESSAGE_BATCH, Messages};
 pub use offer::Cursor;

@@ -2,9 +2,9 @@
 
 use super::{
     Statuses,
-    admit::{Obstacles, must_wait},
     forwarded::Forwarded,
     queue::{BlockSize, Queue},
+    waits::Waits,
 };
 use crate::Node;
 use std::{collections::BTreeSet, convert::Infallible};
@@ -17,6 +17,7 @@ pub type Job = Box<dyn FnOnce(&mut Owner, &Node) + Send>;
 pub struct Owner {
     pub queue: Queue,
     pub(super) forwarded: Forwarded,
+    pub(super) waits: Waits,
     /// The finalized state that the queue is level with. The queue holds nothing that has run by it.
     pub(super) state: Option<State>,
 }
@@ -39,7 +40,12 @@ impl Node {
     /// Runs the pool's jobs.
     pub(super) async fn own_pool(&self) -> Infallible {
         let mut mailbox = self.pool.mailbox.lock().await;
-        let mut owner = Owner { queue: Queue::new(), forwarded: Forwarded::default(), state: None };
+        let mut owner = Owner {
+            queue: Queue::new(),
+            forwarded: Forwarded::default(),
+            waits: Waits::default(),
+            state: None,
+        };
         loop {
             let mut jobs = Vec::new();
             mailbox.recv_many(&mut jobs, usize::MAX).await;
@@ -111,18 +117,8 @@ impl Owner {
         let (max_bytes, validators) = (state.rules().max_transactions_bytes, state.epoch().validators.len());
         self.queue.expect(BlockSize { calls, max_bytes, validators });
 
-        let before = self.state.as_ref().map(|it| (Obstacles::of(it), it.header().code_hash));
-        let now = (Obstacles::of(&state), state.header().code_hash);
-        // Each transaction was judged when it came, so all are judged again only if the obstacles or the code
-        // have changed.
-        if before.as_ref() != Some(&now) {
-            // It only saves work. A block would leave these out anyway, and meet any fault itself.
-            let mut waits = must_wait(&state, self.queue.transactions()).unwrap_or_default();
-            if waits.is_empty() {
-                waits.extend(self.queue.transactions().map(|checked| (checked.id(), false)));
-            }
-            self.queue.hold_back(waits);
-        }
+        // A block would leave these out anyway, and meet any fault itself.
+        let _ = self.waits.follow(&state, &mut self.queue);
         self.state = Some(state);
     }
 }

@@ -4,6 +4,7 @@ mod backlog;
 mod clocks;
 mod cluster;
 mod faults;
+mod fold;
 mod followers;
 mod golden;
 mod home;

@@ -33,6 +33,8 @@ pub type Turn = (Height, u64);
 pub struct Entry {
     pub checked: Arc<Checked>,
     pub turn: Turn,
+    /// The height in its turn before any block left it out.
+    pub since: Height,
     /// The peer that forwarded it, unless a client sent it here.
     pub peer: Option<PublicKey>,
     /// The finalized height at which it came here.
@@ -167,6 +169,7 @@ impl Lane {
         self.put(Entry {
             checked,
             turn: (since, number),
+            since,
             peer,
             arrived: self.height,
             passed_over: 0,

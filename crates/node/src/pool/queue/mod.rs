@@ -12,7 +12,8 @@ mod room;
 pub use lane::FRONT;
 pub use outbox::{BATCH_COUNT, Batch, Recipient};
 
-use lane::{BLOCKS_IN_MEMORY, Lane};
+use lane::{BLOCKS_IN_MEMORY, Entry, Lane};
+use rest::Wait;
 use std::sync::Arc;
 use stepwise_engine::Checked;
 use stepwise_types::{Hash, Height, PublicKey, Receipt, Transaction, limits::PROMISED_EXPIRY};
@@ -103,6 +104,19 @@ impl Queue {
 
     pub fn transactions(&self) -> impl Iterator<Item = &Checked> {
         self.lanes.iter().flat_map(Lane::entries).map(|entry| &*entry.checked)
+    }
+
+    /// The same, oldest first.
+    pub fn by_arrival(&self) -> Vec<&Checked> {
+        let mut entries = Vec::from_iter(self.lanes.iter().flat_map(Lane::entries));
+        entries.sort_unstable_by_key(|entry| entry.turn.1);
+        entries.into_iter().map(|entry| &*entry.checked).collect()
+    }
+
+    /// Those that a block has left out, and that the state is not known to keep out.
+    pub fn left_out(&self) -> impl Iterator<Item = &Checked> {
+        let is_left_out = |it: &&Entry| it.passed_over > 0 && !matches!(it.wait, Some(Wait::Release));
+        self.lanes.iter().flat_map(Lane::entries).filter(is_left_out).map(|entry| &*entry.checked)
     }
 
     /// Whether the transaction would be taken now, from a client or as a peer's copy.

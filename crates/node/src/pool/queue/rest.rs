@@ -75,11 +75,12 @@ impl Lane {
         }
     }
 
+    /// Offers a transaction again in its first turn, so that it stays before whatever came later.
     fn renew(&mut self, id: &Hash) {
-        let (height, now) = (self.height, self.now());
+        let height = self.height;
         self.change(id, |entry| {
             (entry.arrived, entry.passed_over, entry.wait) = (height, 0, None);
-            entry.turn.0 = entry.turn.0.min(now);
+            entry.turn.0 = entry.since;
         });
     }
 

@@ -1,0 +1,117 @@
+//! Which transactions the state keeps out of blocks: by the operators' hold, or for a large account in a fold.
+//!
+//! The calls that have waited for one account go on in their order, even if the first waits longer for another.
+//! A call that comes after the account's conversion never waited, and may pass them.
+
+use super::{Queue, admit::aside};
+use std::collections::{BTreeMap, BTreeSet};
+use stepwise_engine::{Checked, Fault, Holds, MAX_DEMANDED, State};
+use stepwise_types::Hash;
+
+type Accounts = BTreeSet<String>;
+
+/// What the pool knows of the accounts that its transactions wait for.
+#[derive(Default)]
+pub struct Waits {
+    /// The accounts that are known to need a job.
+    large: Accounts,
+    /// Those that were found to need none, since the last block.
+    usable: Accounts,
+    /// The large accounts that each transaction has waited for, converted or not.
+    awaited: BTreeMap<Hash, Accounts>,
+    /// What the whole queue was last judged by.
+    judged: Obstacles,
+}
+
+/// All that a verdict depends on, but for the earlier transactions.
+#[derive(Default, PartialEq)]
+struct Obstacles {
+    code_hash: Hash,
+    holds: Holds,
+    large: Accounts,
+    asked_for: Accounts,
+}
+
+impl Waits {
+    /// Takes in a finalized state, holds back what it keeps out, and lets go what it no longer does.
+    pub fn follow(&mut self, state: &State, queue: &mut Queue) -> Result<(), Fault> {
+        let waited = self.awaited.len();
+        self.awaited.retain(|id, _| queue.contains(id));
+        self.usable.clear();
+        for account in std::mem::take(&mut self.large) {
+            self.large.extend(state.still_needs_job(&account)?.then_some(account));
+        }
+        let jobs = state.system().open_migration().into_iter().flat_map(|it| it.jobs.demanded());
+        self.large.extend(jobs.map(|job| job.account.clone()));
+        let asked_for = asked_for(state);
+        // With every place taken, only the calls that blocks leave out show which other accounts are large.
+        if asked_for.len() >= MAX_DEMANDED {
+            let calls = Vec::from_iter(queue.left_out().map(|checked| &*checked.call));
+            for named in aside(calls.len(), || state.accounts_named(&calls))? {
+                self.learn(state, &named)?;
+            }
+        }
+        let (code_hash, holds) = (state.header().code_hash, state.holds().clone());
+        let now = Obstacles { code_hash, holds, large: self.large.clone(), asked_for };
+        // Each transaction was judged when it came.
+        if now != self.judged || waited > self.awaited.len() {
+            let mut verdicts = self.judge(state, queue.by_arrival().into_iter())?;
+            if verdicts.is_empty() {
+                verdicts.extend(queue.transactions().map(|checked| (checked.id(), false)));
+            }
+            queue.hold_back(verdicts);
+            self.judged = now;
+        }
+        Ok(())
+    }
+
+    /// Whether each of these transactions, oldest first, must wait. It gives nothing if none can have to.
+    pub fn judge<'a>(
+        &mut self,
+        state: &State,
+        transactions: impl Iterator<Item = &'a Checked>,
+    ) -> Result<Vec<(Hash, bool)>, Fault> {
+        if state.holds().is_empty() && self.large.is_empty() {
+            self.awaited.clear();
+            return Ok(Vec::new());
+        }
+        let (ids, calls): (Vec<Hash>, Vec<&str>) = transactions.map(|it| (it.id(), &*it.call)).unzip();
+        let mut verdicts = Vec::from_iter(ids.into_iter().zip(aside(calls.len(), || state.held(&calls))?));
+        if self.large.is_empty() {
+            return Ok(verdicts);
+        }
+        let (asked_for, mut blocked) = (asked_for(state), Accounts::new());
+        for ((id, must_wait), named) in
+            verdicts.iter_mut().zip(aside(calls.len(), || state.accounts_named(&calls))?)
+        {
+            if !named.is_disjoint(&self.large) {
+                self.learn(state, &named)?;
+                let needed = &named & &self.large;
+                // A leader has to see the call in order to ask for the rest, and cannot run it meanwhile.
+                *must_wait |= needed.is_subset(&asked_for) || asked_for.len() >= MAX_DEMANDED;
+                let awaited = self.awaited.entry(*id).or_default();
+                awaited.extend(needed);
+                blocked.extend(awaited.iter().cloned());
+            } else if let Some(awaited) = self.awaited.get(id).filter(|it| !it.is_disjoint(&blocked)) {
+                *must_wait = true;
+                blocked.extend(awaited.iter().cloned());
+            }
+        }
+        Ok(verdicts)
+    }
+
+    /// Finds the large ones among some accounts.
+    fn learn(&mut self, state: &State, accounts: &Accounts) -> Result<(), Fault> {
+        for account in accounts {
+            if !self.large.contains(account) && !self.usable.contains(account) {
+                let known = if state.needs_job(account)? { &mut self.large } else { &mut self.usable };
+                known.insert(account.clone());
+            }
+        }
+        Ok(())
+    }
+}
+
+fn asked_for(state: &State) -> Accounts {
+    state.system().jobs_for_calls().iter().map(|job| job.account.clone()).collect()
+}
