@@ -98,6 +98,21 @@ impl State {
         Ok(None)
     }
 
+    /// This state, changed so that the next block runs every call on the present code, under `params`: no hold is
+    /// in force, and no upgrade is pending. No network has agreed to the result, so it is for a rehearsal on a copy.
+    pub fn unhindered(&self, params: Params) -> Result<Self, Fault> {
+        let mut system = records::system(&self.tree, &self.genesis)?;
+        (system.pending, system.v2.holds) = Default::default();
+        system.block_weight = params.block_weight;
+        if params.protocol.version > system.protocols.current.version {
+            system.adopt(params.protocol)?;
+        }
+        let mut state = self.clone();
+        state.system = Arc::new(system);
+        state.genesis = Arc::new(Genesis { params, ..Genesis::clone(&self.genesis) });
+        Ok(state)
+    }
+
     /// This state, changed so that the next block enacts `code` under `params`, as if the operators
     /// had authorized it and lifted any pause or hold, and the validators were ready. No network has agreed to the
     /// result, so it is for a rehearsal on a copy. The inner error says why the code could not be enacted.
@@ -113,7 +128,8 @@ impl State {
         };
         let (height, layout) = (self.height() + 1, manifest.layout);
         let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: false };
-        let mut system = records::system(&self.tree, &self.genesis)?;
+        let mut state = self.unhindered(params)?;
+        let mut system = (*state.system).clone();
         let fits = fits(&system, self.conversion()?.as_ref(), &manifest, &upgrade);
         if let Err(reason) = system.allows_layout(layout).map_err(stepwise_types::reason::in_words).and(fits)
         {
@@ -121,11 +137,6 @@ impl State {
         }
         if let Some(migration) = system.open_migration_mut() {
             migration.pause = None;
-        }
-        system.v2.holds = Default::default();
-        system.block_weight = params.block_weight;
-        if params.protocol.version > system.protocols.current.version {
-            system.adopt(params.protocol)?;
         }
         system.pending = Some(Pending {
             upgrade,
@@ -137,10 +148,8 @@ impl State {
         });
         let mut changes = Changes::default();
         changes.code(code);
-        let mut state = self.clone();
         state.tree = changes.apply(&self.tree)?;
         state.system = Arc::new(system);
-        state.genesis = Arc::new(Genesis { params, ..Genesis::clone(&self.genesis) });
         Ok(Ok(state))
     }
 }

@@ -21,7 +21,7 @@ mod verify;
 
 pub use correct::{CorrectionOptions, Prepared, WrongRecords, prepare_correction, unfinished::Uncorrected};
 pub use error::Error;
-pub use export::{Format, export, sheet::rows_as_csv};
+pub use export::{Format, export, export_to_file, sheet::rows_as_csv};
 pub use folder::discard_on_signals;
 pub use genesis::{
     Cents, Founded, Frozen,
@@ -38,8 +38,8 @@ pub use migrate::{
     totals::{AssetChange, Money, Total, Totals},
 };
 pub use rehearse::{
-    BlockCost, CalibrateOptions, Calibration, Change, DEFAULT_BLOCK_TIME, Reads, Rehearsal, RehearseOptions,
-    Speed, Wait, Writes, calibrate, rehearse,
+    BlockCost, CalibrateOptions, Calibration, Change, DEFAULT_BLOCK_TIME, Outcomes, Reads, Rehearsal,
+    RehearseOptions, Speed, Wait, Writes, calibrate, rehearse,
 };
 pub use verify::{Audit, CorrectionAudit, Enactment, EnactmentKind, MigrationAudit, VerifyOptions, verify};
 

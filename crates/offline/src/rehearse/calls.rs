@@ -9,9 +9,14 @@ use crate::{
     traffic::{self, SAMPLE_ACCOUNTS, Traffic},
 };
 use rayon::prelude::*;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 use stepwise_engine::{State, all_signed};
-use stepwise_types::{Hash, Height, Nonce, SecretKey, Signature, Transaction, limits::EXPIRY_WINDOW};
+use stepwise_types::{
+    Hash, Height, Nonce, PublicKey, SecretKey, Signature, Transaction, limits::EXPIRY_WINDOW,
+};
+
+/// The sample takes whole blocks until it has this many calls, which is about one block of standard traffic.
+const SAMPLE_CALLS: usize = 18_000;
 
 /// Recorded blocks for as long as there are any, then standard traffic.
 pub struct Calls {
@@ -23,6 +28,19 @@ pub struct Calls {
     sent: u64,
     /// Keeps these nonces apart from any that the snapshot remembers.
     salt: Hash,
+    /// In order. The chain runs nobody else's calls.
+    members: Arc<[PublicKey]>,
+    sample: Sample,
+}
+
+/// The first calls of the traffic, for both the old and the new code to run.
+#[derive(Default)]
+pub struct Sample {
+    pub calls: Vec<Transaction>,
+    /// How many of them are recorded ones.
+    pub recorded: u64,
+    /// The recorded calls, in all blocks that were read, whose signer is no member in the snapshot.
+    pub of_strangers: u64,
 }
 
 impl Calls {
@@ -33,8 +51,10 @@ impl Calls {
         seed: u64,
         block_time_ms: u64,
     ) -> Result<Self, Error> {
-        let synthetic =
-            if rate > 0 { Traffic::over(state, seed, SAMPLE_ACCOUNTS, Box::new(|_| true))? } else { None };
+        let members = Arc::<[PublicKey]>::from(state.members());
+        let senders = members.clone();
+        let is_member = Box::new(move |owner: &PublicKey| senders.binary_search(owner).is_ok());
+        let synthetic = if rate > 0 { Traffic::over(state, seed, SAMPLE_ACCOUNTS, is_member)? } else { None };
         Ok(Self {
             recorded,
             synthetic,
@@ -42,6 +62,8 @@ impl Calls {
             owed: 0,
             sent: 0,
             salt: state.header().hash(),
+            members,
+            sample: Sample::default(),
         })
     }
 
@@ -51,7 +73,10 @@ impl Calls {
             self.recorded.as_mut().and_then(Iterator::next).transpose().map_err(Unusable::into_error)?;
         let calls: Vec<_> = match (recorded, &mut self.synthetic) {
             (Some((block, _)), _) => {
-                block.body.transactions.into_iter().map(|sent| (sent.signer, sent.call)).collect()
+                let mut sent = block.body.transactions;
+                let strangers = sent.extract_if(.., |it| self.members.binary_search(&it.signer).is_err());
+                self.sample.of_strangers += strangers.count() as u64;
+                sent.into_iter().map(|sent| (sent.signer, sent.call)).collect()
             }
             (None, synthetic) => {
                 self.recorded = None;
@@ -72,7 +97,23 @@ impl Calls {
                 (Nonce(*nonce.first_chunk().expect("a hash is longer")), height + EXPIRY_WINDOW / 2);
             Transaction { signer, expires, nonce, call, signature: Signature::default() }
         };
-        Ok(calls.into_iter().map(unsigned).collect())
+        let calls = Vec::from_iter(calls.into_iter().map(unsigned));
+        if self.sample.calls.len() < SAMPLE_CALLS {
+            self.sample.calls.extend_from_slice(&calls);
+            self.sample.recorded += if self.recorded.is_some() { calls.len() as u64 } else { 0 };
+        }
+        Ok(calls)
+    }
+
+    /// The sample, fit for block `height`. A short rehearsal may have ended before the calls came, so this reads on.
+    pub fn into_sample(mut self, height: Height) -> Result<Sample, Error> {
+        while self.recorded.is_some() && self.sample.calls.len() < SAMPLE_CALLS
+            || self.synthetic.is_some() && self.sample.calls.is_empty()
+        {
+            self.arriving(height)?;
+        }
+        self.sample.calls.iter_mut().for_each(|call| call.expires = height + EXPIRY_WINDOW);
+        Ok(self.sample)
     }
 }
 

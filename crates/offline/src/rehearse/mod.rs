@@ -14,7 +14,7 @@ mod waits;
 
 pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
 pub(crate) use compare::Differences;
-pub use report::{BlockCost, Change, Reads, Rehearsal, Writes};
+pub use report::{BlockCost, Change, Outcomes, Reads, Rehearsal, Writes};
 pub use waits::Wait;
 
 use crate::{
@@ -30,7 +30,7 @@ use crate::{
     report::Spread,
     traffic::STANDARD_RATE,
 };
-use calls::Calls;
+use calls::{Calls, Sample};
 use compare::Comparison;
 use outlook::{Outlook, Slot};
 use pool::Pool;
@@ -43,7 +43,7 @@ use std::{
 use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
 use stepwise_state::{Store, TOLERATED_PERCENT};
-use stepwise_types::{Genesis, Header, Params, Phase, Transaction, governance::Ceiling};
+use stepwise_types::{Genesis, Header, Params, Phase, governance::Ceiling};
 use validator::{Peaks, Validator};
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
@@ -107,14 +107,18 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let params = params(snapshot.state(), options, threads)?;
     let old = snapshot.state();
     let enacting = |state: &State| state.rehearsal(code, options.ceiling, params)?.map_err(Error::Refused);
+    let sides = [old.unhindered(params)?, enacting(old)?];
     let scratch = Folder::beside(&snapshot, options.scratch.as_deref(), snapshot.store().disk_bytes() * 2)?;
     let history = History::open(scratch.disk("history")?, Retention::default())?;
 
     // The blocks run first, so that the checks' memory does not count as theirs.
-    let Live { last, supplies, costs, first_calls, pool, peaks, slots } =
-        run_live(&snapshot, enacting, options, threads, &scratch, &history)?;
+    let Live { last, supplies, costs, sample, pool, peaks, slots } =
+        run_live(&snapshot, params, enacting, options, threads, &scratch, &history)?;
     scratch.remove("live")?;
-    let mut comparison = Comparison::of(old, &enacting(old)?, first_calls, &options.accepted)?;
+    let (Sample { recorded, of_strangers, .. }, sampled) = (&sample, sample.calls.len() as u64);
+    let mut outcomes = Outcomes { sampled, recorded: *recorded, compared: 0, of_strangers: *of_strangers };
+    let mut comparison = Comparison::of(sides, sample.calls, &options.accepted)?;
+    outcomes.compared = comparison.calls;
     let Offline { conversion, at_finish, disagreement } =
         run_offline(old, &logic, &last, &history, &scratch)?;
     let ends = [&Supplies::of(old)?, &supplies];
@@ -136,12 +140,13 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let Outlook { headroom, planning_seconds, planning_traffic_percent, warnings } =
         Outlook::of(&slots, &params);
     let untried = (pool.writes.submitted == 0)
-        .then(|| "there was no traffic, so no call was tried on the new code".to_owned());
+        .then(|| "there was no traffic, so the blocks' times are those of the migration alone".to_owned());
     let worst = costs.iter().max_by(|a, b| a.total_ms.total_cmp(&b.total_ms));
     let report = Rehearsal {
         passed: false,
         problems: Vec::new(),
         warnings: (warnings.into_iter().chain(untried).chain(comparison.warnings()))
+            .chain(outcomes.warnings())
             .chain(overruled.as_ref().and_then(Overruled::warning))
             .chain(inexact.iter().map(ToString::to_string))
             .collect(),
@@ -169,6 +174,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
             wrong: comparison.answers.count,
             refused: comparison.refused,
         },
+        outcomes,
         different_answers: comparison.answers,
         different_rows: comparison.rows,
         different_outcomes: comparison.outcomes,
@@ -185,7 +191,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         peak_disk_bytes,
         costs,
     };
-    let problems = [unaccepted, report::problems(&report, disagreement)].concat();
+    let uncompared = Vec::from_iter(outcomes.problem(options));
+    let problems = [unaccepted, report::problems(&report, disagreement), uncompared].concat();
     Ok(Rehearsal { passed: problems.is_empty(), problems, ..report })
 }
 
@@ -223,7 +230,7 @@ struct Live {
     last: Header,
     supplies: Supplies,
     costs: Vec<BlockCost>,
-    first_calls: Vec<Transaction>,
+    sample: Sample,
     pool: Pool,
     peaks: Peaks,
     slots: Vec<Slot>,
@@ -232,6 +239,7 @@ struct Live {
 /// Runs blocks on a copy until the sweep has nothing more to do.
 fn run_live(
     snapshot: &Snapshot,
+    params: Params,
     enacting: impl Fn(&State) -> Result<State, Error>,
     options: &RehearseOptions,
     threads: NonZeroUsize,
@@ -241,23 +249,17 @@ fn run_live(
     let store = reference::copy(snapshot, scratch, "live")?;
     let old = snapshot.state_in(&store, snapshot.genesis())?;
     let recorded = options.recorded.clone().map(|node| recorded(node, snapshot, &store)).transpose()?;
-    let mut validator = Validator::new(enacting(&old)?, store, history.clone())?;
-    let mut calls = Calls::new(
-        snapshot.state(),
-        recorded,
-        options.rate,
-        options.seed,
-        validator.state.params().block_time_ms,
-    )?;
-    let first_calls = calls.arriving(old.height() + 1)?;
+    let mut validator = Validator::new(old.unhindered(params)?, store.clone(), history.clone())?;
+    let mut calls = Calls::new(snapshot.state(), recorded, options.rate, options.seed, params.block_time_ms)?;
+    let (first, earlier) = (old.height() + 1, old.system().progress());
+    let (mut costs, mut arriving) = (Vec::new(), calls.arriving(first)?);
 
     let cores = thread_pool(threads)?;
-    cores.install(|| validator.warm_up(&old, first_calls.clone()))?;
+    cores.install(|| validator.warm_up(arriving.clone()))?;
+    validator.start(enacting(&snapshot.state_in(&store, snapshot.genesis())?)?)?;
     let meter = Meter::new("migrating", ledger_items(old.tree()), "items");
-    let earlier = old.system().progress();
     // A held state would keep the old layout's pages on disk.
     drop(old);
-    let (mut costs, mut arriving) = (Vec::new(), first_calls.clone());
     loop {
         costs.push(cores.install(|| validator.block(arriving, options.real_time))?);
         let last = validator.state.header().clone();
@@ -266,7 +268,7 @@ fn run_live(
         if last.migration.phase != Phase::Migrating && is_over {
             let supplies = Supplies::of(&validator.state)?;
             let Validator { pool, peaks, slots, .. } = validator;
-            return Ok(Live { last, supplies, costs, first_calls, pool, peaks, slots });
+            return Ok(Live { last, supplies, costs, sample: calls.into_sample(first)?, pool, peaks, slots });
         }
         arriving = calls.arriving(last.height + 1)?;
     }

@@ -1,11 +1,14 @@
 //! The calls that wait for a rehearsal's blocks, and what became of them.
 
-use super::{Writes, compare::shortened, waits::Waits};
+use super::{
+    Writes,
+    compare::{is_trap, shortened},
+    waits::Waits,
+};
 use crate::{Error, Finding, Findings};
 use std::collections::{BTreeSet, VecDeque};
 use stepwise_engine::{Applied, State};
 use stepwise_types::{Block, Hash, Outcome, Transaction, reason::in_words};
-use stepwise_vm::Failure;
 
 /// Calls that have waited this many blocks are turned away, as a full pool would.
 const PATIENCE_BLOCKS: usize = 8;
@@ -43,13 +46,12 @@ impl Pool {
     /// Counts a committed block's calls, and takes them out.
     pub fn settle(&mut self, block: &Block, applied: &Applied, set_aside: Vec<Hash>) -> Result<(), Error> {
         let Applied { state, receipts, .. } = applied;
-        let trapped = [Failure::Trapped(String::new()), Failure::OutOfGas].map(|failure| failure.to_string());
         let mut instance = state.runtime()?.instance()?;
         for (transaction, receipt) in block.body.transactions.iter().zip(receipts) {
             let Outcome::Failed(reason) = &receipt.outcome else { continue };
             let reason = in_words(reason.clone());
             self.writes.failed += 1;
-            if trapped.iter().any(|start| reason.starts_with(start)) {
+            if is_trap(&reason) {
                 let places = instance.prepare(&transaction.call)?.result.unwrap_or_default();
                 let account =
                     places.iter().map(|place| place.account.to_owned()).find(|account| !account.is_empty());

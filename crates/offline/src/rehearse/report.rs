@@ -1,6 +1,6 @@
 //! What a rehearsal found.
 
-use super::Wait;
+use super::{RehearseOptions, Wait};
 use crate::{
     Converted, Findings, Money, Overruled,
     report::{Spread, counters, show_verdict},
@@ -62,11 +62,13 @@ pub struct Rehearsal {
     pub writes: Writes,
     /// How the old and the new logic's answers compare.
     pub reads: Reads,
+    /// The calls that both were to run.
+    pub outcomes: Outcomes,
     /// The queries that the two answer differently.
     pub different_answers: Findings,
     /// The rows that the two export differently.
     pub different_rows: Findings,
-    /// The first block's calls that succeed under only one of the two.
+    /// The compared calls that end differently under the two.
     pub different_outcomes: Findings,
     /// Every difference by its kind. Accepted ones are in none of the three lists above.
     pub changes: BTreeMap<String, Change>,
@@ -161,6 +163,50 @@ pub struct Reads {
     pub refused: u64,
 }
 
+/// Counts of the calls whose outcomes under the old and the new logic were to be compared.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Outcomes {
+    /// The first calls of the traffic.
+    pub sampled: u64,
+    /// Of those, the recorded ones.
+    pub recorded: u64,
+    /// Of those sampled, the ones that both ran. The others need a parked item, or a large account in a fold.
+    pub compared: u64,
+    /// Recorded calls that were passed over, because their signer is no member in the snapshot.
+    pub of_strangers: u64,
+}
+
+impl Outcomes {
+    /// Why the calls that the caller asked for have shown nothing.
+    pub(super) fn problem(&self, options: &RehearseOptions) -> Option<String> {
+        let has_traffic = options.rate > 0 || options.recorded.is_some();
+        let cause = if options.recorded.is_some() && self.recorded == 0 {
+            "no recorded call was compared: the node has none after the snapshot from any of its members"
+        } else if has_traffic && self.sampled == 0 {
+            "no call was compared: no member owns an account. `--rate 0` rehearses the conversion alone"
+        } else if has_traffic && self.compared == 0 {
+            "no call was compared: each needs an account that is parked, or too large to convert at once"
+        } else {
+            return None;
+        };
+        Some(cause.to_owned())
+    }
+
+    pub(super) fn warnings(self) -> impl Iterator<Item = String> {
+        let Self { sampled, compared, of_strangers, .. } = self;
+        let waiting = sampled - compared;
+        let warnings = [
+            (sampled == 0).then(|| "no call was tried on the new code".to_owned()),
+            (waiting > 0).then(|| {
+                format!("calls not compared, as their account is parked or too large to convert at once: {waiting}")
+            }),
+            (of_strangers > 0)
+                .then(|| format!("recorded calls left out, as their signer joined after the snapshot: {of_strangers}")),
+        ];
+        warnings.into_iter().flatten()
+    }
+}
+
 /// The checks that did not hold. `disagreement` is how the offline reference differs, if it does.
 pub fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String> {
     let Rehearsal { items: Progress { phase, parked, .. }, over_budget_blocks, budget_ms, .. } = *report;
@@ -232,6 +278,13 @@ impl fmt::Display for Rehearsal {
         writeln!(
             f,
             "  reads        {checked} compared, old logic against new: {wrong} differ, {refused} refused"
+        )?;
+        let Outcomes { sampled, recorded, compared, .. } = self.outcomes;
+        let [sampled, recorded, compared, differ] =
+            [sampled, recorded, compared, self.different_outcomes.count].map(HumanCount);
+        writeln!(
+            f,
+            "  outcomes     {compared} compared, of the first {sampled} calls ({recorded} recorded): {differ} differ"
         )?;
         let [before, peak] = [self.disk_bytes_before, self.peak_disk_bytes].map(DecimalBytes);
         writeln!(f, "  disk         {before} before, {peak} at the peak")?;

@@ -1,14 +1,14 @@
 use super::*;
 use crate::{
-    Format, MARROW_V1, MARROW_V2,
+    Format, MARROW_V1, MARROW_V2, Profile, Recipe,
     fixture::{
-        Chain, ITEMS, MARKED, exported, faulty, ledger, ledger_with_a_large_account, module, older_module,
-        open,
+        Chain, ITEMS, Ledger, MARKED, exported, faulty, key, ledger, ledger_with_a_large_account, module,
+        older_module, open,
     },
-    migrate,
+    generate, migrate,
 };
 use std::{collections::BTreeMap, fs};
-use stepwise_types::Hash;
+use stepwise_types::{Hash, PublicKey, governance::Action};
 
 /// A minute's block with few calls, so that no machine is near the budget.
 fn options() -> RehearseOptions {
@@ -139,7 +139,7 @@ fn intended_changes_pass_only_if_every_kind_is_accepted() {
     let report = accepting(&kinds);
     assert!(report.passed, "{report}");
     assert_eq!(report.changes["exported-account.owner"], Change { count: 202, accepted: true });
-    assert_eq!(report.changes[kinds[3]].count, 132);
+    assert_eq!(report.changes[kinds[3]].count, report.blocks * 132);
     for _ in 0..kinds.len() {
         kinds.rotate_left(1);
         // With every call left out, no account is asked for after them.
@@ -170,8 +170,8 @@ async fn a_half_migrated_snapshot_exports_migrates_and_rehearses_a_repair() {
     let mut chain = Chain::new();
     chain.authorize(&faulty("trap-one"));
     chain.block(Vec::new());
-    chain.decide(stepwise_types::governance::Action::Pause);
-    chain.decide(stepwise_types::governance::Action::Hold(None));
+    chain.decide(Action::Pause);
+    chain.decide(Action::Hold(None));
     let (snapshot, out) = (chain.save().await, chain.ledger.root.path().join("v2"));
     assert!(!migrate(&snapshot, &faulty("trap-one"), Default::default(), &out).unwrap().passed);
     assert!(migrate(&snapshot, MARROW_V2, Default::default(), &out).unwrap().passed);
@@ -276,7 +276,8 @@ async fn a_fix_for_a_conversion_that_succeeds_fails_wherever_the_cursor_is() {
             .unwrap()
             .passed
     );
-    let same = rehearse(&snapshot, &faulty("swap-owner"), &options()).unwrap();
+    // With those owners no member has an account, so there can be no traffic.
+    let same = rehearse(&snapshot, &faulty("swap-owner"), &RehearseOptions { rate: 0, ..options() }).unwrap();
     assert!(same.passed && same.to_string().contains("repairs      0 "), "{same}");
 }
 
@@ -285,11 +286,91 @@ async fn running_code_that_cannot_export_a_setting_does_not_keep_its_fix_from_a_
     let mut chain = Chain::new();
     let broken = older_module("limits-broken-export");
     chain.authorize(&broken);
-    chain.decide(stepwise_types::governance::Action::Call(r#"{"roll_day":{"day":1}}"#.to_owned()));
+    chain.decide(Action::Call(r#"{"roll_day":{"day":1}}"#.to_owned()));
     chain.sweep();
     let snapshot = chain.save().await;
     let report = rehearse(&snapshot, &older_module("limits-merge-bug"), &options()).unwrap();
     assert!(report.passed && report.warnings[0].contains("running code, not the new one"), "{report}");
     let report = rehearse(&snapshot, &broken, &options()).unwrap();
     assert!(!report.passed && report.problems[0].contains("the new code's `export` fails"), "{report}");
+}
+
+/// Rehearses on `quiet` empty blocks, and then one with `call`, if that is not empty.
+async fn rehearse_recorded(mut chain: Chain, quiet: usize, call: &str, code: &[u8]) -> Rehearsal {
+    chain.is_quiet = true;
+    chain.block(Vec::new());
+    let snapshot = chain.save().await;
+    (0..quiet).for_each(|_| chain.block(Vec::new()));
+    chain.waiting = Vec::from_iter((!call.is_empty()).then(|| call.to_owned()));
+    chain.block(Vec::new());
+    let options = RehearseOptions { rate: 0, recorded: Some(chain.node()), ..options() };
+    tokio::task::block_in_place(|| rehearse(&snapshot, code, &options)).unwrap()
+}
+
+const OVERDRAFT: &str = r#"{"transfer":{"from":"a1","to":"a2","amount":"99999999"}}"#;
+const PAYMENT: &str = r#"{"transfer":{"from":"a1","to":"a2","amount":"1"}}"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recorded_calls_are_compared_however_late_they_come() {
+    for quiet in [1, 12] {
+        let report = rehearse_recorded(Chain::new(), quiet, PAYMENT, &faulty("swap-owner")).await;
+        assert_eq!(report.different_outcomes.count, 1, "{report}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rehearsal_that_was_to_compare_calls_and_compared_none_fails() {
+    let report = rehearse_recorded(Chain::new(), 1, "", MARROW_V2).await;
+    assert!(!report.passed && report.problems[0].contains("no recorded call"), "{report}");
+    let frozen = format!("account,owner,balance\na,{},5\n", "0".repeat(64));
+    let report = rehearse(&Ledger::import(frozen).unwrap().path, MARROW_V2, &options()).unwrap();
+    assert!(!report.passed && report.problems[0].contains("no call was compared"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_words_for_an_error_are_a_change() {
+    let (was, is) = ("insufficient funds", "account is blocked");
+    let mut code = MARROW_V2.to_vec();
+    let start = code.windows(was.len()).position(|window| window == was.as_bytes()).unwrap();
+    code[start..][..is.len()].copy_from_slice(is.as_bytes());
+    let report = rehearse_recorded(Chain::new(), 0, OVERDRAFT, &code).await;
+    assert!(!report.passed && report.changes.contains_key(&format!("error: {was} -> {is}")), "{report}");
+    assert!(rehearse_recorded(Chain::new(), 0, OVERDRAFT, MARROW_V2).await.passed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn held_calls_are_compared() {
+    let mut chain = Chain::new();
+    chain.decide(Action::Hold(None));
+    let report = rehearse(&chain.save().await, &faulty("swap-owner"), &options()).unwrap();
+    assert!(report.different_outcomes.count >= 132, "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_the_last_block_before_an_upgrade_the_old_code_is_the_one_that_ran_it() {
+    let mut chain = Chain::new();
+    chain.authorize(&faulty("trap-transfer"));
+    let snapshot = chain.save().await;
+    let right = rehearse(&snapshot, MARROW_V2, &options()).unwrap();
+    assert!(right.passed, "{right}");
+    let wrong = rehearse(&snapshot, &faulty("trap-transfer"), &options()).unwrap();
+    assert!(wrong.different_outcomes.count >= 120, "{wrong}");
+}
+
+#[test]
+fn only_members_send() {
+    let account = |n: u8| format!("a{n},{},1000000\n", [key(1).public(), PublicKey([0; 32])][n as usize % 2]);
+    let ledger =
+        Ledger::import("account,owner,balance\n".to_owned() + &String::from_iter((0..50).map(account)));
+    let report = rehearse(&ledger.unwrap().path, MARROW_V2, &options()).unwrap();
+    assert!(report.passed && report.writes.finalized == report.writes.submitted, "{report}");
+}
+
+#[test]
+fn a_block_that_rewrites_a_whole_small_ledger_damages_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("genesis");
+    generate(Recipe { profile: Profile::Marrow, accounts: 10, seed: 1 }, &path).unwrap();
+    let options = RehearseOptions { rate: 100, ceiling: Ceiling::default(), ..options() };
+    assert!(rehearse(&path, MARROW_V2, &options).unwrap().offline_root_matches);
 }

@@ -1,7 +1,7 @@
 //! Drives the node's own block production, with every job in line and no peers. It decides nothing about a block.
 
 use super::{BlockCost, machine::Bench, outlook::Slot, pool::Pool, waits::demands};
-use crate::{Error, ledger::reader::Names};
+use crate::{Error, ledger::reader::Names, meter::note};
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::History;
 use stepwise_engine::{Applied, Stager, State, item::Item};
@@ -68,16 +68,18 @@ impl Validator {
         Ok(validator)
     }
 
-    /// Lets the pace learn from a block on `old` that is thrown away, as a node's has from the blocks before H.
-    pub fn warm_up(&mut self, old: &State, calls: Vec<Transaction>) -> Result<(), Error> {
+    /// Lets the pace learn from a block that is thrown away, as a node's has from the blocks before H. Its commit
+    /// may remove files that the state is in, so the state is stored again, and the caller must open it again.
+    pub fn warm_up(&mut self, calls: Vec<Transaction>) -> Result<(), Error> {
         self.bench.keeps_blocks = false;
-        self.start(old.clone())?;
-        self.make(old, calls, false)?;
+        self.make(&self.state.clone(), calls, false)?;
         self.bench.keeps_blocks = true;
-        self.start(self.state.clone())
+        Ok(self.bench.store.commit(self.state.tree(), &[])?)
     }
 
-    fn start(&mut self, state: State) -> Result<(), Error> {
+    /// Goes on after `state`, and keeps what the pace has learned.
+    pub fn start(&mut self, state: State) -> Result<(), Error> {
+        self.state = state.clone();
         self.tell(Event::Start(state, Stager::new(self.bench.store.clone()))).map(drop)
     }
 
@@ -176,7 +178,10 @@ impl Validator {
             match output {
                 Output::Answer(_, given) => answer = given,
                 Output::Committed { work, .. } => cost = Some(work),
-                Output::Fault(fault) | Output::StagingFailed(fault) => return Err(fault.into()),
+                Output::Fault(fault) => return Err(fault.into()),
+                Output::StagingFailed(fault) => {
+                    note(format_args!("staging failed, and starts again: {fault}"))
+                }
                 Output::Disagrees(_, disagreement) => return Err(Error::Fault(disagreement.reason)),
                 Output::Job(job) => self.staging = Some(job),
                 Output::Say(Update::Report(report)) => self.capacity = report.capacity,

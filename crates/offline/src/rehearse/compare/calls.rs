@@ -1,7 +1,7 @@
 //! Runs the same calls under the old and the new logic.
 
 use super::{
-    Comparison, answer,
+    Comparison, answer, is_same_error,
     questions::{self, Address},
     run, shortened,
 };
@@ -12,14 +12,31 @@ use stepwise_engine::{Proposal, State};
 use stepwise_types::{Outcome, Transaction, reason::in_words};
 
 impl Comparison<'_> {
-    /// Runs the same calls on forks of both states. Compares their outcomes, and then the accounts and
-    /// holds that they named.
+    /// Runs the same calls on forks of the old and the new state, in as many blocks as they need.
     pub(super) fn same_calls(
         &mut self,
-        old: &State,
-        new: &State,
-        calls: Vec<Transaction>,
+        mut sides: [State; 2],
+        mut calls: Vec<Transaction>,
     ) -> Result<(), Error> {
+        loop {
+            let mut compared = BTreeSet::new();
+            sides = self.same_block(&sides, calls.clone(), &mut compared)?;
+            self.calls += compared.len() as u64;
+            calls.retain(|call| !compared.contains(&call.nonce.0));
+            if calls.is_empty() || compared.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Compares the outcomes of one block's calls, and then the accounts and holds that they named. It adds
+    /// their nonces to `compared`, and gives the states after it.
+    fn same_block(
+        &mut self,
+        [old, new]: &[State; 2],
+        calls: Vec<Transaction>,
+        compared: &mut BTreeSet<[u8; 16]>,
+    ) -> Result<[State; 2], Error> {
         // Either side may leave some out, for a parked item or for lack of room. A call whose new outcome
         // is accepted is left out too, so that it hides no other change in the accounts that it names.
         let (mut before, mut after): (Proposal, Proposal);
@@ -32,14 +49,18 @@ impl Comparison<'_> {
                 continue;
             }
             let mut receipts = before.applied.receipts.iter().zip(&after.applied.receipts);
-            calls.retain(|_| {
+            calls.retain(|call| {
                 let changed = receipts.next().and_then(|(was, is)| new_outcome(&was.outcome, &is.outcome));
-                !changed.is_some_and(|(kind, _)| self.accepted.contains(&kind) && self.count(kind, 1))
+                let is_accepted =
+                    changed.is_some_and(|(kind, _)| self.accepted.contains(&kind) && self.count(kind, 1));
+                compared.extend(is_accepted.then_some(call.nonce.0));
+                !is_accepted
             });
             if calls.len() == before.block.body.transactions.len() {
                 break;
             }
         }
+        compared.extend(calls.iter().map(|call| call.nonce.0));
         let mut accounts = BTreeSet::new();
         let mut instance = old.runtime()?.instance()?;
         for (call, (was, is)) in calls.iter().zip(before.applied.receipts.iter().zip(&after.applied.receipts))
@@ -56,7 +77,9 @@ impl Comparison<'_> {
             accounts.extend(named);
         }
         let holds = calls.iter().filter_map(|call| Address::of_hold_in(&call.call)).collect();
-        self.same_after_calls([&before.applied.state, &after.applied.state], accounts, holds)
+        let sides = [before.applied.state, after.applied.state];
+        self.same_after_calls(sides.each_ref(), accounts, holds)?;
+        Ok(sides)
     }
 
     /// Rules that keep holds under new keys can place, remove or list them under the old ones, and still
@@ -84,7 +107,7 @@ impl Comparison<'_> {
     }
 }
 
-/// The kind and the description of a change from success to failure, or back.
+/// The kind and the description of a change from success to failure, back, or to another error.
 fn new_outcome(was: &Outcome, is: &Outcome) -> Option<(String, String)> {
     match (was, is) {
         (Outcome::Succeeded, Outcome::Failed(reason)) => {
@@ -95,7 +118,13 @@ fn new_outcome(was: &Outcome, is: &Outcome) -> Option<(String, String)> {
             let reason = in_words(reason.clone());
             Some((format!("no longer fails: {reason}"), format!("now succeeds, and failed: {reason}")))
         }
-        _ => None,
+        (Outcome::Failed(was), Outcome::Failed(is)) => {
+            let [was, is] = [was, is].map(|reason| in_words(reason.clone()));
+            (!is_same_error(&was, &is)).then(|| {
+                (format!("error: {was} -> {is}"), format!("failed with {was:?}, and now with {is:?}"))
+            })
+        }
+        (Outcome::Succeeded, Outcome::Succeeded) => None,
     }
 }
 

@@ -20,6 +20,7 @@ use differences::Difference;
 use std::collections::BTreeMap;
 use stepwise_engine::{Proposal, QueryError, State};
 use stepwise_types::Transaction;
+use stepwise_vm::Failure;
 
 /// What the comparison found so far.
 #[derive(Default)]
@@ -27,6 +28,8 @@ pub struct Comparison<'a> {
     accepted: &'a [String],
     pub checked: u64,
     pub refused: u64,
+    /// The calls that ran on both sides.
+    pub calls: u64,
     pub answers: Findings,
     pub rows: Findings,
     pub outcomes: Findings,
@@ -41,14 +44,13 @@ pub struct Comparison<'a> {
 impl<'a> Comparison<'a> {
     /// Compares `old` with `start`, whose next block enacts the new code. Neither is changed.
     pub fn of(
-        old: &State,
-        start: &State,
+        [old, start]: [State; 2],
         calls: Vec<Transaction>,
         accepted: &'a [String],
     ) -> Result<Self, Error> {
         let mut comparison = Self { accepted, ..Self::default() };
-        comparison.every_record(old, &run(start, Vec::new())?.applied.state)?;
-        comparison.same_calls(old, start, calls)?;
+        comparison.every_record(&old, &run(&start, Vec::new())?.applied.state)?;
+        comparison.same_calls([old, start], calls)?;
         Ok(comparison)
     }
 
@@ -104,7 +106,10 @@ impl<'a> Comparison<'a> {
         self.checked += 1;
         let differences = match (was, is) {
             (Ok(was), Ok(is)) => Differences::between(&was, &is),
-            (Err(_), Err(_)) => Differences::default(),
+            (Err(was), Err(is)) if is_same_error(&was, &is) => Differences::default(),
+            (Err(was), Err(is)) => {
+                Differences::whole("-error", format!("was rejected with {was:?}, and is with {is:?}"))
+            }
             (Ok(_), Err(reason)) => {
                 Differences::whole("-rejected", format!("was answered, and is now rejected: {reason}"))
             }
@@ -120,6 +125,16 @@ impl<'a> Comparison<'a> {
 
 /// An answer or a rejection, or nothing if the item is parked or its account is large and not converted.
 type Answer = Option<Result<String, String>>;
+
+/// Whether the code broke down, and gave no reason of its own.
+pub fn is_trap(error: &str) -> bool {
+    [Failure::Trapped(String::new()), Failure::OutOfGas].iter().any(|it| error.starts_with(&it.to_string()))
+}
+
+/// An error's text is all that tells a client the cause. A trap's has line numbers, which every build may move.
+fn is_same_error(was: &str, is: &str) -> bool {
+    was == is || is_trap(was) && is_trap(is)
+}
 
 /// A block of calls on a fork, with no sweep.
 fn run(state: &State, calls: Vec<Transaction>) -> Result<Proposal, Error> {
