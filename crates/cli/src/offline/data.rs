@@ -1,7 +1,7 @@
 //! `genesis generate`, `genesis import` and `export`.
 
 use crate::output::Output;
-use std::{io, path::PathBuf};
+use std::{io, os::fd::AsFd, path::PathBuf};
 use stepwise_chain::Snapshot;
 use stepwise_offline::{Format, ImportOptions, Recipe};
 
@@ -54,7 +54,8 @@ pub fn export(Export { snapshot, format, uncorrected }: Export, output: Output) 
     let format = format.unwrap_or(if output.json { Format::JsonArray } else { Format::JsonLines });
     let snapshot = Snapshot::open(snapshot, Default::default())?;
     uncorrected.check(snapshot.state())?;
-    match stepwise_offline::export(snapshot.state(), format, &mut io::stdout().lock()) {
+    let unbuffered = io::stdout().as_fd().try_clone_to_owned()?.into();
+    match stepwise_offline::export_to_file(snapshot.state(), format, unbuffered) {
         Err(error) if !error.is_closed_pipe() => Err(error.into()),
         _ => Ok(()),
     }

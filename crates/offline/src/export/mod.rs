@@ -1,6 +1,7 @@
 //! Prints a state's rows.
 
 pub(crate) mod sheet;
+mod unfinished;
 
 use crate::{
     Error,
@@ -10,8 +11,9 @@ use crate::{
     },
     meter::Meter,
 };
-use std::io::Write;
+use std::{fs::File, io::Write};
 use stepwise_engine::State;
+use unfinished::{Padded, Pieces};
 
 /// Ends an export that failed. Whole rows alone would pass for the whole ledger, and an open quote is
 /// neither JSON nor CSV.
@@ -30,7 +32,16 @@ pub enum Format {
     JsonArray,
 }
 
-/// Writes every account and then every hold to `out`, and returns the number of rows.
+/// The same as [`export`], to a file, a pipe or a terminal.
+pub fn export_to_file(state: &State, format: Format, file: File) -> Result<u64, Error> {
+    match Padded::new(file).map_err(Error::io("cannot write the rows"))? {
+        Ok(mut padded) => export(state, format, &mut padded),
+        Err(mut other) => export(state, format, &mut other),
+    }
+}
+
+/// Writes every account and then every hold to `out`, and returns the number of rows. Only its last write ends
+/// with a whole row, so `out` should have no buffer.
 ///
 /// During a migration the rows are those of the fully converted state, wherever the cursor is. An item
 /// that cannot be converted has its old row. While a fold is open, each account's holds follow it.
@@ -41,15 +52,15 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
         Format::JsonArray => ("[".to_owned(), ",", "\n]\n"),
     };
     let failed = || Error::io("cannot write the rows");
-    out.write_all(opening.as_bytes()).map_err(failed())?;
+    let mut out = Pieces::new(out);
+    out.add(opening.as_bytes()).map_err(failed())?;
     let mut total = 0;
     let (tree, logic) = (state.tree(), Logic::of(state)?);
     let meter = Meter::new("exporting", ledger_items(tree), "items");
     let work = |units: Vec<Unit>| {
-        let (mut reader, mut text, mut count) = (logic.reader(tree)?, Vec::new(), 0);
+        let (mut reader, mut text, mut ends) = (logic.reader(tree)?, Vec::new(), Vec::new());
         for unit in &units {
             for row in reader.open(unit)?.rows()? {
-                count += 1;
                 match format {
                     Format::JsonLines => append_line(&mut text, &row),
                     Format::JsonArray => {
@@ -57,18 +68,21 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
                     }
                     Format::Csv => sheet::append(&mut text, &row)?,
                 }
+                ends.push(text.len());
             }
         }
         meter.add(items_in(&units));
-        Ok((text, count))
+        Ok((text, ends))
     };
-    let scanned = scan_units(tree, logic.folds(), work, |(text, count)| {
-        let skipped = if total == 0 && count > 0 { separator.len() } else { 0 };
-        total += count;
-        out.write_all(&text[skipped..]).map_err(failed())
+    let scanned = scan_units(tree, logic.folds(), work, |(text, ends)| {
+        let mut start = if total == 0 { separator.len() } else { 0 };
+        total += ends.len() as u64;
+        let add = |end| out.add(&text[std::mem::replace(&mut start, end)..end]);
+        ends.into_iter().try_for_each(add).map_err(failed())
     });
-    scanned.inspect_err(|_| drop(out.write_all(CUT_SHORT.as_bytes())))?;
-    out.write_all(closing.as_bytes()).and_then(|()| out.flush()).map_err(failed())?;
+    let last = if scanned.is_ok() { closing } else { CUT_SHORT };
+    let finished = out.add(last.as_bytes()).and_then(|()| out.finish());
+    scanned.and(finished.map_err(failed()))?;
     Ok(total)
 }
 

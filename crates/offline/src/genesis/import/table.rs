@@ -198,6 +198,13 @@ impl Table {
                 shown(&last.text)
             ));
         }
+        // An export's cells are the ledger's own, and a total shows any that was misread.
+        if options.expect_total.is_none() && !self.columns.contains(&Column::Guarded) {
+            let doubt = self.split_number(&cells).or_else(|| self.swallowed_row(row, options));
+            doubt.map_or(Ok(()), |doubt| {
+                Err(format!("{doubt}; mend the file, or if it is right, give --expect-total"))
+            })?;
+        }
         let (mut values, mut guarded) = (Values::default(), Cow::default());
         for (index, cell) in cells.into_iter().enumerate() {
             match self.columns.get(index).copied().unwrap_or(Column::Blank) {
@@ -225,6 +232,35 @@ impl Table {
             value.to_mut().remove(0);
         }
         Ok(Some(values))
+    }
+
+    /// A comma in a number moves its last digits into the memo, and the empty memo past the last column.
+    fn split_number(&self, cells: &[Cell]) -> Option<String> {
+        if self.delimiter != ',' || cells.len() <= self.columns.len() {
+            return None;
+        }
+        let memo = self.columns.iter().position(|column| *column == Column::Field(Field::Memo))?;
+        let pair = cells.get(memo.checked_sub(1)?..=memo)?;
+        let is_digits = |cell: &Cell| {
+            !cell.quoted && !cell.text.is_empty() && cell.text.bytes().all(|it| it.is_ascii_digit())
+        };
+        pair.iter().all(is_digits).then(|| {
+            let number = shown(&format!("{},{}", pair[0].text, pair[1].text));
+            format!("the row has more cells than the header, so {number} may be one number")
+        })
+    }
+
+    /// Two stray quotes make one cell of all the rows between them.
+    fn swallowed_row(&self, row: &str, options: &ImportOptions) -> Option<String> {
+        let is_row = |line: &str| {
+            self.values(line, true, options).is_ok_and(|values| values.is_some_and(|it| it.check().is_ok()))
+        };
+        let (first, later) = row.split_once(['\r', '\n'])?;
+        let line = later
+            .split(['\r', '\n'])
+            .find(|line| is_row(line))
+            .filter(|_| is_row(&first.replace('"', "")))?;
+        Some(format!("a quoted cell goes on over {}, which may be a row of its own", shown(line)))
     }
 
     fn value<'a>(

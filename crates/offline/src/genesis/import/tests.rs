@@ -258,3 +258,53 @@ fn many_bad_lines_are_named_in_one_pass() {
     assert_eq!(starts(refusal(3)), ["line 2:", "line 3:", "line 4:"]);
     assert_eq!(starts(refusal(50_000)).len(), MAX_BAD_LINES + 1);
 }
+
+#[test]
+fn a_cell_that_may_have_split_a_number_or_swallowed_rows_is_refused() {
+    for (rows, total, cause) in [
+        ("a,,,7,1,000,\n", 901, "one number"),
+        ("a,,,7,12,50,\n", 912, "one number"),
+        ("a,,,7,5,\"Invoice\nb,KEY,5000,,,\na,,,8,70,pipe\"\n", 905, "a row of its own"),
+        ("a,,,7,5,\"Invoice\r\na,,,8,70,pipe 12\"\n", 905, "a row of its own"),
+    ] {
+        let file = format!("{HEADER}a,KEY,900,,,\n{rows}");
+        let refusal = imported(&file, ImportOptions::default()).unwrap_err().to_string();
+        assert!(refusal.starts_with("line 3") && refusal.contains(cause), "{refusal}");
+        imported(&file, ImportOptions { expect_total: Some(total), ..ImportOptions::default() }).unwrap();
+    }
+    let plain =
+        format!("{HEADER}a,KEY,900,,,,\na,,,7,1000,,\na,,,8,1,rent,\na,,,9,1,\"000\",\na,,,10,1,000\n");
+    assert_eq!(imported(&plain, ImportOptions::default()).unwrap().cents.total(), 1903);
+}
+
+/// The length of the output after each write.
+#[derive(Default)]
+struct Writes(Vec<u8>, Vec<usize>);
+
+impl std::io::Write for Writes {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.extend(bytes);
+        self.1.push(self.0.len());
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn an_export_that_stops_after_any_write_is_refused() {
+    let holds = (0..40).map(|hold| format!("é{},,,{hold},1,={}\n", hold % 7, "m".repeat(hold * 230)));
+    let accounts = (0..200).map(|number| format!("é{number},KEY,1,,,\n"));
+    let ledger = Ledger::import(filled(&(HEADER.to_owned() + &String::from_iter(accounts.chain(holds)))));
+    for format in [Format::JsonLines, Format::Csv] {
+        let mut writes = Writes::default();
+        crate::export(&ledger.as_ref().unwrap().state(), format, &mut writes).unwrap();
+        let Writes(text, ends) = writes;
+        for &end in &ends {
+            assert_eq!(read_rows(&text[..end]).is_ok(), end == text.len(), "{format:?} cut at {end}");
+        }
+        assert!(ends.windows(2).all(|pair| pair[1] - pair[0] <= 4096), "a pipe may cut a longer write");
+    }
+}
