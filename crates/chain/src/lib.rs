@@ -21,7 +21,7 @@ pub use disks::{Disks, Storage};
 pub use epochs::{Epochs, Handover, Tenure};
 pub use error::{Error, Result};
 pub use history::{History, Retention};
-pub use snapshot::{Snapshot, Writer};
+pub use snapshot::{Archived, Snapshot, Writer};
 pub use sync::{
     Difference, Differences, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, Peers, Request, Response,
     Sealed, Server, Source, SourceError, Tip, Transfer, fetch_genesis,

@@ -8,8 +8,10 @@
 //! | `history/` | The headers and receipts of the expiry window. An archive adds the blocks that follow |
 //! | `history/handovers` | The chain of trust from the genesis document to the seal, once the validators have changed |
 
+mod archived;
 mod writer;
 
+pub use archived::Archived;
 pub use writer::Writer;
 pub(crate) use writer::{Folder, is_finished};
 

@@ -68,3 +68,32 @@ fn a_crash_inside_the_commit_of_h_loses_no_archive() {
         assert_archived(&data, dir.path());
     }
 }
+
+#[test]
+fn an_archive_that_lacks_any_part_of_its_migration_does_not_check() {
+    let checked = |height, kind: &str, harm: fn(&Path)| {
+        let dir = TempDir::new().unwrap();
+        advance(&Machine::at(H - 1).open_with(options(dir.path())).unwrap(), height).unwrap();
+        let folder = dir.path().join((H - 1).to_string());
+        let files = std::fs::read_dir(folder.join("history")).unwrap().map(|entry| entry.unwrap());
+        files
+            .filter(|file| file.file_name().to_string_lossy().starts_with(kind))
+            .for_each(|it| harm(&it.path()));
+        Snapshot::open(folder, RUNTIMES.clone()).and_then(|snapshot| snapshot.check_archive())
+    };
+    let cut = |path: &Path| {
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 10).unwrap();
+    };
+    let whole = checked(LAST, "", |_| {}).unwrap().unwrap();
+    assert!(whole.is_complete && whole.first == H);
+    assert!(!checked(H, "", |_| {}).unwrap().unwrap().is_complete);
+    assert!(matches!(
+        checked(LAST, "bodies", |path| std::fs::remove_file(path).unwrap()),
+        Err(Error::Damaged(_))
+    ));
+    for height in [H, LAST] {
+        assert!(!checked(height, "headers", cut).is_ok_and(|it| it.is_none_or(|it| it.is_complete)));
+    }
+    assert_eq!(saved(4).1.check_archive().unwrap(), None);
+}

@@ -1,13 +1,13 @@
 //! `snapshot status`.
 
-use crate::output::Output;
+use crate::output::{Exit, Output};
 use indicatif::{DecimalBytes, HumanCount};
 use serde::Serialize;
 use std::{
     fmt,
     path::{Path, PathBuf},
 };
-use stepwise_chain::Snapshot;
+use stepwise_chain::{Archived, Snapshot};
 use stepwise_engine::Runtimes;
 use stepwise_offline::Meter;
 use stepwise_state::Range;
@@ -46,9 +46,28 @@ pub struct Status {
 
 impl Status {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
-        let summary = Summary::of(&self.folder.open_checked()?);
-        output.print(&summary, format_args!("{summary}\nEvery page matches its hash."))
+        let snapshot = self.folder.open_checked()?;
+        let checked = Checked { summary: Summary::of(&snapshot), archive: snapshot.check_archive()? };
+        let blocks = match checked.archive {
+            None => "none: this is no archive".to_owned(),
+            Some(Archived { first, last, is_complete: true }) => {
+                format!("{first} to {last}: the whole migration")
+            }
+            Some(Archived { last, .. }) => anyhow::bail!(Exit::CheckFailed(format!(
+                "the archive ends at height {last}, before the sealed end of its migration: it is cut short, or its \
+                 follower has not come that far"
+            ))),
+        };
+        let summary = &checked.summary;
+        output.print(&checked, format_args!("{summary}\nlater blocks {blocks}\nEvery page matches its hash."))
     }
+}
+
+#[derive(Serialize)]
+struct Checked {
+    #[serde(flatten)]
+    summary: Summary,
+    archive: Option<Archived>,
 }
 
 /// What a snapshot holds.
