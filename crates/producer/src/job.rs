@@ -202,11 +202,16 @@ impl Ahead {
         Ok(())
     }
 
-    /// Drops the steps whose staged files were damaged after they ran, and runs the floor of the `planned` ones again.
-    fn mend(mut self, planned: u32, pace: &Pace, machine: &dyn Machine) -> Result<Self, Fault> {
-        let wanted = planned.min(self.draft.steps());
+    /// Drops the steps whose staged files were damaged after they ran.
+    fn drop_spoiled(&mut self) {
         self.draft.drop_spoiled();
         self.steps.truncate(self.draft.steps() as usize);
+    }
+
+    /// Drops spoiled steps, and runs the floor of the `planned` ones again.
+    fn mend(mut self, planned: u32, pace: &Pace, machine: &dyn Machine) -> Result<Self, Fault> {
+        let wanted = planned.min(self.draft.steps());
+        self.drop_spoiled();
         while self.draft.steps() < wanted && self.draft.can_step() && pace.floor_wants_step(&self.steps) {
             self.step(machine)?;
         }
@@ -257,6 +262,8 @@ impl Ahead {
         let calls = block.body.transactions.len() as u64;
         let unchecked = Arc::new(Signatures::new(*self.draft.parent().chain_id(), block.clone()));
         machine.foresee(&unchecked);
+        // If the draft swept them again itself, the pace would learn that time as the cost of calls.
+        self.drop_spoiled();
         while self.draft.steps() < block.header.sweep_steps && self.draft.can_step() {
             self.step(machine)?;
         }

@@ -1,5 +1,7 @@
 //! A migration that is staged in the background, and adopted by blocks.
 
+mod overruns;
+
 use crate::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
 use futures::future::join_all;
 use std::{ops::Range, sync::Arc, time::Duration};

@@ -76,6 +76,7 @@ fn set(machine: &mut model::Machine, setting: &str) {
         "noise" => &mut machine.noise,
         "call_us" => &mut machine.call_us,
         "admission_us" => &mut machine.admission_us,
+        "call_bytes" => &mut machine.call_bytes,
         "step_ms" => &mut machine.step_ms,
         "step_mib" => &mut machine.step_mib,
         "adopt_us" => &mut machine.adopt_us,
@@ -189,6 +190,50 @@ fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
             warm 9 {waiting} \n expect steps=1.. percent=..92 percent_if_full=..80"
         ));
     }
+}
+
+/// Checks that the first script holds, and then the second, which shows a bug that is still open.
+fn check_known_issue(name: &str, control: &str, script: &str) {
+    check(control);
+    let played = play(script);
+    assert!(!played.contains("BROKEN"), "known issue: {name}\n{played}");
+}
+
+/// The figures are those of 28,000 holds beside 18,000 transfers, whose commit took 830 ms.
+#[test]
+#[should_panic(expected = "known issue: burst-of-holds")]
+fn known_issue_a_burst_of_calls_that_write_more_keeps_the_budget() {
+    let burst =
+        |settings| format!("warm 12 18000 \n set all {settings} \n warm 1 46000 \n expect percent=..100");
+    check_known_issue("burst-of-holds", &burst("call_us=28"), &burst("call_us=28 call_bytes=7200"));
+}
+
+/// The fold makes all of a call 1.7 times as dear, and each part of a block takes up to a tenth more or less.
+#[test]
+#[should_panic(expected = "known issue: half-speed-in-fold")]
+fn known_issue_a_validator_half_as_fast_keeps_the_budget_in_a_full_block_h() {
+    let starts = |settings| {
+        String::from_iter((12..32).map(|blocks| {
+            format!(
+                "machines 100 100 100 200 \n set all noise=10 step_ms=10 \n warm {blocks} 48000
+                set all {settings} \n enact \n warm 1 48000 \n expect percent=..100 \n"
+            )
+        }))
+    };
+    check_known_issue("half-speed-in-fold", &starts(""), &starts("call_us=34 call_bytes=2550"));
+}
+
+/// Blocks stretch to take all that waits, but not under a backlog. So one that an outage leaves never shrinks.
+#[test]
+#[should_panic(expected = "known issue: outage-in-fold")]
+fn known_issue_behind_a_backlog_blocks_hold_the_traffic_that_they_carried_before() {
+    let blocks = |waiting| {
+        format!(
+            "machines 100 100 100 200 \n set all step_ms=10 \n warm 20 34000
+            warm 20 {waiting} \n expect calls=34000.. percent=..100"
+        )
+    };
+    check_known_issue("outage-in-fold", &blocks(34_000), &blocks(30 * 34_000));
 }
 
 #[test]

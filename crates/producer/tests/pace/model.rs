@@ -42,6 +42,8 @@ pub struct Machine {
     /// What a call and its part of the roots take, and what it takes outside blocks.
     pub call_us: u32,
     pub admission_us: u32,
+    /// What a call adds to the commit.
+    pub call_bytes: u32,
     /// What sweeping a step takes and writes.
     pub step_ms: u32,
     pub step_mib: u32,
@@ -98,6 +100,7 @@ impl Machine {
             noise: 0,
             call_us: 20,
             admission_us: 0,
+            call_bytes: 1500,
             step_ms: 30,
             step_mib: 0,
             adopt_us: 0,
@@ -187,7 +190,7 @@ impl Machine {
             (u64::from(plan.transactions), steps.iter().map(|it| it.bytes).sum());
         let once = |ms: &mut u32| Duration::from_millis(std::mem::take(ms).into());
         let execution = noisy(self.execution(plan.transactions)) + once(&mut self.pause_ms);
-        let writing = (sweep_bytes + 1500 * transactions) / u64::from(self.disk_mib_s);
+        let writing = (sweep_bytes + u64::from(self.call_bytes) * transactions) / u64::from(self.disk_mib_s);
         let commit =
             noisy(Duration::from_micros(1000 * u64::from(self.sync_ms) + writing)) + once(&mut self.stall_ms);
         let adopted_steps = steps.iter().filter(|step| step.is_adopted).count() as u64;

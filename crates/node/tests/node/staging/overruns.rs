@@ -1,0 +1,85 @@
+//! Faults and lies after which a block passes the budget. Each test is expected to fail.
+
+use super::{ALL, migrate, works};
+use crate::cluster::{BLOCK_TIME, Cluster};
+use std::{sync::Arc, time::Duration};
+use stepwise_consensus::{Ancestors, App};
+use stepwise_state::Disk;
+use stepwise_types::{Block, Height};
+
+/// The longest that node 3 has spent on one block, from this height on. Waiting for its stager counts.
+async fn longest_block(cluster: &Cluster, from: Height) -> Duration {
+    let end = cluster.height(0).unwrap() + 3;
+    cluster.reach(end, ALL).await;
+    works(cluster, 3, from..end).map(|work| work.total() + work.recovery).max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known issue: short-pause-in-fold")]
+fn known_issue_a_validator_that_was_paused_for_under_three_blocks_keeps_its_budget() {
+    migrate([100; 4], async |cluster, enactment| {
+        let budget = cluster.genesis.params.budget();
+        assert!(longest_block(cluster, enactment).await <= budget);
+        // The pause falls between two blocks, so it is in no block's time.
+        cluster.node(3).stored().await;
+        cluster.sites[3].machine.set_paused(true);
+        cluster.pass(BLOCK_TIME * 8 / 3).await;
+        cluster.sites[3].machine.set_paused(false);
+        let longest = longest_block(cluster, enactment).await;
+        assert!(longest <= budget, "known issue: short-pause-in-fold: {longest:?} of {budget:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: staged-damage")]
+fn known_issue_a_validator_whose_staged_files_are_touched_just_before_a_block_keeps_its_budget() {
+    migrate([100; 4], async |cluster, enactment| {
+        let (budget, disk) = (cluster.genesis.params.budget(), &cluster.sites[3].folders.state);
+        assert!(longest_block(cluster, enactment).await <= budget);
+        // A leader mends its own draft, so one of the two blocks may not show it.
+        for _ in 0..2 {
+            cluster.reach(cluster.height(3).unwrap() + 1, &[3]).await;
+            // By now it has adopted and reported the next block's steps.
+            cluster.pass(BLOCK_TIME * 5 / 6).await;
+            for name in disk.list().unwrap().iter().filter(|name| name.ends_with(".segment")) {
+                let (file, mut first) = (disk.open(name).unwrap(), [0]);
+                if file.read_at(0, &mut first).is_ok() {
+                    file.write_at(0, &first).unwrap();
+                }
+            }
+        }
+        let longest = longest_block(cluster, enactment).await;
+        assert!(longest <= budget, "known issue: staged-damage: {longest:?} of {budget:?}");
+    });
+}
+
+/// Shows node 3 a block with all the steps that the rules allow, and checks how long its verdict takes.
+fn judge_a_lying_leaders_block(spoil: impl FnOnce(&mut Block)) {
+    migrate([100; 4], async |cluster, _| {
+        let (node, parent) = (cluster.node(3), cluster.node(3).serving().unwrap());
+        let mut draft = parent.draft().unwrap();
+        while draft.can_step() {
+            draft.step().unwrap();
+        }
+        let time_ms = parent.header().time_ms + BLOCK_TIME.as_millis() as u64;
+        let mut block =
+            draft.propose(draft.steps(), time_ms, Vec::new(), Vec::new(), &|| true).unwrap().block;
+        spoil(&mut block);
+        let (start, budget) = (cluster.host().elapsed(), cluster.genesis.params.budget());
+        node.verify(Arc::new(block), Ancestors::from_blocks(Vec::new())).await;
+        let time = cluster.host().elapsed() - start;
+        assert!(time <= budget, "known issue: lying-leader: {time:?} of {budget:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: lying-leader")]
+fn known_issue_a_block_that_ignores_the_reports_is_judged_within_the_budget() {
+    judge_a_lying_leaders_block(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "known issue: lying-leader")]
+fn known_issue_a_block_that_claims_too_many_steps_is_refused_within_the_budget() {
+    judge_a_lying_leaders_block(|block| block.header.sweep_steps += 1);
+}
