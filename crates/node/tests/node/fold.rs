@@ -51,10 +51,15 @@ fn release(account: usize, hold: usize) -> Value {
     json!({"release_hold": {"account": format!("a{account}"), "hold": hold.to_string()}})
 }
 
-async fn send(cluster: &mut Cluster, calls: &[Value]) -> Vec<Hash> {
+/// The id of each call that node 0 has room for.
+async fn offer(cluster: &mut Cluster, calls: &[Value]) -> Vec<Option<Hash>> {
     let expires = cluster.height(0).unwrap() + 90;
     let signed = calls.iter().map(|call| cluster.sign(expires, call)).collect();
-    cluster.node(0).submit(signed).await.into_iter().map(Result::unwrap).collect()
+    cluster.node(0).submit(signed).await.into_iter().map(Result::ok).collect()
+}
+
+async fn send(cluster: &mut Cluster, calls: &[Value]) -> Vec<Hash> {
+    offer(cluster, calls).await.into_iter().map(Option::unwrap).collect()
 }
 
 async fn outcomes(cluster: &Cluster, ids: &[Hash]) -> Vec<TransactionStatus> {
@@ -99,13 +104,21 @@ fn a_transfer_to_a_larger_account_is_not_overtaken() {
 #[test]
 fn more_accounts_than_can_be_in_demand_keep_the_order_of_their_calls() {
     let holds = [LARGE; 2 * MAX_DEMANDED + 20];
-    in_a_fold(&holds, 40, async |cluster| {
-        let mut ids = Vec::new();
-        for round in 0..8 {
-            let call = |account| [place, release][round % 2](account, LARGE + round / 2);
-            ids.extend(send(cluster, &Vec::from_iter((0..holds.len()).map(call))).await);
+    in_a_fold(&holds, 20, async |cluster| {
+        let (mut ids, mut sent) = (Vec::new(), vec![0; holds.len()]);
+        for _ in 0..20 {
+            let next =
+                |(account, sent): (usize, &usize)| [place, release][sent % 2](account, LARGE + sent / 2);
+            let mut calls = Vec::from_iter(sent.iter().enumerate().map(next));
+            // A later call that runs shows the pool that blocks have left the others out.
+            calls.push(transfer("a500", "a501", 1));
+            for (sent, id) in sent.iter_mut().zip(offer(cluster, &calls).await) {
+                *sent += usize::from(id.is_some());
+                ids.extend(id);
+            }
             cluster.reach(cluster.height(0).unwrap() + 1, &[0]).await;
         }
+        assert!(sent.iter().all(|sent| *sent >= 4), "{sent:?}");
         all_succeed(cluster, &ids).await;
     });
 }
