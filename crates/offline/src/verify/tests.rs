@@ -149,6 +149,15 @@ async fn a_fold_passes_once_its_parked_account_is_repaired() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: verify-shares-the-conversion")]
+async fn known_issue_a_conversion_that_swaps_owners_fails() {
+    let mut chain = Chain::new();
+    chain.authorize(&faulty("swap-owner"));
+    chain.sweep();
+    assert!(!audit_from_genesis(&chain).await.passed, "known issue: verify-shares-the-conversion");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_chain_without_an_upgrade_proves_nothing() {
     let mut chain = Chain::new();
     chain.block(Vec::new());
