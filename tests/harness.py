@@ -37,6 +37,11 @@ def stepwise(*arguments, **options):
     return json.loads(ended.stdout)
 
 
+def released(version):
+    """Gives the program of an earlier release."""
+    return subprocess.check_output([ROOT / "scripts/previous-release", version], text=True).strip()
+
+
 def eventually(what, look):
     """Gives the first true result of `look`."""
     deadline = time.monotonic() + HANG_SECONDS

@@ -6,7 +6,7 @@
 use crate::{
     Client, Nodes,
     files::Lines,
-    governance::{Failure, after_next_block},
+    governance::{Failure, after_next_block, confirmed},
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -17,7 +17,7 @@ use std::{
 };
 use stepwise_types::{
     Hash, Height,
-    api::Cause,
+    api::{Cause, Governance},
     correction::{CallTree, Correcting, Correction, Leaves, WINDOW},
     governance::Message,
     limits::MAX_CALL_BYTES,
@@ -137,9 +137,8 @@ impl CorrectionFile {
         // last sent.
         let mut window = BTreeMap::<u64, (Message, Option<Height>)>::new();
         let nodes = &connect()?;
-        let (mut read, mut latest) = (0, nodes.retry(|client| self.standing(nodes, client)).await?.1);
+        let (mut read, mut correcting) = (0, confirmed(nodes, |chain| self.standing(chain)).await?);
         loop {
-            let correcting = latest.map_err(Failure::RuledOut)?;
             show(&correcting);
             if correcting.is_finished() {
                 return Ok(correcting);
@@ -155,7 +154,8 @@ impl CorrectionFile {
             let window = &futures::lock::Mutex::new(&mut window);
             let (nodes, done) = (&connect()?, correcting.done());
             let step = |client: Client| async move {
-                let (height, standing) = self.standing(nodes, client.clone()).await?;
+                let chain = nodes.governance(&client).await?;
+                let (height, standing) = (chain.height, self.standing(&chain));
                 if !standing.as_ref().is_ok_and(|now| now.done() <= done) {
                     return Ok(standing);
                 }
@@ -171,18 +171,17 @@ impl CorrectionFile {
                 let detail = "no further call has run; one may need an account that is parked";
                 Err(after_next_block(&client, height, detail).await)
             };
-            latest = nodes.retry(step).await?;
+            correcting = match nodes.retry(step).await? {
+                // These nodes have not been surveyed, so this one may be behind.
+                Err(_) => confirmed(nodes, |chain| self.standing(chain)).await?,
+                Ok(latest) => latest,
+            };
         }
     }
 
-    /// The node's height, and how far this correction has come or why it cannot go on.
-    async fn standing(
-        &self,
-        nodes: &Nodes,
-        client: Client,
-    ) -> Result<(Height, Result<Correcting, String>), crate::Error> {
-        let chain = nodes.governance(&client).await?;
-        let standing = match chain.correction.filter(|latest| latest.terms.root == self.terms.root) {
+    /// How far this correction has come, or why it cannot go on.
+    fn standing(&self, chain: &Governance) -> Result<Correcting, String> {
+        match chain.correction.clone().filter(|latest| latest.terms.root == self.terms.root) {
             None => Err("the operators have not authorized this correction".to_owned()),
             Some(latest) if latest.is_stopped => Err("the operators have stopped the correction".to_owned()),
             Some(Correcting { failure: Some(failure), .. }) if failure.code_hash == chain.code_hash => {
@@ -192,8 +191,7 @@ impl CorrectionFile {
                 ))
             }
             Some(latest) => Ok(latest),
-        };
-        Ok((chain.height, standing))
+        }
     }
 }
 

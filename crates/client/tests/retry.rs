@@ -137,13 +137,8 @@ fn at(height: u64) -> Reply {
 async fn a_governance_step_passes_over_a_node_that_is_behind_the_last_step() {
     let (client, asked) = node(vec![at(20), at(17), at(20)]).await;
     let nodes = Nodes::new(vec![client], PATIENCE).unwrap();
-    for expected in [1, 3] {
-        let failure = governance::await_ready(&nodes, Hash::default()).await.unwrap_err();
-        assert_eq!(
-            (failure.to_string(), asked.lock().unwrap().len()),
-            ("no upgrade is pending".to_owned(), expected)
-        );
-    }
+    assert_eq!(governance::view(&nodes).await.unwrap().height, 20);
+    assert_eq!(asked.lock().unwrap().len(), 3);
 }
 
 #[tokio::test]

@@ -4,11 +4,14 @@ use crate::MessageError::{self, Early, Invalid, Stale};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use stepwise_types::{
-    Hash, Height, PublicKey, Signature, encode,
+    Hash, Height, PublicKey, Rules, Signature, encode,
     governance::{Approval, Motion, Subject},
     limits::{MAX_MOTION_BYTES, MAX_OPEN_APPROVALS},
     quorum,
 };
+
+/// The subjects whose decisions are remembered. Their record has room for over 85,000.
+pub(crate) const MAX_SUBJECTS: usize = 1 << 16;
 
 /// The motions that operators are voting on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -91,7 +94,7 @@ impl Ballots {
         let started = self.open.iter().filter(|open| open.approvals[0].0 == *operator).count();
         if started >= MAX_OPEN_APPROVALS && self.find(motion).is_none() {
             return Err(Early(format!(
-                "an operator may be the first to approve {MAX_OPEN_APPROVALS} open motions"
+                "{operator} was the first to approve {MAX_OPEN_APPROVALS} open motions, so another operator must start this one"
             )));
         }
         Ok(())
@@ -104,7 +107,12 @@ impl Ballots {
     }
 
     /// Counts a checked approval. If that passes the motion, its rivals are dropped.
-    pub(crate) fn count(&mut self, approval: &Approval, operators: usize) -> Option<OpenMotion> {
+    pub(crate) fn count(
+        &mut self,
+        approval: &Approval,
+        operators: usize,
+        rules: &Rules,
+    ) -> Option<OpenMotion> {
         let decides = self.would_decide(approval, operators);
         let index = self.find(&approval.motion).unwrap_or_else(|| {
             self.open.push(OpenMotion { motion: approval.motion.clone(), approvals: Vec::new() });
@@ -117,16 +125,24 @@ impl Ballots {
         let passed = self.open.remove(index);
         if let Some(subjects) = &mut self.subjects {
             // Single actions are many. Each is remembered for as long as a motion decided on it could be replayed.
-            for subject in passed.motion.action.subjects() {
-                let until =
-                    if matches!(subject, Subject::Only(_)) { passed.motion.expires } else { Height::MAX };
+            for subject in passed.motion.action.subjects(rules) {
+                let until = if subject.is_single() { passed.motion.expires } else { Height::MAX };
                 let entry = subjects.decided.entry(subject).or_default();
                 *entry = (self.sequence, entry.1.max(until));
+            }
+            if rules.bounds_open_motions && subjects.decided.len() > MAX_SUBJECTS {
+                subjects.decided.retain(|subject, _| !subject.is_single());
+                subjects.forgotten = self.sequence + 1;
             }
         }
         self.sequence += 1;
         self.drop_void();
         Some(passed)
+    }
+
+    /// The subjects whose decisions are remembered.
+    pub(crate) fn remembered(&self) -> usize {
+        self.subjects.as_ref().map_or(0, |subjects| subjects.decided.len())
     }
 
     fn drop_void(&mut self) {
@@ -143,8 +159,8 @@ impl Ballots {
         let Some(Subjects { from, decided, forgotten }) = &self.subjects else {
             return motion.sequence < self.sequence;
         };
-        let is_single = matches!(motion.action.subject(), Subject::Only(_));
-        let mut rivals = motion.action.voided_by().filter_map(|subject| decided.get(&subject));
+        let is_single = motion.action.subject().is_single();
+        let mut rivals = motion.action.voided_by().into_iter().filter_map(|subject| decided.get(&subject));
         motion.sequence < *from
             || is_single && motion.sequence < *forgotten
             || rivals.any(|(number, _)| motion.sequence <= *number)

@@ -54,7 +54,7 @@ pub struct Proposal {
 
 impl Draft {
     pub(crate) fn new(parent: &State) -> Result<Self, Fault> {
-        let (tree, system) = (parent.tree().tidy()?, parent.next_system());
+        let (system, tree) = (parent.next_system()?, parent.tree().tidy()?);
         Ok(Self {
             parent: parent.clone(),
             runtime: parent.compiled(&system.code_hash)?,

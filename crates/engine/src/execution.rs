@@ -4,6 +4,7 @@
 use crate::{
     Applied, Fault, MessageError, Rejection, State, System,
     calls::{Batch, Calls, Deferred, Preparer, held},
+    caution::caution,
     governance::Governance,
     ledger::{Replaced, Stored},
     migration::Count,
@@ -161,11 +162,11 @@ impl<'a> Execution<'a> {
         Ok(Ok(()))
     }
 
-    /// Adds those messages that the block can hold, and gives them.
+    /// Adds those messages that a leader's block can hold without harm, and gives them.
     pub fn accepted(&mut self, messages: impl IntoIterator<Item = Message>) -> Result<Vec<Message>, Fault> {
         let mut accepted = Vec::new();
         for message in messages {
-            if self.message(&message)?.is_ok() {
+            if caution(&self.system, &message).is_ok() && self.message(&message)?.is_ok() {
                 accepted.push(message);
             }
         }
@@ -269,7 +270,7 @@ impl<'a> Execution<'a> {
         }
         system.ballots.expire(height);
         system.pass_deadline(height);
-        changes.system(&system);
+        changes.system(&written.tree, &system)?;
         let tree = changes.apply(&written.tree)?;
 
         let header = Header {

@@ -4,12 +4,16 @@ use crate::{
     Conversion, Ending, Fault, Job,
     MessageError::{self, Early, Invalid, Stale},
     OpenMotion, Pause, Pending, Reports, Scheduled, System,
+    caution::check_cancellation,
     ledger::Stored,
     records::Changes,
 };
 use stepwise_types::{
     Genesis, Hash, Height, PublicKey,
-    governance::{Action, Approval, Ceiling, Decision, Message, Motion, ProtocolChange, Readiness, Upgrade},
+    governance::{
+        Action, Approval, Authorization, Ceiling, Decision, Message, Motion, ProtocolChange, Readiness,
+        Upgrade,
+    },
     limits::{MAX_CODE_BYTES, MAX_ERROR_BYTES},
     reason::Reason,
 };
@@ -46,6 +50,7 @@ impl Governance<'_> {
                 .and_then(|()| {
                     system.ballots.check(approval, self.chain_id, &system.epoch.operators, self.height)
                 })
+                .and_then(|()| check_target(system, &approval.motion))
                 .map(|()| Checked::Approval(approval)),
             Message::Upload(code) => check_upload(system, stored, code).map(|it| Checked::Upload(code, it)),
             Message::Readiness(report) => {
@@ -85,7 +90,8 @@ impl Governance<'_> {
         match message {
             Checked::Approval(approval) => {
                 let number = system.ballots.sequence;
-                let passed = system.ballots.count(approval, system.epoch.operators.len());
+                let (operators, rules) = (system.epoch.operators.len(), system.rules());
+                let passed = system.ballots.count(approval, operators, rules);
                 if let Some(OpenMotion { motion, approvals }) = passed {
                     let refusal = self.carry_out(system, changes, &motion, number).err();
                     let refusal = refusal.map(|reason| system.rules().stored(reason));
@@ -124,7 +130,7 @@ impl Governance<'_> {
         if report.obstacle.as_ref().is_some_and(|obstacle| obstacle.len() > MAX_ERROR_BYTES) {
             return Err(Invalid(format!("the obstacle is longer than the limit of {MAX_ERROR_BYTES} bytes")));
         }
-        if !report.is_signed(self.chain_id) {
+        if !report.is_signed(&system.report_scope(self.chain_id, report.sequence, &report.validator)) {
             return Err(Invalid("the signature does not match the validator and the report".into()));
         }
         let protocol = system.protocols.pending().filter(|change| change.sequence == report.sequence);
@@ -170,7 +176,11 @@ impl Governance<'_> {
                 system.v2.roster_change =
                     Some(self.schedule(system, pending, terms.clone(), terms.height, number)?);
             }
-            Action::Cancel => self.cancel(system, motion.sequence)?,
+            Action::Cancel => self.cancel(system, system.latest_authorization(motion.sequence))?,
+            Action::Withdraw(target) => {
+                let pending = system.authorizations().find(|(it, _)| it == target);
+                self.cancel(system, pending)?
+            }
             Action::Hold(kind) => system.v2.holds.hold(kind.as_ref(), self.height + 1)?,
             Action::Lift(kind) => system.v2.holds.lift(kind.as_ref())?,
             Action::Correct(terms) => system.authorize_correction(terms)?,
@@ -206,7 +216,7 @@ impl Governance<'_> {
             return Err(Reason::Pending.with(&[&pending.upgrade.height]));
         }
         system.allows_layout(upgrade.layout)?;
-        let deadline = self.deadline(system, upgrade.height)?;
+        let deadline = self.deadline(upgrade.height, system.open_migration().is_some())?;
         moving(&upgrade.ceiling)?;
         Ok(Pending {
             upgrade: *upgrade,
@@ -230,14 +240,14 @@ impl Governance<'_> {
         if let Some(pending) = pending {
             return Err(Reason::ChangePending.with(&[&pending.height]));
         }
-        let deadline = self.deadline(system, height)?;
+        let is_repair = system.open_migration().is_some() && !system.rules().keeps_full_notice;
+        let deadline = self.deadline(height, is_repair)?;
         Ok(Scheduled { to, height, sequence, deadline, reports: Reports::default(), ending: None })
     }
 
     /// The block at which a change for `height` locks in, if that leaves enough notice.
-    fn deadline(&self, system: &System, height: Height) -> Result<Height, String> {
+    fn deadline(&self, height: Height, is_repair: bool) -> Result<Height, String> {
         let params = &self.genesis.params;
-        let is_repair = system.open_migration().is_some();
         let notice = if is_repair { params.repair_notice_blocks } else { params.notice_blocks };
         let earliest = self.height.saturating_add(notice);
         if height < earliest {
@@ -246,14 +256,8 @@ impl Governance<'_> {
         Ok(height - params.lead_blocks)
     }
 
-    /// Withdraws the latest pending change that the motion's signers could know of.
-    fn cancel(&self, system: &mut System, drafted: u64) -> Result<(), String> {
-        let code = system.pending.as_ref().map(|pending| (pending.sequence, pending.deadline));
-        let protocol = system.protocols.pending().map(|change| (change.sequence, change.deadline));
-        let roster = system.pending_roster().map(|change| (change.sequence, change.deadline));
-        let known =
-            [code, protocol, roster].into_iter().flatten().filter(|(sequence, _)| *sequence < drafted);
-        let (sequence, deadline) = known.max().ok_or(Reason::NothingPending)?;
+    fn cancel(&self, system: &mut System, target: Option<(Authorization, Height)>) -> Result<(), String> {
+        let (Authorization { decision: sequence, .. }, deadline) = target.ok_or(Reason::NothingPending)?;
         if self.height > deadline {
             return Err(Reason::LockedIn.with(&[&deadline]));
         }
@@ -275,11 +279,23 @@ fn check_action(system: &System, action: &Action) -> Result<(), MessageError> {
         Action::Correct(_) | Action::StopCorrection => system.rules().corrects_conversions,
         Action::Hold(_) | Action::Lift(_) => system.rules().holds_calls,
         Action::Roster(_) => system.rules().changes_roster,
+        Action::Withdraw(_) => system.rules().names_cancelled_change,
         _ => true,
     };
     let lack =
         || format!("{} has no such motion: run `stepwise upgrade protocol` first", system.protocols.current);
     if is_known { Ok(()) } else { Err(Invalid(lack())) }
+}
+
+/// A cancellation whose target has ended must neither withdraw another change nor void its cancellation.
+fn check_target(system: &System, motion: &Motion) -> Result<(), MessageError> {
+    match &motion.action {
+        Action::Withdraw(target) if system.authorizations().all(|(it, _)| it != *target) => {
+            Err(Stale(format!("{target} is not pending")))
+        }
+        Action::Cancel if system.rules().names_cancelled_change => check_cancellation(system, motion),
+        _ => Ok(()),
+    }
 }
 
 fn check_upload(system: &System, stored: &Stored<'_>, code: &[u8]) -> Result<Manifest, MessageError> {
@@ -312,6 +328,9 @@ pub(crate) fn fits(
         return Err(
             "the module reads the block's height or time: run `stepwise upgrade protocol` first".into()
         );
+    }
+    if manifest.buckets.is_none() && system.rules().requires_buckets {
+        return Err(stepwise_vm::UNCHECKED.into());
     }
     if manifest.layout != upgrade.layout {
         return Err(format!(

@@ -17,6 +17,7 @@
 mod admission;
 mod ballots;
 mod calls;
+mod caution;
 mod conversion;
 mod correction;
 mod draft;

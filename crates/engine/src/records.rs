@@ -13,6 +13,7 @@ const SINCE_V2: &[u8] = b"system-v2";
 const CORRECTION_FOLLOWS: &[u8] = b"correction-follows";
 const EPOCH: &[u8] = b"epoch/";
 const SUBJECTS: &[u8] = b"subjects";
+const MOTIONS: &[u8] = b"motions/";
 const PROTOCOL: &[u8] = b"protocol";
 const GENESIS: &[u8] = b"genesis/";
 const CODE: &[u8] = b"code/";
@@ -23,8 +24,8 @@ const JOBS: &[u8] = b"jobs-v1";
 const URGED: &[u8] = b"jobs-urged";
 const BOOKMARK: &[u8] = b"bookmark-v1/";
 
-/// The genesis document lists every first member, so it is stored in parts.
-const GENESIS_PART_BYTES: usize = 1 << 20;
+/// The genesis document and the open motions can outgrow a record, so they are stored in parts.
+const PART_BYTES: usize = 1 << 20;
 
 /// Changes to the system range.
 #[derive(Default)]
@@ -37,8 +38,18 @@ impl Changes {
         Ok(Self(deletions.collect::<Result<_, Fault>>()?))
     }
 
-    pub fn system(&mut self, system: &System) {
-        self.0.insert(SYSTEM.to_vec(), Some(encode(system)));
+    /// Replaces the system state that `tree` holds.
+    pub fn system(&mut self, tree: &Tree, system: &System) -> Result<(), Fault> {
+        let mut rest = system.clone();
+        if system.rules().bounds_open_motions {
+            for part in under(tree, MOTIONS, &[]) {
+                self.0.insert([MOTIONS, &part?.0].concat(), None);
+            }
+            if !rest.ballots.open.is_empty() {
+                self.in_parts(MOTIONS, &std::mem::take(&mut rest.ballots.open));
+            }
+        }
+        self.0.insert(SYSTEM.to_vec(), Some(encode(&rest)));
         self.unless_default(PROTOCOL, &system.protocols);
         self.unless_default(SUBJECTS, &system.ballots.subjects);
         self.unless_default(SINCE_V2, &system.v2);
@@ -49,6 +60,7 @@ impl Changes {
         let jobs = system.open_migration().map(|migration| &migration.jobs);
         self.unless_default(URGED, &jobs.map_or(0, |jobs| jobs.urged));
         self.0.insert(JOBS.to_vec(), jobs.filter(|jobs| !jobs.all().is_empty()).map(encode));
+        Ok(())
     }
 
     /// A chain that has no use for a later record keeps the roots that it had without it.
@@ -62,8 +74,12 @@ impl Changes {
     }
 
     pub fn genesis(&mut self, genesis: &Genesis) {
-        for (index, part) in (0u32..).zip(encode(genesis).chunks(GENESIS_PART_BYTES)) {
-            self.0.insert([GENESIS, &index.to_be_bytes()].concat(), Some(part.to_vec()));
+        self.in_parts(GENESIS, genesis);
+    }
+
+    fn in_parts(&mut self, prefix: &[u8], value: &impl BorshSerialize) {
+        for (index, part) in (0u32..).zip(encode(value).chunks(PART_BYTES)) {
+            self.0.insert([prefix, &index.to_be_bytes()].concat(), Some(part.to_vec()));
         }
     }
 
@@ -113,6 +129,10 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
         migration.jobs.urged = record(tree, URGED)?.unwrap_or_default();
     }
     system.ballots.subjects = record(tree, SUBJECTS)?.flatten();
+    let motions = joined(tree, MOTIONS)?;
+    if !motions.is_empty() {
+        system.ballots.open = decode(&motions)?;
+    }
     let current = epoch(tree, genesis, system.v2.epoch)?;
     system.epoch = Arc::new(current.ok_or_else(|| Fault::Inconsistent("the epoch has no record".into()))?);
     system.next_epoch = epoch(tree, genesis, system.v2.epoch + 1)?.map(Arc::new);
@@ -134,8 +154,12 @@ pub(crate) fn bookmark(tree: &Tree, account_key: &[u8]) -> Result<Bookmark, Faul
 }
 
 pub(crate) fn genesis(tree: &Tree) -> Result<Genesis, Fault> {
-    let parts = under(tree, GENESIS, &[]).map(|part| Ok(part?.1)).collect::<Result<Vec<_>, Fault>>()?;
-    decode(&parts.concat())
+    decode(&joined(tree, GENESIS)?)
+}
+
+/// The bytes of a value that is stored in parts.
+fn joined(tree: &Tree, prefix: &[u8]) -> Result<Vec<u8>, Fault> {
+    Ok(under(tree, prefix, &[]).map(|part| Ok(part?.1)).collect::<Result<Vec<_>, Fault>>()?.concat())
 }
 
 pub(crate) fn code(tree: &Tree, hash: &Hash) -> Result<Option<Bytes>, Fault> {

@@ -43,15 +43,38 @@ impl Reports {
         self.get(validator) == Some(&None)
     }
 
+    /// Has those who are ready say so again, since they may have failed meanwhile.
+    pub(crate) fn call_roll(&mut self) {
+        for report in self.0.values_mut() {
+            report.get_or_insert_with(|| Reason::Unconfirmed.into());
+        }
+    }
+
+    /// Whether this validator was ready, and has yet to say so again.
+    pub fn is_unconfirmed(&self, validator: &PublicKey) -> bool {
+        self.get(validator) == Some(&Some(Reason::Unconfirmed.into()))
+    }
+
     /// Forgets the reports of those who are not validators of `epoch`.
     pub(crate) fn keep(&mut self, epoch: &Epoch) {
         self.0.retain(|validator, _| epoch.has_validator(validator));
     }
 
+    /// The fewest further reports with which the roster can change from `old` to `new`.
+    pub fn missing_for(&self, old: &Epoch, new: &Epoch) -> usize {
+        let joining = new.validators.iter().filter(|it| !old.has_validator(&it.identity));
+        let newcomers = joining.filter(|it| !self.is_ready(&it.identity)).count();
+        let lack = |epoch: &Epoch| quorum(epoch.validators.len()).saturating_sub(self.ready_in(epoch));
+        lack(new).max(newcomers + lack(old))
+    }
+
+    fn ready_in(&self, epoch: &Epoch) -> usize {
+        epoch.validators.iter().filter(|validator| self.is_ready(&validator.identity)).count()
+    }
+
     /// Why a change lapses, unless a quorum of the epoch's validators is ready.
     pub(crate) fn shortfall(&self, epoch: &Epoch) -> Option<String> {
-        let ready = epoch.validators.iter().filter(|validator| self.is_ready(&validator.identity)).count();
-        let needed = quorum(epoch.validators.len());
+        let (ready, needed) = (self.ready_in(epoch), quorum(epoch.validators.len()));
         (ready < needed).then(|| Reason::NotReady.with(&[&ready, &needed]))
     }
 }

@@ -61,7 +61,7 @@ impl State {
         };
         system.adopt(genesis.params.protocol)?;
         let mut changes = Changes::clearing(&tree)?;
-        changes.system(&system);
+        changes.system(&tree, &system)?;
         changes.genesis(genesis);
         changes.code(code);
         genesis.members.iter().for_each(|key| changes.member(key, true));
@@ -285,7 +285,6 @@ impl State {
 
     /// Starts the next block. If that block enacts code that is not compiled yet, this compiles it.
     pub fn draft(&self) -> Result<Draft, Fault> {
-        self.system.protocols.at(self.height() + 1).rules()?;
         Draft::new(self)
     }
 
@@ -294,13 +293,18 @@ impl State {
         self.recent.contains(id, expires)
     }
 
-    /// Whether the next block can hold this message.
+    /// Whether the next block can hold this message without harm.
     pub fn check_message(&self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
         if matches!(message, Message::Urge(_)) {
             return Ok(Err(MessageError::Invalid("only a block's leader urges an account".into())));
         }
         let conversion = self.conversion()?;
-        Ok(self.next_governance().check(&self.system, &self.stored(conversion.as_ref()), message)?.map(drop))
+        let checked =
+            self.next_governance().check(&self.system, &self.stored(conversion.as_ref()), message)?;
+        match checked.and_then(|_| crate::caution::caution(&self.system, message)) {
+            Ok(()) => self.check_removal(message),
+            refusal => Ok(refusal),
+        }
     }
 
     /// Has the runtime answer a request, from the fully converted state.

@@ -57,16 +57,18 @@ impl System {
 
 impl State {
     /// The system state with which the next block starts.
-    pub(crate) fn next_system(&self) -> System {
+    pub(crate) fn next_system(&self) -> Result<System, stepwise_types::Unsupported> {
         let (mut system, tree) = (self.system().clone(), self.tree());
-        system
-            .enact(self.height() + 1, tree.totals(Range::Headers).items + tree.totals(Range::Entries).items);
-        system
+        system.enact(
+            self.height() + 1,
+            tree.totals(Range::Headers).items + tree.totals(Range::Entries).items,
+        )?;
+        Ok(system)
     }
 
     /// The most steps that the next block can have, from this state alone.
     pub fn most_steps(&self) -> Result<u32, Fault> {
-        let system = self.next_system();
+        let system = self.next_system()?;
         let Some(migration) = system.open_migration() else { return Ok(0) };
         let weight = system.chunk_weight(self.conversion_of(migration)?.unit());
         // A step weighs less than its share only at the end of a range, or of the items to retry.

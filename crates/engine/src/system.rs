@@ -4,7 +4,9 @@ use crate::{Ballots, Cursor, Holds, Jobs, Migration, Reports, Scheduled};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use stepwise_types::{
-    Epoch, Hash, Height, Layout, Progress, Protocol, RosterChange, Rules, Unsupported, governance::Upgrade,
+    Epoch, Hash, Height, Layout, Progress, Protocol, PublicKey, RosterChange, Rules, Unsupported,
+    governance::{Authorization, ChangeKind, Readiness, Upgrade},
+    limits::ROLL_CALL_BLOCKS,
     reason::Reason,
 };
 
@@ -160,6 +162,31 @@ impl System {
         self.v2.roster_change.as_ref().filter(|change| change.is_pending())
     }
 
+    /// The pending changes, each with its deadline.
+    pub(crate) fn authorizations(&self) -> impl Iterator<Item = (Authorization, Height)> {
+        let kinds = [
+            (ChangeKind::Upgrade, self.pending.as_ref().map(|it| (it.sequence, it.deadline))),
+            (ChangeKind::Protocol, self.protocols.pending().map(|it| (it.sequence, it.deadline))),
+            (ChangeKind::Roster, self.pending_roster().map(|it| (it.sequence, it.deadline))),
+        ];
+        kinds.into_iter().filter_map(|(change, pending)| {
+            pending.map(|(decision, deadline)| (Authorization { change, decision }, deadline))
+        })
+    }
+
+    /// What a cancellation without a target withdraws: the latest pending change that its signers could know of.
+    pub(crate) fn latest_authorization(&self, drafted: u64) -> Option<(Authorization, Height)> {
+        self.authorizations().filter(|(it, _)| it.decision < drafted).max_by_key(|(it, _)| it.decision)
+    }
+
+    /// What `validator` signs as the chain id in its next report on the change that decision `sequence` authorized.
+    pub fn report_scope(&self, chain_id: &Hash, sequence: u64, validator: &PublicKey) -> Hash {
+        let change =
+            self.pending_roster().filter(|it| it.sequence == sequence && self.rules().dates_readiness);
+        let confirms = change.is_some_and(|change| change.reports.is_unconfirmed(validator));
+        if confirms { Readiness::confirming(chain_id) } else { *chain_id }
+    }
+
     /// The epoch that the pending change would start, whether or not it is locked in.
     pub fn proposed_epoch(&self) -> Option<Epoch> {
         self.epoch.changed(&self.pending_roster()?.to).ok()
@@ -205,8 +232,8 @@ impl System {
     }
 
     /// Starts block `height`: a pending epoch, protocol and code take over if this is their height. The
-    /// ledger has `items` items, and the caller has checked that this binary has the block's protocol.
-    pub(crate) fn enact(&mut self, height: Height, items: u64) {
+    /// ledger has `items` items.
+    pub(crate) fn enact(&mut self, height: Height, items: u64) -> Result<(), Unsupported> {
         if let Some(epoch) = self.next_epoch.take_if(|epoch| epoch.first_height == height) {
             self.start_epoch(epoch);
         }
@@ -214,8 +241,14 @@ impl System {
             change.ending = Some(Ending::Enacted);
             let protocol = change.to;
             self.protocols.earlier.push((self.protocols.current, height));
-            self.adopt(protocol).expect("the caller has checked");
+            self.adopt(protocol)?;
         }
+        self.enact_code(height, items);
+        Ok(())
+    }
+
+    /// The part of [`Self::enact`] that concerns the code.
+    pub(crate) fn enact_code(&mut self, height: Height, items: u64) {
         let Some(pending) = self.pending.as_ref().filter(|pending| pending.upgrade.height == height) else {
             return;
         };
@@ -252,6 +285,12 @@ impl System {
     pub(crate) fn pass_deadline(&mut self, height: Height) {
         let (rules, validators) = (self.rules(), &self.epoch.clone());
         let lapse = |reason| Ending::Lapsed(rules.stored(reason));
+        if let Some(change) = self.v2.roster_change.as_mut().filter(|change| change.is_pending())
+            && rules.dates_readiness
+            && change.deadline == height + ROLL_CALL_BLOCKS
+        {
+            change.reports.call_roll();
+        }
         if self.pending_roster().is_some_and(|change| change.deadline == height) {
             let ending = self.lock_roster().err().map(lapse);
             self.v2.roster_change.iter_mut().for_each(|change| change.ending = ending.clone());

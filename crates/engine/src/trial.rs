@@ -31,7 +31,7 @@ impl State {
             return if let Fault::Vm(reason) = fault { Ok(Some(clipped(reason))) } else { Err(fault) };
         }
         let mut system = (*self.system).clone();
-        system.enact(pending.upgrade.height, 1);
+        system.enact_code(pending.upgrade.height, 1);
         // A repair's conversion is not sampled: no item that converts today can fail for its sake.
         match system.open_migration() {
             _ if pending.upgrade.skip_trial => Ok(None),

@@ -2,11 +2,11 @@
 
 use crate::{MIN_FREE_BYTES, Node, priority::in_background};
 use std::convert::Infallible;
-use stepwise_engine::{Pending, State};
+use stepwise_engine::{Pending, Scheduled, State};
 use stepwise_state::Range;
 use stepwise_types::{
-    SecretKey,
-    governance::{Message, Readiness},
+    Protocol, SecretKey,
+    governance::{Action, Message, Readiness},
 };
 
 impl Node {
@@ -19,7 +19,7 @@ impl Node {
             let _ = heights.changed().await;
             let Some(state) = self.condition.lock().state.clone() else { continue };
             if let (Some(identity), Some(change)) = (identity, state.system().protocols.pending()) {
-                let obstacle = change.to.rules().err().map(|lack| lack.to_string());
+                let obstacle = self.protocol_obstacle(&state, change);
                 let report = Readiness::sign(&self.chain_id, identity, change.sequence, obstacle);
                 let _ = self.admit_message(&state, Message::Readiness(report), true);
             }
@@ -41,6 +41,17 @@ impl Node {
                 let _ = self.admit_message(&state, Message::Readiness(report), true);
             }
         }
+    }
+
+    /// A leader on 0.5.0 takes the motion whoever lacks the protocol. It then lapses, unless it leaves those behind.
+    fn protocol_obstacle(&self, state: &State, change: &Scheduled<Protocol>) -> Option<String> {
+        if let Err(lack) = change.to.rules() {
+            return Some(lack.to_string());
+        }
+        let first = *self.lacking(change.to)?.first()?;
+        let action = state.decision(change.sequence).ok().flatten().map(|decision| decision.motion.action);
+        let leaves_behind = matches!(action, Some(Action::Protocol(terms)) if terms.leave_behind);
+        (!leaves_behind).then(|| format!("validator {first} has not said that it has {}", change.to))
     }
 
     /// A migration stores both forms of an item until the old one's space is reclaimed.

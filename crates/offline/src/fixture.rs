@@ -157,6 +157,15 @@ impl Chain {
         Self::on(ledger(), Options::default(), Params { protocol, ..params(BLOCK_TIME) })
     }
 
+    /// As 0.5.0 founds one. It still enacts the modules of older SDKs.
+    pub fn on_second_protocol() -> Self {
+        Self::on(
+            ledger(),
+            Options::default(),
+            Params { protocol: Protocol::known()[1], ..params(BLOCK_TIME) },
+        )
+    }
+
     /// Served by an archive follower that keeps as little other history as it can.
     pub fn archived() -> Self {
         let ledger = ledger();

@@ -82,6 +82,7 @@ pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Go
             Some(_) => genesis.params.repair_notice_blocks,
             None => genesis.params.notice_blocks,
         },
+        change_notice_blocks: genesis.params.notice_blocks,
         sequence: system.ballots.sequence,
         correction: correction(state),
         concurrent_from: system.ballots.subjects.as_ref().map(|subjects| subjects.from),
@@ -121,7 +122,16 @@ pub fn roster_change(app: &App, state: &State) -> Option<api::Scheduled<RosterCh
         .iter()
         .map(|it| &it.validator)
         .filter(|it| !epoch.has_validator(&it.identity));
-    Some(scheduled(app, change, &Vec::from_iter(epoch.validators.iter().chain(newcomers).cloned())))
+    let mut view = scheduled(app, change, &Vec::from_iter(epoch.validators.iter().chain(newcomers).cloned()));
+    // It takes a quorum of each epoch and every newcomer, so the number depends on who is ready.
+    if let Some(next) = state.system().proposed_epoch() {
+        let missing = |reports: &Reports| reports.missing_for(&state.system().epoch, &next);
+        view.needed = match missing(&change.reports) {
+            0 => missing(&Reports::default()),
+            more => view.ready + more,
+        };
+    }
+    Some(view)
 }
 
 fn scheduled<T: Clone>(app: &App, change: &Scheduled<T>, validators: &[Validator]) -> api::Scheduled<T> {
@@ -161,7 +171,7 @@ fn readiness(
 ) -> impl Iterator<Item = api::ValidatorReadiness> {
     validators.iter().map(|it| it.identity).map(|identity| {
         let report = reports.get(&identity);
-        let obstacle = report.cloned().flatten();
+        let obstacle = report.cloned().flatten().filter(|_| !reports.is_unconfirmed(&identity));
         api::ValidatorReadiness {
             identity,
             name: app.names.of(&identity),

@@ -1,7 +1,7 @@
 //! What operators and validators send to change the rules.
 
 use crate::correction::{Correction, CorrectionCall};
-use crate::{Hash, Height, Layout, Protocol, PublicKey, RosterChange, SecretKey, Signature, encode};
+use crate::{Hash, Height, Layout, Protocol, PublicKey, RosterChange, Rules, SecretKey, Signature, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -55,7 +55,7 @@ pub struct Motion {
 pub enum Action {
     /// Authorizes new code.
     Upgrade(Upgrade),
-    /// Withdraws the latest authorization that is pending.
+    /// Withdraws the latest authorization that is pending. [`Self::Withdraw`] names its target.
     Cancel,
     /// Stops the sweep. Transactions and conversion on access go on.
     Pause,
@@ -83,6 +83,45 @@ pub enum Action {
     Correct(Correction),
     /// Stops the correction where it is.
     StopCorrection,
+    /// Withdraws one authorization.
+    Withdraw(Authorization),
+}
+
+/// What operators can authorize for a height. One of each can be pending.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    /// New code.
+    Upgrade,
+    /// A new protocol.
+    Protocol,
+    /// New validators or operators.
+    Roster,
+}
+
+/// Names one authorized change.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Authorization {
+    /// What it changes.
+    pub change: ChangeKind,
+    /// The number of the decision that authorized it.
+    pub decision: u64,
 }
 
 /// What a motion is about. Of the motions on one subject that are open together, only one is decided.
@@ -110,6 +149,17 @@ pub enum Subject {
     Removals,
     /// Which correction runs.
     Correction,
+    /// Withdrawing the change of this kind.
+    Withdrawal(ChangeKind),
+    /// Adding this member. No motion is on this subject alone: see [`Action::subjects`].
+    Addition(PublicKey),
+}
+
+impl Subject {
+    /// Whether it is one of so many that its decision must in time be forgotten.
+    pub fn is_single(&self) -> bool {
+        matches!(self, Self::Only(_) | Self::Addition(_))
+    }
 }
 
 impl Action {
@@ -120,6 +170,7 @@ impl Action {
             Self::Protocol(_) => Subject::Protocol,
             Self::Roster(_) => Subject::Roster,
             Self::Cancel => Subject::Cancel,
+            Self::Withdraw(target) => Subject::Withdrawal(target.change),
             Self::Pause | Self::Resume => Subject::Sweep,
             Self::Pace(_) => Subject::Ceiling,
             Self::BlockWeight(_) => Subject::BlockWeight,
@@ -131,16 +182,47 @@ impl Action {
         }
     }
 
-    /// The subjects whose decision voids a motion for it. An old motion to add members must not undo a newer removal.
-    pub fn voided_by(&self) -> impl Iterator<Item = Subject> {
-        [self.subject()].into_iter().chain(matches!(self, Self::AddMembers(_)).then_some(Subject::Removals))
+    /// The subjects whose decision voids a motion for it. An old motion on a member must not undo a newer one.
+    pub fn voided_by(&self) -> Vec<Subject> {
+        let mut subjects = vec![self.subject()];
+        match self {
+            Self::AddMembers(_) => subjects.push(Subject::Removals),
+            Self::RemoveMembers(keys) => subjects.extend(keys.iter().copied().map(Subject::Addition)),
+            _ => {}
+        }
+        subjects
     }
 
     /// The subjects that its decision settles.
-    pub fn subjects(&self) -> impl Iterator<Item = Subject> {
-        [self.subject()]
-            .into_iter()
-            .chain(matches!(self, Self::RemoveMembers(_)).then_some(Subject::Removals))
+    pub fn subjects(&self, rules: &Rules) -> Vec<Subject> {
+        let mut subjects = vec![self.subject()];
+        match self {
+            Self::RemoveMembers(_) => subjects.push(Subject::Removals),
+            Self::AddMembers(keys) if rules.orders_members => {
+                subjects.extend(keys.iter().copied().map(Subject::Addition))
+            }
+            _ => {}
+        }
+        subjects
+    }
+
+    /// Whether it takes back some of what an `earlier` action did. That leaves out cancellations.
+    pub fn undoes(&self, earlier: &Self) -> bool {
+        match (self, earlier) {
+            (Self::AddMembers(keys), Self::RemoveMembers(others))
+            | (Self::RemoveMembers(keys), Self::AddMembers(others)) => {
+                keys.iter().any(|key| others.contains(key))
+            }
+            (Self::Hold(kind), Self::Lift(other)) | (Self::Lift(kind), Self::Hold(other)) => {
+                kind.is_none() || other.is_none() || kind == other
+            }
+            (_, Self::Pause | Self::Resume | Self::Pace(_) | Self::BlockWeight(_))
+            | (Self::StopCorrection, Self::Correct(_))
+            | (Self::Correct(_), Self::StopCorrection) => {
+                self.subject() == earlier.subject() && self != earlier
+            }
+            _ => false,
+        }
     }
 
     /// The height at which it takes effect, if it names one.
@@ -260,6 +342,11 @@ impl Readiness {
             Self { sequence, obstacle, validator: identity.public(), signature: Signature::default() };
         report.signature = identity.sign(&report.signed_bytes(chain_id));
         report
+    }
+
+    /// What stands for the chain id in a report that confirms an earlier one, so that a replay confirms nothing.
+    pub fn confirming(chain_id: &Hash) -> Hash {
+        Hash::of_parts(&[b"stepwise-roll-call-v1", &chain_id.0])
     }
 
     /// Whether the signature holds.

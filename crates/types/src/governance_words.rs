@@ -2,7 +2,7 @@
 
 use crate::{
     PublicKey,
-    governance::{Action, Ceiling},
+    governance::{Action, Authorization, Ceiling, ChangeKind},
 };
 use std::fmt;
 
@@ -19,6 +19,7 @@ impl fmt::Display for Action {
                 if terms.skip_trial { ", EVEN IF IT FAILS THE VALIDATORS' TRIAL" } else { "" }
             ),
             Self::Cancel => "cancel the latest pending change".to_owned(),
+            Self::Withdraw(target) => format!("cancel {target}"),
             Self::Protocol(terms) => format!(
                 "run {} from height {}{}",
                 terms.protocol,
@@ -71,6 +72,17 @@ impl fmt::Display for crate::correction::Correcting {
         self.failure
             .iter()
             .try_for_each(|it| write!(formatter, "; call {} FAILED: {:?}", it.index, it.reason))
+    }
+}
+
+impl fmt::Display for Authorization {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let change = match self.change {
+            ChangeKind::Upgrade => "upgrade",
+            ChangeKind::Protocol => "change of protocol",
+            ChangeKind::Roster => "change of roster",
+        };
+        write!(formatter, "the {change} that decision {} authorized", self.decision)
     }
 }
 

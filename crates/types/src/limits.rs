@@ -30,6 +30,9 @@ pub const MAX_MOTION_BYTES: usize = 8 << 10;
 /// The undecided motions that one operator may have approved.
 pub const MAX_OPEN_APPROVALS: usize = 8;
 
+/// A change of roster rests on what validators have reported in this many blocks before its lock height.
+pub const ROLL_CALL_BLOCKS: u64 = 20;
+
 /// A transaction may run at heights `expires - EXPIRY_WINDOW` to `expires`.
 pub const EXPIRY_WINDOW: u64 = 100;
 

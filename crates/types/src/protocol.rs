@@ -49,15 +49,15 @@ pub struct Rules {
     pub ranks_demands: bool,
     /// A repair reaches a parked large account while the sweep is paused.
     pub repairs_in_pause: bool,
-    /// An approval waits if the open motions would outgrow their record.
+    /// No number of open or decided motions outgrows a record: the first are stored in parts, the others forgotten.
     pub bounds_open_motions: bool,
     /// A cancellation names the change that it withdraws.
     pub names_cancelled_change: bool,
-    /// Adding members voids the older motions to remove members.
+    /// Adding a member voids the older motions to remove it.
     pub orders_members: bool,
     /// Only a module that describes its buckets is enacted, so that every call's totals are checked.
     pub requires_buckets: bool,
-    /// A change of roster counts only the reports that were made shortly before its lock height.
+    /// Shortly before a change of roster locks in, those who were ready for it must say so again.
     pub dates_readiness: bool,
     /// In a migration only new code gets the short notice of a repair.
     pub keeps_full_notice: bool,
@@ -176,6 +176,11 @@ impl Protocol {
             TABLE.iter().map(name).collect()
         });
         &KNOWN
+    }
+
+    /// The protocol with this version, if this binary has it.
+    pub fn numbered(version: u32) -> Option<Self> {
+        Self::known().iter().copied().find(|protocol| protocol.version == version)
     }
 
     /// The protocol with which new chains start.

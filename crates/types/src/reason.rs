@@ -42,6 +42,7 @@ reasons! {
     UnusableNewcomer = "validator {} has another's vote key, or too long an address",
     SmallRoster = "a network needs at least 4 validators and 2 operators",
     NewcomerNotReady = "the new validator {} was not ready",
+    Unconfirmed = "it was ready, but has yet to confirm that",
     OtherMigration = "the latest migration was not enacted at height {}",
     OtherCode = "the correction is for module {}, which does not run",
     NoCorrection = "no correction is under way",

@@ -172,6 +172,17 @@ fn the_forms_of_protocol_2_are_pinned() {
 }
 
 #[test]
+fn the_forms_of_protocol_3_are_pinned() {
+    let action = Action::Withdraw(Authorization { change: ChangeKind::Roster, decision: 7 });
+    assert_eq!(encode(&action), b"\x0f\x02\x07\0\0\0\0\0\0\0");
+    assert_eq!(serde_json::to_string(&action).unwrap(), r#"{"withdraw":{"change":"roster","decision":7}}"#);
+    assert_eq!(
+        Readiness::confirming(&hash(1)),
+        Hash::of(&[&b"stepwise-roll-call-v1"[..], &hash(1).0].concat())
+    );
+}
+
+#[test]
 fn the_stated_size_of_a_transaction_is_its_encoded_size() {
     assert_eq!(transaction(1).encoded_size(), encode(&transaction(1)).len());
 }

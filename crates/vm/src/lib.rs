@@ -28,7 +28,7 @@ mod runtime;
 mod totals;
 mod write_set;
 
-pub use check::{Manifest, Refusal, check};
+pub use check::{Manifest, Refusal, UNCHECKED, check};
 pub use fold::NewEntries;
 pub use holdings::{Holding, decode_holdings};
 pub use instance::{Imported, Instance, Signer};

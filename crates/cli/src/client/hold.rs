@@ -6,10 +6,10 @@ use crate::{
     arguments::{Connection, served_genesis},
     output::{Output, text},
 };
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use stepwise_client::{Client, Verifier};
-use stepwise_types::governance::Action;
+use stepwise_client::{Client, Verifier, governance};
+use stepwise_types::{Hash, governance::Action};
 use stepwise_vm::Runtime;
 
 /// Any query will do, since every proof holds the running code.
@@ -38,7 +38,9 @@ impl Hold {
         let Calls { kind, draft } = self.calls;
         if let Some(kind) = kind.as_ref().filter(|_| !self.any_kind) {
             let code = running_code(&draft.connection).await;
-            check_kind(&code.context("cannot check the kind; --any-kind skips that")?, kind)?;
+            let code = code.context("cannot check the kind; --any-kind skips that")?;
+            check_kind(&code, kind)?;
+            check_nesting(&code)?;
         }
         draft.run(output, |_| Ok(Action::Hold(kind))).await
     }
@@ -46,8 +48,10 @@ impl Hold {
 
 async fn running_code(connection: &Connection) -> anyhow::Result<Runtime> {
     let nodes = connection.for_reading()?;
-    let verifier = &Verifier::new(served_genesis(&nodes, None).await?)?;
-    let proven = nodes.retry(|client: Client| async move { client.proof(QUERY, 0, verifier).await }).await?;
+    let (height, verifier) =
+        (governance::view(&nodes).await?.height, &Verifier::new(served_genesis(&nodes, None).await?)?);
+    let proven =
+        nodes.retry(|client: Client| async move { client.proof(QUERY, height, verifier).await }).await?;
     verifier.runtimes().get(&proven.header.code_hash).context("the proof holds no code")
 }
 
@@ -61,5 +65,15 @@ fn check_kind(code: &Runtime, kind: &str) -> anyhow::Result<()> {
             text::plain(&reason)
         );
     }
+    Ok(())
+}
+
+/// Only the module knows which of its calls contain others. Those of Marrow's first one never do.
+fn check_nesting(code: &Runtime) -> anyhow::Result<()> {
+    ensure!(
+        code.manifest().names_kinds || code.hash() == Hash::of(stepwise_offline::MARROW_V1),
+        "the running code does not say which calls contain others, so this hold would miss those inside a batch. \
+         Hold all calls instead, by leaving out --kind"
+    );
     Ok(())
 }

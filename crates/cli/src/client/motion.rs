@@ -3,14 +3,18 @@
 use crate::{
     arguments::{Connection, positive},
     files::{read_code, read_json, write_json},
-    output::{Output, text},
+    output::{Output, note, text},
 };
 use anyhow::{Context, bail, ensure};
 use std::{
-    io::{self, IsTerminal},
+    fs::File,
+    io::{self, BufRead, BufReader, IsTerminal},
     path::{Path, PathBuf},
 };
-use stepwise_client::{governance, keys};
+use stepwise_client::{
+    governance::{self, Plan, Tally, Wish},
+    keys,
+};
 use stepwise_types::{
     Hash,
     api::Governance,
@@ -46,9 +50,26 @@ impl Draft {
         output: Output,
         choose: impl FnOnce(&Governance) -> anyhow::Result<Action>,
     ) -> anyhow::Result<()> {
-        let nodes = self.connection.for_reading()?;
-        let chain = nodes.retry(|client| async move { client.governance().await }).await?;
-        let motion = governance::draft(&chain, choose(&chain)?, self.valid_for);
+        self.wish(output, |chain| choose(chain).map(Wish::Exactly)).await
+    }
+
+    /// The same for a request that is more than an action.
+    pub async fn wish(
+        self,
+        output: Output,
+        choose: impl FnOnce(&Governance) -> anyhow::Result<Wish>,
+    ) -> anyhow::Result<()> {
+        let chain = governance::view(&self.connection.for_reading()?).await?;
+        let (wish, nodes) = (choose(&chain)?, self.connection.for_writing()?);
+        let motion = match governance::plan(&nodes, &chain, &wish, self.valid_for).await? {
+            Plan::Approve(motion) => motion,
+            Plan::Done(tally) if self.key.is_none() => bail!("nothing is left to draft: {}", outcome(&tally)),
+            Plan::Done(tally) => {
+                note("this is decided already, so nothing was signed");
+                output.announce(&tally, outcome(&tally));
+                return Ok(());
+            }
+        };
         let size = encode(&motion).len();
         ensure!(
             size <= MAX_MOTION_BYTES,
@@ -128,25 +149,47 @@ pub fn inspect_module(path: &Path) -> anyhow::Result<(Hash, Manifest)> {
 /// Shows what is being signed and, at a terminal, asks first.
 fn sign(motion: &Motion, key: &Path, yes: bool) -> anyhow::Result<Vec<Approval>> {
     let keys = keys::read(key)?;
-    eprintln!("{}", text::motion(motion));
-    keys.iter().for_each(|key| eprintln!("{}", text::row("signing as", key.public())));
+    note(text::motion(motion));
+    keys.iter().for_each(|key| note(text::row("signing as", key.public())));
     if !yes && io::stdin().is_terminal() {
-        eprint!("Sign this? [y/N] ");
-        let mut answer = String::new();
-        io::stdin().read_line(&mut answer)?;
-        ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was signed");
+        ask(io::stdin().lock())?;
+    } else if !yes && io::stderr().is_terminal() {
+        // Somebody is there, though a pipe or a loop has the input.
+        ask(BufReader::new(File::open("/dev/tty").context("cannot ask before signing; give --yes")?))?;
     }
     Ok(keys.iter().map(|key| motion.approve(key)).collect())
 }
 
+fn ask(mut terminal: impl BufRead) -> anyhow::Result<()> {
+    eprint!("Sign this? [y/N] ");
+    let mut answer = String::new();
+    terminal.read_line(&mut answer)?;
+    ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was signed");
+    Ok(())
+}
+
 /// Submits approvals of one motion, and reports once they are on chain.
 pub async fn submit(approvals: &[Approval], connection: &Connection, output: Output) -> anyhow::Result<()> {
-    let tally = governance::submit(&connection.for_writing()?, approvals).await?;
-    let words = match &tally.decision {
+    let tally = match (governance::submit(&connection.for_writing()?, approvals).await, approvals.first()) {
+        (Err(failure @ governance::Failure::Request(_)), Some(Approval { motion, .. })) => {
+            return Err(failure).context(format!(
+                "motion {} is not known to be decided. Approvals that have reached a node may count until height {}, \
+                 and the same command is safe to repeat",
+                motion.hash(),
+                motion.expires
+            ));
+        }
+        (result, _) => result?,
+    };
+    output.announce(&tally, outcome(&tally));
+    Ok(())
+}
+
+fn outcome(tally: &Tally) -> String {
+    match &tally.decision {
         Some(decision) => {
             format!("decided at height {}: {}", decision.height, text::action(&decision.motion.action))
         }
         None => format!("not decided yet: {} of {} approvals are on chain", tally.approvals, tally.threshold),
-    };
-    output.print(&tally, words)
+    }
 }

@@ -47,6 +47,8 @@ impl Roster {
             remove_operators: self.remove_operator,
             add_operators: self.add_operator,
         };
-        self.draft.run(output, |chain| Ok(Action::Roster(change(self.height.on(chain)?)))).await
+        self.draft
+            .wish(output, |chain| Ok(self.height.wish(chain, |height| Action::Roster(change(height)))))
+            .await
     }
 }

@@ -12,12 +12,12 @@ use crate::{
 };
 use anyhow::{Context, bail, ensure};
 use std::path::PathBuf;
-use stepwise_client::governance::{self, nothing_pending};
+use stepwise_client::governance::{self, Wish, nothing_pending};
 use stepwise_devnet::network::check_follows;
 use stepwise_types::{
     Height, Protocol, PublicKey,
     api::Governance,
-    governance::{Action, Approval, Motion, ProtocolChange, Upgrade},
+    governance::{Action, Approval, ChangeKind, Motion, ProtocolChange, Upgrade},
 };
 
 #[derive(clap::Subcommand)]
@@ -59,7 +59,13 @@ pub enum Command {
     /// List the items whose conversion failed
     Parked(Connection),
     /// Draft a motion to withdraw the latest pending upgrade or change
-    Cancel(Draft),
+    Cancel {
+        /// Withdraw the pending change of this kind: upgrade, protocol or roster
+        #[arg(long, value_name = "KIND", value_parser = |kind: &str| serde_json::from_value::<ChangeKind>(kind.into()))]
+        change: Option<ChangeKind>,
+        #[command(flatten)]
+        draft: Draft,
+    },
     /// Draft a motion to stop the sweep. Payments go on
     Pause(Draft),
     /// Draft a motion to let the sweep go on
@@ -94,6 +100,9 @@ pub enum Command {
     Call {
         /// The call as JSON
         call: String,
+        /// Run it once more, although the decision with this number has run the same call
+        #[arg(long, value_name = "DECISION")]
+        again_after: Option<u64>,
         #[command(flatten)]
         draft: Draft,
     },
@@ -101,7 +110,7 @@ pub enum Command {
 
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let (draft, action) = match command {
-        Command::Cancel(draft) => (draft, Action::Cancel),
+        Command::Cancel { change, draft } => return draft.wish(output, |_| Ok(Wish::Cancel(change))).await,
         Command::Pause(draft) => (draft, Action::Pause),
         Command::Resume(draft) => (draft, Action::Resume),
         Command::Hold(hold) => return hold.run(output).await,
@@ -112,9 +121,14 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::BlockWeight { weight, draft } => (draft, Action::BlockWeight(weight)),
         Command::AddMembers(Members { members, draft }) => (draft, Action::AddMembers(members)),
         Command::RemoveMembers(Members { members, draft }) => (draft, Action::RemoveMembers(members)),
-        Command::Call { call, draft } => {
+        Command::Call { call, again_after, draft } => {
             serde_json::from_str::<serde_json::Value>(&call).context("the call is not JSON")?;
-            (draft, Action::Call(call))
+            match again_after {
+                Some(number) => {
+                    return draft.wish(output, |_| Ok(Wish::Again(Action::Call(call), number))).await;
+                }
+                None => (draft, Action::Call(call)),
+            }
         }
         Command::Propose(propose) => return propose.run(output).await,
         Command::Approve(approve) => return approve.run(output).await,
@@ -130,7 +144,8 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         }
         Command::Upload { code, connection } => {
             let pending = governance::upload(&connection.for_writing()?, &read_code(&code)?).await?;
-            return output.print(&pending, format!("the module is on chain\n{}", text::pending(&pending)));
+            output.announce(&pending, format!("the module is on chain\n{}", text::pending(&pending)));
+            return Ok(());
         }
         Command::Status(connection) => {
             let chain = read_chain(&connection).await?;
@@ -179,8 +194,8 @@ fn known_protocols() -> String {
 impl ChangeProtocol {
     async fn run(self, output: Output) -> anyhow::Result<()> {
         let version = self.version.unwrap_or(Protocol::newest().version);
-        let known = Protocol::known().iter().find(|protocol| protocol.version == version);
-        let protocol = *known.with_context(|| format!("this binary has no protocol {version}"))?;
+        let protocol =
+            Protocol::numbered(version).with_context(|| format!("this binary has no protocol {version}"))?;
         let choose = |chain: &Governance| {
             ensure!(
                 version > chain.rules.protocol,
@@ -191,10 +206,12 @@ impl ChangeProtocol {
                 version <= chain.rules.newest_protocol,
                 "the node lacks protocol {version}: install this release there, or ask a validator that has it"
             );
-            let height = self.height.on(chain)?;
-            Ok(Action::Protocol(ProtocolChange { protocol, height, leave_behind: self.leave_behind }))
+            let leave_behind = self.leave_behind;
+            Ok(self
+                .height
+                .wish(chain, |height| Action::Protocol(ProtocolChange { protocol, height, leave_behind })))
         };
-        self.draft.run(output, choose).await
+        self.draft.wish(output, choose).await
     }
 }
 
@@ -222,15 +239,12 @@ pub enum Target {
 }
 
 impl Target {
-    /// The height, if it leaves enough notice.
-    pub fn on(self, chain: &Governance) -> anyhow::Result<Height> {
-        let height = match self {
-            Self::At(height) => height,
-            Self::Ahead(blocks) => chain.height.saturating_add(blocks),
-        };
-        let earliest = chain.height + 1 + chain.notice_blocks;
-        ensure!(height >= earliest, "height {height} leaves too little notice: the earliest is {earliest}");
-        Ok(height)
+    /// The wish for the `action` at this height.
+    pub fn wish(self, chain: &Governance, action: impl FnOnce(Height) -> Action) -> Wish {
+        match self {
+            Self::At(height) => Wish::Exactly(action(height)),
+            Self::Ahead(blocks) => Wish::Ahead(action(chain.height.saturating_add(blocks)), blocks),
+        }
     }
 }
 
@@ -243,11 +257,11 @@ impl Propose {
         let (code_hash, manifest) = motion::inspect_module(&self.code)?;
         let choose = |chain: &Governance| {
             check_follows(chain, &manifest)?;
-            let height = self.height.on(chain)?;
             let (ceiling, skip_trial) = (self.ceiling.get(), self.unsafe_skip_trial);
-            Ok(Action::Upgrade(Upgrade { code_hash, height, layout: manifest.layout, ceiling, skip_trial }))
+            let terms = |height| Upgrade { code_hash, height, layout: manifest.layout, ceiling, skip_trial };
+            Ok(self.height.wish(chain, |height| Action::Upgrade(terms(height))))
         };
-        self.draft.run(output, choose).await
+        self.draft.wish(output, choose).await
     }
 }
 
@@ -284,5 +298,5 @@ impl Ready {
 }
 
 async fn read_chain(connection: &Connection) -> anyhow::Result<Governance> {
-    Ok(connection.for_reading()?.retry(|client| async move { client.governance().await }).await?)
+    Ok(governance::view(&connection.for_reading()?).await?)
 }

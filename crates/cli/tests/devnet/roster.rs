@@ -101,8 +101,18 @@ fn a_newcomer_with_a_false_vote_key_is_never_locked_in_even_if_it_reports_ready(
     network.ask(0, async |client| {
         let change = RosterChange { height, add_validators, ..RosterChange::default() };
         let number = devnet.decide(Action::Roster(change)).await.unwrap().number;
-        let report = Message::Readiness(Readiness::sign(&devnet.chain_id, &keys.identity, number, None));
-        while client.govern(&report).await.is_err_and(|error| error.is_retryable()) {}
+        let reports = [devnet.chain_id, Readiness::confirming(&devnet.chain_id)]
+            .map(|scope| Message::Readiness(Readiness::sign(&scope, &keys.identity, number, None)));
+        while !client
+            .governance()
+            .await
+            .is_ok_and(|it| it.roster_change.is_some_and(|it| it.ending.is_some()))
+        {
+            for report in &reports {
+                drop(client.govern(report).await);
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
     });
     let (ending, obstacles) = ending(&network);
     assert_eq!((ending, obstacles.len()), (Ending::Lapsed, 4));

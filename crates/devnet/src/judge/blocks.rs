@@ -7,7 +7,7 @@ use crate::{
 use std::{collections::BTreeMap, ops::RangeInclusive};
 use stepwise_types::{
     Header, Height, Phase, Progress,
-    governance::{Action, Decision, Upgrade},
+    governance::{Action, ChangeKind, Decision, Upgrade},
     quorum,
 };
 
@@ -162,6 +162,7 @@ impl Blocks {
                     Some((upgrade.code_hash, upgrade.height) == (header.code_hash, header.height))
                 }
                 Action::Cancel => Some(false),
+                Action::Withdraw(target) if target.change == ChangeKind::Upgrade => Some(false),
                 _ => None,
             }
         });

@@ -59,6 +59,10 @@ impl Devnet {
 
 /// Fails if the chain could never store the module. Once authorized, it would block others until it lapsed.
 pub fn check_follows(chain: &Governance, manifest: &Manifest) -> Result<()> {
+    anyhow::ensure!(
+        manifest.buckets.is_some() || !chain.rules.in_force().checks_totals,
+        stepwise_vm::UNCHECKED
+    );
     // An open migration may have finished by the time that the approvals are in.
     Chain { layout: chain.layout, is_migrating: false, repaired: None }
         .effect(manifest)

@@ -92,7 +92,8 @@ impl Stager {
     /// nothing is staged, and the node can go on.
     pub fn work(&self, state: &State, give_way: &(dyn Fn() + Sync)) -> Result<Worked, Fault> {
         let (Shared { store, published, .. }, mut held) = (&*self.0, self.0.work.lock());
-        let system = state.next_system();
+        // The node stops at a block whose protocol it lacks.
+        let Ok(system) = state.next_system() else { return Ok(Worked::Idle) };
         let terms = Terms::of(&system, state.params().step_weight);
         if held.take_if(|work| work.table.terms != terms).is_some() {
             published.store(Arc::default());
@@ -151,13 +152,13 @@ impl Stager {
 
     /// Whether the next steps after `state` are of a kind that it stages. After a repair the parked units come first.
     pub fn can_stage(&self, state: &State) -> bool {
-        state.next_system().open_migration().is_some_and(|migration| migration.retry.is_none())
+        state.next_system().is_ok_and(|system| system.open_migration().is_some_and(|it| it.retry.is_none()))
     }
 
     /// How far it is ahead of `state`. Nothing counts after a repair, or once a staged file was changed.
     pub fn staged(&self, state: &State) -> Staged {
         let look = || {
-            let (system, step_weight) = (state.next_system(), state.params().step_weight);
+            let (system, step_weight) = (state.next_system().ok()?, state.params().step_weight);
             // With nothing staged, return before the conversion has to be compiled.
             self.table(&system, step_weight)?;
             let conversion = &state.conversion_of(system.open_migration()?).ok()?;

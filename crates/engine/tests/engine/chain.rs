@@ -65,8 +65,12 @@ impl Chain {
 
     /// A chain that 0.4.0 could have founded.
     pub fn on_first_protocol(accounts: &[Account]) -> Self {
-        let params = *Self::new(&[]).state.params();
-        Self::with_params(accounts, Params { protocol: stepwise_types::Protocol::FIRST, ..params })
+        Self::on_protocol(1, accounts)
+    }
+
+    pub fn on_protocol(version: u32, accounts: &[Account]) -> Self {
+        let protocol = stepwise_types::Protocol::numbered(version).unwrap();
+        Self::with_params(accounts, Params { protocol, ..*Self::new(&[]).state.params() })
     }
 
     /// The same accounts after the whole migration to v2.

@@ -7,9 +7,9 @@ use crate::{
 };
 use serde_json::json;
 use stepwise_types::{
-    Hash, Params, Phase, Protocol,
+    Hash, Params, Phase, Protocol, RosterChange,
     correction::{Correction, Leaves},
-    governance::{Action, Ceiling, Message, Readiness},
+    governance::{Action, Authorization, Ceiling, ChangeKind, Message, Readiness},
 };
 
 /// The amount on which the faulty runtimes misbehave.
@@ -169,5 +169,35 @@ fn protocol_2_is_pinned_with_its_fingerprint() {
             "b620c365f599150f9a73a33d0cf2060cb365bbc2c6fd59acdf8b3487d6833802",
             "82f95f5d722bf5cf90394f0541edcd13ddd6ec9964d9a932884015706695e614"
         ]
+    );
+}
+
+/// The fingerprint covers only the table, so this holds protocol 3 to what its rules do.
+#[test]
+fn the_motions_of_protocol_3_are_pinned() {
+    let mut chain = chain();
+    chain.prepare("../released/marrow-v2");
+    let height = schedule(&mut chain, Protocol::known()[2], 4);
+    chain.idle_until(height);
+    traffic(&mut chain, 1);
+    let roster = RosterChange {
+        height: height + 30,
+        add_operators: vec![validator(7).public()],
+        ..Default::default()
+    };
+    let decision = chain.state.system().ballots.sequence;
+    assert_eq!(chain.decide(Action::Roster(roster)), None);
+    assert_eq!(chain.govern(chain.ready_for(decision, 0..4)), 4);
+    assert_eq!(chain.decide(Action::AddMembers(vec![validator(8).public()])), None);
+    chain.idle_until(height + 10);
+    assert_eq!(chain.decide(Action::Withdraw(Authorization { change: ChangeKind::Roster, decision })), None);
+    assert_eq!(chain.govern(crate::chain::approvals(&chain.motion(Action::Pause), 0..2)), 2);
+    let system = chain.state.system();
+    let records = stepwise_types::encode(&(system, &system.ballots.subjects, &system.v2.roster_change));
+    let parts = chain.state.tree().get(stepwise_state::Range::System, b"motions/\0\0\0\0").unwrap().unwrap();
+    assert_eq!(parts, stepwise_types::encode(&system.ballots.open));
+    assert_eq!(
+        stepwise_types::Hash::of(&records).to_string(),
+        "094de6af5020ce9a774d364613672187850b94dfe41a37b20dd56dbaf51409d2"
     );
 }

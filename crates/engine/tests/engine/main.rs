@@ -1,6 +1,7 @@
 //! The engine on a simulated disk, with the shipped runtimes.
 
 mod blocks;
+mod brakes;
 mod chain;
 mod containment;
 mod fold;

@@ -5,10 +5,11 @@ use crate::{Node, gossip::Exchange};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use stepwise_chain::{Peers, Result};
 use stepwise_consensus::{Committee, Keys, Links, Network};
-use stepwise_engine::State;
+use stepwise_engine::{Scheduled, State};
 use stepwise_types::{
     Epoch, Height, PublicKey, encode,
     governance::{Message, Readiness},
+    limits::ROLL_CALL_BLOCKS,
     quorum,
 };
 
@@ -149,8 +150,17 @@ impl Node {
         if obstacle.is_none() && next.has_validator(&identity) && heard + 1 < quorum(next.validators.len()) {
             return;
         }
-        let report =
-            Message::Readiness(Readiness::sign(&self.chain_id, &keys.identity, sequence, obstacle.clone()));
+        // Under a protocol that never asks again, an early "ready" would outlive this node.
+        let is_early = |change: &Scheduled<_>| state.height() + ROLL_CALL_BLOCKS < change.deadline;
+        let system = state.system();
+        if obstacle.is_none()
+            && !system.rules().dates_readiness
+            && system.pending_roster().is_some_and(is_early)
+        {
+            return;
+        }
+        let scope = system.report_scope(&self.chain_id, sequence, &identity);
+        let report = Message::Readiness(Readiness::sign(&scope, &keys.identity, sequence, obstacle.clone()));
         if state.epoch().has_validator(&identity) {
             // The engine refuses a report that adds nothing to what is on chain.
             let state = state.clone();

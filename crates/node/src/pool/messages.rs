@@ -129,8 +129,9 @@ impl Node {
         self.messages.lock().insert(id, message, is_local, together).then_some(id).ok_or(Refused::Full)
     }
 
-    /// Keeps the first motion for a protocol out of blocks while some validator could not read it. If the motion
-    /// says to leave those behind, its approvals go in only all together, so that no minority can stop a node.
+    /// Keeps a motion for a protocol out of blocks while some validator lacks it, unless the motion says to leave those
+    /// behind. The oldest releases cannot even read such a motion, so the approvals of a chain's first one then go in
+    /// only all together, and no minority can stop a node.
     fn company_needed(&self, state: &State, message: &Message) -> Result<usize, Refused> {
         let Message::Approval(approval) = message else { return Ok(1) };
         let (Action::Protocol(terms), system) = (&approval.motion.action, state.system()) else {
@@ -138,7 +139,7 @@ impl Node {
         };
         let is_on_chain =
             system.ballots.open.iter().any(|open| matches!(open.motion.action, Action::Protocol(_)));
-        if is_on_chain || system.protocols != Default::default() {
+        if terms.leave_behind && (is_on_chain || system.protocols != Default::default()) {
             return Ok(1);
         }
         let Some(lacking) = self.lacking(terms.protocol) else {

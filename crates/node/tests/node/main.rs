@@ -8,6 +8,7 @@ mod fold;
 mod followers;
 mod golden;
 mod home;
+mod motions;
 mod overload;
 mod races;
 mod restores;

@@ -283,12 +283,14 @@ async fn a_fix_for_a_conversion_that_succeeds_fails_wherever_the_cursor_is() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn running_code_that_cannot_export_a_setting_does_not_keep_its_fix_from_a_rehearsal() {
-    let mut chain = Chain::new();
+    let mut chain = Chain::on_second_protocol();
     let broken = older_module("limits-broken-export");
     chain.authorize(&broken);
     chain.decide(Action::Call(r#"{"roll_day":{"day":1}}"#.to_owned()));
     chain.sweep();
     let snapshot = chain.save().await;
+    // Another block time would bring the newest protocol, which enacts neither module.
+    let options = || RehearseOptions { block_time: None, ..options() };
     let report = rehearse(&snapshot, &older_module("limits-merge-bug"), &options()).unwrap();
     assert!(report.passed && report.warnings[0].contains("running code, not the new one"), "{report}");
     let report = rehearse(&snapshot, &broken, &options()).unwrap();

@@ -307,7 +307,7 @@ async fn blocks_keep_arriving_while_the_audit_is_busy() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn money_that_a_call_creates_shows_at_the_finish_and_fails_unless_expected() {
-    let mut chain = Chain::new();
+    let mut chain = Chain::on_second_protocol();
     chain.authorize(&older_module("limits-merge-bug"));
     chain.block(Vec::new());
     chain.decide(Action::Call(format!(r#"{{"merge":{{"from":"{MARKED}","into":"quiet"}}}}"#)));

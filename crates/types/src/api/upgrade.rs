@@ -2,7 +2,7 @@
 
 use super::Migration;
 use crate::{
-    Hash, Height, Layout, Names, Protocol, PublicKey, RosterChange,
+    Hash, Height, Layout, Names, Protocol, PublicKey, RosterChange, Rules,
     governance::{Decision, Motion, Upgrade},
 };
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,9 @@ pub struct Governance {
     pub block_weight: u64,
     /// The least number of blocks from a decision to its upgrade. It is shorter while a migration is open.
     pub notice_blocks: u64,
+    /// The same for a change of protocol or roster, which is never shorter.
+    #[serde(default)]
+    pub change_notice_blocks: u64,
     /// The sequence number that the next motion must carry.
     pub sequence: u64,
     /// From the decision with this number on, each voids only the motions on its own subject. Null if each voids all.
@@ -78,6 +81,13 @@ pub struct ProtocolStatus {
     pub lacking_newest_protocol: Option<Vec<PublicKey>>,
     /// The latest authorized change, pending or ended.
     pub protocol_change: Option<Scheduled<Protocol>>,
+}
+
+impl ProtocolStatus {
+    /// The rules in force, or the newest of this binary if the chain is past those.
+    pub fn in_force(&self) -> &'static Rules {
+        Protocol::numbered(self.protocol).unwrap_or(Protocol::newest()).rules().expect("it is known")
+    }
 }
 
 impl Default for ProtocolStatus {

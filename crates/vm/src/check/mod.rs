@@ -19,6 +19,9 @@ use wasmparser::{
     Parser, Payload, TypeRef, ValType, ValidPayload, Validator, WasmFeatures,
 };
 
+/// Why a module that does not describe its buckets is refused.
+pub const UNCHECKED: &str = "the module has no section `stepwise-buckets`, so nothing would check that its calls keep the money: build it again with this release's SDK";
+
 /// WebAssembly 1.0 without floats, plus the few extensions that rustc emits for integer code.
 pub(crate) const FEATURES: WasmFeatures = WasmFeatures::MUTABLE_GLOBAL
     .union(WasmFeatures::SIGN_EXTENSION)

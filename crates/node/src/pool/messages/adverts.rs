@@ -1,7 +1,7 @@
 //! Which protocols the other validators' binaries have.
 //!
-//! A release before 0.5.0 stops at a block with a motion that it cannot read. It also sends no advert. So
-//! the first such motion is taken only once every validator has sent one.
+//! A validator stops at a protocol that it lacks, and a release before 0.5.0 already at the motion. Such a release sends
+//! no advert. So the motion is taken only once every validator's advert has the protocol.
 
 use std::{collections::BTreeMap, time::Duration};
 use stepwise_types::{Protocol, PublicKey, encode};
@@ -17,7 +17,7 @@ const SILENT_PERIODS: u32 = 3;
 
 struct Peer {
     protocols: Vec<Protocol>,
-    /// When it last advertised, or was last seen away.
+    /// When it last advertised.
     since: Duration,
 }
 
@@ -44,16 +44,11 @@ impl Adverts {
         true
     }
 
-    /// Forgets the silent, and gives the peers to tell now: newly connected ones, and each once a period.
-    /// `connected` is sorted.
+    /// Forgets those who are silent, or away and so may return with any release. Gives the peers to tell now:
+    /// newly connected ones, and each once a period. `connected` is sorted.
     pub fn due(&mut self, connected: &[PublicKey], now: Duration, period: Duration) -> Vec<PublicKey> {
         let is_connected = |key: &PublicKey| connected.binary_search(key).is_ok();
-        self.heard.retain(|key, peer| {
-            if !is_connected(key) {
-                peer.since = now;
-            }
-            now < peer.since + period * SILENT_PERIODS
-        });
+        self.heard.retain(|key, peer| is_connected(key) && now < peer.since + period * SILENT_PERIODS);
         self.told.retain(|key, told| is_connected(key) && now < *told + period);
         let due: Vec<_> = connected.iter().filter(|key| !self.told.contains_key(key)).copied().collect();
         self.told.extend(due.iter().map(|key| (*key, now)));
@@ -80,7 +75,7 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_that_is_away_counts_and_one_that_returns_silent_does_not() {
+    fn a_peer_that_is_away_or_silent_does_not_count() {
         let (peer, seconds, mut adverts) = (PublicKey([1; 32]), Duration::from_secs, Adverts::default());
         assert!(!adverts.hear(peer, b"\x01\0\0\0", seconds(0)));
         assert!(adverts.hear(peer, &Adverts::own(), seconds(0)));
@@ -88,9 +83,8 @@ mod tests {
         for (connected, now, is_told, is_known) in [
             (&[peer][..], 1, true, true),
             (&[peer], 2, false, true),
-            (&[], 500, false, true),
-            (&[peer], 501, true, true),
-            (&[peer], 530, true, false),
+            (&[], 3, false, false),
+            (&[peer], 4, true, false),
         ] {
             let due = adverts.due(connected, seconds(now), seconds(10));
             assert_eq!(
@@ -99,5 +93,8 @@ mod tests {
                 "{now}"
             );
         }
+        adverts.hear(peer, &Adverts::own(), seconds(5));
+        adverts.due(&[peer], seconds(35), seconds(10));
+        assert!(!adverts.has(&peer, Protocol::newest()));
     }
 }

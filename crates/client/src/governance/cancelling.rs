@@ -1,0 +1,103 @@
+//! Which change a cancellation is for, and the motion that can withdraw no other.
+
+use super::{Failure, Plan, Tally, drafting::joinable, nothing_pending};
+use stepwise_types::{
+    Height,
+    api::{Ending, Governance, PendingUpgrade, Scheduled},
+    governance::{Action, Authorization, ChangeKind, Motion},
+};
+
+/// An authorized change, pending or ended.
+struct Change {
+    name: Authorization,
+    lock_height: Height,
+    ending: Option<Ending>,
+}
+
+/// The changes that the chain still shows, the latest first.
+fn changes(chain: &Governance) -> Vec<Change> {
+    fn scheduled<T>(change: ChangeKind, terms: &Scheduled<T>) -> Change {
+        let name = Authorization { change, decision: terms.sequence };
+        Change { name, lock_height: terms.lock_height, ending: terms.ending }
+    }
+    let upgrade = |terms: &PendingUpgrade, ending| {
+        let name = Authorization { change: ChangeKind::Upgrade, decision: terms.sequence };
+        Change { name, lock_height: terms.lock_height, ending }
+    };
+    let all = [
+        chain.pending.as_ref().map(|pending| upgrade(pending, None)),
+        chain.ended.as_ref().map(|ended| upgrade(&ended.upgrade, Some(ended.ending))),
+        chain.rules.protocol_change.as_ref().map(|it| scheduled(ChangeKind::Protocol, it)),
+        chain.roster_change.as_ref().map(|it| scheduled(ChangeKind::Roster, it)),
+    ];
+    let mut changes = Vec::from_iter(all.into_iter().flatten());
+    changes.sort_by_key(|change| std::cmp::Reverse(change.name.decision));
+    changes
+}
+
+/// How the change that this decision authorized has ended, if the chain still shows it. A pending one has no ending.
+pub(super) fn ending_of(chain: &Governance, decision: u64) -> Option<Option<Ending>> {
+    changes(chain).into_iter().find(|change| change.name.decision == decision).map(|change| change.ending)
+}
+
+/// Cancels the latest change of this kind, or of any.
+pub(super) fn plan(chain: &Governance, kind: Option<ChangeKind>) -> Result<Plan, Failure> {
+    let all = changes(chain);
+    let named = Vec::from_iter(all.iter().filter(|it| kind.is_none_or(|kind| it.name.change == kind)));
+    let can_cancel = |change: &Change| change.ending.is_none() && chain.height < change.lock_height;
+    let Some(index) = named.iter().position(|change| can_cancel(change)) else {
+        return too_late(chain, &named);
+    };
+    let (target, later) = (named[index], &named[..index]);
+    // An upgrade must stay within reach while a later change waits for its height.
+    let is_plain = |later: &&Change| later.ending.is_none() && target.name.change == ChangeKind::Upgrade;
+    if let Some(later) = later.iter().find(|later| !is_plain(later)) {
+        let state = match later.ending {
+            None => "is locked in",
+            Some(Ending::Cancelled) => "is cancelled already",
+            Some(Ending::Enacted) => "is enacted",
+            Some(Ending::Lapsed) => "has lapsed",
+        };
+        return Err(Failure::Declined(format!(
+            "{} {state}. To cancel {} as well, name its kind with --change",
+            later.name, target.name
+        )));
+    }
+    // It is worth nothing after the lock height. By then only another cancellation can have ended its target.
+    let (chain_id, expires) = (chain.chain_id, target.lock_height);
+    if chain.rules.in_force().names_cancelled_change {
+        let action = Action::Withdraw(target.name);
+        let new = Motion { chain_id, sequence: chain.sequence, expires, action };
+        return Ok(Plan::Approve(joinable(chain, |open| open.action == new.action).unwrap_or(new)));
+    }
+    // This kind of motion withdraws the latest pending change that was authorized before its sequence number.
+    let later = all.iter().filter(|it| it.ending.is_none() && it.name.decision > target.name.decision);
+    let sequence = later.map(|it| it.name.decision).min().unwrap_or(chain.sequence);
+    let is_meant = |open: &Motion| {
+        (&open.action, open.expires) == (&Action::Cancel, expires)
+            && (target.name.decision + 1..=sequence).contains(&open.sequence)
+    };
+    let new = Motion { chain_id, sequence, expires, action: Action::Cancel };
+    Ok(Plan::Approve(joinable(chain, is_meant).unwrap_or(new)))
+}
+
+/// With nothing left to cancel, a request is a repeat only if nothing that it could mean went ahead.
+fn too_late(chain: &Governance, named: &[&Change]) -> Result<Plan, Failure> {
+    if let Some(Change { name, lock_height, .. }) = named.iter().find(|change| change.ending.is_none()) {
+        return Err(Failure::RuledOut(format!("{name} was locked in at height {lock_height}")));
+    }
+    let Some(latest) = named.first() else {
+        return Err(Failure::RuledOut("no such change is pending".into()));
+    };
+    let is_cancellation =
+        |action: &Action| *action == Action::Cancel || *action == Action::Withdraw(latest.name);
+    let cancelled =
+        chain.decisions.iter().find(|it| it.refusal.is_none() && is_cancellation(&it.motion.action));
+    let went_ahead =
+        |height| named.iter().any(|it| it.ending == Some(Ending::Enacted) && it.lock_height >= height);
+    match cancelled.filter(|it| latest.ending == Some(Ending::Cancelled) && !went_ahead(it.height)) {
+        Some(decision) => Ok(Plan::Done(Tally::decided(decision.clone(), chain.threshold))),
+        None if latest.name.change == ChangeKind::Upgrade => Err(Failure::RuledOut(nothing_pending(chain))),
+        None => Err(Failure::RuledOut(format!("{} has ended, and nothing is left to cancel", latest.name))),
+    }
+}

@@ -1,0 +1,198 @@
+//! Which motion an operator's request comes to.
+//!
+//! Operators who make the same request separately must get the same motion, or their approvals would never add up.
+//! One who comes after the decision, or repeats a request, must get none.
+
+use super::{Failure, Tally, cancelling, decision, view_after};
+use crate::{Client, Nodes};
+use stepwise_types::{
+    Height,
+    api::{Governance, PausedBy},
+    governance::{Action, ChangeKind, Decision, Motion},
+};
+
+/// A drafted motion expires at a multiple of this.
+const ROUND_BLOCKS: u64 = 100;
+
+/// For at least this many blocks after a call has run, a request for the same call counts as a repeat.
+const REPEAT_BLOCKS: u64 = 14_400;
+
+/// What an operator asks for.
+#[derive(Clone, Debug)]
+pub enum Wish {
+    /// Exactly this.
+    Exactly(Action),
+    /// This, where its height was given as so many blocks from now.
+    Ahead(Action, u64),
+    /// This call once more, after the decision with this number has run it.
+    Again(Action, u64),
+    /// To withdraw the pending change of this kind, or else the latest.
+    Cancel(Option<ChangeKind>),
+}
+
+/// What comes of a wish.
+#[derive(Clone, Debug)]
+pub enum Plan {
+    /// This motion needs approvals.
+    Approve(Motion),
+    /// An earlier decision has done it, and still stands.
+    Done(Tally),
+}
+
+/// What comes of a wish on the nodes' view `chain`. A new motion is open for `blocks` blocks, as in [`draft`].
+pub async fn plan(nodes: &Nodes, chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure> {
+    match wish {
+        Wish::Exactly(call @ Action::Call(_)) => check_repeat(nodes, chain, call, 0, blocks).await?,
+        Wish::Again(call, after) => check_repeat(nodes, chain, call, after.saturating_add(1), blocks).await?,
+        _ => {}
+    }
+    let doubt = match plan_on(chain, wish, blocks) {
+        Ok(Plan::Done(_)) => "this is decided already".to_owned(),
+        Err(Failure::RuledOut(reason)) => reason,
+        other => return other,
+    };
+    plan_on(&view_after(nodes, chain.height, &doubt).await?, wish, blocks)
+}
+
+/// Nothing tells a repeated request from one for a second run, so only the operator can say which it is.
+async fn check_repeat(
+    nodes: &Nodes,
+    chain: &Governance,
+    call: &Action,
+    from: u64,
+    blocks: u64,
+) -> Result<(), Failure> {
+    let since = chain.height.saturating_sub(blocks.max(REPEAT_BLOCKS));
+    for number in (from..chain.sequence).rev() {
+        let fetch = |client: Client| async move { decision(&client, chain, number).await };
+        let Decision { motion, height, refusal, .. } = nodes.retry(fetch).await?;
+        if height < since {
+            break;
+        }
+        if motion.action == *call && refusal.is_none() {
+            return Err(Failure::Declined(format!(
+                "this call was decided and ran at height {height}, so nothing more was signed. To run it once \
+                 more, give --again-after {number}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure> {
+    let (action, slack) = match wish {
+        Wish::Cancel(kind) => return cancelling::plan(chain, *kind),
+        Wish::Exactly(action) | Wish::Again(action, _) => (action, 0),
+        Wish::Ahead(action, ahead) => (action, ahead / 2),
+    };
+    // Whoever gave the same number of blocks a little earlier got a lower height.
+    let is_meant = |other: &Action| {
+        let earlier_by = action.height().unwrap_or(0).checked_sub(other.height().unwrap_or(0));
+        is_alike(action, other) && earlier_by.is_some_and(|blocks| blocks <= slack)
+    };
+    if let Some(decision) = standing(chain, is_meant) {
+        return Ok(Plan::Done(Tally::decided(decision.clone(), chain.threshold)));
+    }
+    let earliest = earliest_height(chain, action);
+    if let Some(height) = action.height().filter(|height| *height < earliest) {
+        return Err(Failure::Declined(format!(
+            "height {height} leaves too little notice: the earliest is {earliest}"
+        )));
+    }
+    let is_timely = |other: &Action| other.height().is_none_or(|height| height >= earliest);
+    if let Some(open) = joinable(chain, |other| is_meant(&other.action) && is_timely(&other.action)) {
+        return Ok(Plan::Approve(open));
+    }
+    let rival = joinable(chain, |other| is_alike(action, &other.action) && is_timely(&other.action));
+    if let (Wish::Ahead(..), Some(height)) = (wish, rival.and_then(|open| open.action.height())) {
+        return Err(Failure::Declined(format!(
+            "an open motion differs only in its height. Join it with --height {height}, or give another height \
+             without a plus"
+        )));
+    }
+    Ok(Plan::Approve(draft(chain, action.clone(), blocks)))
+}
+
+/// Whether two actions differ at most in their heights.
+fn is_alike(one: &Action, other: &Action) -> bool {
+    let timeless = |action: &Action| {
+        let mut action = action.clone();
+        match &mut action {
+            Action::Upgrade(terms) => terms.height = 0,
+            Action::Protocol(terms) => terms.height = 0,
+            Action::Roster(terms) => terms.height = 0,
+            _ => {}
+        }
+        action
+    };
+    timeless(one) == timeless(other)
+}
+
+/// Only new code may have the short notice of a repair.
+fn earliest_height(chain: &Governance, action: &Action) -> Height {
+    let full = if matches!(action, Action::Upgrade(_)) { 0 } else { chain.change_notice_blocks };
+    chain.height + 1 + chain.notice_blocks.max(full)
+}
+
+/// The recent decision for an action that `is_meant`, if what it did is still so.
+fn standing(chain: &Governance, is_meant: impl Fn(&Action) -> bool) -> Option<&Decision> {
+    let carried_out = Vec::from_iter(chain.decisions.iter().filter(|it| it.refusal.is_none()));
+    let index = carried_out.iter().position(|it| is_meant(&it.motion.action))?;
+    let (decision, migration, correction) = (carried_out[index], &chain.migration, chain.correction.as_ref());
+    let action = &decision.motion.action;
+    let stands = match action {
+        Action::Upgrade(_) | Action::Protocol(_) | Action::Roster(_) => {
+            cancelling::ending_of(chain, decision.number) == Some(None)
+        }
+        Action::Pause => migration.paused_by == Some(PausedBy::Operators),
+        Action::Resume => migration.ceiling.is_some() && migration.paused_by.is_none(),
+        Action::Pace(ceiling) => migration.ceiling == Some(*ceiling),
+        Action::Correct(terms) => correction.is_some_and(|it| {
+            it.terms == *terms && !it.is_stopped && !it.is_finished() && it.failure.is_none()
+        }),
+        Action::Call(_) | Action::Cancel | Action::Withdraw(_) => false,
+        Action::BlockWeight(_)
+        | Action::Hold(_)
+        | Action::Lift(_)
+        | Action::AddMembers(_)
+        | Action::RemoveMembers(_)
+        | Action::StopCorrection => true,
+    };
+    let is_undone = carried_out[..index].iter().any(|later| later.motion.action.undoes(action));
+    (stands && !is_undone).then_some(decision)
+}
+
+/// The open motion with the most approvals that `is_meant`, and that no later decision has outdated.
+pub(super) fn joinable(chain: &Governance, is_meant: impl Fn(&Motion) -> bool) -> Option<Motion> {
+    let is_current = |motion: &Motion| {
+        let unseen = chain.sequence.saturating_sub(motion.sequence) as usize;
+        let mut since = chain.decisions.iter().take(unseen).map(|it| &it.motion.action);
+        match motion.action {
+            // It was meant for an earlier migration.
+            Action::Pause | Action::Resume | Action::Pace(_) => !since.any(|it| {
+                matches!(it, Action::Upgrade(_)) && it.height() == chain.migration.enactment_height
+            }),
+            // It stays open after an addition, though nodes refuse it.
+            Action::RemoveMembers(_) if !chain.rules.in_force().orders_members => {
+                unseen <= chain.decisions.len() && !since.any(|it| motion.action.undoes(it))
+            }
+            _ => true,
+        }
+    };
+    let open = chain.motions.iter().filter(|open| open.motion.expires > chain.height);
+    let same = open.filter(|open| is_meant(&open.motion) && is_current(&open.motion));
+    same.max_by_key(|open| (open.approved_by.len(), open.hash)).map(|open| open.motion.clone())
+}
+
+/// The open motion for `action`, or a new one that is open for at least `blocks` blocks, but closes before the
+/// action's height. Its expiry is rounded, so that two who draft at once get the same motion.
+pub fn draft(chain: &Governance, action: Action, blocks: u64) -> Motion {
+    if let Some(open) = joinable(chain, |open| open.action == action) {
+        return open;
+    }
+    let mut expires = chain.height.saturating_add(blocks).div_ceil(ROUND_BLOCKS).saturating_mul(ROUND_BLOCKS);
+    if let Some(height) = action.height() {
+        expires = expires.min(height.saturating_sub(1));
+    }
+    Motion { chain_id: chain.chain_id, sequence: chain.sequence, expires, action }
+}

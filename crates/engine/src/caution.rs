@@ -1,0 +1,87 @@
+//! Messages that an older protocol allows, but that would do harm.
+//!
+//! Pools refuse them and leaders leave them out. A block that has one is still valid, since stored history may.
+
+use crate::{
+    Fault,
+    MessageError::{self, Early, Invalid, Stale},
+    State, System,
+    ballots::MAX_SUBJECTS,
+};
+use stepwise_state::MAX_VALUE_BYTES;
+use stepwise_types::{
+    encode,
+    governance::{Action, Approval, Message, Motion},
+    limits::MAX_ERROR_BYTES,
+};
+
+/// What the system record needs beside its open motions and the validators' reports.
+const OTHER_BYTES: usize = 32 << 10;
+
+/// A validator's key and obstacle.
+const REPORT_BYTES: usize = 40 + MAX_ERROR_BYTES;
+
+/// Motions up to this size, such as a hold or a cancellation, have some room to themselves.
+const SMALL_MOTION_BYTES: usize = 256;
+const SMALL_MOTIONS_ROOM: usize = 128 << 10;
+
+/// Whether a valid message is also harmless.
+pub(crate) fn caution(system: &System, message: &Message) -> Result<(), MessageError> {
+    let Message::Approval(approval) = message else { return Ok(()) };
+    if approval.motion.action == Action::Cancel {
+        check_cancellation(system, &approval.motion)?;
+    }
+    if system.rules().bounds_open_motions { Ok(()) } else { check_room(system, approval) }
+}
+
+/// A cancellation without a target must leave no doubt which change its signers meant. There is none if no later
+/// change was authorized, or if it expires at the deadline of the one that it would withdraw.
+pub(crate) fn check_cancellation(system: &System, motion: &Motion) -> Result<(), MessageError> {
+    let Some((target, deadline)) = system.latest_authorization(motion.sequence) else { return Ok(()) };
+    let latest = [
+        system.pending.as_ref().or(system.ended.as_ref().map(|ended| &ended.pending)).map(|it| it.sequence),
+        system.protocols.change.as_ref().map(|it| it.sequence),
+        system.v2.roster_change.as_ref().map(|it| it.sequence),
+    ];
+    if latest.into_iter().flatten().any(|sequence| sequence > target.decision) && motion.expires != deadline {
+        return Err(Stale(format!(
+            "it would cancel {target}, but may have been meant for a later change; draft it again with this release"
+        )));
+    }
+    Ok(())
+}
+
+/// A block that outgrows a record halts its leader.
+fn check_room(system: &System, approval: &Approval) -> Result<(), MessageError> {
+    let (ballots, motion) = (&system.ballots, &approval.motion);
+    if motion.action.subject().is_single() && ballots.remembered() >= MAX_SUBJECTS {
+        return Err(Early("the chain remembers too many decided motions, until some expire".into()));
+    }
+    if ballots.would_decide(approval, system.epoch.operators.len()) {
+        return Ok(());
+    }
+    let open = borsh::object_length(&ballots.open).unwrap_or(MAX_VALUE_BYTES);
+    let (own, validators) = (encode(approval).len(), system.epoch.validators.len());
+    let reserve = if encode(motion).len() > SMALL_MOTION_BYTES { SMALL_MOTIONS_ROOM } else { 0 };
+    // Both the pending upgrade and the ended one have reports.
+    if open + own + reserve + OTHER_BYTES + 2 * validators * REPORT_BYTES > MAX_VALUE_BYTES {
+        return Err(Early("the open motions have no more room, until some are decided or expire".into()));
+    }
+    Ok(())
+}
+
+impl State {
+    /// An old removal must not undo a newer addition, and only the decisions tell of those that an older protocol made.
+    /// Nor may a mistyped key pass for removed.
+    pub(crate) fn check_removal(&self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
+        let Message::Approval(Approval { motion, .. }) = message else { return Ok(Ok(())) };
+        let Action::RemoveMembers(keys) = &motion.action else { return Ok(Ok(())) };
+        for number in motion.sequence..self.system().ballots.sequence {
+            if self.decision(number)?.is_some_and(|it| motion.action.undoes(&it.motion.action)) {
+                return Ok(Err(Stale(format!("decision {number} has added one of its members since"))));
+            }
+        }
+        let stranger = keys.iter().find(|key| self.members().binary_search(key).is_err());
+        Ok(stranger.map_or(Ok(()), |key| Err(Invalid(format!("{key} is not a member")))))
+    }
+}

@@ -1,0 +1,199 @@
+"""Operators who come late, repeat themselves or ask a node that is behind, on a new chain and on one of 0.5.0."""
+
+import json
+import os
+import pty
+import subprocess
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from harness import HANG_SECONDS, PROGRAM, ROOT, RUNTIMES, Devnet, attempt, released, stepwise
+
+ALL = "--key=net/operators"
+V2 = f"--code={RUNTIMES}/marrow-v2.wasm"
+
+
+class Operators(Devnet):
+    def __init__(self, folder, founder):
+        self.folder, self.founder = folder, founder
+        self.by_founder("genesis", "generate", "--accounts=50", "--seed=7", "--out=genesis")
+        self.by_founder("devnet", "up", "--dir=net", "--genesis=genesis", "--block-time=300ms")
+        self.by_founder("devnet", "down", "--dir=net")
+        self.apis = [node["api"] for node in self.run("devnet", "up", "--dir=net")["nodes"]]
+
+    def by_founder(self, *arguments):
+        subprocess.run([self.founder, *arguments], cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
+
+    def upgrade(self, *arguments, nodes=None):
+        return attempt("upgrade", *arguments, "--node", nodes or self.apis[0], cwd=self.folder)
+
+    def each(self, *arguments):
+        """Has each operator in turn run a command, and gives the exit codes."""
+        return [self.upgrade(*arguments, f"--key=net/operators/{key}.key").returncode for key in range(4)]
+
+    def chain(self):
+        return self.run("upgrade", "status")
+
+    def reach(self, height):
+        self.status_when(f"block {height}", lambda status: status["height"] >= height)
+
+    def new_key(self):
+        return self.run("keys", "new", "--out", os.urandom(8).hex())["public"][0]
+
+
+@pytest.fixture(scope="module", params=[3, 2], ids=["protocol-3", "protocol-2"])
+def net(request, tmp_path_factory):
+    founder = PROGRAM if request.param == 3 else released("0.5.0")
+    with Operators(tmp_path_factory.mktemp("motions"), founder) as network:
+        assert network.chain()["protocol"] == request.param
+        yield network
+
+
+@contextmanager
+def cut_off(net):
+    """Gives the address of a node that shows governance as it is now, for ever."""
+    view = json.dumps(net.chain()).encode()
+
+    class Behind(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200 if self.path.startswith("/v1/upgrade") else 503)
+            self.end_headers()
+            self.wfile.write(view)
+
+        do_POST = do_GET
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Behind) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def test_a_motion_that_is_void_for_good_says_so(net):
+    net.run("upgrade", "add-members", net.new_key(), "--out=void.json")
+    motion = net.run("upgrade", "add-members", net.new_key(), "--out=short.json")
+    motion["expires"] = net.chain()["height"] + 30
+    (net.folder / "short.json").write_text(json.dumps(motion))
+    net.run("upgrade", "approve", "short.json", ALL)
+    net.reach(motion["expires"])
+    ended = net.upgrade("approve", "void.json", ALL)
+    assert ended.returncode == 3 and "is void" in ended.stderr, ended.stderr
+
+
+def test_operators_who_each_give_a_relative_height_join_and_the_late_one_starts_nothing(net):
+    assert net.each("propose", V2, "--height=+5000") == [0] * 4
+    chain = net.chain()
+    assert chain["pending"] and not chain["motions"]
+    assert net.each("cancel") == [0] * 4
+    chain = net.chain()
+    assert not chain["pending"] and not chain["motions"]
+
+
+def test_a_relative_height_does_not_join_a_motion_for_a_much_earlier_one(net):
+    net.run("upgrade", "propose", V2, "--height=+5000", "--key=net/operators/0.key")
+    ended = net.upgrade("propose", V2, "--height=+50000", ALL)
+    assert ended.returncode == 1 and "differs only in its height" in ended.stderr, ended.stderr
+
+
+def test_cancellations_reach_their_own_target_and_a_repeat_no_other(net):
+    net.run("upgrade", "roster", "--height=+5000", "--add-operator", net.new_key(), ALL)
+    for _ in range(2):
+        net.run("upgrade", "propose", V2, "--height=9000", ALL)
+        assert net.each("cancel") == [0, 0, 0, 1]
+        chain = net.chain()
+        assert not chain["pending"] and not chain["motions"] and not chain["roster_change"]["ending"]
+    net.run("upgrade", "propose", V2, "--height=9000", ALL)
+    net.run("upgrade", "cancel", "--change=roster", ALL)
+    chain = net.chain()
+    assert chain["pending"] and chain["roster_change"]["ending"] == "cancelled"
+    net.run("upgrade", "cancel", ALL)
+
+
+def test_a_node_that_is_behind_gives_no_verdict(net):
+    with cut_off(net) as behind:
+        both = f"{behind},{net.apis[0]}"
+        net.run("upgrade", "hold", ALL)
+        with cut_off(net) as holding:
+            net.run("upgrade", "lift", ALL)
+            assert net.upgrade("hold", ALL, "--timeout=2s", nodes=holding).returncode == 4
+        assert net.upgrade("hold", ALL, nodes=both).returncode == 0
+        assert net.chain()["held_calls"]
+    net.run("upgrade", "lift", ALL)
+    net.run("upgrade", "propose", f"--code={RUNTIMES}/marrow-v2-padded.wasm", "--height=9000", ALL)
+    with cut_off(net) as behind:
+        net.run("upgrade", "cancel", ALL)
+        net.run("upgrade", "propose", V2, "--height=9000", ALL)
+        assert net.upgrade("upload", V2, "--timeout=2s", nodes=behind).returncode == 4
+        assert net.upgrade("upload", V2, nodes=f"{behind},{net.apis[0]}").returncode == 0
+    net.run("upgrade", "cancel", ALL)
+
+
+def test_approvals_of_a_hold_that_has_been_lifted_do_not_report_success(net):
+    net.run("upgrade", "hold", "--out=hold.json", ALL)
+    net.run("upgrade", "lift", ALL)
+    ended = net.upgrade("approve", "hold.json", ALL)
+    assert ended.returncode == 3 and "undone" in ended.stderr, ended.stderr
+
+
+def test_a_mistyped_key_is_not_removed(net):
+    ended = net.upgrade("remove-members", net.new_key(), ALL)
+    assert ended.returncode == 1 and "is not a member" in ended.stderr, ended.stderr
+
+
+def test_a_module_whose_totals_nothing_checks_is_not_proposed(net):
+    ended = net.upgrade("propose", f"--code={ROOT}/runtimes/released/marrow-v2.wasm", "--height=9000", ALL)
+    assert ended.returncode == 1 and "stepwise-buckets" in ended.stderr, ended.stderr
+
+
+def test_a_hold_on_one_kind_is_refused_if_the_code_could_hide_it_in_a_batch(net):
+    if net.founder == PROGRAM:
+        net.run("upgrade", "hold", "--kind=transfer", ALL)
+        net.run("upgrade", "lift", ALL)
+        return
+    net.by_founder("devnet", "upgrade", "--dir=net", f"--code={ROOT}/runtimes/released/marrow-v2.wasm")
+    net.await_phase("finished")
+    ended = net.upgrade("hold", "--kind=transfer", ALL)
+    assert ended.returncode == 1 and "inside a batch" in ended.stderr, ended.stderr
+
+
+def test_a_call_runs_once_however_often_it_is_asked_for_unless_the_operators_say_again(net):
+    for module in ["marrow-v2", "marrow-v3"]:
+        height = net.run("devnet", "upgrade", "--dir=net", f"--code={RUNTIMES}/{module}.wasm")["height"]
+        net.reach(height)
+        net.await_phase("finished")
+    call = json.dumps({"add_currency": {"currency": "USD", "decimals": 2, "issuer": net.new_key()}})
+    assert net.each("call", call) == [0, 0, 0, 1]
+    number = net.chain()["sequence"] - 1
+    assert f"--again-after {number}" in net.upgrade("call", call, ALL).stderr
+    chain = net.chain()
+    assert (chain["sequence"], chain["motions"]) == (number + 1, [])
+    # The currency exists, so the second run fails.
+    assert net.upgrade("call", call, f"--again-after={number}", ALL).returncode == 3
+    assert net.chain()["sequence"] == number + 2
+
+
+def test_an_operator_with_eight_open_motions_keeps_no_other_approval_back(net):
+    for weight in range(8):
+        net.run("upgrade", "call", json.dumps({"open": weight}), "--key=net/operators/0.key")
+    assert net.run("upgrade", "hold", ALL, "--timeout=60s")["decision"]
+
+
+@pytest.fixture
+def proposal(tmp_path):
+    stepwise("keys", "new", "--out=keys", cwd=tmp_path)
+    motion = {"chain_id": "ab" * 32, "sequence": 0, "expires": 9, "action": "pause"}
+    (tmp_path / "motion.json").write_text(json.dumps(motion))
+    return [PROGRAM, "upgrade", "approve", "motion.json", "--key=keys", "--out=signed.json"]
+
+
+def test_somebody_at_a_terminal_is_asked_although_the_input_is_a_pipe(tmp_path, proposal):
+    keyboard, terminal = pty.openpty()
+    os.write(keyboard, b"n\n")
+    # `setsid --ctty` makes its input the controlling terminal.
+    command = ["setsid", "--ctty", "--wait", "sh", "-c", 'echo y | "$@"', "sh", *proposal]
+    ended = subprocess.run(
+        command, cwd=tmp_path, stdin=terminal, stderr=terminal, timeout=HANG_SECONDS, check=False
+    )
+    assert ended.returncode == 1 and b"Sign this?" in os.read(keyboard, 4096)
+    assert not (tmp_path / "signed.json").exists()
