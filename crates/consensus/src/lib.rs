@@ -30,7 +30,10 @@ mod voter;
 pub use app::{Ancestors, App};
 pub use comeback::{Birthmarks, Discard, Provenance, Wait};
 pub use network::{Link, Links, Network};
-pub use protocol::{Committee, Keys, Recovery, RecoveryFile, SignedRecovery, Term, Testimony};
+pub use protocol::{
+    Basis, Committee, Ending, Heard, Keys, Loss, Objection, Recovery, RecoveryFile, SignedRecovery, Term,
+    Testimony,
+};
 pub use voter::{Seat, StartingPoint, Status, Voter, Votes};
 
 /// Why a key, a genesis document, an address or a seal was refused.

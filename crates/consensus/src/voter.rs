@@ -52,7 +52,10 @@ impl Seat {
 }
 
 /// What a validator can tell a recovery of its own votes.
+#[derive(Clone)]
 pub struct Votes {
+    /// The term that the views are of.
+    pub term: crate::Term,
     /// Whether its record holds every vote that it cast above its last final block.
     pub is_intact: bool,
     /// The highest view in which it voted to finalize a block.
@@ -130,6 +133,21 @@ impl Network {
             self.origin.renew(self.origin.last_vote());
             self.past.lock().unused_from = Some(term + 1);
         }
+    }
+
+    /// What the vote record alone says, for a validator that cannot join the term. It has none of the blocks.
+    pub async fn recorded_votes(&self, committee: &Committee) -> Option<Votes> {
+        let term = committee.term();
+        let mut record = self.open_record(term.number()).await?;
+        let (prefix, mut witness) =
+            (term_prefix(&self.prefix(), term.number()), Witness::new(committee.members().len()));
+        record.read(self.context.child("recorded"), &prefix, committee, &mut witness).await;
+        record.compare(committee.own_view(self.origin.last_vote()));
+        let (view, final_view) =
+            (record.finalize.as_ref().map_or(0, |it| it.view().get()), witness.final_view());
+        let is_intact = self.origin.provenance == Provenance::Original
+            && is_complete(record.memory.complete_from, final_view);
+        Some(Votes { term, is_intact, view, final_view, is_whole: view == 0, blocks: Vec::new() })
     }
 
     async fn open_record(&self, term: u64) -> Option<Record> {
@@ -232,6 +250,11 @@ impl Network {
     }
 }
 
+/// Whether a record has every vote above the last final view.
+fn is_complete(complete_from: Option<u64>, final_view: u64) -> bool {
+    complete_from.is_some_and(|from| from <= final_view.max(comeback::MARGIN) + 1)
+}
+
 fn invalid_seal(header: &Header) -> Error {
     Error(format!("the seal of block {} is not valid in this term", header.height))
 }
@@ -287,7 +310,7 @@ impl Voter {
         comeback::say_stopped(&self.shared);
     }
 
-    /// Stops signing for good, unless it has voted to finalize a view above [`Votes::view`] meanwhile.
+    /// Stops signing for good, unless it has voted to finalize a view above this one.
     pub fn stop_unless_voted_above(&self, view: u64) -> bool {
         self.shared.gate.shut_unless_finalized_above(view)
     }
@@ -329,8 +352,14 @@ impl Voter {
         let (view, final_view) =
             (finalize.map_or(0, |it| it.view().get()), shared.witness.lock().final_view());
         let is_original = shared.is_original.load(Ordering::SeqCst);
-        let has_record =
-            shared.complete_from.lock().is_some_and(|from| from <= final_view.max(comeback::MARGIN) + 1);
-        Votes { is_intact: is_original && has_record, view, final_view, is_whole, blocks }
+        let has_record = is_complete(*shared.complete_from.lock(), final_view);
+        Votes {
+            term: shared.committee.term(),
+            is_intact: is_original && has_record,
+            view,
+            final_view,
+            is_whole,
+            blocks,
+        }
     }
 }

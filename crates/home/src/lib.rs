@@ -124,16 +124,16 @@ impl Home {
 
     /// Fills a home that has no state from a genesis folder, or from a snapshot of its own chain.
     pub fn seed(&self, snapshot: &Snapshot) -> Result<(), HomeError> {
-        let (_lock, data) = (self.lock()?, self.data()?);
+        let (_lock, data) = (self.lock_as_owner()?, self.data()?);
         let seeded =
             if snapshot.state().height() == 0 { data.found(snapshot) } else { data.restore(snapshot, false) };
         seeded.map(drop).map_err(at(&self.dir))
     }
 
-    /// Whether a stopped node has a state to start from.
-    pub fn has_state(&self) -> Result<bool, HomeError> {
+    /// Whether a stopped node has a state or blocks, which a seed would erase.
+    pub fn has_begun(&self) -> Result<bool, HomeError> {
         let _lock = self.lock()?;
-        Ok(self.data()?.state().is_some())
+        Ok(self.data()?.has_begun())
     }
 
     fn data(&self) -> Result<Data, HomeError> {

@@ -4,7 +4,7 @@ use crate::{GENESIS, Home, HomeError, at};
 use std::{
     fs::{self, File, OpenOptions, TryLockError},
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     process, thread,
     time::Duration,
@@ -21,6 +21,15 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub struct Lock(#[expect(dead_code, reason = "held for its lock")] File);
 
 impl Home {
+    /// Claims the home for a command that writes files which the node must then write too. So it refuses any user
+    /// but the home's, even root.
+    pub fn lock_as_owner(&self) -> Result<Lock, HomeError> {
+        let path = self.dir.join(GENESIS);
+        check_owner(fs::metadata(&path).map_err(at(&path))?.uid(), rustix::process::geteuid().as_raw())
+            .map_err(|reason| HomeError::new(&self.dir, reason))?;
+        self.lock()
+    }
+
     /// Claims the home for this process.
     pub fn lock(&self) -> Result<Lock, HomeError> {
         let path = self.dir.join(FILE);
@@ -47,6 +56,15 @@ impl Home {
     }
 }
 
+fn check_owner(owner: u32, caller: u32) -> Result<(), String> {
+    (owner == caller).then_some(()).ok_or_else(|| {
+        format!(
+            "it belongs to user {owner}, whose node could not use the files of user {caller}. Run the command as \
+             that user, with `sudo -u '#{owner}'`"
+        )
+    })
+}
+
 /// The process that holds a home, if one does.
 pub fn running_pid(dir: &Path) -> io::Result<Option<u32>> {
     let file = match File::open(dir.join(FILE)) {
@@ -67,4 +85,15 @@ pub fn running_chains() -> Vec<Hash> {
     let locks = open_files.filter_map(|file| file.read_link().ok()).filter(|file| file.ends_with(FILE));
     let documents = locks.filter_map(|lock| fs::read(lock.with_file_name(GENESIS)).ok());
     documents.filter_map(|text| Some(serde_json::from_slice::<Genesis>(&text).ok()?.chain_id())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn root_may_not_write_the_files_of_another_users_node() {
+        assert_eq!(check_owner(998, 998), Ok(()));
+        assert!(check_owner(998, 0).unwrap_err().contains("sudo -u '#998'"));
+    }
 }

@@ -27,11 +27,8 @@ pub enum Unavailable {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(tag = "cause", rename_all = "snake_case")]
 pub enum Halt {
-    /// It cannot reproduce a finalized block. It stays halted until a person has looked.
-    #[error(
-        "it cannot reproduce block {height}, finalized with root {finalized_root}: {reason}. \
-         Keep its log; `stepwise snapshot diff --home DIR` lists the keys that differ"
-    )]
+    /// It cannot reproduce a finalized block, or has met a second history. It stays halted until a person has looked.
+    #[error("{}", disagreement(*height, finalized_root, reason))]
     Disagreement {
         /// The block.
         height: Height,
@@ -54,7 +51,27 @@ pub enum Halt {
     },
 }
 
+/// Every release's record of a halt over [`stepwise_chain::Error::Conflict`] has these words.
+const TWO_HISTORIES: &str = "the validators have sealed two histories";
+
+fn disagreement(height: Height, finalized_root: &Hash, reason: &str) -> String {
+    match reason.contains(TWO_HISTORIES) {
+        true => {
+            format!("{reason}. Restore nothing over this home: it may hold the only copy of final payments")
+        }
+        false => format!(
+            "it cannot reproduce block {height}, finalized with root {finalized_root}: {reason}. \
+             Keep its log; `stepwise snapshot diff --home DIR` lists the keys that differ"
+        ),
+    }
+}
+
 impl Halt {
+    /// Whether the node has met a sealed history that lacks one of its own final blocks.
+    pub fn is_fork(&self) -> bool {
+        matches!(self, Self::Disagreement { reason, .. } if reason.contains(TWO_HISTORIES))
+    }
+
     /// The block at which the node halted.
     pub fn height(&self) -> Height {
         let (Self::Disagreement { height, .. } | Self::Fault { height, .. }) = self;

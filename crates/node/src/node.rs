@@ -5,6 +5,7 @@ use crate::{
     clock::Clock,
     condition::Condition,
     driver::{Driver, Head},
+    life::Recovering,
     pool::{Messages, Pool},
 };
 use parking_lot::Mutex;
@@ -39,6 +40,7 @@ pub struct Shared {
     pub(crate) heights: watch::Sender<Height>,
     /// The block that the next one will probably extend.
     pub(crate) head: watch::Sender<Option<Head>>,
+    pub(crate) recovering: Recovering,
     pub(crate) messages: Mutex<Messages>,
     pub(crate) condition: Mutex<Condition>,
 }
@@ -65,6 +67,7 @@ impl Node {
             pool: Pool::new(host.random()),
             heights: watch::Sender::new(0),
             head: watch::Sender::new(None),
+            recovering: Recovering::default(),
             messages: Mutex::default(),
             condition: Mutex::default(),
             host,
@@ -185,6 +188,9 @@ impl Node {
     pub async fn answer(&self, request: Request) -> Response {
         if request.is_bulk() {
             self.between_blocks(self.short_patience()).await;
+        }
+        if let Request::Proposal(part, index) = request {
+            return self.blocking(move |node| node.proposal_piece(part, index)).await;
         }
         self.blocking(move |node| {
             let Some((_, server)) = node.opened.get().filter(|_| !node.condition.lock().is_damaged()) else {

@@ -54,6 +54,7 @@ pub async fn serve(
     let app = Arc::new(App {
         names,
         recent: Recent::default(),
+        testimony: Default::default(),
         payments: Payments::default(),
         metrics: Metrics::new(),
         // A query may wait for the disk, so more of them run than there are cores.
@@ -78,6 +79,7 @@ struct App {
     node: Node,
     names: Names,
     recent: Recent,
+    testimony: routes::LastTestimony,
     payments: Payments,
     metrics: Metrics,
     queries: Turns,

@@ -6,7 +6,7 @@
 
 use super::{Data, Leases, reached};
 use crate::{
-    Disks, Error, Handover, History, Result, Snapshot,
+    Disks, Epochs, Error, Handover, History, Result, Snapshot,
     disks::{commit_state, holds, read_record, resume_download, wipe},
     epochs,
 };
@@ -71,7 +71,7 @@ impl Data {
 
     /// Marks the disks as having no state, and lets go of everything that could keep its files.
     fn withdraw(&self, marker: &[u8]) -> Result<()> {
-        if self.state().is_some() {
+        if self.has_begun() {
             let reached = self.0.disks.keep_reached()?;
             *self.0.discarded.lock() = reached;
         }
@@ -87,24 +87,57 @@ impl Data {
             return Err(Error::Refused(format!("the node already has state, at height {}", state.height())));
         }
         snapshot.check_founds(&self.0.genesis)?;
+        self.is_continued_by(snapshot)?;
         self.install(snapshot, true)
     }
 
-    /// Replaces the state with a snapshot of this chain. Unless `discard_newer`, it refuses to go back.
+    /// Whether the node has a state, or blocks that have outlived one.
+    pub fn has_begun(&self) -> bool {
+        self.state().is_some() || self.0.history.last() > Some(0)
+    }
+
+    /// Replaces the state with a snapshot of this chain. Unless `discard_newer`, it refuses what
+    /// [`Data::is_continued_by`] does.
     pub fn restore(&self, snapshot: &Snapshot, discard_newer: bool) -> Result<State> {
         snapshot.check_restores(&self.0.genesis)?;
-        let height = snapshot.state().height();
-        match self.0.history.last() {
-            Some(held) if held > height && !discard_newer => Err(Error::Refused(format!(
-                "the node has blocks up to height {held}, which is newer than the snapshot's {height}"
-            ))),
-            _ => self.install(snapshot, height == 0),
+        if !discard_newer {
+            self.is_continued_by(snapshot)?;
         }
+        self.install(snapshot, snapshot.state().height() == 0)
+    }
+
+    /// Whether the snapshot shows that its chain has every block of this node's. It refuses one that is older, or
+    /// of a history that lacks one of them. A snapshot that is far ahead shows neither.
+    pub fn is_continued_by(&self, snapshot: &Snapshot) -> Result<bool> {
+        let (height, held) = (snapshot.state().height(), self.0.history.last().unwrap_or(0));
+        if held > height {
+            return Err(Error::Refused(format!(
+                "the node has blocks up to height {held}, which is newer than the snapshot's {height}"
+            )));
+        }
+        if held == 0 {
+            return Ok(true);
+        }
+        let theirs = snapshot.history().header(held)?;
+        let agreed = self.check_terms(&self.epochs_with(snapshot)?);
+        match agreed.and_then(|()| theirs.iter().try_for_each(|header| self.check_agrees(header))) {
+            Err(Error::Conflict { height, .. }) => Err(Error::Refused(format!(
+                "the snapshot is of a history that lacks the node's final block {height}, so the node may hold the \
+                 only copy of some payments: see docs/disaster-recovery.md"
+            ))),
+            agreed => agreed.map(|()| theirs.is_some()),
+        }
+    }
+
+    /// The known terms, and those of the snapshot that have begun.
+    fn epochs_with(&self, snapshot: &Snapshot) -> Result<Epochs> {
+        let known = self.epochs();
+        known.extended(known.settled(snapshot.handovers(), snapshot.finality())?)
     }
 
     fn install(&self, snapshot: &Snapshot, founding: bool) -> Result<State> {
         let _writing = self.0.archive.lock();
-        let epochs = self.epochs().extended(snapshot.handovers().iter().filter(|_| !founding))?;
+        let epochs = if founding { self.epochs() } else { self.epochs_with(snapshot)? };
         if snapshot.finality().is_some_and(|it| !founding && !epochs.verify(&it.header, &it.seal)) {
             return Err(Error::Refused(
                 "the snapshot's seal is not that of the validators of its height".into(),

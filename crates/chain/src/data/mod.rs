@@ -94,7 +94,7 @@ impl Data {
         let history = History::open(disks.history.clone(), options.retention)?;
         let archive = options.archive.map(|dir| Archive::open(&dir, &history)).transpose()?;
         let data = Self(Arc::new(Shared {
-            discarded: Mutex::new(disks.discarded()?),
+            discarded: Mutex::new(if has_state { disks.discarded() } else { disks.reached() }?),
             epochs: RwLock::new(Epochs::load(&*disks.history, genesis)?),
             disks,
             genesis: genesis.clone(),

@@ -1,7 +1,7 @@
 //! A node's chain of trust. It only grows, outlives every state and history, and may run ahead of them.
 
 use super::Data;
-use crate::{Epochs, Error, Handover, Result};
+use crate::{Epochs, Error, Handover, Result, Sealed};
 use stepwise_consensus::{Recovery, SignedRecovery};
 use stepwise_types::{Hash, Header};
 
@@ -11,30 +11,44 @@ impl Data {
         self.0.epochs.read().clone()
     }
 
-    /// Checks the operators' recovery, and keeps it for good. It fails with [`Error::Conflict`] if this node
-    /// knows a final block that the recovery leaves out. A repeat does nothing.
-    pub fn adopt(&self, signed: SignedRecovery) -> Result<()> {
-        let (epoch, latest) = (signed.recovery.epoch, self.epochs().term().epoch);
-        if epoch < latest {
-            return Err(Error::Refused(format!(
-                "it recovers epoch {epoch}, and the chain has reached {latest}"
-            )));
-        }
-        self.learn(&[Handover::Recovery(signed)])
-    }
-
-    /// The same for any handovers, oldest first.
-    pub fn learn(&self, handovers: &[Handover]) -> Result<()> {
+    /// Checks recoveries that have sealed no block, and keeps them for good. It refuses them if they leave out a
+    /// block that this node knows to be final. Otherwise `end_term` has the last word, while no block can be committed.
+    pub fn adopt(&self, handovers: &[Handover], end_term: impl FnOnce() -> Result<()>) -> Result<()> {
         let _writing = self.0.archive.lock();
         let known = self.epochs();
         let extended = known.extended(handovers)?;
-        for handover in extended.handovers().filter(|handover| handover.term() > known.term()) {
+        if extended.term() == known.term() {
+            return Ok(());
+        }
+        self.check_terms(&extended).map_err(|error| match error {
+            Error::Conflict { height, .. } => {
+                Error::Refused(format!("block {height} is final, and the recovery leaves it out"))
+            }
+            error => error,
+        })?;
+        end_term()?;
+        self.keep_epochs(extended)
+    }
+
+    /// Checks the handovers of terms that have begun, oldest first, and keeps them for good. It fails with
+    /// [`Error::Conflict`] if they leave out a block that this node knows to be final. A repeat does nothing.
+    pub fn learn(&self, handovers: &[Handover]) -> Result<()> {
+        let _writing = self.0.archive.lock();
+        let extended = self.epochs().extended(handovers)?;
+        self.check_terms(&extended)?;
+        self.keep_epochs(extended)
+    }
+
+    /// Compares the history with those of these terms that are news.
+    pub(super) fn check_terms(&self, extended: &Epochs) -> Result<()> {
+        let known = self.epochs().term();
+        for handover in extended.handovers().filter(|handover| handover.term() > known) {
             self.check_agrees(handover.last())?;
             if let Some(signed) = handover.recovery() {
                 self.check_loses_nothing(&signed.recovery)?;
             }
         }
-        self.keep_epochs(extended)
+        Ok(())
     }
 
     fn check_loses_nothing(&self, recovery: &Recovery) -> Result<()> {
@@ -57,6 +71,20 @@ impl Data {
             tracing::info!(epoch = term.epoch, recoveries = term.recoveries, from, "learnt of a new term");
             *self.0.epochs.write() = epochs;
             self.forget_fenced();
+            self.forget_given_up()?;
+        }
+        Ok(())
+    }
+
+    /// The record of a block that the operators have given up would outrank those of the blocks in its place.
+    fn forget_given_up(&self) -> Result<()> {
+        let epochs = self.epochs();
+        let Some(Sealed { header, seal }) = self.0.disks.discarded()? else { return Ok(()) };
+        let gives_up =
+            |it: &SignedRecovery| it.recovery.may_lose_payments && it.recovery.end() < header.height;
+        let latest = epochs.latest().handover.as_ref().and_then(Handover::recovery);
+        if latest.is_some_and(gives_up) && !epochs.verify(&header, &seal) {
+            self.0.disks.history.remove(super::reached::FILE)?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ mod handover;
 pub use handover::Handover;
 
 use crate::{
-    Error, Result,
+    Error, Result, Sealed,
     disks::{read_record, write_record},
 };
 use borsh::BorshDeserialize;
@@ -134,11 +134,38 @@ impl Epochs {
                 let next = Arc::new(known.successor(handover)?);
                 return Ok(Self { tenures: known.tenures.iter().cloned().chain([next]).collect(), ..known });
             }
-            if known.handovers().any(|ours| ours.term() == term && !ours.agrees_with(handover)) {
+            let is_rival = |ours: &Handover| ours.term() == term && !ours.agrees_with(handover);
+            if known.handovers().any(is_rival) && !known.is_superseded(handover) {
                 return Err(refused(format!("epoch {} is known to have had another history", term.epoch)));
             }
             Ok(known)
         })
+    }
+
+    /// Whether this is a recovery whose term decides no height, since a later one goes on from the same block.
+    /// Validators that took two drafts with one number come together again that way.
+    fn is_superseded(&self, handover: &Handover) -> bool {
+        let supersedes = |ours: &Handover| ours.term() > handover.term() && ours.last() == handover.last();
+        handover.recovery().is_some() && self.handovers().filter(|it| it.recovery().is_some()).any(supersedes)
+    }
+
+    /// `handovers` without the recoveries at their end whose terms have not sealed the block `shown`. The operators'
+    /// signatures do not show that any validator took those, or that the chain did not go on without them.
+    pub(crate) fn settled<'a>(
+        &self,
+        handovers: &'a [Handover],
+        shown: Option<&Sealed>,
+    ) -> Result<&'a [Handover]> {
+        if !handovers.iter().any(|it| it.recovery().is_some() && it.term() > self.term()) {
+            return Ok(handovers);
+        }
+        let has_begun = |Tenure { committee, .. }: &Tenure| {
+            committee.term().recoveries == 0 || shown.is_some_and(|it| committee.verify(&it.header, &it.seal))
+        };
+        let extended = self.extended(handovers)?;
+        let begun = extended.tenures.iter().rev().find(|tenure| has_begun(tenure));
+        let term = begun.map_or(self.term(), |tenure| tenure.committee.term().max(self.term()));
+        Ok(&handovers[..handovers.iter().take_while(|it| it.term() <= term).count()])
     }
 
     fn successor(&self, handover: &Handover) -> Result<Tenure> {

@@ -21,9 +21,9 @@ use std::{
     fs,
     path::{Path, PathBuf},
 };
-use stepwise_engine::{Runtimes, State};
+use stepwise_engine::{Applied, ApplyError, Runtimes, State};
 use stepwise_state::Store;
-use stepwise_types::{Genesis, Hash, Header, Height};
+use stepwise_types::{Block, Genesis, Hash, Header, Height, Receipt};
 
 const MANIFEST: &str = "snapshot.json";
 const FORMAT: u32 = 1;
@@ -76,6 +76,8 @@ pub struct Snapshot {
     state: State,
     finality: Option<Sealed>,
     handovers: Vec<Handover>,
+    /// Whether the folder is of height 0, which needs no seal.
+    is_founding: bool,
 }
 
 impl Snapshot {
@@ -103,7 +105,16 @@ impl Snapshot {
             finality = first_seal(&history, state.header(), &epochs)?;
             handovers.extend(epochs.handovers().cloned());
         }
-        Ok(Self { dir, runtimes, store, history, state, finality, handovers })
+        Ok(Self {
+            is_founding: state.height() == 0,
+            dir,
+            runtimes,
+            store,
+            history,
+            state,
+            finality,
+            handovers,
+        })
     }
 
     /// Starts a snapshot with an empty store. `dir` may hold other things, such as `keys/`.
@@ -161,6 +172,20 @@ impl Snapshot {
         Ok(())
     }
 
+    /// Runs the next block on its state, in memory only, and gives the receipts. No seal shows that block to be final.
+    pub fn run(&mut self, block: &Block) -> Result<Vec<Receipt>> {
+        let Applied { state, receipts, .. } =
+            self.state.draft()?.apply(block).map_err(|error| match error {
+                ApplyError::Fault(fault) => fault.into(),
+                error => Error::Refused(format!(
+                    "block {} does not run on the snapshot: {error}",
+                    block.header.height
+                )),
+            })?;
+        self.state = state;
+        Ok(receipts)
+    }
+
     /// Writes a new snapshot in `dir`: height 0 of the chain that `genesis` founds on these accounts.
     pub fn found(&self, dir: impl AsRef<Path>, genesis: &Genesis) -> Result<()> {
         self.check_founds(genesis)?;
@@ -178,7 +203,7 @@ impl Snapshot {
         if theirs != ours {
             return Err(Error::Refused(format!("the snapshot is of chain {theirs}, and the node of {ours}")));
         }
-        if self.finality.is_none() {
+        if self.finality.is_none() && !self.is_founding {
             return Err(Error::Refused(
                 "the snapshot has no seal, so it may not be a state of the chain".into(),
             ));

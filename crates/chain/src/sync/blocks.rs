@@ -137,7 +137,9 @@ impl Peers {
     ) -> Result<T> {
         let patience = self.large_patience();
         let attempt = |peer| async move {
-            let (bytes, header) = (self.pieces(peer, part, header, patience).await?, header.clone());
+            let request = |index| Request::Piece { part, height: header.height, index };
+            let bytes = self.pieces(peer, request, header.height, part.max_bytes(), patience).await?;
+            let header = header.clone();
             // The hash comes first, because hostile bytes could decode to many times their size.
             let decode =
                 move |_: &Self| part.belongs_to(&header, &bytes).then(|| borsh::from_slice(&bytes).ok());
@@ -150,10 +152,17 @@ impl Peers {
     }
 
     /// Reads pieces until one is short.
-    async fn pieces(&self, peer: Peer, part: Part, header: &Header, patience: Duration) -> Attempt<Vec<u8>> {
-        let (height, mut bytes) = (header.height, Vec::new());
-        for index in 0..=(part.max_bytes() / PIECE_BYTES) as u32 {
-            match self.ask_large(peer, Request::Piece { part, height, index }, patience).await? {
+    pub(super) async fn pieces(
+        &self,
+        peer: Peer,
+        request: impl Fn(u32) -> Request,
+        height: Height,
+        max_bytes: usize,
+        patience: Duration,
+    ) -> Attempt<Vec<u8>> {
+        let mut bytes = Vec::new();
+        for index in 0..=(max_bytes / PIECE_BYTES) as u32 {
+            match self.ask_large(peer, request(index), patience).await? {
                 Response::Piece(piece) if piece.len() == PIECE_BYTES => bytes.extend(piece),
                 Response::Piece(piece) if bytes.is_empty() => return Ok(piece),
                 Response::Piece(piece) => return Ok([bytes, piece].concat()),

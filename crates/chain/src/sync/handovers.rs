@@ -1,13 +1,15 @@
 //! Following changes of validators, and checking seals against them.
 
 use super::{
-    Peers, Request, Response, Sealed,
+    Peers, ProposalPart, Request, Response, Sealed,
     peers::{Attempt, Miss, Peer},
 };
-use crate::{Error, Result};
+use crate::{Error, Handover, Result};
+use borsh::BorshDeserialize;
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
-use stepwise_consensus::Term;
+use stepwise_consensus::{Basis, Term};
+use stepwise_types::{Block, api::MAX_RECOVERY_BYTES};
 
 /// The most peers that are asked for handovers at once. One honest one is enough.
 const ASKED_PEERS: usize = 16;
@@ -15,38 +17,96 @@ const ASKED_PEERS: usize = 16;
 /// How long the others have, once one peer has answered.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(1);
 
+/// Signed recoveries that a peer has taken, and that it shows no sealed block of.
+pub struct Proposal {
+    peer: Peer,
+    /// Oldest first. They follow the known terms.
+    pub handovers: Vec<Handover>,
+}
+
 impl Peers {
     /// Asks several peers for later terms than those known. Checking a seal asks only its sender, and only if
-    /// it fails. This also finds a recovery that no block has followed, and a change that one peer hides.
+    /// it fails. This also finds a change that one peer hides.
     pub async fn learn_terms(&self) -> Result<()> {
+        self.proposals().await.map(drop)
+    }
+
+    /// The same, and gives the recoveries that it did not learn, since no block has followed them.
+    pub async fn proposals(&self) -> Result<Vec<Proposal>> {
         let asked = self.ranked(self.everyone()).into_iter().filter(|&peer| self.is_reachable(peer));
-        let ask = |peer| async move { (peer, self.learn_from(peer).await) };
+        let ask = |peer| async move { (peer, self.learn_from(peer, None).await) };
         let mut answers = FuturesUnordered::from_iter(asked.take(ASKED_PEERS).map(ask));
-        let mut patience = self.large_patience();
+        let (mut patience, mut proposals) = (self.large_patience(), Vec::new());
         while let Some(Some((peer, learnt))) = self.host().timeout(patience, answers.next()).await {
             match learnt {
-                Ok(()) => patience = STRAGGLER_PATIENCE,
+                Ok(handovers) => {
+                    patience = STRAGGLER_PATIENCE;
+                    proposals.extend((!handovers.is_empty()).then_some(Proposal { peer, handovers }));
+                }
                 Err(Miss::Final(error)) => return Err(error),
                 Err(Miss::False(_)) => drop(self.judge(peer, &learnt)),
                 // A peer of 0.4.0 does not know the question.
                 Err(_) => {}
             }
         }
-        Ok(())
+        Ok(proposals)
     }
 
-    async fn learn_from(&self, peer: Peer) -> Attempt<()> {
+    /// The basis of a proposal's last recovery. The caller checks it.
+    pub async fn basis(&self, proposal: &Proposal) -> Result<Basis> {
+        self.part_of(proposal, ProposalPart::Basis, 0).await
+    }
+
+    /// The blocks that it keeps. The caller checks them.
+    pub async fn kept_blocks(&self, proposal: &Proposal) -> Result<Vec<Arc<Block>>> {
+        let blocks: Vec<Block> = self.part_of(proposal, ProposalPart::Blocks, MAX_RECOVERY_BYTES / 2).await?;
+        Ok(blocks.into_iter().map(Arc::new).collect())
+    }
+
+    /// It takes one piece, and as many more as `more_bytes` fill.
+    async fn part_of<T: BorshDeserialize + Send + 'static>(
+        &self,
+        &Proposal { peer, .. }: &Proposal,
+        part: ProposalPart,
+        more_bytes: usize,
+    ) -> Result<T> {
+        let fetch = async {
+            let request = |index| Request::Proposal(part, index);
+            let bytes = self.pieces(peer, request, 0, more_bytes, self.large_patience()).await?;
+            let decoded = self.blocking(move |_| borsh::from_slice(&bytes).ok()).await;
+            decoded.ok_or(Miss::Failed("its copy of the recovery is damaged".to_owned()))
+        };
+        let fetched = fetch.await;
+        let reason = self.judge(peer, &fetched);
+        fetched.map_err(|_| Error::Retry(reason))
+    }
+
+    /// Learns a peer's terms, as far as the block that it has `shown`, or else its tip, settles them. It gives the rest.
+    async fn learn_from(&self, peer: Peer, mut shown: Option<Sealed>) -> Attempt<Vec<Handover>> {
         loop {
             let known @ Term { epoch, recoveries } = self.epochs().term();
             let request = Request::Handovers { epoch, recoveries };
-            let handovers = match self.ask(peer, request).await? {
-                Response::Handovers(handovers) if handovers.is_empty() => return Ok(()),
+            let mut handovers = match self.ask(peer, request).await? {
+                Response::Handovers(handovers) if handovers.is_empty() => return Ok(handovers),
                 Response::Handovers(handovers) => handovers,
                 other => return Err(Miss::of(other, 0)),
             };
-            match self.blocking(move |peers| peers.learn(&handovers)).await {
-                Ok(()) if self.epochs().term() > known => {}
-                Ok(()) | Err(Error::Refused(_)) => {
+            if shown.is_none()
+                && handovers.iter().any(|handover| handover.recovery().is_some())
+                && let Ok(Response::Tip(tip)) = self.ask(peer, Request::Tip).await
+            {
+                shown = tip.map(|tip| *tip);
+            }
+            let evidence = shown.clone();
+            let learn = move |peers: &Self| {
+                let settled = peers.epochs().settled(&handovers, evidence.as_ref())?.len();
+                peers.learn(&handovers[..settled])?;
+                Ok(handovers.split_off(settled))
+            };
+            match self.blocking(learn).await {
+                Ok(_) if self.epochs().term() > known => {}
+                Ok(proposed) if !proposed.is_empty() => return Ok(proposed),
+                Ok(_) | Err(Error::Refused(_)) => {
                     return Err(Miss::False("its handovers do not follow from the known validators"));
                 }
                 Err(error) => return Err(error.into()),
@@ -74,7 +134,7 @@ impl Peers {
         if check().await {
             return Ok(());
         }
-        if let Err(Miss::Final(error)) = self.learn_from(peer).await {
+        if let Err(Miss::Final(error)) = self.learn_from(peer, blocks.last().cloned()).await {
             return Err(error.into());
         }
         if self.epochs().term() > known && check().await { Ok(()) } else { Err(Miss::False(lie)) }

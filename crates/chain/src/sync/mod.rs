@@ -22,7 +22,10 @@ mod trial;
 
 pub use blocks::Tip;
 pub use differences::{Difference, Differences};
+pub use handovers::Proposal;
 pub use import::Transfer;
 pub use peers::{Peers, Source, SourceError, fetch_genesis};
-pub use protocol::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, Request, Response, Sealed};
+pub use protocol::{
+    MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, ProposalPart, Request, Response, Sealed,
+};
 pub use server::Server;

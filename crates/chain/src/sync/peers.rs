@@ -217,6 +217,12 @@ impl Peers {
         standing.final_height = standing.final_height.max(height);
     }
 
+    /// Takes that back for the heights that a recovery has given up.
+    pub fn forget_final_above(&self, height: Height) {
+        let mut standing = self.0.standing.lock();
+        standing.final_height = standing.final_height.min(height);
+    }
+
     pub(super) fn final_height(&self) -> Height {
         self.0.standing.lock().final_height
     }

@@ -2,7 +2,7 @@
 
 use crate::{Error, Handover, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use stepwise_state::{Chunk, ChunkId, Marks, Roots};
+use stepwise_state::{Chunk, ChunkId, DiskFile, Marks, Roots};
 use stepwise_types::{
     Genesis, Header, Height, Seal, encoded_body_hash, encoded_receipts_hash,
     limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_TRANSACTIONS_BYTES},
@@ -115,6 +115,17 @@ pub enum Request {
         /// Its recoveries.
         recoveries: u8,
     },
+    /// A piece, from 0, of what came with the peer's latest recovery. A peer before 0.6.0 refuses it.
+    Proposal(ProposalPart, u32),
+}
+
+/// What a validator needs of a recovery, besides its handover, until its term has sealed a block.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ProposalPart {
+    /// The encoded basis.
+    Basis,
+    /// The encoded blocks that it keeps.
+    Blocks,
 }
 
 /// A peer's answer.
@@ -132,7 +143,7 @@ pub enum Response {
     Tip(Option<Box<Sealed>>),
     /// Answers [`Request::Headers`] and [`Request::Window`].
     Headers(Vec<(Header, Option<Seal>)>),
-    /// Answers [`Request::Piece`] and [`Request::FirstCode`].
+    /// Answers [`Request::Piece`], [`Request::Proposal`] and [`Request::FirstCode`].
     Piece(Vec<u8>),
     /// Answers [`Request::Lease`].
     Offer(Box<Offer>),
@@ -155,6 +166,14 @@ impl Request {
 }
 
 impl Response {
+    /// The piece of a file with this index.
+    pub fn piece_of(file: &dyn DiskFile, index: u32) -> std::io::Result<Self> {
+        let (size, start) = (file.size()?, u64::from(index) * PIECE_BYTES as u64);
+        let mut piece = vec![0; size.saturating_sub(start).min(PIECE_BYTES as u64) as usize];
+        file.read_at(start.min(size), &mut piece)?;
+        Ok(Self::Piece(piece))
+    }
+
     /// Reads a response from a peer's bytes.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         decode(bytes, "response", MAX_RESPONSE_BYTES)

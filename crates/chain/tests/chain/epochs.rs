@@ -147,6 +147,10 @@ fn usurper(host: &Host, data: &Data) -> Arc<dyn Source> {
     })
 }
 
+fn adopt(data: &Data, signed: SignedRecovery) -> Result<(), Error> {
+    data.adopt(&[Handover::Recovery(signed)], || Ok(()))
+}
+
 #[test]
 fn blocks_states_and_snapshots_are_checked_through_several_changes() {
     for later_blocks in [0, 2] {
@@ -217,7 +221,8 @@ fn no_evidence_replaces_a_known_change_or_skips_one() {
     let (known, first) = (real.epochs(), Epochs::new(&GENESIS).unwrap());
     assert!(matches!(known.extended(rival.epochs().handovers()), Err(Error::Refused(_))));
     assert!(matches!(first.extended(known.handovers().skip(1)), Err(Error::Refused(_))));
-    assert!(matches!(real.adopt(old_operators.clone()), Err(Error::Refused(_))));
+    adopt(&real, old_operators.clone()).unwrap();
+    assert_eq!(real.epochs().encoded(), known.encoded());
     assert_eq!(known.extended([&Handover::Recovery(old_operators)]).unwrap().encoded(), known.encoded());
 }
 
@@ -289,31 +294,99 @@ fn a_recovery_fences_off_the_old_term_but_for_the_blocks_that_it_keeps() {
     let (ahead, old_term) = (machine.copy().run().unwrap(), data.epochs().latest().committee.clone());
     blocks(&ahead, 1);
     let kept = ahead.sealed().unwrap();
-    assert!(matches!(ahead.adopt(recovery(&data, &[])), Err(Error::Conflict { theirs: None, .. })));
+    assert!(matches!(adopt(&ahead, recovery(&data, &[])), Err(Error::Refused(_))));
+    let begun = [Handover::Recovery(recovery(&data, &[]))];
+    assert!(matches!(ahead.learn(&begun), Err(Error::Conflict { theirs: None, .. })));
 
     let (signed, mut unsigned) = (recovery(&data, &[&kept.header]), recovery(&data, &[]));
     unsigned.approvals.pop();
-    assert!(matches!(data.adopt(unsigned), Err(Error::Refused(_))));
-    data.adopt(signed.clone()).unwrap();
-    data.adopt(signed).unwrap();
+    assert!(matches!(adopt(&data, unsigned), Err(Error::Refused(_))));
+    adopt(&data, signed.clone()).unwrap();
+    adopt(&data, signed).unwrap();
     let state = data.state().unwrap();
     let other = state.draft().unwrap().propose(0, 999, Vec::new(), Vec::new(), &|| true).unwrap();
     assert!(matches!(data.commit(&other.block, &other.applied, None), Err(Error::Conflict { .. })));
 
-    // It spreads before any block has followed it.
-    simulate(0, async |host| {
-        let peers = peers(host, [honest(host, &data)]);
-        peers.attach(&ahead);
-        peers.learn_terms().await.unwrap();
-    });
+    // It binds others once a block has followed it.
+    let learn = || {
+        simulate(0, async |host| {
+            let peers = peers(host, [honest(host, &data)]);
+            peers.attach(&ahead);
+            peers.proposals().await.unwrap().len()
+        })
+    };
+    assert_eq!((learn(), ahead.epochs().term().recoveries), (1, 0));
+    blocks(&data, 1);
+    assert_eq!((learn(), ahead.epochs().term().recoveries), (0, 1));
     let (epochs, later) = (ahead.epochs(), next(&ahead, Vec::new()).block.header);
     assert!(epochs.verify(&kept.header, &kept.seal) && !epochs.verify(&later, &seal(&old_term, &later)));
 
-    blocks(&data, 1);
     approach_a_change(&data);
     blocks(&data, 2);
     let tip = simulate(0, async |host| peers(host, [honest(host, &data)]).tip(1).await.unwrap());
     assert_eq!(tip.sealed, data.sealed());
+}
+
+fn snapshot_of(data: &Data) -> (TempDir, Snapshot) {
+    let dir = TempDir::new().unwrap();
+    let save = async |host: &Host| {
+        peers(host, [honest(host, data)]).save(dir.path(), RUNTIMES.clone(), &|_| {}).await
+    };
+    let snapshot = simulate(0, save).unwrap();
+    (dir, snapshot)
+}
+
+#[test]
+fn a_restore_refuses_a_higher_history_that_lacks_a_final_block_and_says_when_it_cannot_tell() {
+    for is_recovered in [false, true] {
+        let (ours, theirs) = (founded().run().unwrap(), founded().run().unwrap());
+        let other = ours.state().unwrap().draft().unwrap().propose(0, 999, Vec::new(), Vec::new(), &|| true);
+        let Proposal { block, applied, .. } = other.unwrap();
+        ours.commit(&block, &applied, Some(&seal(&ours.epochs().latest().committee, &block.header))).unwrap();
+        if is_recovered {
+            adopt(&theirs, recovery(&theirs, &[])).unwrap();
+        }
+        let is_refused = || matches!(ours.restore(&snapshot_of(&theirs).1, false), Err(Error::Refused(_)));
+        blocks(&theirs, 3);
+        assert!(is_refused());
+        blocks(&theirs, 2 * stepwise_types::limits::EXPIRY_WINDOW);
+        assert!(if is_recovered {
+            is_refused()
+        } else {
+            !ours.is_continued_by(&snapshot_of(&theirs).1).unwrap()
+        });
+        assert_eq!(ours.history().header(1).unwrap(), Some(block.header));
+        ours.restore(&snapshot_of(&theirs).1, true).unwrap();
+    }
+}
+
+#[test]
+fn blocks_that_outlived_their_state_are_not_seeded_over_and_a_restore_remembers_them() {
+    let machine = founded();
+    blocks(&machine.run().unwrap(), 3);
+    machine.state.list().unwrap().iter().for_each(|name| machine.state.remove(name).unwrap());
+    let (data, (_dir, folder)) = (machine.run().unwrap(), genesis_folder());
+    assert_eq!(data.reached().unwrap().header.height, 3);
+    assert!(data.has_begun() && matches!(data.found(&folder), Err(Error::Refused(_))));
+    data.restore(&folder, true).unwrap();
+    drop(data);
+    assert_eq!(machine.run().unwrap().reached().unwrap().header.height, 3);
+}
+
+#[test]
+fn a_block_that_was_given_up_does_not_hide_the_one_in_its_place() {
+    let (machine, (_dir, folder)) = (founded(), genesis_folder());
+    let data = machine.run().unwrap();
+    blocks(&data, 5);
+    data.restore(&folder, true).unwrap();
+    let mut signed = recovery(&data, &[]);
+    signed.recovery.may_lose_payments = true;
+    operators().iter().for_each(|key| signed.approve(key));
+    adopt(&data, signed).unwrap();
+    blocks(&data, 2);
+    data.restore(&folder, true).unwrap();
+    drop(data);
+    assert_eq!(machine.run().unwrap().reached().unwrap().header.height, 2);
 }
 
 #[test]

@@ -65,6 +65,7 @@ fn requests() {
         (Request::Lease(Some(7)), "06010700000000000000"),
         (Request::Changes(7, id.clone(), Default::default()), "0807000000000000000000000000000000000000"),
         (Request::Handovers { epoch: 7, recoveries: 1 }, "09070000000000000001"),
+        (Request::Proposal(stepwise_chain::ProposalPart::Blocks, 2), "0a0102000000"),
         (Request::Chunk(7, id), "07070000000000000000000000000000"),
     ];
     for (request, expected) in requests {

@@ -71,3 +71,13 @@ fn a_check_notices_a_changed_cut_or_missing_file() {
         fs::write(&path, bytes).unwrap();
     }
 }
+
+#[test]
+fn the_next_block_runs_on_a_snapshot_and_leaves_its_folder_alone() {
+    let (dir, mut snapshot) = saved(MIGRATING);
+    assert!(matches!(snapshot.run(&CHAIN.block(MIGRATING + 2).0), Err(Error::Refused(_))));
+    let block = &CHAIN.block(MIGRATING + 1).0;
+    assert_eq!(stepwise_types::receipts_hash(&snapshot.run(block).unwrap()), block.header.receipts_hash);
+    assert_state(snapshot.state(), MIGRATING + 1);
+    assert_state(Snapshot::open(dir.path(), RUNTIMES.clone()).unwrap().state(), MIGRATING);
+}

@@ -5,16 +5,16 @@ use crate::{
     files::write_json,
     output::{Exit, Output},
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use serde_json::json;
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 use stepwise_client::{files::read_text, keys};
-use stepwise_consensus::{Recovery, RecoveryFile};
-use stepwise_types::{Hash, api::MAX_RECOVERY_BYTES};
-
-const LOSS: &str =
-    "too few vote records are intact to rule out that later blocks were final, so payments may be lost";
+use stepwise_consensus::{Ending, Objection, Recovery, RecoveryFile, Testimony};
+use stepwise_types::{Hash, api::MAX_RECOVERY_BYTES, quorum};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -65,66 +65,136 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let mut file = read(&file)?;
             for key in keys::read(&key)? {
                 ensure!(file.operators.contains(&key.public()), "{} is not an operator's key", key.public());
-                file.signed.approve(&key);
+                file.approve(&key);
             }
             (file, out, accept_loss)
         }
         Command::Apply { files, nodes } => return print(&apply(&files, &nodes).await?, output),
     };
-    let refusal = format!("{LOSS}. Bring back more of the old disks, or give --accept-loss");
-    ensure!(accept_loss || !file.signed.recovery.may_lose_payments, Exit::CheckFailed(refusal));
+    if let Some(loss) = file.loss().filter(|_| !accept_loss) {
+        bail!(Exit::CheckFailed(format!("{loss}. Bring back more of the old disks, or give --accept-loss")));
+    }
     write_json(&out, &file)?;
     print(&file, output)
 }
 
 fn read(path: &Path) -> Result<RecoveryFile> {
-    serde_json::from_str(&read_text(path, MAX_RECOVERY_BYTES)?)
-        .with_context(|| format!("{} is not a recovery", path.display()))
+    let file: RecoveryFile = serde_json::from_str(&read_text(path, MAX_RECOVERY_BYTES)?)
+        .with_context(|| format!("{} is not a recovery", path.display()))?;
+    file.basis().with_context(|| path.display().to_string())?;
+    Ok(file)
 }
 
 /// A node that is named must answer, since it may be the only one that holds the last block.
-async fn draft(nodes: &NodeUrls, chain_id: Hash) -> Result<RecoveryFile> {
+async fn testimonies(nodes: &NodeUrls, chain_id: Hash) -> Result<Vec<Testimony>> {
     let testimonies = join_all(nodes.clients.iter().map(|client| client.testimony())).await;
     let testimonies = testimonies.into_iter().collect::<Result<Vec<_>, _>>()?;
     for (client, testimony) in nodes.clients.iter().zip(&testimonies) {
-        let record = if testimony.is_intact { "an intact" } else { "no intact" };
-        eprintln!("{} holds block {}, and {record} vote record", client.url(), testimony.last.height);
         ensure!(testimony.chain_id == chain_id, "{} is on chain {}", client.url(), testimony.chain_id);
     }
-    Ok(RecoveryFile::draft(&testimonies).map_err(|error| Exit::CheckFailed(error.to_string()))?)
+    Ok(testimonies)
+}
+
+async fn draft(nodes: &NodeUrls, chain_id: Hash) -> Result<RecoveryFile> {
+    let testimonies = testimonies(nodes, chain_id).await?;
+    for (client, testimony) in nodes.clients.iter().zip(&testimonies) {
+        let record = if testimony.is_intact { "an intact" } else { "no intact" };
+        eprintln!("{} holds block {}, and {record} vote record", client.url(), testimony.last.height);
+    }
+    let refused = |error: stepwise_consensus::Error| Exit::CheckFailed(error.to_string());
+    let ending = Ending::of(&testimonies).map_err(refused)?;
+    let file = ending.draft().map_err(refused)?;
+    ending.doubts.iter().for_each(|doubt| eprintln!("In doubt: {doubt}"));
+    Ok(file)
 }
 
 async fn apply(files: &[PathBuf], nodes: &NodeUrls) -> Result<RecoveryFile> {
     let mut file = read(&files[0])?;
     for path in &files[1..] {
-        let other = read(path)?.signed;
-        ensure!(other.recovery == file.signed.recovery, "{} is of another draft", path.display());
-        file.signed.approvals.extend(other.approvals);
+        ensure!(file.merge(read(path)?), "{} is of another draft", path.display());
     }
-    file.signed.approvals.sort();
-    file.signed.approvals.dedup();
-    let missing = file.signed.missing(&file.operators);
+    let missing = file.missing();
     ensure!(missing == 0, Exit::CheckFailed(format!("{missing} more operators must sign it")));
-    let verdicts = join_all(nodes.clients.iter().map(|client| client.recover(&file))).await;
-    verdicts.into_iter().collect::<Result<(), _>>()?;
+    let testimonies = testimonies(nodes, file.signed.recovery.chain_id).await?;
+    let verdicts = testimonies.iter().map(|word| foresee(word, &file)).collect::<Result<Vec<_>>>()?;
+    let mut willing = Vec::new();
+    for (client, verdict) in nodes.clients.iter().zip(&verdicts) {
+        match verdict {
+            Ok(()) => willing.push(client),
+            Err(objection) => eprintln!("{} does not take it: {objection}", client.url()),
+        }
+    }
+    check_worth_sending(&file, &testimonies, &verdicts)
+        .map_err(|reason| Exit::CheckFailed(format!("nothing was sent, since {reason}")))?;
+
+    let answers = join_all(willing.iter().map(|client| client.recover(&file))).await;
+    for (client, answer) in willing.iter().zip(&answers) {
+        match answer {
+            Ok(()) => eprintln!("{} has taken it", client.url()),
+            Err(error) => eprintln!("{} has not taken it: {error}", client.url()),
+        }
+    }
+    answers.into_iter().collect::<Result<(), _>>()?;
     Ok(file)
 }
 
+/// What a node will say to a recovery, by its testimony.
+fn foresee(word: &Testimony, file: &RecoveryFile) -> Result<Result<(), Objection>> {
+    let recovery = &file.signed.recovery;
+    let (theirs, ours) = ((word.epoch, word.recoveries), (recovery.epoch, recovery.number));
+    Ok(match word.weigh(recovery, file.basis()?) {
+        _ if word.recovery == Some(recovery.hash()) => word.identity.map(drop).ok_or(Objection::NoValidator),
+        _ if theirs >= ours => Err(Objection::Ahead("it is in another or a later term".to_owned())),
+        Ok(()) if word.recoveries.saturating_add(1) < recovery.number => {
+            Err(Objection::Behind(recovery.last.height))
+        }
+        verdict => verdict,
+    })
+}
+
+/// A validator that takes a recovery never returns to the old term, so it must not be left alone in the new one.
+fn check_worth_sending(
+    file: &RecoveryFile,
+    testimonies: &[Testimony],
+    verdicts: &[Result<(), Objection>],
+) -> Result<(), String> {
+    if verdicts.iter().any(|verdict| matches!(verdict, Err(Objection::Ahead(_)))) {
+        return Err("the draft no longer holds".to_owned());
+    }
+    let willing =
+        Vec::from_iter(testimonies.iter().zip(verdicts).filter(|(_, it)| it.is_ok()).map(|it| it.0));
+    let validators = willing.first().ok_or("no validator that was named can take it")?.validators as usize;
+    let lost = file.basis.iter().flat_map(|basis| &basis.heard).filter(|heard| !heard.is_intact).count();
+    let may_go_on = validators.saturating_sub(lost) >= quorum(validators);
+    let has_begun = willing.iter().any(|word| word.recovery == Some(file.signed.recovery.hash()));
+    let (count, needed) =
+        (BTreeSet::from_iter(willing.iter().map(|it| it.identity)).len(), quorum(validators));
+    if may_go_on && !has_begun && count < needed {
+        return Err(format!(
+            "a quorum may still have its vote records, and have gone on. Name {needed} validators that can take it, \
+             not {count}"
+        ));
+    }
+    Ok(())
+}
+
 fn print(file: &RecoveryFile, output: Output) -> Result<()> {
-    let (recovery, missing) = (&file.signed.recovery, file.signed.missing(&file.operators));
+    let (recovery, missing) = (&file.signed.recovery, file.missing());
     let Recovery { chain_id, last, kept, may_lose_payments, .. } = recovery;
+    let (draft, loss) = (file.basis()?.hash(recovery), file.loss());
     let text = format!(
-        "recovery     {}\nchain        {chain_id}\nlast final   block {} with root {}\nalso kept    {} later blocks\n\
-         payments     {}\nto sign      {missing} more operators",
+        "recovery     {}\ndraft        {draft}\nchain        {chain_id}\nlast final   block {} with root {}\n\
+         also kept    {} later blocks\npayments     {}\nto sign      {missing} more operators",
         recovery.hash(),
         last.height,
         last.state_root(),
         kept.len(),
-        if *may_lose_payments { LOSS } else { "no final one is lost" },
+        loss.map_or("no final one is lost".to_owned(), |loss| loss.to_string()),
     );
     let facts = json!({
-        "hash": recovery.hash(), "height": last.height, "kept": kept.len(),
+        "hash": recovery.hash(), "draft": draft, "height": last.height, "kept": kept.len(),
         "may_lose_payments": may_lose_payments, "missing_approvals": missing,
+        "lost_through": loss.filter(|loss| loss.known_height > loss.end).map(|loss| loss.known_height),
     });
     output.print(&facts, text)
 }

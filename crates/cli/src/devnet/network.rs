@@ -95,12 +95,16 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             return output.print(&json!({ "height": height, "node": new }), text);
         }
         Command::Recover(folder) => {
-            let recovery = Devnet::open(&folder.dir)?.recover(&env::current_exe()?).await?;
-            let text = recovery.as_ref().map_or("The chain needed no recovery.".to_owned(), |recovery| {
-                let loss = "\nToo few vote records were intact, so the operators signed that later payments may be lost.";
-                let loss = if recovery.may_lose_payments { loss } else { "" };
-                format!("The chain goes on from block {}.{loss}", recovery.last.height)
+            let file = Devnet::open(&folder.dir)?.recover(&env::current_exe()?).await?;
+            let text = file.as_ref().map_or("The chain needed no recovery.".to_owned(), |file| {
+                let loss = file.loss().map(|loss| format!("\nThe operators signed that {loss}."));
+                format!(
+                    "The chain goes on from block {}.{}",
+                    file.signed.recovery.end(),
+                    loss.unwrap_or_default()
+                )
             });
+            let recovery = file.map(|file| file.signed.recovery);
             return output.print(&json!({ "recovery": recovery }), text);
         }
         Command::Call { folder, call } => {

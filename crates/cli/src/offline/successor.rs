@@ -2,14 +2,22 @@
 
 use crate::{
     arguments::{NodeUrls, Trust, served_genesis},
-    files::{read_code, read_genesis},
+    files::{read_code, read_genesis, write_json},
     output::{Exit, Output},
 };
 use anyhow::{Context, Result, ensure};
-use std::path::{Path, PathBuf};
+use serde_json::json;
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 use stepwise_chain::{Disks, Request, Response, Sealed, Snapshot};
 use stepwise_client::Client;
-use stepwise_types::{Hash, Height};
+use stepwise_consensus::{Ending, Loss, Testimony};
+use stepwise_types::{Block, Hash, Header, Height, Outcome};
+
+/// The file in the new folder with the outcomes of the blocks that were run on the snapshot.
+const KEPT_RESULTS: &str = "kept-results.json";
 
 #[derive(clap::Args)]
 #[command(
@@ -31,7 +39,7 @@ pub struct FromSnapshot {
     /// A repair for items that the open migration fails on. It becomes the new chain's code
     #[arg(long, value_name = "FILE")]
     code: Option<PathBuf>,
-    /// Go on even if a validator's consensus folder may hold a later final block
+    /// Go on even if the old nodes cannot rule out a later final block. Its payments are then lost
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]
@@ -43,17 +51,31 @@ pub struct FromSnapshot {
 /// What an old node knows of the end of the chain.
 struct Witness {
     name: String,
+    /// The highest block that it holds.
+    held: Height,
     /// The highest height that it knows to be final.
-    height: Height,
+    known: Height,
     sealed: Option<Sealed>,
-    /// Why it may hold a final block above that height.
+    /// The word of one that runs.
+    testimony: Option<Testimony>,
+    /// Why it may hold a final block above those heights.
     doubt: Option<String>,
+}
+
+/// Where the old chain ended.
+struct End {
+    /// The blocks after the snapshot that may be final.
+    kept: Vec<Arc<Block>>,
+    /// The highest height that is known to be final.
+    known_height: Height,
+    /// Why a later block than those may be final.
+    doubts: Vec<String>,
 }
 
 impl FromSnapshot {
     pub fn run(self, output: Output) -> Result<()> {
-        let snapshot = Snapshot::open(&self.snapshot, Default::default())?;
-        let (chain_id, header) = (*snapshot.state().chain_id(), snapshot.state().header());
+        let mut snapshot = Snapshot::open(&self.snapshot, Default::default())?;
+        let (chain_id, header) = (*snapshot.state().chain_id(), snapshot.state().header().clone());
         let expected = self.trust.expected()?.0.unwrap_or(chain_id);
         ensure!(expected == chain_id, "the snapshot is of chain {chain_id}, not {expected}");
         let repair = self.code.as_deref().map(read_code).transpose()?;
@@ -62,34 +84,83 @@ impl FromSnapshot {
         let running = self.nodes.iter().map(|client| runtime.block_on(Witness::running(client, chain_id)));
         let stopped = self.homes.iter().map(|home| Witness::stopped(home, chain_id));
         let witnesses = running.chain(stopped).collect::<Result<Vec<_>>>()?;
-        if let Some(Witness { name, height, .. }) =
-            witnesses.iter().filter(|it| it.height > header.height).max_by_key(|it| it.height)
-        {
-            let reason = format!(
-                "the snapshot is at height {}, and {name} knows block {height} to be final. A chain founded \
-                 on it would revert payments: save a snapshot from a node that holds that block",
-                header.height
-            );
-            return Err(Exit::CheckFailed(reason).into());
+        let End { kept, known_height, doubts } =
+            End::after(&header, &witnesses).map_err(|error| Exit::CheckFailed(error.to_string()))?;
+        let mut results = Vec::new();
+        for block in &kept {
+            results.extend(snapshot.run(block)?.into_iter().map(|receipt| {
+                let (status, error) = match receipt.outcome {
+                    Outcome::Succeeded => ("succeeded", None),
+                    Outcome::Failed(error) => ("failed", Some(error)),
+                };
+                json!({ "id": receipt.id, "height": block.header.height, "status": status, "error": error })
+            }));
         }
-        for Witness { name, sealed, .. } in &witnesses {
-            let is_rival = |it: &Sealed| it.header.height == header.height && it.header != *header;
-            let reason = format!("{name} holds another block {} than the snapshot", header.height);
-            ensure!(!sealed.as_ref().is_some_and(is_rival), Exit::CheckFailed(reason));
+        // Nobody should accept a loss, only to be refused for something else.
+        if !doubts.is_empty() && !self.accept_loss && self.options.correction.is_none() {
+            self.options.uncorrected.check(snapshot.state())?;
         }
-        for Witness { name, doubt, .. } in &witnesses {
-            let Some(doubt) = doubt else { continue };
-            let risk = format!("{name} may hold a final block after {}: {doubt}", header.height);
+        if !doubts.is_empty() {
+            let loss = Loss { end: header.height + kept.len() as u64, known_height };
+            let risk = format!("{}. So {loss}", doubts.join(". Also, "));
             let reason = format!("{risk}. If that cannot be cleared up, give --accept-loss");
             ensure!(self.accept_loss, Exit::CheckFailed(reason));
             eprintln!("Payments may be lost, since {risk}.");
         }
-        if witnesses.is_empty() {
-            eprintln!("No old node was named, so nothing shows that block {} was the last.", header.height);
-        }
         let successor =
             stepwise_offline::from_snapshot(&snapshot, repair.as_deref(), &self.options, &self.out)?;
+        if !kept.is_empty() {
+            let path = self.out.join(KEPT_RESULTS);
+            write_json(&path, &results)?;
+            eprintln!(
+                "{} later blocks may have been final, so they were run on the snapshot. No old node shows their \
+                 outcomes: give the members {}.",
+                kept.len(),
+                path.display()
+            );
+        }
         output.print(&successor, &successor)
+    }
+}
+
+impl End {
+    /// It fails if a better snapshot can be had, or may be once the nodes have settled.
+    fn after(header: &Header, witnesses: &[Witness]) -> Result<Self> {
+        let height = header.height;
+        if let Some(Witness { name, held, .. }) = witnesses.iter().max_by_key(|it| it.held) {
+            ensure!(
+                *held <= height,
+                "the snapshot is at height {height}, and {name} holds block {held}. A chain founded on it would \
+                 revert payments: save a snapshot from that node"
+            );
+        }
+        let mut doubts = Vec::new();
+        for Witness { name, sealed, testimony, doubt, .. } in witnesses {
+            let own = sealed.iter().map(|it| &it.header).chain(testimony.iter().map(|it| &it.last));
+            let has_rival = own.into_iter().any(|own| own.height == height && own != header);
+            ensure!(!has_rival, "{name} holds another block {height} than the snapshot");
+            ensure!(
+                testimony.as_ref().is_none_or(|it| it.is_stopped),
+                "{name} does not find that the chain has stopped, so it may yet get a later block. Ask again"
+            );
+            doubts.extend(doubt.iter().map(|doubt| format!("{name} may hold a later final block: {doubt}")));
+        }
+        let testimonies = Vec::from_iter(witnesses.iter().filter_map(|it| it.testimony.clone()));
+        let ending = (!testimonies.is_empty()).then(|| Ending::of(&testimonies)).transpose()?;
+        let later = ending.iter().flat_map(|ending| ending.blocks.iter().cloned());
+        let kept = Vec::from_iter(later.skip_while(|block| block.header.parent != header.hash()));
+        let known_height = witnesses.iter().map(|it| it.known).fold(height, Height::max);
+        if known_height > height + kept.len() as u64 {
+            doubts
+                .push(format!("block {known_height} is final, and a chain without it would revert payments"));
+        }
+        match ending.filter(|ending| ending.highest.last == *header) {
+            Some(ending) => doubts.extend(ending.doubts),
+            None => {
+                doubts.push(format!("no running node was named that shows block {height} to be the last"))
+            }
+        }
+        Ok(Self { kept, known_height, doubts })
     }
 }
 
@@ -108,26 +179,18 @@ impl Witness {
         let ask = async {
             let nodes = NodeUrls { clients: vec![client.clone()] }.for_reading(None)?;
             served_genesis(&nodes, Some(chain_id)).await?;
-            let (known, doubt) = match client.testimony().await {
-                Ok(word) => {
-                    let doubt = "it has halted before reading its consensus folder, or has yet to get a block that is \
-                                 certified there. Ask again, with the other old nodes running";
-                    (word.known_height, word.may_know_more.then(|| doubt.to_owned()))
-                }
-                Err(error) => {
-                    (0, Some(format!("it does not say what its consensus folder holds ({error}). Ask again")))
-                }
-            };
-            let status = client.node().await?;
+            let testimony = client.testimony().await?;
             let sealed = match client.sync(&Request::Tip).await? {
                 Response::Tip(sealed) => sealed.map(|sealed| *sealed),
                 _ => None,
             };
-            let height = known.max(status.applied_height + status.lag_blocks);
-            anyhow::Ok(Self::new(client.url().to_owned(), height, sealed, doubt))
+            let witness = Self::new(client.url().to_owned(), testimony.last.height, sealed, None);
+            let known = witness.known.max(testimony.known_height);
+            anyhow::Ok(Self { known, testimony: Some(testimony), ..witness })
         };
-        ask.await
-            .with_context(|| format!("cannot tell how far {} got; name its --home instead", client.url()))
+        ask.await.with_context(|| {
+            format!("cannot tell how far {} got; ask again, or name its --home instead", client.url())
+        })
     }
 
     fn stopped(home: &Path, chain_id: Hash) -> Result<Self> {
@@ -145,8 +208,43 @@ impl Witness {
         Ok(Self::new(home.display().to_string(), height.unwrap_or(0), sealed, doubt))
     }
 
-    fn new(name: String, height: Height, sealed: Option<Sealed>, doubt: Option<String>) -> Self {
-        let height = height.max(sealed.as_ref().map_or(0, |sealed| sealed.header.height));
-        Self { name, height, sealed, doubt }
+    fn new(name: String, held: Height, sealed: Option<Sealed>, doubt: Option<String>) -> Self {
+        let known = held.max(sealed.as_ref().map_or(0, |sealed| sealed.header.height));
+        Self { name, held, known, sealed, testimony: None, doubt }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_consensus::RecoveryFile;
+
+    #[test]
+    fn a_block_that_a_survivor_voted_for_is_kept_and_only_enough_intact_records_rule_out_more() {
+        let file = include_str!("../../../consensus/tests/network/recovery.json");
+        let RecoveryFile { signed, blocks, .. } = serde_json::from_str(file).unwrap();
+        let last = signed.recovery.last;
+        let survivor = |index: u8, is_intact: bool, is_stopped: bool| {
+            let key = Hash([index; 32]);
+            let mut word: Testimony = serde_json::from_value(json!({
+                "chain_id": Hash::default(), "identity": key, "run": key, "epoch": 0, "recoveries": 0, "validators": 4,
+                "operators": [], "last": last, "is_stopped": is_stopped, "known_height": last.height,
+                "may_know_more": false, "is_intact": is_intact, "view": 0, "blocks": "00000000",
+            }))
+            .unwrap();
+            if index == 0 {
+                let header = Header { parent: last.hash(), ..blocks[0].header.clone() };
+                (word.view, word.held_view) = (9, 9);
+                word.blocks = vec![Arc::new(Block { header, body: Default::default() })];
+            }
+            Witness { testimony: Some(word), ..Witness::new(index.to_string(), last.height, None, None) }
+        };
+        let end = |second| End::after(&last, &[survivor(0, true, true), second]);
+        let sure = end(survivor(1, true, true)).unwrap();
+        assert_eq!((sure.kept.len(), sure.doubts), (1, Vec::new()));
+        for second in [survivor(1, false, true), survivor(0, true, true)] {
+            assert!(end(second).unwrap().doubts[0].starts_with("1 vote records are intact"));
+        }
+        assert!(end(survivor(1, true, false)).is_err());
     }
 }

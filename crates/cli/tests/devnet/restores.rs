@@ -92,3 +92,36 @@ fn a_quorum_that_was_moved_goes_on_without_the_rest_once_operators_vouch_for_it(
     let _moved = start(&network, 0..3);
     network.status_when(2, "more blocks", |status| status.height > height + 3);
 }
+
+#[test]
+fn a_restore_keeps_the_blocks_that_it_cannot_compare_and_spares_a_home_that_halted_on_two_histories() {
+    let network = Network::up(50);
+    network.status_when(3, "a block", |status| status.height > 0);
+    assert!(crate::harness::signal(network.pid(3), "KILL"));
+    let far =
+        network.status_when(0, "a status", |_| true).height + stepwise_types::limits::EXPIRY_WINDOW + 30;
+    network.status_when(0, "many blocks", |status| status.height > far);
+    network.run(&format!("snapshot save --node {} --out later", network.api(0)));
+    let (home, root) = (network.home(3), "01".repeat(32));
+    let halt = serde_json::json!({
+        "version": 1, "in_a_row": 1, "cause": "disagreement", "height": 1, "finalized_root": root, "our_root": null,
+        "reason": "the validators have sealed two histories: block 1 is 00 here, and 11 in the other",
+    });
+    std::fs::write(home.join("halted.json"), halt.to_string()).unwrap();
+    let restore = || network.start("snapshot restore later --home net/node3").wait();
+    let refused = restore();
+    assert!(refused.code == Some(1) && refused.stderr.contains("two histories"), "{}", refused.stderr);
+
+    std::fs::remove_file(home.join("halted.json")).unwrap();
+    let history = |path| {
+        stepwise_chain::History::open_read_only(std::sync::Arc::new(stepwise_state::OsDisk::new(path)))
+    };
+    let before = history(home.join("history")).unwrap();
+    let held = before.last().unwrap();
+    let block = before.block(held).unwrap().unwrap();
+    assert_eq!(restore().code, Some(0));
+    assert_eq!(
+        history(home.join(format!("history/until-{held}"))).unwrap().block(held).unwrap(),
+        Some(block)
+    );
+}

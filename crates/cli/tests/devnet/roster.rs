@@ -198,11 +198,30 @@ fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes()
     assert!(
         refusal(&format!("recover apply 0.json 1.json 1.json --node {nodes}")).contains("1 more operators")
     );
+    let (address, upstream) = (own_address(), network.api(0));
+    network.run(&format!(
+        "node follow --home follower --upstream {upstream} --chain-id {chain} --api {address}"
+    ));
+    let _follower = network.start("node --home follower");
+    let to_follower = eventually("the follower's word", || {
+        let ended =
+            network.start(&format!("recover apply 0.json 1.json 2.json --node http://{address}")).wait();
+        (ended.code != Some(4)).then_some(ended)
+    });
+    assert!(
+        to_follower.code == Some(3) && to_follower.stderr.contains("no validator"),
+        "{}",
+        to_follower.stderr
+    );
     // The others learn it from this one.
     network.run(&format!("recover apply 0.json 1.json 2.json --node {}", network.api(1)));
     (0..4)
         .for_each(|node| drop(network.status_when(node, "more blocks", |status| status.height > height + 6)));
     let read = |file| fs::read(network.path().join(file)).unwrap();
     let signed: RecoveryFile = serde_json::from_slice(&read("0.json")).unwrap();
-    assert_eq!(read("net/node1/kept-blocks"), encode(&signed.blocks), "pinned");
+    assert_eq!(
+        read("net/node1/kept-blocks"),
+        encode(&Vec::from_iter(signed.blocks.iter().map(|block| &**block))),
+        "pinned"
+    );
 }

@@ -90,8 +90,12 @@ fn a_parked_item_needs_a_repair_and_a_stopped_home_rules_out_an_older_snapshot()
     network.status_when(1, "a later block", |status| status.height > height);
     network.run("devnet down --dir net");
 
+    let unchecked = start(network.path(), "genesis from-snapshot stuck --out new").wait();
+    let at_stake = format!("payments may be lost from block {} on", height + 1);
+    assert!(unchecked.code == Some(3) && unchecked.stderr.contains(&at_stake), "{}", unchecked.stderr);
     let refusal = |options: &str| {
-        let ended = start(network.path(), &format!("genesis from-snapshot stuck --out new {options}")).wait();
+        let line = format!("genesis from-snapshot stuck --out new --accept-loss {options}");
+        let ended = start(network.path(), &line).wait();
         assert!(!network.path().join("new").exists());
         (ended.code, ended.stderr)
     };
@@ -103,12 +107,12 @@ fn a_parked_item_needs_a_repair_and_a_stopped_home_rules_out_an_older_snapshot()
     let unreadable = refusal("--code code.wasm --home net/node1");
     assert!(matches!(unreadable, (Some(1), text) if text.contains("holds no block that can be read")));
 
-    let founded = network.run("genesis from-snapshot stuck --out new --code code.wasm");
+    let founded = network.run("genesis from-snapshot stuck --out new --code code.wasm --accept-loss");
     let migrated = network.run("migrate --snapshot genesis --code code.wasm --out migrated");
     assert_eq!(founded["ledger_root"], migrated["ledger_root"]);
     // The same accounts, code and members still found another chain.
     let chain_id = |name| network.run(&format!("snapshot status {name}"))["chain_id"].clone();
     assert_ne!(chain_id("new"), chain_id("migrated"));
-    let again = network.run("genesis from-snapshot new --out again");
+    let again = network.run("genesis from-snapshot new --out again --accept-loss");
     assert_eq!(again["ledger_root"], founded["ledger_root"]);
 }

@@ -15,7 +15,9 @@ pub use envelope::{
 };
 pub use gate::{Gate, Permit};
 pub use keys::Keys;
-pub use recovery::{Recovery, RecoveryFile, SignedRecovery, Testimony};
+pub use recovery::{
+    Basis, Ending, Heard, Loss, Objection, Recovery, RecoveryFile, SignedRecovery, Testimony,
+};
 pub use scheme::{Peer, Scheme};
 pub use timeouts::Timeouts;
 

@@ -4,8 +4,9 @@ use crate::{
     cluster::{BLOCK_TIME, run},
     toy,
 };
+use serde_json::json;
 use std::time::Duration;
-use stepwise_consensus::{Committee, Keys, Recovery, RecoveryFile, SignedRecovery};
+use stepwise_consensus::{Basis, Committee, Heard, Keys, Recovery, RecoveryFile, SignedRecovery};
 use stepwise_host::sim::DiskImage;
 use stepwise_types::{Block, Genesis, Hash, Header, Seal, SecretKey, encode};
 
@@ -135,10 +136,20 @@ fn a_recovery_and_the_seals_of_later_terms_are_pinned() {
         ]
     );
 
-    let file = RecoveryFile { signed, operators: vec![operator.public()], blocks: vec![kept] };
+    let file =
+        RecoveryFile { signed, operators: vec![operator.public()], basis: None, blocks: vec![kept.into()] };
     let text = include_str!("recovery.json");
     assert_eq!(serde_json::from_str::<RecoveryFile>(text).unwrap(), file);
     assert_eq!(serde_json::to_string_pretty(&file).unwrap(), text.trim_end());
+
+    let heard = Heard { identity: operator.public(), run: Hash([1; 32]), view: 6, is_intact: true };
+    let basis = Basis { view: 5, known_height: 9, heard: vec![heard], approvals: Vec::new() };
+    let facts = encode(&(5u64, 9u64, 1u32, operator.public(), [1u8; 32], 6u64, true));
+    assert_eq!(encode(&basis), [&facts[..], &[0; 4]].concat());
+    let parts: [&[u8]; 3] = [b"stepwise-recovery-basis-v1", &file.signed.recovery.hash().0, &facts];
+    assert_eq!(basis.hash(&file.signed.recovery), Hash::of_parts(&parts));
+    let heard = json!({"identity": operator.public(), "run": "01".repeat(32), "view": 6, "is_intact": true});
+    assert_eq!(json!(basis), json!({"view": 5, "known_height": 9, "heard": [heard], "approvals": []}));
 }
 
 /// The file holds the consensus storage of three validators that lost power after two blocks. They

@@ -56,7 +56,7 @@ impl Machine {
     fn unseeded(&self) -> Result<Vec<&Home>> {
         let mut unseeded = Vec::new();
         for (home, node) in self.homes.iter().zip(&self.nodes) {
-            if node.pid.is_none() && !home.has_state()? {
+            if node.pid.is_none() && !home.has_begun()? {
                 unseeded.push(home);
             }
         }

@@ -1,7 +1,7 @@
 //! Recovers a devnet that has lost more than f disks, as its operators would.
 
 use super::{Devnet, Lifetime, Processes, Validator, ports};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use std::{
     fs,
@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 use stepwise_client::{Client, Nodes};
-use stepwise_consensus::{Recovery, RecoveryFile};
+use stepwise_consensus::{Ending, RecoveryFile};
 use stepwise_home::{Home, running_pid};
 use stepwise_types::api::Condition;
 
@@ -35,7 +35,7 @@ impl Devnet {
 
     /// Makes lost homes again, starts every node, and has the operators sign where the chain ended. It returns once
     /// blocks are final again, with no recovery if the chain needed none.
-    pub async fn recover(&mut self, program: &Path) -> Result<Option<Recovery>> {
+    pub async fn recover(&mut self, program: &Path) -> Result<Option<RecoveryFile>> {
         let (kept, lost): (Vec<_>, Vec<_>) =
             self.nodes.iter().partition(|node| node.home.join("config.toml").exists());
         for node in &lost {
@@ -60,7 +60,7 @@ impl Devnet {
         let (clients, patience) = (self.clients()?, self.params.block_time() * 20);
         let draft = async || {
             let testimonies = try_join_all(clients.iter().map(Client::testimony)).await?;
-            anyhow::Ok(RecoveryFile::draft(&testimonies)?)
+            anyhow::Ok(Ending::of(&testimonies)?.draft()?)
         };
         let heights = futures::future::join_all(clients.iter().map(Client::node)).await;
         let height = heights.iter().flatten().map(|node| node.applied_height).max();
@@ -78,11 +78,16 @@ impl Devnet {
         let mut recovery = None;
         if clients[0].node().await?.condition != Condition::Serving {
             let mut file = draft().await?;
-            self.operator_keys()?.iter().for_each(|key| file.signed.approve(key));
+            if let Some(loss) = file.loss().filter(|loss| loss.known_height > loss.end) {
+                bail!(
+                    "no node holds the last final blocks: {loss}. Only `recover draft --accept-loss` gives them up"
+                );
+            }
+            self.operator_keys()?.iter().for_each(|key| file.approve(key));
             try_join_all(clients.iter().map(|client| client.recover(&file))).await?;
-            recovery = Some(file.signed.recovery);
+            recovery = Some(file);
         }
-        let end = recovery.as_ref().map_or(0, |it| it.last.height + it.kept.len() as u64);
+        let end = recovery.as_ref().map_or(0, |it| it.signed.recovery.end());
         let is_final_again = async |_, client: &Client| {
             client.ready().await?;
             ensure!(client.status().await?.height > end, "it has no new block");

@@ -35,8 +35,13 @@ impl Node {
     pub(super) async fn fresh_tip(&self, peers: &Peers) -> (Height, Duration) {
         let enough = if self.identity.is_some() { quorum(self.validators()) - 1 } else { 1 };
         loop {
-            let asked = self.host.elapsed();
+            let (asked, term) = (self.host.elapsed(), peers.epochs().term());
+            self.forget_lost(peers);
             if let Ok(tip) = peers.tip(enough).await {
+                // A recovery may have given up a block that was shown before it.
+                if peers.epochs().term() != term {
+                    continue;
+                }
                 let height = self.blocking(move |node| node.weigh_tip(tip.sealed)).await;
                 self.hear(height);
                 if tip.answers >= enough {
@@ -193,7 +198,7 @@ impl Node {
             let before = self.condition.lock().height();
             self.host.sleep(2 * self.block_time()).await;
             if self.condition.lock().height() == before {
-                peers.learn_terms().await?;
+                self.hear_of_terms(peers).await?;
             }
         }
     }

@@ -1,13 +1,18 @@
 //! Removes consensus storage that keeps making the library panic.
 
 use crate::{Node, Unavailable};
-use stepwise_chain::{Error, Result};
+use std::time::Duration;
+use stepwise_chain::{Data, Error, Result};
 use stepwise_consensus::{Discard, Network};
+
+/// How long a validator that keeps failing waits for a recovery before it tries again. That grows with each failure.
+const RECOVERY_WAIT: Duration = Duration::from_secs(120);
+const MAX_RECOVERY_WAIT: Duration = Duration::from_secs(480);
 
 impl Node {
     /// Discards nothing until the chain has moved without this validator. The panics may have a cause
     /// that all validators share, and the chain could never restart if all of them discarded.
-    pub(super) async fn cure(&self, network: &Network, failed_runs: u32) -> Result<()> {
+    pub(super) async fn cure(&self, network: &Network, data: &Data, failed_runs: u32) -> Result<()> {
         let what = match failed_runs {
             0..2 => return Ok(()),
             2..4 => Discard::Blocks,
@@ -17,17 +22,43 @@ impl Node {
             while self.level().err() != Some(Unavailable::Stale) {
                 self.host.sleep(self.tick()).await;
             }
+            tracing::warn!("keeping consensus storage, since the chain does not move without this validator");
+            if failed_runs > 2 {
+                let wait = RECOVERY_WAIT.saturating_mul(failed_runs - 2).min(MAX_RECOVERY_WAIT);
+                self.await_recovery(network, data, wait).await;
+            }
         };
-        tokio::select! {
+        let cured = tokio::select! {
             biased;
             () = self.follow_a_while() => {
                 tracing::warn!(?what, "discarding consensus storage");
                 network.discard(what).await.map_err(|error| Error::Fault(error.to_string()))
             }
-            () = stalled => {
-                tracing::warn!("keeping consensus storage, since the chain does not move without this validator");
-                Ok(())
+            () = stalled => Ok(()),
+        };
+        self.recovering.recorded.lock().take();
+        cured
+    }
+
+    /// Testifies from the vote record alone, for `wait` or until a new term, which needs none of the old one's storage.
+    async fn await_recovery(&self, network: &Network, data: &Data, wait: Duration) {
+        let tenure = || {
+            let height = self.condition.lock().height();
+            data.epochs().after(height).clone()
+        };
+        let committee = tenure().committee.clone();
+        let Some(votes) = network.recorded_votes(&committee).await else { return };
+        *self.recovering.recorded.lock() = Some(votes);
+        tracing::warn!(
+            "consensus keeps failing, and the chain does not move. It waits {} s for a recovery, and then tries \
+             again: see docs/disaster-recovery.md",
+            wait.as_secs()
+        );
+        let new_term = async {
+            while tenure().committee.term() == committee.term() {
+                self.host.sleep(self.tick()).await;
             }
-        }
+        };
+        self.host.timeout(wait, new_term).await;
     }
 }

@@ -25,6 +25,7 @@ mod validator;
 mod warm;
 
 pub use halt::{MIN_FREE_BYTES, recorded_differences, recorded_halt, remove_record};
+pub(crate) use recovery::Recovering;
 pub use validator::Validator;
 
 use crate::{

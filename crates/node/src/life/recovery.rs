@@ -1,121 +1,211 @@
 //! A node's part in recovering a stopped chain: it testifies, and then takes the operators' word.
+//!
+//! Until its term has sealed a block, a recovery is a proposal. Only validators take it, each after weighing it
+//! against what it knows, and only with its basis and its blocks. That is the same whether an operator or a peer
+//! brings it. A refusal changes nothing.
 
-use crate::{Node, Refused, Unavailable};
-use std::sync::Arc;
-use stepwise_chain::{Error, Handover, Tenure};
-use stepwise_consensus::{RecoveryFile, SignedRecovery, Testimony, Voter, Wait};
-use stepwise_types::{Block, Hash, Height, encode};
+use crate::{Node, Refused, Unavailable, condition::stale_after};
+use parking_lot::Mutex;
+use std::sync::{Arc, OnceLock};
+use stepwise_chain::{Data, Epochs, Error, Handover, Peers, ProposalPart, Response, Sealed, Tenure};
+use stepwise_consensus::{Basis, Objection, Recovery, RecoveryFile, Term, Testimony, Voter, Votes, Wait};
+use stepwise_types::{Block, Hash, Header, encode};
 
-/// The file in a home that holds the blocks which the latest recovery keeps.
-const FILE: &str = "kept-blocks";
+/// The files in a home that hold the latest recovery's blocks, and its basis.
+const BLOCKS: &str = "kept-blocks";
+const BASIS: &str = "recovery-basis";
+
+/// What a process remembers for recoveries.
+#[derive(Default)]
+pub(crate) struct Recovering {
+    /// As in [`Testimony::run`].
+    run: OnceLock<Hash>,
+    /// The last recovery whose lost heights have been forgotten.
+    forgotten: Mutex<Term>,
+    /// What the vote record says, while consensus cannot start.
+    pub recorded: Mutex<Option<Votes>>,
+}
+
+/// What a node holds above its last block. The fields are those of a [`Testimony`].
+#[derive(Default)]
+struct Branch {
+    view: u64,
+    held_view: u64,
+    blocks: Vec<Arc<Block>>,
+    lacks_kept: bool,
+}
+
+fn recovery_of(tenure: &Tenure) -> Option<&Recovery> {
+    Some(&tenure.handover.as_ref()?.recovery()?.recovery)
+}
+
+fn rejected(reason: impl ToString) -> Refused {
+    Refused::Rejected(reason.to_string())
+}
 
 impl Node {
     /// What this node knows of the end of the chain. It answers once it has a state, and a validator once it has
     /// read its consensus storage or halted.
     pub async fn testify(&self) -> Result<Testimony, Unavailable> {
+        Ok(self.testify_with_vote().await?.0)
+    }
+
+    /// It comes with the highest view of the [`Votes`] that it rests on.
+    async fn testify_with_vote(&self) -> Result<(Testimony, u64), Unavailable> {
         let (data, _) = self.opened.get().ok_or(Unavailable::Syncing)?;
         let (voter, has_no_seat) = {
             let condition = self.condition.lock();
             (condition.voter.clone(), condition.wait == Some(Wait::NoSeat))
         };
-        let is_unread = self.identity.is_some() && voter.is_none() && !has_no_seat;
+        let votes = match &voter {
+            _ if self.is_halted() => None,
+            Some(voter) => Some(voter.votes().await),
+            None => self.recovering.recorded.lock().clone(),
+        };
+        let is_unread = self.identity.is_some() && voter.is_none() && votes.is_none() && !has_no_seat;
         if is_unread && !matches!(self.serving(), Err(Unavailable::Halted(_))) {
             return Err(Unavailable::Syncing);
         }
-        let may_know_more = is_unread || voter.as_ref().is_some_and(Voter::has_later_certificate);
-        let votes = match voter.filter(|_| !self.is_halted()) {
-            Some(voter) => Some(voter.votes().await),
-            None => None,
-        };
+        let sealed = data.sealed();
         let state = self.condition.lock().state.clone().ok_or(Unavailable::Syncing)?;
-        let (epochs, last) = (data.epochs(), state.header().clone());
-        let Tenure { committee, epoch, .. } = &**epochs.after(last.height);
-        let later =
-            votes.iter().flat_map(|votes| &votes.blocks).filter(|block| block.header.height > last.height);
-        Ok(Testimony {
+        let (tenure, last) = (data.epochs().after(state.height()).clone(), state.header().clone());
+        let Tenure { committee, epoch, .. } = &*tenure;
+        // It is about to join the term, or to publish the block.
+        if votes.as_ref().is_some_and(|votes| votes.term != committee.term())
+            || sealed.as_ref().is_some_and(|sealed| sealed.header.height > last.height)
+        {
+            return Err(Unavailable::Syncing);
+        }
+        let sealed_view = sealed.and_then(|Sealed { header, seal }| committee.sealed_view(&header, &seal));
+        let (of, above, own) = (tenure.clone(), last.clone(), votes.clone());
+        let Branch { view, held_view, blocks, lacks_kept } =
+            self.blocking(move |node| node.branch(&of, &above, sealed_view.unwrap_or(0), own)).await;
+
+        let final_view = votes.as_ref().filter(|it| it.final_view > 0);
+        let final_view = final_view.map_or(0, |votes| committee.chain_view(votes.final_view));
+        let heard = self.condition.lock().network_height;
+        let known_height = heard.max(voter.as_ref().map_or(0, Voter::known_height)).max(last.height);
+        let is_level = known_height == last.height && final_view <= held_view;
+        let testimony = Testimony {
             chain_id: self.chain_id,
             identity: self.identity.filter(|identity| committee.has(identity)),
+            run: Some(*self.recovering.run.get_or_init(|| Hash(self.host.random()))),
             epoch: epoch.number,
             recoveries: committee.term().recoveries,
-            validators: committee.members().len(),
+            recovery: recovery_of(&tenure).map(Recovery::hash),
+            may_have_lost: sealed_view.is_none()
+                && recovery_of(&tenure).is_some_and(|it| it.may_lose_payments),
+            validators: committee.members().len() as u32,
             operators: epoch.operators.clone(),
-            is_stopped: matches!(
-                self.serving(),
-                Err(Unavailable::Stale
-                    | Unavailable::Waiting(
-                        Wait::LostRecords(_) | Wait::Silent(_) | Wait::Doubtful(_) | Wait::SecondHomes(_)
-                    ))
-            ),
-            known_height: self.known_height().max(last.height),
-            may_know_more,
-            is_intact: votes
-                .as_ref()
-                .is_some_and(|it| it.is_intact && (it.is_whole || it.view <= it.final_view)),
-            view: votes.as_ref().map_or(0, |votes| votes.view),
-            blocks: later.map(|block| Block::clone(block)).collect(),
+            is_stopped: self.is_stopped(is_level),
+            known_height,
+            may_know_more: is_unread
+                || final_view > sealed_view.unwrap_or(0)
+                || voter.as_ref().is_some_and(Voter::has_later_certificate),
+            is_intact: votes.as_ref().is_some_and(|votes| votes.is_intact)
+                && view <= held_view
+                && !lacks_kept,
+            view,
+            final_view,
+            held_view,
+            blocks,
             last,
-        })
+        };
+        Ok((testimony, votes.map_or(0, |votes| votes.view.max(votes.final_view))))
     }
 
-    /// The highest height that peers or this node's consensus storage have shown to be final.
-    fn known_height(&self) -> Height {
-        let (heard, voter) = {
-            let condition = self.condition.lock();
-            (condition.network_height, condition.voter.clone())
-        };
-        heard.max(voter.as_ref().map_or(0, Voter::known_height))
+    /// A node that knows of a later final block than its own first gets the time to fetch that.
+    fn is_stopped(&self, is_level: bool) -> bool {
+        let (condition, now) = (self.condition.lock(), self.host.elapsed());
+        let is_idle = condition.anchor.is_some_and(|it| now > it.seen + stale_after(self.block_time()));
+        let is_held_up = !matches!(condition.wait, None | Some(Wait::Briefly(_) | Wait::NoSeat));
+        is_idle || is_held_up && is_level
+    }
+
+    /// The blocks that this node voted to finalize, or those that its term has yet to keep if they go further.
+    fn branch(&self, tenure: &Tenure, last: &Header, sealed_view: u64, votes: Option<Votes>) -> Branch {
+        let mut branch = Branch { held_view: sealed_view, ..Branch::default() };
+        if let Some(Votes { view, is_whole, mut blocks, .. }) = votes.filter(|votes| votes.view > 0) {
+            branch.view = tenure.committee.chain_view(view);
+            blocks.retain(|block| block.header.height > last.height);
+            let follows = blocks.first().is_none_or(|first| first.header.parent == last.hash());
+            if branch.view > sealed_view && is_whole && follows {
+                (branch.held_view, branch.blocks) = (branch.view, blocks);
+            }
+        }
+        let Some(recovery) = recovery_of(tenure) else { return branch };
+        let kept_view = self.basis(tenure).map(|basis| basis.view);
+        if recovery.end() <= last.height + branch.blocks.len() as u64 {
+            branch.held_view = branch.held_view.max(kept_view.unwrap_or(0));
+            return branch;
+        }
+        // Without its basis, all that is known of a recovery is that it came after every earlier vote.
+        let kept_view = kept_view.unwrap_or(tenure.committee.chain_view(0));
+        branch.view = branch.view.max(kept_view);
+        let owed = self.kept_blocks(tenure).into_iter().skip((last.height - recovery.last.height) as usize);
+        match owed.map(|(_, block)| block).collect() {
+            Some(blocks) => Branch { held_view: branch.held_view.max(kept_view), blocks, ..branch },
+            None => Branch { held_view: sealed_view, blocks: Vec::new(), lacks_kept: true, ..branch },
+        }
     }
 
     /// Refuses a recovery that the operators have not signed for this chain. It needs none of the blocks.
-    pub async fn check_recovery(&self, signed: SignedRecovery) -> Result<(), Refused> {
-        self.blocking(move |node| {
-            let (data, _) = node.opened.get().ok_or(Unavailable::Syncing)?;
-            let next = data.epochs().extended([&Handover::Recovery(signed.clone())]);
-            let next = next.map_err(|error| Refused::Rejected(error.to_string()))?;
-            // One that names a past term is not checked there, so it must be one that this node has taken.
-            let is_signed =
-                next.handovers().filter_map(Handover::recovery).any(|it| it.recovery == signed.recovery);
-            is_signed
-                .then_some(())
-                .ok_or_else(|| Refused::Rejected("the recovery names a past term".to_owned()))
-        })
-        .await
+    pub async fn check_recovery(&self, file: RecoveryFile) -> Result<(), Refused> {
+        let (epochs, basis) = (self.epochs()?, file.basis().map_err(rejected)?.clone());
+        let handovers = [Handover::Recovery(file.signed)];
+        self.blocking(move |_| check_signed(&epochs, &handovers, &basis).map(drop)).await
     }
 
-    /// Ends the present term as the operators have signed, unless this node knows of a later final block.
+    /// Ends the present term as the operators have signed, unless this node objects. A repeat does nothing.
     pub async fn recover(&self, file: RecoveryFile) -> Result<(), Refused> {
-        self.blocking(move |node| {
-            let (data, _) = node.opened.get().ok_or(Unavailable::Syncing)?;
-            let RecoveryFile { signed, blocks, .. } = file;
-            let (recovery, known) = (signed.recovery.clone(), node.known_height());
-            let epochs = data.epochs();
-            let next = epochs.extended([&Handover::Recovery(signed.clone())]);
-            let next = next.map_err(|error| Refused::Rejected(error.to_string()))?;
-            let end = recovery.last.height + recovery.kept.len() as u64;
-            if next.term() > epochs.term() && known > end {
-                return Err(Refused::Rejected(format!(
-                    "block {known} is final, and the recovery ends at {end}"
-                )));
-            }
-            let is_named = |(block, hash): (&Block, &Hash)| {
-                block.header.hash() == *hash && block.body.hash() == block.header.body_hash
+        let basis = file.basis().map_err(rejected)?.clone();
+        self.take(vec![Handover::Recovery(file.signed)], basis, async { Ok(file.blocks) }).await
+    }
+
+    /// Learns of the terms that peers have sealed blocks in, and weighs the recoveries that they propose.
+    pub(super) async fn hear_of_terms(&self, peers: &Peers) -> stepwise_chain::Result<()> {
+        for proposal in peers.proposals().await?.iter().filter(|_| self.identity.is_some()) {
+            let taken = async {
+                let basis = peers.basis(proposal).await.map_err(rejected)?;
+                let blocks = async { peers.kept_blocks(proposal).await.map_err(rejected) };
+                self.take(proposal.handovers.clone(), basis, blocks).await
             };
-            if blocks.len() != recovery.kept.len() || !blocks.iter().zip(&recovery.kept).all(is_named) {
-                return Err(Refused::Rejected("the blocks are not those that the recovery keeps".to_owned()));
+            match taken.await {
+                Ok(()) => break,
+                Err(reason) => tracing::warn!(%reason, "did not take a peer's recovery"),
             }
-            if next
-                .latest()
-                .handover
-                .as_ref()
-                .and_then(Handover::recovery)
-                .is_some_and(|it| it.recovery == recovery)
-            {
-                node.storage
-                    .home
-                    .replace(FILE, &encode(&blocks))
-                    .map_err(|error| node.fault(Error::from(error)))?;
+        }
+        self.forget_lost(peers);
+        Ok(())
+    }
+
+    /// Takes recoveries that have sealed no block, oldest first. The last one stands in for the others.
+    async fn take(
+        &self,
+        handovers: Vec<Handover>,
+        basis: Basis,
+        blocks: impl Future<Output = Result<Vec<Arc<Block>>, Refused>>,
+    ) -> Result<(), Refused> {
+        let data = self.opened.get().ok_or(Unavailable::Syncing)?.0.clone();
+        let (known, proposed, signed) = (data.epochs(), handovers.clone(), basis.clone());
+        let term = known.term();
+        let Some(recovery) = self.blocking(move |_| check_signed(&known, &proposed, &signed)).await? else {
+            return Ok(());
+        };
+        if let Err(halted @ Unavailable::Halted(_)) = self.serving() {
+            return Err(halted.into());
+        }
+        let (testimony, voted) = self.testify_with_vote().await?;
+        testimony.weigh(&recovery, &basis).map_err(|objection| match objection {
+            Objection::Behind(_) => Refused::Early(objection.to_string()),
+            _ => rejected(objection),
+        })?;
+        let blocks = blocks.await?;
+        self.blocking(move |node| {
+            if !recovery.keeps(&blocks) {
+                return Err(rejected("the blocks are not those that the recovery keeps"));
             }
-            match data.adopt(signed) {
+            match data.adopt(&handovers, || node.end_term(&data, term, voted, &basis, &blocks)) {
                 Err(Error::Refused(reason)) => Err(Refused::Rejected(reason)),
                 adopted => Ok(adopted.map_err(|error| node.fault(error))?),
             }
@@ -123,13 +213,82 @@ impl Node {
         .await
     }
 
+    /// Stops signing in `term`, if the testimony that was weighed still stands, and stores what the next term needs.
+    fn end_term(
+        &self,
+        data: &Data,
+        term: Term,
+        voted: u64,
+        basis: &Basis,
+        blocks: &[Arc<Block>],
+    ) -> stepwise_chain::Result<()> {
+        let voter = self.condition.lock().voter.clone();
+        if data.epochs().term() != term || voter.is_some_and(|voter| !voter.stop_unless_voted_above(voted)) {
+            return Err(Error::Refused("the chain has just moved on".to_owned()));
+        }
+        self.storage.home.replace(BLOCKS, &encode(&Vec::from_iter(blocks.iter().map(Arc::as_ref))))?;
+        Ok(self.storage.home.replace(BASIS, &encode(basis))?)
+    }
+
+    /// Stops waiting for the final blocks that the operators have given up.
+    pub(super) fn forget_lost(&self, peers: &Peers) {
+        let latest = peers.epochs().latest().clone();
+        let Some(recovery) = recovery_of(&latest).filter(|it| it.may_lose_payments) else { return };
+        let term = latest.committee.term();
+        if std::mem::replace(&mut *self.recovering.forgotten.lock(), term) != term {
+            let mut condition = self.condition.lock();
+            condition.network_height = condition.network_height.min(recovery.end());
+            peers.forget_final_above(recovery.end());
+        }
+    }
+
+    /// The basis of the recovery that begins a term, if this node took that as a proposal.
+    fn basis(&self, tenure: &Tenure) -> Option<Basis> {
+        let recovery = recovery_of(tenure)?;
+        let basis: Basis = borsh::from_slice(&self.storage.home.read(BASIS).ok()?).ok()?;
+        (basis.missing(recovery, &tenure.epoch.operators) == 0).then_some(basis)
+    }
+
+    /// Whether the recovery that begins a term was drafted on the word of this very process.
+    pub(super) fn is_named(&self, tenure: &Tenure) -> bool {
+        self.basis(tenure).zip(self.recovering.run.get()).is_some_and(|(basis, run)| basis.names(run))
+    }
+
     /// The hashes with which a term must begin, each with its block if this node was given that.
     pub(super) fn kept_blocks(&self, tenure: &Tenure) -> Vec<(Hash, Option<Arc<Block>>)> {
-        let Some(signed) = tenure.handover.as_ref().and_then(Handover::recovery) else { return Vec::new() };
-        let file = self.storage.home.read(FILE).ok();
+        let Some(recovery) = recovery_of(tenure) else { return Vec::new() };
+        let file = self.storage.home.read(BLOCKS).ok();
         let blocks: Vec<Block> = file.and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or_default();
-        let block =
-            |hash: &Hash| blocks.iter().find(|block| block.header.hash() == *hash).cloned().map(Arc::new);
-        signed.recovery.kept.iter().map(|hash| (*hash, block(hash))).collect()
+        let intact = blocks.into_iter().filter(|block| block.body.hash() == block.header.body_hash);
+        let blocks = Vec::from_iter(intact.map(Arc::new));
+        let block = |hash: &Hash| blocks.iter().find(|block| block.header.hash() == *hash).cloned();
+        recovery.kept.iter().map(|hash| (*hash, block(hash))).collect()
+    }
+
+    /// Gives a peer a piece of the latest recovery's blocks, or of its basis.
+    pub(crate) fn proposal_piece(&self, part: ProposalPart, index: u32) -> Response {
+        let file = self.storage.home.open_read_only(match part {
+            ProposalPart::Basis => BASIS,
+            ProposalPart::Blocks => BLOCKS,
+        });
+        file.and_then(|file| Response::piece_of(&*file, index)).unwrap_or(Response::Unavailable)
+    }
+}
+
+/// Checks the operators' signatures, and gives the last recovery unless it is one that the node has taken.
+fn check_signed(known: &Epochs, handovers: &[Handover], basis: &Basis) -> Result<Option<Recovery>, Refused> {
+    let next = known.extended(handovers).map_err(rejected)?;
+    let recovery =
+        &handovers.last().and_then(Handover::recovery).ok_or_else(|| rejected("it is empty"))?.recovery;
+    // One that names a past term is not checked there, so it must be one that this node has taken.
+    if !next.handovers().filter_map(Handover::recovery).any(|it| it.recovery == *recovery) {
+        return Err(rejected("the recovery names a past term"));
+    }
+    if next.term() == known.term() {
+        return Ok(None);
+    }
+    match basis.missing(recovery, &next.latest().epoch.operators) {
+        0 => Ok(Some(recovery.clone())),
+        missing => Err(rejected(format!("the recovery's basis lacks {missing} operators' signatures"))),
     }
 }

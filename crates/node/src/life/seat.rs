@@ -73,7 +73,7 @@ impl Node {
                 start: start(data, tenure)?,
                 last_height: Arc::new(move || last_height.last_height()),
                 kept: self.kept_blocks(tenure),
-                is_named: tenure.committee.term().recoveries > 0 && self.condition.lock().voter.is_some(),
+                is_named: self.is_named(tenure),
             };
             network.vote(Arc::new(app), seat).await.map_err(|error| Error::Fault(error.to_string()))?
         } else {

@@ -41,7 +41,7 @@ impl Node {
         let is_seated = watch::Sender::new(true);
         self.condition.lock().is_coming_back = true;
         let voting = async {
-            self.cure(network, *failed_runs).await?;
+            self.cure(network, &data, *failed_runs).await?;
             self.vote(network, &data, &is_seated).await
         };
         let keeping_up = async {

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Data, Disks, Options, Request, Response, Snapshot, Source, SourceError};
-use stepwise_consensus::{Keys, Links, Network, hooks};
+use stepwise_consensus::{Keys, Links, Network, Provenance, hooks};
 use stepwise_engine::{Runtimes, State, item};
 use stepwise_host::{
     Host,
@@ -108,6 +108,7 @@ pub struct Site {
     pub folders: Folders,
     /// What its next process is told.
     pub failed_runs: u32,
+    pub provenance: Provenance,
     running: Arc<Mutex<Option<Node>>>,
     has_ended: Arc<Mutex<bool>>,
 }
@@ -186,6 +187,7 @@ impl Cluster {
             machine: self.sim.machine(),
             folders,
             failed_runs: 0,
+            provenance: Provenance::Original,
             running: Arc::default(),
             has_ended: Arc::default(),
         };
@@ -210,6 +212,7 @@ impl Cluster {
         let role = match keys {
             Some(keys) => {
                 let (network, mut links) = self.connect(&host, index).await;
+                let network = network.with_provenance(site.provenance);
                 let lost = self.lost.clone();
                 hooks::rewrite_sent(&mut links.transactions, move |message| {
                     let mut batch: Vec<(Height, Transaction)> = borsh::from_slice(&message).unwrap();

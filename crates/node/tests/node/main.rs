@@ -11,6 +11,7 @@ mod home;
 mod motions;
 mod overload;
 mod races;
+mod recoveries;
 mod restores;
 mod serving;
 mod staging;

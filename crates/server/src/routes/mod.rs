@@ -7,6 +7,8 @@ mod health;
 mod ledger;
 mod recovery;
 
+pub use recovery::LastTestimony;
+
 use crate::{
     App,
     hosts::{self, Hosts},

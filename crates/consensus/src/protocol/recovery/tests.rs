@@ -1,0 +1,126 @@
+use super::*;
+
+fn block(parent: &Header, time_ms: u64) -> Arc<Block> {
+    let header = Header { height: parent.height + 1, parent: parent.hash(), time_ms, ..parent.clone() };
+    Arc::new(Block { header, body: Default::default() })
+}
+
+/// Five of seven validators, of which the first three are intact.
+fn testimonies() -> Vec<Testimony> {
+    let last: Header = BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+    let testimony = |index| Testimony {
+        chain_id: Hash::default(),
+        identity: Some(PublicKey([index; 32])),
+        run: Some(Hash([index; 32])),
+        epoch: 0,
+        recoveries: 0,
+        recovery: None,
+        may_have_lost: false,
+        validators: 7,
+        operators: vec![operator().public()],
+        last: last.clone(),
+        is_stopped: true,
+        known_height: 0,
+        may_know_more: false,
+        is_intact: index < 3,
+        view: 0,
+        final_view: 0,
+        held_view: 0,
+        blocks: Vec::new(),
+    };
+    (0..5).map(testimony).collect()
+}
+
+fn operator() -> SecretKey {
+    SecretKey::from_seed([9; 32])
+}
+
+fn vote(word: &mut Testimony, view: u64, blocks: &[Arc<Block>]) {
+    (word.view, word.held_view, word.blocks) = (view, view, blocks.to_vec());
+}
+
+fn draft(words: &[Testimony]) -> RecoveryFile {
+    Ending::of(words).unwrap().draft().unwrap()
+}
+
+fn weigh(word: &Testimony, file: &RecoveryFile) -> Result<(), Objection> {
+    word.weigh(&file.signed.recovery, file.basis().unwrap())
+}
+
+#[test]
+fn a_draft_keeps_the_branch_of_the_highest_vote_and_says_when_payments_may_be_lost() {
+    let mut words = testimonies();
+    let [earlier, later] = [1, 2].map(|time_ms| block(&words[0].last, time_ms));
+    vote(&mut words[0], 8, &[earlier.clone(), block(&earlier.header, 3)]);
+    vote(&mut words[1], 9, std::slice::from_ref(&later));
+    let recovery = draft(&words).signed.recovery;
+    assert_eq!((recovery.kept, recovery.may_lose_payments), (vec![later.header.hash()], false));
+    words[2].is_intact = false;
+    words.push(words[1].clone());
+    assert_eq!(draft(&words).loss().unwrap().to_string(), "payments may be lost from block 2 on");
+}
+
+#[test]
+fn no_draft_lacks_a_quorum_that_has_stopped_on_one_block() {
+    let refusal = |spoil: fn(&mut Testimony)| {
+        let mut words = testimonies();
+        spoil(&mut words[4]);
+        Ending::of(&words).and_then(|ending| ending.draft()).unwrap_err().to_string()
+    };
+    assert!(refusal(|it| it.last.height = 1).starts_with("1 validators hold"));
+    assert!(refusal(|it| it.identity = None).starts_with("4 validators hold"));
+    assert!(refusal(|it| it.is_stopped = false).ends_with("has stopped"));
+    assert!(refusal(|it| it.last.weight = 1).contains("different chains"));
+    assert!(refusal(|it| it.run = None).contains("0.6.0"));
+}
+
+#[test]
+fn any_sign_of_a_missing_final_block_is_a_loss_that_its_witness_accepts_once_it_is_signed() {
+    let loss = |spoil: fn(&mut Testimony)| {
+        let mut words = testimonies();
+        let unaware = draft(&words);
+        spoil(&mut words[4]);
+        let file = draft(&words);
+        assert_eq!(weigh(&words[4], &file), Ok(()));
+        assert!(words[4].may_have_lost || matches!(weigh(&words[4], &unaware), Err(Objection::Ahead(_))));
+        file.loss().unwrap().to_string()
+    };
+    assert!(loss(|it| it.known_height = 7).starts_with("blocks 1 to 7 are lost"));
+    assert!(loss(|it| it.final_view = 4).ends_with("from block 1 on"));
+    assert!(loss(|it| it.may_have_lost = true).ends_with("from block 1 on"));
+}
+
+#[test]
+fn a_vote_since_the_draft_is_an_objection_unless_its_block_is_kept() {
+    let mut words = testimonies();
+    let kept = block(&words[0].last, 1);
+    vote(&mut words[0], 8, std::slice::from_ref(&kept));
+    // The block of this vote is lost, so it excuses no other validator's vote in an earlier view.
+    words[4].view = 12;
+    let file = draft(&words);
+    vote(&mut words[1], 9, std::slice::from_ref(&kept));
+    assert!(words.iter().all(|word| weigh(word, &file).is_ok()));
+    vote(&mut words[1], 10, &[kept.clone(), block(&kept.header, 2)]);
+    assert!(matches!(weigh(&words[1], &file), Err(Objection::Ahead(_))));
+}
+
+#[test]
+fn a_process_that_was_not_heard_needs_an_intact_record() {
+    let mut words = testimonies();
+    let file = draft(&words);
+    words.iter_mut().for_each(|word| word.run = Some(Hash([99; 32])));
+    assert_eq!([weigh(&words[0], &file), weigh(&words[4], &file)], [Ok(()), Err(Objection::Unheard)]);
+}
+
+#[test]
+fn signatures_of_one_draft_do_not_count_for_a_later_one_with_the_same_terms() {
+    let mut words = testimonies();
+    let mut old = draft(&words);
+    old.approve(&operator());
+    words[4].run = Some(Hash([99; 32]));
+    let mut new = draft(&words);
+    assert!(new.signed.recovery == old.signed.recovery && !new.merge(old.clone()));
+    new.signed = old.signed.clone();
+    new.basis.as_mut().unwrap().approvals = old.basis().unwrap().approvals.clone();
+    assert_eq!((old.missing(), new.missing()), (0, 1));
+}
