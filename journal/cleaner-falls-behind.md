@@ -12,3 +12,6 @@ a segment is free only after a whole round, and a round took many blocks.
 **Test.** `the_cleaner_keeps_up_with_large_entries_at_the_full_rate`, in `crates/state/tests/suite/space.rs`. The same load on 4 GB, for 60 blocks on a simulated disk, peaked at 1.24 times.
 
 **Cost.** In that run the cleaner read and copied about 440 MB a block. That is the price of the bound: segments must be taken while they are two thirds live. It is part of each block's time and memory.
+
+So the pace takes fewer such calls. On a quiet 32-core machine, with three validators of two threads each, three runs of the first case had blocks of 6,600 to 16,000 calls once the cleaner was at work, and the longest took 1,439 ms of 2,000.
+Before, three shorter runs had 11,000 to 18,700, and 1,321 ms, and all broke the bound on disk by the ninth block. On a busy machine the pace cuts the traffic so far that the case shows nothing.

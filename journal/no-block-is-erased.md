@@ -15,5 +15,8 @@ blocks were gone for good.
 **What lost.** Cutting the history back to the damaged block and fetching the rest keeps one run, and needs no new files. But it removes good blocks before their replacement is at hand, and peers promise only 16 whole ones.
 Allowing holes in one set of logs fails where the new window overlaps the old run, since files are named by height.
 
-**Cost.** A node whose state was damaged also downloads every block that it missed. A state sync waits while no peer gives one of those and none says that it is pruned, where it used to drop the history and go on.
+**Cost.** A node whose state was damaged also downloads every block that it missed. A state sync waits for one of those for five attempts and 30 s, where it used to drop the history and go on.
 A node without a state now remembers its blocks, so it halts on a recovery that leaves one out, as a healthy node does. 0.5.0 does not read or prune `earlier-*`, and wipes the history if it finds an unfinished download.
+
+**What failed.** The first version waited until a third of the peers said that such a block was pruned. The simulation then stalled for good: all validators but one had lost their state, and that one had pruned the block.
+`a_sync_ends_though_only_one_peer_has_a_state_and_that_one_has_pruned_the_blocks_between` holds the bound.

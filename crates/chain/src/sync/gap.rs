@@ -13,26 +13,31 @@ const SYNCED_BYTES: u64 = 32 << 20;
 
 impl Peers {
     /// Appends every block up to `target` to `history`, and says whether that then supports the state there.
-    /// It does not if it is empty, or if peers have pruned a block. After [`Error::Retry`] it can go on.
+    /// It does not if it is empty, or if peers have pruned a block or keep failing to give it. After [`Error::Retry`] it can go on.
     pub(super) async fn fill_gap(&self, target: &Sealed, history: &History) -> Result<bool> {
         let (height, held) = (target.header.height, history.clone());
         let Some(last) = self.blocking(move |_| held.resumption()).await? else { return Ok(false) };
         self.note_final(height);
         let appended = self.append_after(last, target, history).await;
+        if let Err(Error::Fault(_)) = appended {
+            return appended.map(|()| false);
+        }
         let held = history.clone();
         let ours = self.blocking(move |_| held.prune().and_then(|()| held.header(height))).await;
-        match (appended, ours) {
-            (Err(error @ Error::Pruned(_)), _) => {
+        let appended = appended.and_then(|()| match (1..=height).contains(&history.heights().end) {
+            true => Err(Error::Retry("the peers' blocks do not lead to that state".into())),
+            false => Ok(()),
+        });
+        match (appended, ours?) {
+            (Err(retry @ Error::Retry(_)), _) if !self.note_stuck(history.heights().end) => Err(retry),
+            (Err(error @ (Error::Pruned(_) | Error::Retry(_))), _) => {
                 tracing::warn!(%error, "the history will lack some blocks before the new state");
                 Ok(false)
             }
-            (Err(error), _) | (_, Err(error)) => Err(error),
-            (_, Ok(Some(ours))) if ours != target.header => {
+            (Err(error), _) => Err(error),
+            (_, Some(ours)) if ours != target.header => {
                 let (theirs, evidence) = (Some(target.header.hash()), target.header.clone().into());
                 Err(Error::Conflict { height, ours: ours.hash(), theirs, evidence })
-            }
-            _ if (1..=height).contains(&history.heights().end) => {
-                Err(Error::Retry("the peers' blocks do not lead to that state".into()))
             }
             _ => Ok(history.supports_state_at(height)),
         }

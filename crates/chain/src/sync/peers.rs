@@ -277,6 +277,11 @@ impl Peers {
         self.0.standing.lock().timing.large_patience(self.0.host.elapsed())
     }
 
+    /// See [`Timing::note_stuck`].
+    pub(super) fn note_stuck(&self, height: Height) -> bool {
+        self.0.standing.lock().timing.note_stuck(height, self.0.host.elapsed())
+    }
+
     /// Puts a request for megabytes to one peer. If it times out, later questions get longer.
     pub(super) async fn ask_large(
         &self,

@@ -2,6 +2,7 @@
 //! only where the link proves slow.
 
 use std::{collections::VecDeque, time::Duration};
+use stepwise_types::Height;
 
 /// The least time that a question waits for one peer before it also goes to the next.
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
@@ -23,12 +24,19 @@ const MAX_PATIENCE: Duration = Duration::from_secs(128);
 /// How long a timeout is remembered.
 const MEMORY: Duration = Duration::from_secs(600);
 
+/// A download goes on without the blocks before its state once it has failed at the same one this often in a row, and
+/// for this long. Each attempt began with a peer's offer, so the links were up.
+const GAP_ATTEMPTS: u32 = 5;
+const GAP_PATIENCE: Duration = Duration::from_secs(30);
+
 /// What has been learnt about the link's speed. `now` is a steady clock.
 #[derive(Default)]
 pub struct Timing {
     answer_times: VecDeque<Duration>,
     raised_patience: Duration,
     raised_until: Duration,
+    /// The block at which downloads have failed, how often, and since when.
+    stuck: (Height, u32, Duration),
 }
 
 impl Timing {
@@ -52,6 +60,14 @@ impl Timing {
     pub fn note_answer(&mut self, time: Duration) {
         self.answer_times.push_front(time);
         self.answer_times.truncate(TIMED_ANSWERS);
+    }
+
+    /// Notes that a download could not get the block at `height`, and says whether to stop waiting for it.
+    pub fn note_stuck(&mut self, height: Height, now: Duration) -> bool {
+        let (at, attempts, since) = self.stuck;
+        let (attempts, since) = if at == height && attempts > 0 { (attempts, since) } else { (0, now) };
+        self.stuck = (height, attempts.saturating_add(1), since);
+        self.stuck.1 >= GAP_ATTEMPTS && now >= since + GAP_PATIENCE
     }
 
     pub fn note_timeout(&mut self, patience: Duration, now: Duration) {

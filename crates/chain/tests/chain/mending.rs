@@ -170,3 +170,24 @@ fn a_node_without_a_state_serves_its_blocks_and_vouches_for_nothing_else() {
         assert!(matches!(blocks[5], Err(Error::Retry(_))) && !holder.offer_state_from(0).await);
     });
 }
+
+#[test]
+fn a_sync_ends_though_only_one_peer_has_a_state_and_that_one_has_pruned_the_blocks_between() {
+    let (source, data) = (Machine::at(20).open().unwrap(), Machine::at(4).open().unwrap());
+    let empty = Machine::default().open().unwrap();
+    simulate(0, async |host| {
+        let holder = peer(host, &source, |request: &Request, response| match request {
+            Request::Piece { part: Part::Body, height: ..10, .. } => Some(Response::Pruned),
+            _ => Some(response),
+        });
+        let (all, start) =
+            (peers(host, [holder, honest(host, &empty), honest(host, &empty)]), host.elapsed());
+        while all.sync(&data, &|_| {}).await.is_err() {
+            assert!((host.elapsed() - start).as_secs() < 40, "it waits for blocks that nobody has");
+            host.sleep(std::time::Duration::from_secs(5)).await;
+        }
+    });
+    assert_state(&data.state().unwrap(), 20);
+    assert_holds(&data, 1..=4);
+    assert_holds(&data, 10..=20);
+}

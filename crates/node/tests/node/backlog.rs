@@ -76,3 +76,21 @@ fn a_state_that_is_given_up_for_lack_of_room_is_not_kept_open_and_the_blocks_sta
         assert_eq!(cluster.node(3).history().unwrap().first(), Some(1));
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: lagging-validator-runs-out-of-files")]
+fn known_issue_consensus_keeps_every_block_that_a_slow_validator_has_not_run() {
+    simulate(44, async |cluster| {
+        cluster.node(3).model_costs(|effort| match effort {
+            Effort::Commit { .. } => 1000 * BLOCK_TIME,
+            _ => Duration::ZERO,
+        });
+        let mut sizes = Vec::new();
+        for _ in 0..3 {
+            cluster.reach(cluster.height(0).unwrap() + 50, &[0]).await;
+            sizes.push([0, 3].map(|index| cluster.sites[index].machine.disk_image().bytes()));
+        }
+        let [level, lagging] = sizes[2];
+        assert!(lagging < 3 * level, "known issue: lagging-validator-runs-out-of-files: {sizes:?}");
+    });
+}

@@ -1,10 +1,11 @@
 //! Operators put old data back, and validators seal what another cannot accept.
 
 use crate::cluster::{BLOCK_TIME, Cluster, Folders, genesis_folder, keys, simulate};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use stepwise_chain::{Data, Options, Storage};
 use stepwise_consensus::{App, Committee};
 use stepwise_node::{Halt, Unavailable, recorded_halt};
+use stepwise_producer::Effort;
 use stepwise_state::Disk;
 use stepwise_types::{Block, Height};
 
@@ -70,6 +71,10 @@ fn the_only_holder_of_some_blocks_keeps_its_damaged_state_and_hands_them_out() {
         for &index in OTHERS {
             open(cluster, &cluster.sites[index].folders).restore(&snapshot, true).unwrap();
             cluster.start(index).await;
+            // They take a while to catch up, and too short a one for the short cut.
+            let cost =
+                |effort| if let Effort::Commit { .. } = effort { BLOCK_TIME / 4 } else { Duration::ZERO };
+            cluster.node(index).model_costs(cost);
         }
         let held = |index: usize| cluster.node(index).health().header.map_or(0, |header| header.height);
         cluster.until("dropped its state", || state.list().unwrap() != files).await;
