@@ -232,8 +232,9 @@ def test_a_bank_learns_of_a_currency_and_reconciles_from_the_feed(migrating):
     assert ask(api, "/v1/query", USD).json()["result"] is None
     issuer = migrating.run("keys", "show", "genesis/keys/0.key")["public"][0]
     add = json.dumps({"add_currency": {"currency": "USD", "decimals": 2, "issuer": issuer}})
-    for _ in range(2):
-        attempt("upgrade", "call", add, "--key=net/operators", *node(migrating), cwd=migrating.folder)
+    call = ["upgrade", "call", add, "--key=net/operators", *node(migrating)]
+    first = migrating.run(*call)["decision"]["number"]
+    attempt(*call, f"--again-after={first}", cwd=migrating.folder)
     assert ask(api, "/v1/query", USD).json()["result"]["decimals"] == 2
     issue = {"issue": {"currency": "USD", "to": GIANT, "amount": "900"}}
     sent = migrating.sent + [send(migrating, issue, "genesis/keys/0.key")]
