@@ -13,6 +13,7 @@ use stepwise_types::{
     encode,
     governance::{Action, Approval, Message, Motion},
     limits::MAX_ERROR_BYTES,
+    reason::in_words,
 };
 
 /// What the system record needs beside its open motions and the validators' reports.
@@ -30,6 +31,9 @@ pub(crate) fn caution(system: &System, message: &Message) -> Result<(), MessageE
     let Message::Approval(approval) = message else { return Ok(()) };
     if approval.motion.action == Action::Cancel {
         check_cancellation(system, &approval.motion)?;
+    }
+    if !system.rules().guards_corrections {
+        system.spares_correction(&approval.motion.action).map_err(|reason| Invalid(in_words(reason)))?;
     }
     if system.rules().bounds_open_motions { Ok(()) } else { check_room(system, approval) }
 }

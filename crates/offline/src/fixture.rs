@@ -270,7 +270,12 @@ impl Chain {
     /// Passes a motion, and says why it had no effect.
     pub fn refusal_of(&mut self, action: Action) -> Option<String> {
         let sequence = self.state.system().ballots.sequence;
-        self.block(self.approvals(action));
+        // As a leader of 0.5.0 would, it takes the approvals whatever harm they do.
+        let mut proposal = self.propose(Vec::new());
+        proposal.block.body.governance.splice(..0, self.approvals(action));
+        proposal.applied = self.state.draft().unwrap().result_of(&proposal.block).unwrap();
+        proposal.block.header = proposal.applied.state.header().clone();
+        self.commit(proposal, true);
         self.state.decision(sequence).unwrap().unwrap().refusal
     }
 

@@ -20,7 +20,11 @@ async fn no_change_of_layout_cuts_a_correction_short() {
         chain.block(messages[..1].to_vec());
         chain.decide(Action::StopCorrection);
         assert!(harm(&chain, next_layout(&chain)).unwrap().contains("a correction is unfinished"));
-        if protocol == 3 {
+        if protocol == 2 {
+            let draft = chain.state.draft().unwrap();
+            let led = draft.propose(0, 0, chain.approvals(next_layout(&chain)), Vec::new(), &|| true);
+            assert_eq!(led.unwrap().block.body.governance, []);
+        } else {
             assert!(chain.refusal_of(next_layout(&chain)).unwrap().contains("a correction is unfinished"));
         }
         chain.decide(resume.clone());
