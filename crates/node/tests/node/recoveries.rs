@@ -210,29 +210,48 @@ fn an_earlier_recovery_releases_no_copies_of_the_homes() {
     });
 }
 
-#[test]
-fn a_stale_recovery_that_one_laggard_takes_halts_nobody() {
-    simulate(3, async |cluster| {
-        let follower = cluster.add(Folders::default());
-        cluster.start(follower).await;
-        cluster.reach(3, &[follower]).await;
-        split(cluster, &[&[0, 1], &[2, 3]]);
-        let file = draft(cluster, ALL).await;
-        assert!(refusal(cluster, &file, follower).await.contains("no validator"));
-        cluster.sim.heal();
-        split(cluster, &[&[0, 1, 2], &[3]]);
-        cluster.reach(file.signed.recovery.end() + 3, &[0, 1, 2]).await;
-        assert!(refusal(cluster, &file, 0).await.contains("is final, and the recovery ends at"));
-        apply(cluster, &file, &[3]).await;
+/// A split stops the chain, and operators sign. Three validators then go on, and only the fourth takes the recovery.
+async fn strand_a_laggard(cluster: &mut Cluster) {
+    let follower = cluster.add(Folders::default());
+    cluster.start(follower).await;
+    cluster.reach(3, &[follower]).await;
+    split(cluster, &[&[0, 1], &[2, 3]]);
+    let file = draft(cluster, ALL).await;
+    assert!(refusal(cluster, &file, follower).await.contains("no validator"));
+    cluster.sim.heal();
+    split(cluster, &[&[0, 1, 2], &[3]]);
+    cluster.reach(file.signed.recovery.end() + 3, &[0, 1, 2]).await;
+    assert!(refusal(cluster, &file, 0).await.contains("is final, and the recovery ends at"));
+    apply(cluster, &file, &[3]).await;
 
-        // In the pause, the others ask the laggard for its terms.
-        cluster.sim.heal();
-        cluster.crash(2).await;
-        let height = tip(cluster, 0).height;
-        cluster.pass(15 * BLOCK_TIME).await;
-        cluster.start(2).await;
-        cluster.reach(height + 4, &[0, 1, 2, follower]).await;
-        assert_eq!(Vec::from_iter((0..5).map(|index| recoveries(cluster, index))), [0, 0, 0, 1, 0]);
+    // In the pause, the others ask the laggard for its terms.
+    cluster.sim.heal();
+    cluster.crash(2).await;
+    let height = tip(cluster, 0).height;
+    cluster.pass(15 * BLOCK_TIME).await;
+    cluster.start(2).await;
+    cluster.reach(height + 4, &[0, 1, 2, follower]).await;
+    assert_eq!(Vec::from_iter((0..5).map(|index| recoveries(cluster, index))), [0, 0, 0, 1, 0]);
+}
+
+#[test]
+fn a_stale_recovery_that_one_laggard_takes_halts_nobody_and_a_new_home_mends_the_laggard() {
+    simulate(3, async |cluster| {
+        strand_a_laggard(cluster).await;
+        cluster.crash(3).await;
+        remake(cluster, 3);
+        cluster.start(3).await;
+        cluster.until("it votes", || cluster.node(3).health().voting).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: stale-recovery-strands-its-taker")]
+fn known_issue_a_validator_that_alone_took_a_stale_recovery_comes_back_by_itself() {
+    simulate(3, async |cluster| {
+        strand_a_laggard(cluster).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        assert!(cluster.node(3).health().voting, "known issue: stale-recovery-strands-its-taker");
     });
 }
 
