@@ -12,3 +12,6 @@ so a page without items reached an index.
 **Test.** `a_handover_with_roots_of_its_senders_choosing_is_refused`, in `crates/chain/tests/chain/epochs.rs`.
 
 **Cost.** One hash for each handover. Every handover that a node has made itself passes, so stored ones still open.
+
+**Elsewhere.** The only other caller of `Proof::open` compares the roots first, and chunks, bodies and receipts are checked before they are used. Reading also found that a testimony's count of validators could overflow a quorum's arithmetic.
+The fuzz targets had never got past a seal, so `handover`, `recovery`, `testimony` and `announcement` start from real sealed headers, and sign or hash their input where a mutation could not.

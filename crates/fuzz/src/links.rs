@@ -3,7 +3,7 @@
 //! A cluster takes too long to start for each input, so one runs for the whole session. A failure may
 //! therefore need the inputs before it.
 
-use crate::cluster::{BLOCK_TIME, Cluster, simulate};
+use crate::cluster::{BLOCK_TIME, Cluster, keys, simulate};
 use futures::future::{BoxFuture, pending};
 use std::{
     sync::{
@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 use stepwise_consensus::{Ancestors, App, Link, Seat, StartingPoint, hooks};
-use stepwise_types::{Block, Hash, PublicKey, Seal};
+use stepwise_types::{Block, Hash, PublicKey, Seal, encode};
 
 const LIAR: usize = 3;
 
@@ -93,7 +93,7 @@ static LINKS: LazyLock<Session> = LazyLock::new(|| {
         seeds.dedup_by_key(|seed| (seed[0], seed.len()));
         // A batch of one demand.
         let demand = stepwise_types::governance::Message::Demand("a1".to_owned());
-        seeds.push(stepwise_types::encode(&(1u8, vec![demand])));
+        seeds.push(encode(&(1u8, vec![demand])));
 
         let turn = async |input: Vec<u8>| {
             let Some((&number, message)) = input.split_first() else { return };
@@ -119,6 +119,44 @@ pub fn messages() -> Vec<Vec<u8>> {
 /// The first byte picks a link. The other three validators go on finalizing and serving.
 pub fn message(input: &[u8]) {
     LINKS.run(input);
+}
+
+/// Starts the messages about moves, which share the roll call's channel.
+const MOVES_TAG: &[u8] = b"\xffterm\xff\x00\xff\xff\xff\xff\xff\xff\xff\xff\xff";
+
+/// A list of one announcement by the liar, at a time and of an address of the input's choosing.
+fn announced(chain_id: Hash, time_ms: u64, address: &[u8]) -> Vec<u8> {
+    let key = &keys()[LIAR].identity;
+    let signature = key.sign(&[b"stepwise-address-v1", &encode(&(chain_id, time_ms, address))[..]].concat());
+    encode(&vec![(key.public(), address, time_ms, signature)])
+}
+
+static MOVES: LazyLock<Session> = LazyLock::new(|| {
+    Session::start(async |cluster, turns| {
+        cluster.crash(LIAR).await;
+        let (mut network, _links) = cluster.connect(&cluster.sites[LIAR].machine.boot(), LIAR).await;
+        let (link, chain_id) = (hooks::roll_call(&mut network).clone(), cluster.genesis.chain_id());
+        let addresses = ["bank.example:7701", "10.0.0.1:1", "[::1]:65535"].map(|it| it.as_bytes().to_vec());
+        let seeds = addresses.iter().cloned().chain([announced(chain_id, 0, &addresses[0])]).collect();
+        let turn = async |input: Vec<u8>| {
+            let signed = announced(chain_id, cluster.host().now_ms(), &input[..input.len().min(300)]);
+            for message in [input, signed] {
+                link.broadcast([MOVES_TAG, &message].concat().into());
+                cluster.pass(TURN).await;
+            }
+            (0..LIAR).for_each(|index| drop(cluster.node(index).serving().unwrap()));
+        };
+        turns.take(seeds, turn).await;
+    })
+});
+
+pub fn announcements() -> Vec<Vec<u8>> {
+    MOVES.seeds.clone()
+}
+
+/// A message about moves, and also an address that its sender signs. The other three go on.
+pub fn announcement(input: &[u8]) {
+    MOVES.run(input);
 }
 
 /// Runs no block, so its validator never stops weighing answers.

@@ -12,6 +12,9 @@ mod chain;
 #[allow(dead_code, reason = "the node's tests use the rest")]
 mod cluster;
 mod disks;
+#[path = "../../chain/tests/chain/epochs.rs"]
+#[allow(dead_code, unused_imports, reason = "the chain's tests use the rest")]
+mod epochs;
 #[path = "../../chain/tests/chain/fixture.rs"]
 #[allow(dead_code, reason = "the chain's tests use the rest")]
 mod fixture;
@@ -19,6 +22,7 @@ mod ledger;
 mod links;
 mod peers;
 mod script;
+mod terms;
 mod text;
 mod wasm;
 
@@ -46,7 +50,7 @@ struct Target {
     heap_mib: usize,
 }
 
-const TARGETS: [Target; 16] = [
+const TARGETS: [Target; 20] = [
     Target { name: "transaction", seeds: ledger::transactions, run: ledger::transaction, heap_mib: 4 },
     Target { name: "call", seeds: ledger::calls, run: ledger::call, heap_mib: 4 },
     Target { name: "block", seeds: ledger::blocks, run: ledger::block, heap_mib: 4 },
@@ -55,6 +59,10 @@ const TARGETS: [Target; 16] = [
     Target { name: "sync", seeds: peers::exchanges, run: peers::exchange, heap_mib: 32 },
     Target { name: "links", seeds: links::messages, run: links::message, heap_mib: 32 },
     Target { name: "roll-call", seeds: links::answers, run: links::answer, heap_mib: 4 },
+    Target { name: "announcement", seeds: links::announcements, run: links::announcement, heap_mib: 32 },
+    Target { name: "handover", seeds: terms::handovers, run: terms::handover, heap_mib: 4 },
+    Target { name: "recovery", seeds: terms::recoveries, run: terms::recovery, heap_mib: 4 },
+    Target { name: "testimony", seeds: terms::testimonies, run: terms::testimony, heap_mib: 4 },
     Target { name: "chunk", seeds: peers::chunks, run: peers::chunk, heap_mib: 4 },
     Target { name: "proof", seeds: peers::proofs, run: peers::proof, heap_mib: 2 },
     Target { name: "home", seeds: disks::damages, run: disks::home, heap_mib: 32 },

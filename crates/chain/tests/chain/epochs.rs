@@ -20,7 +20,7 @@ use tempfile::TempDir;
 const NOTICE: Height = 7;
 
 /// The first protocol has no changes of roster.
-static GENESIS: LazyLock<Genesis> = LazyLock::new(|| Genesis {
+pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| Genesis {
     params: Params { protocol: Protocol::newest(), ..CHAIN.genesis.params },
     ..CHAIN.genesis.clone()
 });
@@ -101,7 +101,7 @@ fn blocks(data: &Data, count: u64) {
 }
 
 /// A node whose latest block is the last before the epoch `changes`.
-fn after_changes(changes: u64) -> (Machine, Data) {
+pub fn after_changes(changes: u64) -> (Machine, Data) {
     let machine = founded();
     let data = machine.run().unwrap();
     for _ in 0..changes {
@@ -113,7 +113,7 @@ fn after_changes(changes: u64) -> (Machine, Data) {
 }
 
 /// Operators' word that the chain goes on from a node's latest block.
-fn recovery(data: &Data, kept: &[&Header]) -> SignedRecovery {
+pub fn recovery(data: &Data, kept: &[&Header]) -> SignedRecovery {
     let (state, term) = (data.state().unwrap(), data.epochs().term());
     let recovery = Recovery {
         chain_id: *state.chain_id(),
