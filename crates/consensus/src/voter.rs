@@ -245,7 +245,7 @@ impl Network {
             Provenance::Replacement if term > 0 => Provenance::Copy,
             provenance => provenance,
         };
-        host.spawn("roll call", comeback::run(shared.clone(), record, provenance, is_unused));
+        comeback::start(shared.clone(), record, provenance, is_unused);
         Ok(Some(past.voter.insert(Voter { shared, marshal, engine: Arc::new(engine) }).clone()))
     }
 }

@@ -38,7 +38,7 @@ pub struct Findings {
 /// mark is synced. Where there is none, nothing follows.
 struct MemoryMark {
     path: PathBuf,
-    /// Anybody may write to the folder, so only a link of the home's owner counts.
+    /// Anybody may write to the folder, so only a link of the home's owner or of our own user counts.
     owner: u32,
 }
 
@@ -55,7 +55,8 @@ impl MemoryMark {
     }
 
     fn read(self) -> Option<String> {
-        fs::symlink_metadata(&self.path).ok().filter(|link| link.uid() == self.owner)?;
+        let trusted = [self.owner, fs::metadata("/proc/self").ok()?.uid()];
+        fs::symlink_metadata(&self.path).ok().filter(|link| trusted.contains(&link.uid()))?;
         fs::read_link(self.path).ok()?.into_os_string().into_string().ok()
     }
 
@@ -63,7 +64,8 @@ impl MemoryMark {
         let new = self.path.with_extension("new");
         let _ = fs::remove_file(&new);
         symlink(name, &new)?;
-        lchown(&new, Some(self.owner), None)?;
+        // A link that root kept could not be replaced by the node.
+        let _ = lchown(&new, Some(self.owner), None);
         fs::rename(new, self.path)
     }
 }

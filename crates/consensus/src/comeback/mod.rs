@@ -77,7 +77,7 @@ struct RollCall {
 }
 
 /// Calls the roll until the validator votes again, and answers the others' calls until the term ends.
-pub async fn run(shared: Arc<Shared>, mut record: Record, provenance: Provenance, is_unused: bool) {
+pub fn start(shared: Arc<Shared>, mut record: Record, provenance: Provenance, is_unused: bool) {
     let host = shared.host.clone();
     let memory = std::mem::take(&mut record.memory);
     let waits = Waits { stall: shared.timeouts.view(), muster: shared.timeouts.muster };
@@ -100,6 +100,16 @@ pub async fn run(shared: Arc<Shared>, mut record: Record, provenance: Provenance
     if is_unused {
         call.rules.carry_over();
     }
+    // A node that has fetched its way into this term must not seem to have stopped waiting.
+    if !call.rules.is_original() {
+        *shared.awaited.lock() = call.awaited();
+    }
+    host.spawn("roll call", run(call, record));
+}
+
+async fn run(mut call: RollCall, mut record: Record) {
+    let shared = call.shared.clone();
+    let host = &shared.host;
     let (mut tick, mut pause) = (host.sleep(Duration::ZERO), shared.timeouts.roll_call);
     while !shared.gate.is_settled() {
         tokio::select! {

@@ -3,6 +3,7 @@
 
 use crate::{
     cluster::{Backup, Cluster, Node, run},
+    coming_back::next_vote,
     random_faults::for_seeds,
     terms::{add_machines, schedule},
     toy::Term,
@@ -14,6 +15,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeSet, time::Duration};
 use stepwise_consensus::{Committee, Provenance, Recovery};
+use stepwise_host::sim::Choice;
 use stepwise_types::{Hash, faults};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -30,7 +32,7 @@ enum Harm {
     Image,
     /// The home is made again.
     Loss,
-    /// A byte flips in the last votes.
+    /// Bytes flip in the last votes.
     Damage,
 }
 
@@ -100,24 +102,42 @@ impl Disasters<'_> {
         node.behaviour.lock().provenance = provenance;
     }
 
-    /// Cuts all power, perhaps after a partition, and harms some homes. It gives those.
-    async fn strike(&mut self) -> BTreeSet<usize> {
-        if self.random.random_bool(0.5) {
-            let (side, rest): (Vec<_>, Vec<_>) = (0..MACHINES).partition(|_| self.random.random_bool(0.3));
-            self.cluster.partition(&side, &rest);
+    /// Lets a block become final on one validator alone, which it gives, while f others are off.
+    async fn leave_one_witness(&mut self) -> usize {
+        let (members, cluster) = (self.members(), &*self.cluster);
+        let mut off = members.iter().copied().sample(&mut self.random, faults(members.len()) + 1);
+        let witness = off.swap_remove(self.random.random_range(0..off.len()));
+        cluster.crash(off).await;
+        let others = Vec::from_iter((0..MACHINES).filter(|index| *index != witness));
+        let check_in = |time| cluster.nodes.iter().for_each(|node| node.behaviour.lock().checking = time);
+        check_in(SECOND / 2);
+        next_vote(cluster, witness, |choice| matches!(choice, Choice::Notarize(_))).await;
+        cluster.sleep(SECOND / 4).await;
+        for (&from, &to) in
+            others.iter().chain([&witness]).flat_map(|from| others.iter().map(move |to| (from, to)))
+        {
+            cluster.sim.cut(&cluster.nodes[from].machine, &cluster.nodes[to].machine);
         }
-        self.pause().await;
+        cluster.sleep(SECOND).await;
+        check_in(Duration::ZERO);
+        witness
+    }
+
+    /// Cuts all power, and harms some homes. It gives those.
+    async fn strike(&mut self, spared: Option<usize>) -> BTreeSet<usize> {
         self.cluster.crash(0..MACHINES).await;
         self.cluster.sim.heal();
         self.check();
         let (backup, count) =
-            (self.random.random_range(0..self.backups.len()), self.random.random_range(0..=MACHINES));
-        let harms = [Harm::Backup, Harm::Backup, Harm::Image, Harm::Loss, Harm::Damage];
-        let (usual, harmed) =
-            (*harms.choose(&mut self.random).unwrap(), (0..MACHINES).sample(&mut self.random, count));
+            (self.random.random_range(0..self.backups.len()), self.random.random_range(0..2 * MACHINES));
+        let harms = [Harm::Backup, Harm::Backup, Harm::Image, Harm::Loss, Harm::Damage, Harm::Damage];
+        let (usual, harmed) = (
+            *harms.choose(&mut self.random).unwrap(),
+            (0..MACHINES).filter(|index| Some(*index) != spared).sample(&mut self.random, count),
+        );
         for &index in &harmed {
             let harm =
-                if self.random.random_bool(0.7) { usual } else { *harms.choose(&mut self.random).unwrap() };
+                if self.random.random_bool(0.85) { usual } else { *harms.choose(&mut self.random).unwrap() };
             self.harm(index, harm, backup);
         }
         harmed.into_iter().collect()
@@ -195,7 +215,9 @@ impl Disasters<'_> {
         let members = self.members();
         let all_vote = || members.iter().all(|&index| self.cluster.nodes[index].is_signing());
         self.cluster.until("all vote", all_vote).await;
-        let harmed = self.strike().await;
+        self.pause().await;
+        let witness = if self.random.random_bool(0.5) { Some(self.leave_one_witness().await) } else { None };
+        let harmed = self.strike(witness).await;
         self.cluster.excused.extend(&harmed);
         if harmed.iter().filter(|index| members.contains(index)).count() <= faults(members.len()) {
             self.restart((0..MACHINES).collect()).await;
@@ -205,7 +227,7 @@ impl Disasters<'_> {
         // The harmed homes come back first, and with the rest only after some restarts.
         for _ in 0..self.random.random_range(0..3) {
             let machines = (0..MACHINES)
-                .filter(|index| harmed.contains(index) || self.random.random_bool(0.4))
+                .filter(|index| harmed.contains(index) || self.random.random_bool(0.3))
                 .collect();
             self.restart(machines).await;
             self.moves().await;
@@ -221,7 +243,7 @@ impl Disasters<'_> {
 
 #[test]
 fn random_disasters_replace_no_final_block_and_need_no_person_within_f() {
-    for_seeds(0..24, |seed| {
+    for_seeds(0..32, |seed| {
         run(seed, 4, SECOND, async |cluster| {
             let mut random = ChaCha8Rng::seed_from_u64(seed);
             add_machines(cluster, MACHINES as u8 - 4);

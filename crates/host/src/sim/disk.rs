@@ -95,26 +95,28 @@ impl DiskImage {
     pub fn damage(&mut self, seed: u64) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let files = self.0.values_mut().flat_map(BTreeMap::values_mut).filter(|file| !file.is_empty());
-        if let Some(file) = files.choose(&mut random)
-            && let Some(byte) = file.iter_mut().filter(|byte| **byte != 0).choose(&mut random)
-        {
-            *byte ^= 0x10;
+        if let Some(file) = files.choose(&mut random) {
+            flip(file, &mut random);
         }
     }
 
-    /// Damages one byte in the last two files of the last partition whose name ends so.
+    /// Damages one byte in each of the last two files of the last partition whose name ends so.
     pub fn damage_end(&mut self, suffix: &str, seed: u64) {
-        if let Some((name, files)) = self.0.iter_mut().rfind(|(name, _)| name.ends_with(suffix)) {
-            let last = std::iter::from_fn(|| files.pop_last()).take(2).collect();
-            let mut end = Self([(name.clone(), last)].into());
-            end.damage(seed);
-            files.extend(end.0.into_values().flatten());
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        if let Some((_, files)) = self.0.iter_mut().rfind(|(name, _)| name.ends_with(suffix)) {
+            files.values_mut().rev().take(2).for_each(|file| flip(file, &mut random));
         }
     }
 
     /// The bytes in all files.
     pub fn bytes(&self) -> usize {
         self.0.values().flat_map(BTreeMap::values).map(Vec::len).sum()
+    }
+}
+
+fn flip(file: &mut [u8], random: &mut ChaCha8Rng) {
+    if let Some(byte) = file.iter_mut().filter(|byte| **byte != 0).choose(random) {
+        *byte ^= 0x10;
     }
 }
 
