@@ -1,6 +1,6 @@
 //! The two folders that hold a chain, in a node's home and in a snapshot alike.
 
-use crate::{Error, History, Options, Result};
+use crate::{Error, Handover, History, Options, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io, path::Path, sync::Arc};
 use stepwise_engine::{Runtimes, State};
@@ -54,6 +54,11 @@ impl Disks {
         let history = History::survey(&self.history).ok().and_then(|(last, _)| last);
         let state = Store::open_read_only(self.state.clone()).ok().and_then(|it| committed_state(&it).ok());
         history.max(state.map(|(_, header)| header.height))
+    }
+
+    /// The handovers that these disks hold, unchecked. It needs no other file to be whole.
+    pub fn handovers(&self) -> Result<Vec<Handover>> {
+        Ok(read_record(&*self.history, crate::epochs::FILE)?.unwrap_or_default())
     }
 
     /// The same folders, which are neither made nor checked.

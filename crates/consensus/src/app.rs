@@ -19,6 +19,7 @@ pub trait App: Send + Sync + 'static {
 
     /// Applies a final block, and returns once it is durable. Blocks come one at a time, each the
     /// child of the last one or of the floor. It may be one that the node has applied by itself.
+    /// One that came without a seal comes again, before the first call returns, if its seal turns up.
     fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()>;
 
     /// Says that a view has begun, as [`crate::Committee::chain_view`] numbers it. It must not block.

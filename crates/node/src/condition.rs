@@ -2,7 +2,7 @@
 
 use crate::{Halt, Unavailable, Work};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 use stepwise_consensus::{Committee, Voter, Wait};
@@ -48,6 +48,8 @@ pub struct Condition {
     pub obstacle: Option<Halt>,
     /// The highest height that is known, by a certificate, to be final.
     pub network_height: Height,
+    /// When enough peers were lately asked for their tip, and the highest that they showed.
+    pub tips: VecDeque<(Duration, Height)>,
     /// Whether blocks have come by another way than consensus, which must be told.
     pub has_fetched: bool,
     /// Until when a replay waits for the caches to be warmed.
@@ -94,7 +96,21 @@ impl Condition {
     /// The state, if it is level with the peers that answer. They may all be behind.
     pub fn level(&self, now: Duration, block_time: Duration) -> Result<&State, Unavailable> {
         let state = self.caught_up.and(self.state.as_ref()).ok_or(Unavailable::Syncing)?;
-        if self.is_stale(now, block_time) { Err(Unavailable::Stale) } else { Ok(state) }
+        if self.is_stale(now, block_time) {
+            return Err(Unavailable::Stale);
+        }
+        self.is_confirmed(now, block_time).then_some(state).ok_or(Unavailable::Syncing)
+    }
+
+    /// Whether it has reached a tip that the peers showed lately. A flow of blocks proves nothing: they may be old.
+    fn is_confirmed(&self, now: Duration, block_time: Duration) -> bool {
+        let mut recent = self.tips.iter().filter(|(asked, _)| now <= *asked + tip_lifetime(block_time));
+        recent.any(|(_, tip)| *tip <= self.height())
+    }
+
+    pub fn note_tip(&mut self, asked: Duration, tip: Height, block_time: Duration) {
+        self.tips.retain(|(earlier, _)| asked <= *earlier + tip_lifetime(block_time));
+        self.tips.push_back((asked, tip));
     }
 
     pub fn catch_up(&mut self, now: Duration) {
@@ -135,6 +151,16 @@ pub fn may_be_in_reach(expires: Height, height: Height, block_time: Duration) ->
 
 pub fn stale_after(block_time: Duration) -> Duration {
     (block_time * STALE_BLOCKS).max(STALE_AFTER)
+}
+
+/// How often a validator asks for the tip.
+pub fn tip_period(block_time: Duration) -> Duration {
+    stale_after(block_time) / 3
+}
+
+/// A node that loses its peers just before it would ask again still serves until it is stale.
+fn tip_lifetime(block_time: Duration) -> Duration {
+    stale_after(block_time) + tip_period(block_time)
 }
 
 #[cfg(test)]

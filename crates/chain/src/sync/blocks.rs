@@ -25,7 +25,7 @@ const TIP_PEERS: usize = 16;
 pub struct Tip {
     /// The highest sealed block that any of them showed. There is none before the first is final.
     pub sealed: Option<Sealed>,
-    /// How many peers answered.
+    /// How many peers answered, of those whose word counts.
     pub answers: usize,
 }
 
@@ -50,7 +50,7 @@ impl Peers {
             }
             reason = self.judge(peer, &checked);
         }
-        if tip.answers == 0 {
+        if tip.answers == 0 && tip.sealed.is_none() {
             return Err(Error::Retry(format!("no peer gave its latest block ({reason})")));
         }
         self.note_final(tip.sealed.as_ref().map_or(0, |sealed| sealed.header.height));
@@ -58,16 +58,22 @@ impl Peers {
     }
 
     async fn raise_tip(&self, tip: &mut Tip, peer: Peer, answer: Attempt<Response>) -> Attempt<()> {
-        let best = tip.sealed.as_ref().map(|best| best.header.height);
-        match answer? {
-            Response::Tip(Some(sealed)) if Some(sealed.header.height) > best => {
-                self.check_seals(peer, vec![Sealed::clone(&sealed)], "its tip has a bad seal").await?;
-                tip.sealed = Some(*sealed);
-            }
-            Response::Tip(_) => {}
+        let shown = match answer? {
+            Response::Tip(shown) => shown,
             other => return Err(Miss::of(other, 0)),
+        };
+        let best = tip.sealed.as_ref().map(|best| best.header.height);
+        // Validators that have left can seal any block of their epoch, so such a tip shows nothing.
+        let height = shown.as_ref().map_or(0, |sealed| sealed.header.height);
+        let is_outdated = height.saturating_add(1) < self.epochs().latest().epoch.first_height;
+        if is_outdated && self.identity(peer).is_none() {
+            return Err(Miss::Behind);
         }
-        tip.answers += 1;
+        if let Some(sealed) = shown.filter(|_| !is_outdated && Some(height) > best) {
+            self.check_seals(peer, vec![Sealed::clone(&sealed)], "its tip has a bad seal").await?;
+            tip.sealed = Some(*sealed);
+        }
+        tip.answers += usize::from(self.is_witness(peer));
         Ok(())
     }
 
@@ -82,6 +88,7 @@ impl Peers {
                 Response::Headers(headers) => headers,
                 other => return Err(Miss::of(other, from)),
             };
+            self.check_knows_end(peer, from).await?;
             let _turn = checking.lock().await;
             let (height, ours) = (after.height, after.hash());
             let (sealed, headers) = self.blocking(move |_| (seals_of_run(from, &headers), headers)).await;

@@ -39,11 +39,13 @@ impl Peers {
             ((self.reachable(), self.host().elapsed()), self.ranked(self.everyone()));
         candidates.sort_by_cached_key(|&peer| !self.is_reachable(peer));
         for peers in candidates.chunks(LEASED_PEERS) {
+            // Validators that have left may be off for good.
+            let third = peers.iter().filter(|&&it| self.is_witness(it) || self.is_reachable(it)).count() / 3;
             let mut offers = match preferred {
                 Some(_) => self.offers(peers, preferred, &mut reason).await,
                 None => Vec::new(),
             };
-            if offers.len() <= peers.len() / 3 {
+            if offers.len() <= third {
                 let mut latest = self.offers(peers, None, &mut reason).await;
                 latest.retain(|(_, offer)| offer.height() >= least);
                 if !latest.is_empty() {
@@ -62,7 +64,7 @@ impl Peers {
                 holders.extend(
                     self.offers(&others, Some(height), &mut reason).await.iter().map(|(peer, _)| peer),
                 );
-                let is_last_resort = holders.len() <= peers.len() / 3;
+                let is_last_resort = holders.len() <= third;
                 let lease = Lease { offer, holders, is_last_resort, sought, is_provisional: false };
                 if !is_last_resort {
                     return Ok(lease);

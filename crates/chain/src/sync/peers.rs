@@ -11,7 +11,7 @@ use std::{
 };
 use stepwise_consensus::Committee;
 use stepwise_host::Host;
-use stepwise_types::{Genesis, Height};
+use stepwise_types::{Genesis, Height, PublicKey};
 
 /// The most peers that are asked one question because the others are slow.
 const HEDGED_PEERS: usize = 4;
@@ -36,6 +36,11 @@ pub trait Source: Send + Sync {
     /// Whether a request could reach the peer now, as far as is known without sending one.
     fn is_reachable(&self) -> bool {
         true
+    }
+
+    /// The peer's key, if it is reached as a validator. It is then a witness only while it has a seat.
+    fn identity(&self) -> Option<PublicKey> {
+        None
     }
 
     /// What to call the peer in messages.
@@ -251,9 +256,24 @@ impl Peers {
         self.everyone().into_iter().filter(|&peer| self.is_reachable(peer)).count()
     }
 
-    /// How many peers must agree before a claim that has no proof is acted on: more than a third.
+    pub(super) fn identity(&self, peer: Peer) -> Option<PublicKey> {
+        self.source(peer).identity()
+    }
+
+    /// Whether a peer's word counts. Validators outside the latest term are asked only for what they can prove.
+    pub(super) fn is_witness(&self, peer: Peer) -> bool {
+        self.identity(peer).is_none_or(|identity| self.epochs().latest().committee.has(&identity))
+    }
+
+    /// How many peers must agree before a claim that has no proof is acted on: more than a third of the other
+    /// validators of the latest term, or of the nodes that were named.
     pub(super) fn witnesses(&self) -> usize {
-        self.count() / 3 + 1
+        let first = self.0.standing.lock().current.first().copied();
+        let others = match first.and_then(|peer| self.identity(peer)) {
+            Some(_) => self.epochs().latest().committee.members().len() - 1,
+            None => self.count(),
+        };
+        others / 3 + 1
     }
 
     /// Runs a check or a write off the async threads.
@@ -356,10 +376,11 @@ impl Peers {
         let mut running = FuturesUnordered::new();
         let mut asked = Vec::new();
         let (mut behind, mut pruned, mut reason) = (0, Vec::new(), String::from("there is no peer to ask"));
-        let mut is_slow = false;
+        // The witnesses among those that are behind, and among those that have pruned the block.
+        let (mut lacking, mut claims, mut is_slow) = (0, 0, false);
         let searched = self.witnesses().max(ARCHIVE_SEARCH_PEERS);
-        while behind < enough_behind && pruned.len() < searched {
-            let needed = (enough_behind - behind).min(searched - pruned.len());
+        while lacking < enough_behind && claims < searched {
+            let needed = (enough_behind - lacking).min(searched - claims);
             let width = (WIDENING * (behind + pruned.len())).min(needed + needed / 2);
             let hedge = usize::from(running.len() < HEDGED_PEERS);
             // Silent peers must not use up the width.
@@ -390,24 +411,28 @@ impl Peers {
                     return Ok(Some(answer));
                 }
                 Err(Miss::Final(error)) => return Err(error),
-                Err(Miss::Behind) => behind += 1,
-                Err(Miss::Pruned(height)) => pruned.push(height),
+                Err(Miss::Behind) => {
+                    behind += 1;
+                    lacking += usize::from(self.is_witness(peer));
+                }
+                Err(Miss::Pruned(height)) => {
+                    pruned.push(height);
+                    claims += usize::from(self.is_witness(peer));
+                }
                 Err(Miss::Failed(_) | Miss::False(_)) => {}
             }
         }
         let is_lost = |height: Height| {
-            let is_witnessed = match pruned.len() {
-                _ if height + SETTLED_BLOCKS <= self.final_height() => {
-                    behind + pruned.len() >= self.witnesses()
-                }
+            let is_witnessed = match claims {
+                _ if height + SETTLED_BLOCKS <= self.final_height() => lacking + claims >= self.witnesses(),
                 1 if behind > 0 => false,
-                claims => height <= self.final_height() && claims >= self.witnesses(),
+                _ => height <= self.final_height() && claims >= self.witnesses(),
             };
             is_witnessed && (pruned.len() > 1 || behind + 1 == count || self.has_long_been_said(height))
         };
         match pruned.first() {
             Some(&height) if is_lost(height) => Err(Error::Pruned(height)),
-            _ if !exists && behind >= self.witnesses() => Ok(None),
+            _ if !exists && lacking >= self.witnesses() => Ok(None),
             _ => Err(Error::Retry(format!("no peer gave a good answer ({reason})"))),
         }
     }

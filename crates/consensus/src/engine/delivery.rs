@@ -9,13 +9,16 @@ use commonware_actor::Feedback;
 use commonware_consensus::{Reporter, marshal::Update, types::Height};
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
 use parking_lot::Mutex;
-use std::sync::Arc;
-use stepwise_types::Block;
+use std::{sync::Arc, time::Duration};
+use stepwise_types::{Block, Seal};
 use tokio::sync::Notify;
 
 /// Peers can fetch the blocks of about this long ago, within the bounds below.
 const KEEP_MS: u64 = 30_000;
 const KEEP_BLOCKS: (u64, u64) = (8, 64);
+
+/// How often the library is asked for the seal of a block that the node has not taken without one.
+const SEAL_PAUSE: Duration = Duration::from_secs(1);
 
 /// A final block, and the way to say that it is applied.
 type Offer = (Arc<Block>, Exact);
@@ -73,14 +76,31 @@ impl Delivery {
         }
     }
 
+    /// The node takes an epoch's last block only with its seal. After a crash the library may offer the block
+    /// first, and find the seal a moment later.
     async fn deliver(&self, block: Arc<Block>, app: &dyn App, marshal: &Marshal) {
-        let height = block.header.height;
-        let seal = marshal.get_finalization(self.in_term(height)).await.as_ref().map(to_seal);
-        if let Some(seal) = &seal {
-            self.shared.witness.lock().sealed(&block.header, seal);
+        let seal = self.seal_of(&block, marshal).await;
+        let is_sealed = seal.is_some();
+        let with_late_seal = async {
+            loop {
+                self.shared.host.sleep(SEAL_PAUSE).await;
+                if let Some(seal) = self.seal_of(&block, marshal).await {
+                    break app.finalized(block.clone(), Some(seal)).await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = app.finalized(block.clone(), seal) => {}
+            () = with_late_seal, if !is_sealed => {}
         }
-        app.finalized(block, seal).await;
-        self.shared.raise_applied(height);
+        self.shared.raise_applied(block.header.height);
+    }
+
+    async fn seal_of(&self, block: &Block, marshal: &Marshal) -> Option<Seal> {
+        let seal = to_seal(&marshal.get_finalization(self.in_term(block.header.height)).await?);
+        self.shared.witness.lock().sealed(&block.header, &seal);
+        Some(seal)
     }
 }
 

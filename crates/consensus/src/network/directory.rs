@@ -21,6 +21,8 @@ pub struct Directory {
     peers: BTreeMap<PublicKey, (Peer, Option<Address>)>,
     /// Addresses that their owners have announced. They come before any other.
     moved: BTreeMap<PublicKey, Address>,
+    /// How often the peers have been replaced.
+    pub edition: u64,
     dials_all: bool,
     changes: u64,
 }
@@ -28,11 +30,15 @@ pub struct Directory {
 impl Directory {
     pub fn new(oracle: lookup::Oracle<Peer>, me: PublicKey, founders: Committee, room: usize) -> Self {
         let (peers, moved) = Default::default();
-        Self { oracle, me, founders, room, peers, moved, dials_all: false, changes: 0 }
+        Self { oracle, me, founders, room, peers, moved, edition: 0, dials_all: false, changes: 0 }
     }
 
     pub fn peer(&self, identity: &PublicKey) -> Option<Peer> {
         self.peers.get(identity).map(|(peer, _)| peer.clone())
+    }
+
+    pub fn count(&self) -> usize {
+        self.peers.len()
     }
 
     /// Replaces the peers, or changes nothing if one is malformed or they are too many.
@@ -49,7 +55,7 @@ impl Directory {
             let advice = "list the newcomers under [peers] in config.toml, and restart it";
             return Err(Error(format!("it has room for {} peers, not {}: {advice}", self.room, peers.len())));
         }
-        self.peers = peers;
+        (self.peers, self.edition) = (peers, self.edition + 1);
         self.track();
         Ok(())
     }
@@ -59,7 +65,7 @@ impl Directory {
         self.track();
     }
 
-    /// A validator whose address nobody knows yet has to dial even those that would dial it.
+    /// A validator whose address some do not know yet has to dial even those that would dial it.
     pub fn set_dials_all(&mut self, dials_all: bool) {
         if std::mem::replace(&mut self.dials_all, dials_all) != dials_all {
             self.track();

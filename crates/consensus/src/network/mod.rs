@@ -34,6 +34,7 @@ use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 use stepwise_host::{Host, runtime::Context};
 use stepwise_types::{Genesis, Hash, PublicKey, limits::MAX_BLOCK_BYTES};
 use terms::Sorter;
+use tokio::sync::watch;
 
 /// Any clock will do. A handshake is safe against replay without its timestamp, and ours comes from the
 /// steady clock, which stays wrong after the wall clock is set right.
@@ -67,6 +68,7 @@ pub struct Network {
     pub(crate) oracle: lookup::Oracle<Peer>,
     /// The peers' addresses in the validator's settings.
     addresses: BTreeMap<PublicKey, String>,
+    moves: Arc<Mutex<Moves>>,
     census: Census,
     /// For votes, certificates, their repair, shards, blocks' repair and the roll call.
     channels: [Channel; 6],
@@ -179,7 +181,8 @@ impl Network {
         };
         let [.., roll_calls] = &channels;
         let moves = link(roll_calls.open(MOVES, SMALL), &census.all);
-        host.spawn("moves", Moves::run(host.clone(), moves, chain_id, announcement));
+        let moves = Arc::new(Mutex::new(Moves::new(moves, chain_id, keys.clone(), announcement)));
+        host.spawn("moves", Moves::run(moves.clone(), host.clone()));
         builder.start(6, census.clone());
         let network = Self {
             host: host.clone(),
@@ -192,6 +195,7 @@ impl Network {
             wrap: None,
             founders,
             oracle,
+            moves,
             census,
             channels,
         };
@@ -207,6 +211,16 @@ impl Network {
     /// The addresses that it was started with.
     pub fn addresses(&self) -> &BTreeMap<PublicKey, String> {
         &self.addresses
+    }
+
+    /// The addresses that validators have announced, for the next run's [`Network::recall_moves`].
+    pub fn moves(&self) -> Vec<u8> {
+        self.moves.lock().record()
+    }
+
+    /// Dials validators where an earlier run knew them to be. The answer tells of each later move.
+    pub fn recall_moves(&self, record: &[u8]) -> watch::Receiver<()> {
+        self.moves.lock().recall(record)
     }
 
     /// Connects to these peers and no others. One without an address can only dial us.

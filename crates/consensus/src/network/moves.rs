@@ -1,14 +1,25 @@
 //! How a validator that has moved tells the others its address.
 //!
-//! It signs the address at every start, and dials anybody until one peer has it. Every validator passes all
-//! the announcements that it has to each peer that connects, so nobody stores or restarts anything.
+//! It signs the address at every start, and also dials those who would dial it, in case they have not heard.
+//! Every validator keeps the latest announcement of each, and passes them all to each peer that connects, or that
+//! asks with an empty list.
 
 use super::{CENSUS_PERIOD, Link, directory::parse_address};
 use crate::{Error, Keys};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::{BTreeMap, BTreeSet};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use stepwise_host::Host;
 use stepwise_types::{Hash, PublicKey, Signature, encode};
+use tokio::sync::watch;
+
+/// A validator that has moved dials everybody for this long, and then pauses for as long: dials from both ends
+/// of a pair collide.
+const DIALING_TURN: Duration = Duration::from_secs(3);
 
 /// The announcements in one message, and the longest address, so that a message fits its link.
 const AT_ONCE: usize = 64;
@@ -37,49 +48,126 @@ impl Announcement {
     }
 }
 
+/// The announcements that a validator holds.
 pub struct Moves {
     link: Link,
     chain_id: Hash,
+    keys: Keys,
+    /// The address in this validator's settings.
+    address: Option<String>,
     announcements: BTreeMap<PublicKey, Announcement>,
+    /// Fires whenever one is added.
+    changes: watch::Sender<()>,
     /// The connected peers that have been sent them all.
     told: BTreeSet<PublicKey>,
+    /// For each peer that sent an announcement of a stranger, the directory's edition at that time.
+    skipped: BTreeMap<PublicKey, u64>,
 }
 
 impl Moves {
-    pub async fn run(host: Host, link: Link, chain_id: Hash, own: Option<Announcement>) {
-        let has_moved = own.is_some();
-        let announcements =
-            own.into_iter().map(|announcement| (announcement.identity, announcement)).collect();
-        let mut moves = Self { link, chain_id, announcements, told: BTreeSet::new() };
-        loop {
-            if moves.announcements.is_empty() {
-                let (_, message) = moves.link.recv().await;
-                moves.take(&message);
-            }
-            host.sleep(CENSUS_PERIOD).await;
-            while let Some((_, message)) = moves.link.try_recv() {
-                moves.take(&message);
-            }
-            moves.tell();
-            moves.link.directory.lock().set_dials_all(has_moved && moves.told.is_empty());
+    pub fn new(link: Link, chain_id: Hash, keys: Keys, own: Option<Announcement>) -> Self {
+        Self {
+            link,
+            chain_id,
+            keys,
+            address: own.as_ref().map(|own| own.address.clone()),
+            announcements: own.into_iter().map(|own| (own.identity, own)).collect(),
+            changes: watch::Sender::default(),
+            told: BTreeSet::new(),
+            skipped: BTreeMap::new(),
         }
     }
 
+    pub async fn run(moves: Arc<Mutex<Self>>, host: Host) {
+        loop {
+            host.sleep(CENSUS_PERIOD).await;
+            moves.lock().step(host.elapsed());
+        }
+    }
+
+    fn step(&mut self, now: Duration) {
+        while let Some((peer, message)) = self.link.try_recv() {
+            self.take(peer, &message);
+        }
+        self.ask_again();
+        self.tell();
+        let has_moved = self.announcements.contains_key(&self.keys.identity.public());
+        let is_turn = (now.as_secs() / DIALING_TURN.as_secs()).is_multiple_of(2);
+        let mut directory = self.link.directory.lock();
+        let lacks_some = self.told.len() < directory.count();
+        directory.set_dials_all(has_moved && (self.told.is_empty() || lacks_some && is_turn));
+    }
+
+    /// Takes back a record of an earlier run. Damage costs the announcements from there on, which peers send again.
+    pub fn recall(&mut self, record: &[u8]) -> watch::Receiver<()> {
+        let announcements = borsh::from_slice::<Vec<Announcement>>(record).unwrap_or_default();
+        announcements.into_iter().try_for_each(|announcement| self.hold(announcement));
+        self.changes.subscribe()
+    }
+
+    pub fn record(&self) -> Vec<u8> {
+        encode(&Vec::from_iter(self.announcements.values()))
+    }
+
     /// The first false announcement ends the message, so that a liar costs one check.
-    fn take(&mut self, message: &[u8]) -> Option<()> {
-        for announcement in borsh::from_slice::<Vec<Announcement>>(message).ok()? {
-            let Announcement { identity, address, time_ms, signature } = &announcement;
-            let is_news = self.announcements.get(identity).is_none_or(|held| held.time_ms < *time_ms);
-            if is_news && self.link.directory.lock().peer(identity).is_some() {
-                let is_signed = identity.signed(&announcement.signed_bytes(&self.chain_id), signature);
-                (is_signed && address.len() <= MAX_ADDRESS_BYTES).then_some(())?;
-                self.link.directory.lock().note_move(*identity, parse_address(identity, address).ok()?);
-                tracing::info!(validator = %identity, address, "a validator gave its address");
-                self.announcements.insert(*identity, announcement);
-                self.told.clear();
+    fn take(&mut self, sender: PublicKey, message: &[u8]) -> Option<()> {
+        let announcements = borsh::from_slice::<Vec<Announcement>>(message).ok()?;
+        if announcements.is_empty() {
+            self.told.remove(&sender);
+        }
+        for announcement in announcements {
+            let directory = self.link.directory.lock();
+            let (peer, edition) = (directory.peer(&announcement.identity), directory.edition);
+            drop(directory);
+            if peer.is_some() || announcement.identity == self.keys.identity.public() {
+                self.hold(announcement)?;
+            } else {
+                self.skipped.entry(sender).or_insert(edition);
             }
         }
         Some(())
+    }
+
+    /// Keeps an announcement if it is news. It fails if that is false.
+    fn hold(&mut self, mut announcement: Announcement) -> Option<()> {
+        let Announcement { identity, ref address, time_ms, ref signature } = announcement;
+        let is_own = identity == self.keys.identity.public();
+        let is_wrong = is_own && self.address.as_ref().is_some_and(|own| own != address);
+        let is_later = |held: &Announcement| held.time_ms < time_ms || held.time_ms == time_ms && is_wrong;
+        if !self.announcements.get(&identity).is_none_or(is_later) {
+            return Some(());
+        }
+        let is_signed = identity.signed(&announcement.signed_bytes(&self.chain_id), signature);
+        (is_signed && address.len() <= MAX_ADDRESS_BYTES).then_some(())?;
+        match &self.address {
+            _ if !is_own => {
+                self.link.directory.lock().note_move(identity, parse_address(&identity, address).ok()?);
+                tracing::info!(validator = %identity, address, "a validator gave its address");
+            }
+            // The clock was ahead then, or is behind now.
+            Some(own) if is_wrong => {
+                announcement =
+                    Announcement::sign(&self.chain_id, &self.keys, own, time_ms.checked_add(1)?).ok()?;
+            }
+            Some(_) => {}
+            None => tracing::warn!(
+                "its peers dial this validator at {address}, which it once announced. If it is elsewhere, set \
+                 `address` in config.toml"
+            ),
+        }
+        self.announcements.insert(identity, announcement);
+        self.told.clear();
+        self.changes.send_replace(());
+        Some(())
+    }
+
+    /// A stranger may have become a peer since its announcement was dropped.
+    fn ask_again(&mut self) {
+        let (link, nothing) = (&self.link, encode(&Vec::<Announcement>::new()));
+        let edition = link.directory.lock().edition;
+        self.skipped.retain(|peer, seen| {
+            *seen == edition || link.is_connected(peer) && !link.send(*peer, nothing.clone().into())
+        });
     }
 
     fn tell(&mut self) {

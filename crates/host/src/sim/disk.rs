@@ -28,7 +28,11 @@ pub struct DiskImage(Partitions<Vec<u8>>);
 pub struct Disk {
     files: Mutex<Partitions<Arc<Mutex<File>>>>,
     failing: Arc<AtomicBool>,
+    slowness: Slowness,
 }
+
+/// Syncs take this much longer in the partitions whose names contain this text.
+type Slowness = Arc<Mutex<(&'static str, Duration)>>;
 
 #[derive(Default)]
 struct File {
@@ -39,6 +43,8 @@ struct File {
 pub struct Blob {
     file: Arc<Mutex<File>>,
     failing: Arc<AtomicBool>,
+    partition: String,
+    slowness: Slowness,
     clock: deterministic::Context,
 }
 
@@ -63,10 +69,15 @@ impl Disk {
         self.failing.store(failing, Ordering::Relaxed);
     }
 
+    pub fn slow_down(&self, partitions: &'static str, by: Duration) {
+        *self.slowness.lock() = (partitions, by);
+    }
+
     pub fn open(&self, clock: deterministic::Context, partition: &str, name: &[u8]) -> Blob {
         let mut files = self.files.lock();
         let file = files.entry(partition.to_owned()).or_default().entry(name.to_vec()).or_default();
-        Blob { file: file.clone(), failing: self.failing.clone(), clock }
+        let (failing, slowness) = (self.failing.clone(), self.slowness.clone());
+        Blob { file: file.clone(), failing, partition: partition.to_owned(), slowness, clock }
     }
 
     pub fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -145,7 +156,7 @@ impl Blob {
         self.check()?;
         overwrite(&mut self.file.lock().written, offset as usize, data.as_ref());
         if sync {
-            self.clock.sleep(SYNC_TIME).await;
+            self.clock.sleep(self.sync_time()).await;
             overwrite(&mut self.file.lock().durable, offset as usize, data.as_ref());
         }
         Ok(())
@@ -160,9 +171,14 @@ impl Blob {
     pub async fn sync(&self) -> Result<(), Error> {
         self.check()?;
         let covered = self.file.lock().written.clone();
-        self.clock.sleep(SYNC_TIME).await;
+        self.clock.sleep(self.sync_time()).await;
         self.file.lock().durable = covered;
         Ok(())
+    }
+
+    fn sync_time(&self) -> Duration {
+        let (partitions, delay) = *self.slowness.lock();
+        if self.partition.contains(partitions) { SYNC_TIME + delay } else { SYNC_TIME }
     }
 
     fn check(&self) -> Result<(), Error> {

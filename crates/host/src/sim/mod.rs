@@ -271,6 +271,11 @@ impl Machine {
         self.restore_disk(&DiskImage::default());
     }
 
+    /// Makes each sync of its consensus storage take longer, in the partitions whose names contain this text.
+    pub fn slow_down_disk(&self, partitions: &'static str, by: Duration) {
+        self.0.disk.slow_down(partitions, by);
+    }
+
     /// Makes writes to its consensus storage fail, and allows panics meanwhile.
     pub fn set_disk_failing(&self, failing: bool) {
         self.0.disk.set_failing(failing);

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
-use stepwise_types::{PublicKey, quorum};
+use stepwise_types::{PublicKey, faults, quorum};
 
 /// A clock may be this far ahead of its peers', whose readings took time to come.
 const TOLERANCE_MS: u64 = 250;
@@ -24,7 +24,7 @@ const PARENTS: usize = 16;
 
 /// The other validators' clocks, and the stamps that this node has accepted.
 pub struct Clocks {
-    quorum: usize,
+    validators: usize,
     block_time: Duration,
     peers: BTreeMap<PublicKey, Anchor>,
     parents: VecDeque<Anchor>,
@@ -35,8 +35,9 @@ pub struct Clocks {
 pub struct Reading {
     /// This machine's wall clock.
     own: u64,
-    /// The latest time that a quorum's clocks have reached, and the earliest that a quorum's have not passed.
-    /// With up to f wrong clocks both are right. Nothing is agreed while fewer than a quorum are heard.
+    /// The latest time that a quorum's clocks may have reached, and the earliest that a quorum's may not have
+    /// passed. Each leaves out f of those heard, so with up to f wrong clocks both are right, whoever is silent.
+    /// Nothing is agreed while fewer than a quorum are heard.
     agreed: Option<(u64, u64)>,
     /// The parent's stamp.
     parent: u64,
@@ -47,12 +48,12 @@ pub struct Reading {
 
 impl Clocks {
     pub fn new(validators: usize, block_time: Duration) -> Self {
-        Self { quorum: quorum(validators), block_time, peers: BTreeMap::new(), parents: VecDeque::new() }
+        Self { validators, block_time, peers: BTreeMap::new(), parents: VecDeque::new() }
     }
 
     /// `validators` is sorted.
     pub fn set_validators(&mut self, validators: &[PublicKey]) {
-        self.quorum = quorum(validators.len());
+        self.validators = validators.len();
         self.peers.retain(|peer, _| validators.binary_search(peer).is_ok());
     }
 
@@ -80,10 +81,10 @@ impl Clocks {
         let fresh = self.peers.values().filter(|clock| now.saturating_sub(clock.seen) <= lifetime);
         let mut clocks: Vec<u64> = fresh.chain([&own]).map(|clock| clock.at(now)).collect();
         clocks.sort_unstable();
-        let spare = clocks.len().checked_sub(self.quorum);
+        let wrong = (clocks.len() >= quorum(self.validators)).then_some(faults(self.validators));
         Reading {
             own: own.time_ms,
-            agreed: spare.map(|spare| (clocks[spare], clocks[clocks.len() - 1 - spare])),
+            agreed: wrong.map(|wrong| (clocks[wrong], clocks[clocks.len() - 1 - wrong])),
             parent,
             carried: self.accept(Anchor { time_ms: parent, seen: now }).at(now),
             block_ms: self.block_time.as_millis() as u64,
@@ -211,6 +212,17 @@ mod tests {
         assert_eq!((corrected.stamp(true), corrected.stamp(false)), (NOW, NOW + HOUR as u64));
         assert_eq!(corrected.until_accepted(NOW), Some(Duration::ZERO));
         assert_eq!(corrected.until_accepted(NOW + HOUR as u64), Some(Duration::ZERO));
+    }
+
+    #[test]
+    fn one_wrong_clock_holds_no_stamp_back_while_another_validator_is_silent() {
+        for offsets in [[0, 0, -HOUR], [-HOUR, 0, 0], [0, 0, HOUR]] {
+            for parent_offset in [-60_000, 60_000] {
+                let reading = reading(parent_offset, &offsets);
+                assert_eq!(reading.stamp(true), NOW, "{offsets:?}");
+                assert_eq!(reading.until_accepted(NOW), Some(Duration::ZERO), "{offsets:?}");
+            }
+        }
     }
 
     #[test]

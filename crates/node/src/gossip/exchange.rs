@@ -147,6 +147,10 @@ impl Source for Peer {
         self.exchange.link.is_connected(&self.identity)
     }
 
+    fn identity(&self) -> Option<PublicKey> {
+        Some(self.identity)
+    }
+
     fn name(&self) -> String {
         self.identity.to_string()
     }

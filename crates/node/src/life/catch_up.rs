@@ -5,8 +5,8 @@ use crate::{Node, condition::stale_after};
 use futures::{StreamExt, future::join};
 use parking_lot::Mutex;
 use std::{convert::Infallible, time::Duration};
-use stepwise_chain::{Data, Error, Peers, Result, Sealed, Transfer};
-use stepwise_types::{Header, Height, quorum};
+use stepwise_chain::{Data, Error, Peers, Result, Transfer};
+use stepwise_types::{Header, Height};
 
 /// The pause before peers are asked again. All may be asking all, so it grows with their number.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -27,59 +27,6 @@ enum Stop {
 impl Node {
     pub(super) fn retry_pause(&self) -> Duration {
         RETRY_PAUSE.max(RETRY_PAUSE_PER_VALIDATOR * self.validators() as u32)
-    }
-
-    /// The highest sealed height that enough peers show now. For a validator that is a quorum with
-    /// itself. A follower has to trust an upstream node that says it is up to date. It comes with the time
-    /// at which they were asked.
-    pub(super) async fn fresh_tip(&self, peers: &Peers) -> (Height, Duration) {
-        let enough = if self.identity.is_some() { quorum(self.validators()) - 1 } else { 1 };
-        loop {
-            let (asked, term) = (self.host.elapsed(), peers.epochs().term());
-            self.forget_lost(peers);
-            if let Ok(tip) = peers.tip(enough).await {
-                // A recovery may have given up a block that was shown before it.
-                if peers.epochs().term() != term {
-                    continue;
-                }
-                let height = self.blocking(move |node| node.weigh_tip(tip.sealed)).await;
-                self.hear(height);
-                if tip.answers >= enough {
-                    return (height, asked);
-                }
-            }
-            self.host.sleep(self.retry_pause()).await;
-        }
-    }
-
-    /// The height of the peers' tip, or of a later block that this node has held. It halts if the tip
-    /// contradicts its own history.
-    fn weigh_tip(&self, shown: Option<Sealed>) -> Height {
-        let data = self.opened.get().map(|(data, _)| data);
-        if let Some((data, shown)) = data.zip(shown.as_ref())
-            && let Err(error) = data.check_agrees(&shown.header)
-        {
-            self.stop_for(error);
-        }
-        let own = data.and_then(Data::reached);
-        shown.into_iter().chain(own).map(|sealed| sealed.header.height).max().unwrap_or(0)
-    }
-
-    /// Tells a follower how far the chain is. The blocks that it fetches cannot: it may be slow.
-    pub(super) async fn watch_tip(&self, peers: &Peers) -> Infallible {
-        loop {
-            self.host.sleep(self.block_time()).await;
-            self.fresh_tip(peers).await;
-        }
-    }
-
-    /// Notes that a height is final.
-    pub(super) fn hear(&self, height: Height) {
-        let mut condition = self.condition.lock();
-        condition.network_height = condition.network_height.max(height);
-        if condition.is_far_behind(self.block_time()) {
-            condition.caught_up = None;
-        }
     }
 
     /// Applies the peers' blocks until they have no more, or takes their state if that is the only way, or the faster.
@@ -170,7 +117,10 @@ impl Node {
         let state = loop {
             match peers.sync(data, &progress).await {
                 Err(error @ (Error::Retry(_) | Error::Pruned(_))) => {
-                    tracing::debug!(%error, "state sync waits")
+                    if self.host.elapsed() > *logged.lock() + LOG_PAUSE {
+                        *logged.lock() = self.host.elapsed();
+                        tracing::warn!("waiting for a state to fetch: {error}");
+                    }
                 }
                 result => break result?,
             }
@@ -207,7 +157,7 @@ impl Node {
         'asking: loop {
             // Fetching may take long, so the tip that counts is one asked for after it.
             self.fetch(data, peers).await?;
-            let (tip, asked) = self.fresh_tip(peers).await;
+            let Some((tip, asked)) = self.fresh_tip(peers, patience).await else { continue };
             let fetched = self.condition.lock().height();
             let is_behind = || {
                 let condition = self.condition.lock();

@@ -21,6 +21,7 @@ mod open;
 mod recovery;
 mod roster;
 mod seat;
+mod tip;
 mod validator;
 mod warm;
 
@@ -67,7 +68,7 @@ impl Node {
                     )
                 };
                 let peers = Peers::new(self.host.clone(), &self.genesis, sources);
-                together!(self.live(peers, work, || ()), self.keep_pool())
+                together!(self.live(peers, pending(), work, || ()), self.keep_pool())
             }
             Role::Validator(validator) => {
                 let exchange = Exchange::new(validator.links.sync.clone(), self.host.random());
@@ -77,15 +78,23 @@ impl Node {
                 self.recall_peers(&contacts);
                 let work = |data, _| self.validate(&validator, &contacts, data);
                 let stop = || self.condition.lock().voter.iter().for_each(Voter::stop);
-                together!(self.live(Ok(peers.clone()), work, stop), self.keep_pool(), exchange.serve(self))
+                let seek = self.follow_roster(&contacts, &validator.keys, &validator.links);
+                together!(
+                    self.live(Ok(peers.clone()), seek, work, stop),
+                    self.keep_moves(&validator.network),
+                    self.keep_pool(),
+                    exchange.serve(self),
+                )
             }
         }
     }
 
-    /// Opens the data and does `work` until a halt. Then it calls `stop`, and waits.
+    /// Opens the data and does `work` until a halt. Then it calls `stop`, and waits. While damage keeps the
+    /// data shut, `seek` connects to those who could replace it.
     async fn live<Work: Future<Output = Result<Infallible>>>(
         &self,
         peers: Result<Peers>,
+        seek: impl Future<Output = Result<Infallible>>,
         work: impl FnOnce(Data, Peers) -> Work,
         stop: impl FnOnce(),
     ) -> Halt {
@@ -100,7 +109,11 @@ impl Node {
         let run = async {
             let peers = peers.clone()?;
             if let Some(Halt::Fault { height, damaged: true, .. }) = earlier {
-                self.serving_history(self.drop_damaged(&peers, height)).await?;
+                tokio::select! {
+                    biased;
+                    dropped = self.serving_history(self.drop_damaged(&peers, height)) => dropped?,
+                    Err(error) = seek => return Err(error),
+                }
             }
             self.wait_for_room().await;
             together!(work(self.open().await?, peers), self.forget_fault(), self.keep_warm())

@@ -38,13 +38,26 @@ impl Node {
     /// damage is found by the read that meets it, which halts the node.
     pub(super) async fn drop_damaged(&self, peers: &Peers, halted_at: Height) -> Result<()> {
         let height = halted_at.max(self.blocking(|node| node.storage.disks.last_height()).await.unwrap_or(0));
+        let learner = peers.clone();
+        if let Err(error) = self.blocking(move |node| learner.learn(&node.storage.disks.handovers()?)).await {
+            tracing::warn!(%error, "could not read the handovers, so they are fetched again");
+        }
+        let mut wait = String::new();
         let replaceable = async {
-            while self.fresh_tip(peers).await.0 < height || !peers.offer_state_from(height).await {
+            loop {
+                wait = match self.ask_for_tip(peers).await {
+                    Ok(tip) if tip < height => format!("they have only reached block {tip}"),
+                    Ok(_) if peers.offer_state_from(height).await => break,
+                    Ok(_) => "too few offer a state that is as recent".to_owned(),
+                    Err(wait) => wait,
+                };
                 self.host.sleep(self.retry_pause()).await;
+                // The validators may have changed. Without data, this stores nothing and so cannot fail.
+                drop(peers.learn_terms().await);
             }
         };
         if self.host.timeout(DAMAGE_PATIENCE, replaceable).await.is_none() {
-            tracing::warn!(height, "too few peers can replace the damaged data, so it is tried again");
+            tracing::warn!(height, wait, "too few peers can replace the damaged data, so it is tried again");
             return Ok(());
         }
         tracing::warn!("dropping damaged data, to fetch it again from peers");

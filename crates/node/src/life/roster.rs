@@ -1,9 +1,9 @@
 //! Keeps a validator connected to those who vote, will vote or have just stopped, and tells the chain
 //! whether it is ready for a change of them.
 
-use crate::{Node, gossip::Exchange};
+use crate::{Node, condition::stale_after, gossip::Exchange};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
-use stepwise_chain::{Peers, Result};
+use stepwise_chain::{Epochs, Peers, Result};
 use stepwise_consensus::{Committee, Keys, Links, Network};
 use stepwise_engine::{Scheduled, State};
 use stepwise_types::{
@@ -18,6 +18,9 @@ const PARTING_BLOCKS: Height = 16;
 
 /// The file in a home that lists the last peers, for a start without any state.
 const FILE: &str = "peers";
+
+/// The file in a home that holds the addresses that validators have announced.
+const MOVES_FILE: &str = "moves";
 
 /// Peers, each with its address if one is known.
 type Addresses = BTreeMap<PublicKey, Option<String>>;
@@ -39,6 +42,40 @@ impl Node {
         self.connect(contacts, &addresses);
     }
 
+    /// Keeps validators' announced addresses through restarts. Nobody may be left at an old one to tell them again.
+    pub(super) async fn keep_moves(&self, network: &Network) -> Infallible {
+        let mut changes = network.recall_moves(&self.storage.home.read(MOVES_FILE).unwrap_or_default());
+        loop {
+            // The network holds the sender, so this never fails.
+            let _ = changes.changed().await;
+            let record = network.moves();
+            if let Err(error) =
+                self.blocking(move |node| node.storage.home.replace(MOVES_FILE, &record)).await
+            {
+                tracing::warn!(%error, "could not store the validators' addresses");
+                changes.mark_changed();
+                self.host.sleep(stale_after(self.block_time())).await;
+            }
+        }
+    }
+
+    /// Connects to those that the handovers name, for a node whose state does not. Those who have just left may
+    /// be the only ones to hold their epoch's last blocks.
+    fn connect_ahead(&self, contacts: &Contacts, epochs: &Epochs) {
+        let (latest, configured) = (&epochs.latest().epoch, contacts.network.addresses());
+        let mut addresses: Addresses =
+            configured.iter().map(|(peer, at)| (*peer, Some(at.clone()))).collect();
+        let mut wanted = Vec::new();
+        for epoch in [latest, &epochs.after(latest.first_height.saturating_sub(2)).epoch] {
+            for peer in epoch.validators.iter().map(|validator| validator.identity) {
+                addresses.entry(peer).or_insert_with(|| epoch.addresses.get(&peer).cloned());
+            }
+            wanted.push(addresses.clone());
+        }
+        // There may be room for the latest epoch alone.
+        wanted.iter().rev().find(|addresses| self.connect(contacts, addresses).is_none());
+    }
+
     /// Gives the obstacle, if there is one.
     fn connect(&self, contacts: &Contacts, addresses: &Addresses) -> Option<String> {
         let others = addresses.keys().filter(|peer| Some(**peer) != self.identity);
@@ -56,15 +93,11 @@ impl Node {
     ) -> Result<Infallible> {
         let (mut heights, mut seen, mut obstacle) = (self.heights(), None, None);
         loop {
-            let (state, latest) =
-                (self.condition.lock().state.clone(), contacts.peers.epochs().latest().epoch.clone());
+            let (state, epochs) = (self.condition.lock().state.clone(), contacts.peers.epochs());
+            let latest = &epochs.latest().epoch;
             if latest.number > state.as_ref().map_or(0, |state| state.epoch().number) {
-                // Only the handovers say who votes now, and so who has the blocks.
                 if seen.replace((latest.number, None, None)) != seen {
-                    let configured = contacts.network.addresses();
-                    let known = latest.validators.iter().map(|it| &it.identity).chain(configured.keys());
-                    let address = |peer| configured.get(peer).or(latest.addresses.get(peer)).cloned();
-                    self.connect(contacts, &known.map(|peer| (*peer, address(peer))).collect());
+                    self.connect_ahead(contacts, &epochs);
                 }
             } else if let Some(state) = state {
                 let (epoch, change) = (state.epoch(), state.system().pending_roster());

@@ -68,6 +68,7 @@ impl Node {
         };
         together!(
             leading,
+            self.watch_tip(contacts.peers),
             self.send_reports(&links.pace),
             self.sweep_ahead(),
             self.show_clock(&links.pace),

@@ -70,6 +70,19 @@ fn a_validator_that_reboots_with_a_fast_clock_while_another_is_down_stops_nothin
     });
 }
 
+#[test]
+fn stamps_make_up_for_a_stall_while_one_clock_is_slow_and_another_validator_is_down() {
+    simulate(25, async |cluster| {
+        set_clocks(cluster, &[2], -HOUR);
+        cluster.crash(3).await;
+        cluster.crash(1).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        cluster.start(1).await;
+        cluster.reach(height(cluster) + 6, &[0, 1, 2]).await;
+        assert!((-4 * BLOCK_MS..=0).contains(&error_ms(cluster)), "{}", error_ms(cluster));
+    });
+}
+
 /// Calls read their block's stamp, so this is also how their time moves: with a quorum's clocks, in one step.
 #[test]
 fn stamps_follow_a_quorum_of_wrong_clocks_and_return_in_one_step() {

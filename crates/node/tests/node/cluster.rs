@@ -15,10 +15,10 @@ use stepwise_host::{
     Host,
     sim::{self, Sim},
 };
-use stepwise_node::{Node, Role, Storage, TransactionStatus, Upstream, Validator};
+use stepwise_node::{Node, Role, Storage, TransactionStatus, Unavailable, Upstream, Validator};
 use stepwise_state::{MemDisk, Range};
 use stepwise_types::{
-    Genesis, Hash, Height, Nonce, Params, Phase, Protocol, SecretKey, Transaction, encode,
+    Genesis, Hash, Height, Nonce, Params, Phase, Protocol, PublicKey, SecretKey, Transaction, encode,
     governance::{Action, Ceiling, Message, Motion, Upgrade},
 };
 use tempfile::TempDir;
@@ -44,7 +44,7 @@ pub fn keys() -> [Keys; 4] {
     [0, 1, 2, 3].map(keys_of)
 }
 
-fn keys_of(validator: usize) -> Keys {
+pub fn keys_of(validator: usize) -> Keys {
     Keys::from_seed([4 + validator as u8; 32])
 }
 
@@ -102,6 +102,17 @@ impl Folders {
     }
 }
 
+/// What a node's `config.toml` would say.
+#[derive(Clone, Default)]
+pub struct Settings {
+    /// The sites that a follower reads from. A validator has none.
+    pub upstream: Vec<usize>,
+    pub peers: BTreeMap<PublicKey, String>,
+    /// Where a validator says that it has moved to.
+    pub address: Option<String>,
+    pub options: Options,
+}
+
 /// One machine. As in a real process, a run that ends is started again.
 pub struct Site {
     pub machine: sim::Machine,
@@ -109,6 +120,7 @@ pub struct Site {
     /// What its next process is told.
     pub failed_runs: u32,
     pub provenance: Provenance,
+    pub settings: Settings,
     running: Arc<Mutex<Option<Node>>>,
     has_ended: Arc<Mutex<bool>>,
 }
@@ -116,7 +128,7 @@ pub struct Site {
 pub struct Cluster {
     pub sim: Sim,
     pub genesis: Genesis,
-    /// The validators, then any followers.
+    /// The founders, then any followers and newcomers.
     pub sites: Vec<Site>,
     /// Every transfer that a node accepted. Each moves one cent from "a0" to "a1".
     pub accepted: Vec<Transaction>,
@@ -124,8 +136,12 @@ pub struct Cluster {
     pub fetch_time: Arc<Mutex<Duration>>,
     /// Whether node 0 leaves its followers' calls unanswered until they time out.
     pub is_silent: Arc<Mutex<bool>>,
+    /// Whether upstream nodes say that they are not ready, whatever their condition.
+    pub is_unready: Arc<Mutex<bool>>,
     /// A transaction that is lost whenever it is forwarded.
     pub lost: Arc<Mutex<Option<Transaction>>>,
+    /// Whether copies of validators' old homes have been started, which vote again in old views.
+    pub has_twins: bool,
     nonce: u128,
 }
 
@@ -166,33 +182,67 @@ pub fn simulate_from(
         .found(&snapshot)
         .unwrap();
     sim::run(seed, |sim| async move {
-        let (sites, accepted, fetch_time, is_silent, lost) = Default::default();
-        let mut cluster = Cluster { sim, genesis, sites, accepted, fetch_time, is_silent, lost, nonce: 0 };
+        let (sites, accepted, fetch_time, is_silent, is_unready, lost) = Default::default();
+        let mut cluster = Cluster {
+            sim,
+            genesis,
+            sites,
+            accepted,
+            fetch_time,
+            is_silent,
+            is_unready,
+            lost,
+            has_twins: false,
+            nonce: 0,
+        };
         for _ in 0..validators {
             cluster.add(seeded.copy());
         }
+        let peers = cluster.addresses(0..validators);
         for index in 0..validators {
+            cluster.sites[index].settings = Settings { peers: peers.clone(), ..Settings::default() };
             cluster.start(index).await;
         }
         cluster.reach(2, &Vec::from_iter(0..validators)).await;
         test(&mut cluster).await;
-        assert_eq!(cluster.sim.double_votes(), []);
+        if !cluster.has_twins {
+            assert_eq!(cluster.sim.double_votes(), []);
+        }
         cluster.sim.fingerprint()
     })
 }
 
 impl Cluster {
+    /// Adds a follower of nodes 0 and 1.
     pub fn add(&mut self, folders: Folders) -> usize {
         let site = Site {
             machine: self.sim.machine(),
             folders,
             failed_runs: 0,
             provenance: Provenance::Original,
+            settings: Settings { upstream: vec![0, 1], ..Settings::default() },
             running: Arc::default(),
             has_ended: Arc::default(),
         };
         self.sites.push(site);
         self.sites.len() - 1
+    }
+
+    /// The data of a node that is off.
+    pub fn open(&self, index: usize) -> Data {
+        Data::open(
+            self.sites[index].folders.storage().disks,
+            &self.genesis,
+            RUNTIMES.clone(),
+            Options::default(),
+        )
+        .unwrap()
+    }
+
+    /// Where these validators are now.
+    pub fn addresses(&self, validators: impl IntoIterator<Item = usize>) -> BTreeMap<PublicKey, String> {
+        let address = |index: usize| self.sites[index].machine.address().to_string();
+        validators.into_iter().map(|index| (keys_of(index).identity.public(), address(index))).collect()
     }
 
     pub fn host(&self) -> &Host {
@@ -206,9 +256,10 @@ impl Cluster {
     pub async fn start(&self, index: usize) {
         let site = &self.sites[index];
         let host = site.machine.boot();
-        let keys = (index < self.genesis.validators.len()).then(|| keys_of(index));
+        let keys = site.settings.upstream.is_empty().then(|| keys_of(index));
         let identity = keys.as_ref().map(|keys| keys.identity.public());
-        let node = Node::new(host.clone(), self.genesis.clone(), identity, site.folders.storage());
+        let storage = Storage { options: site.settings.options.clone(), ..site.folders.storage() };
+        let node = Node::new(host.clone(), self.genesis.clone(), identity, storage);
         let role = match keys {
             Some(keys) => {
                 let (network, mut links) = self.connect(&host, index).await;
@@ -222,14 +273,15 @@ impl Cluster {
                 Role::Validator(Box::new(Validator { keys, network, links, failed_runs: site.failed_runs }))
             }
             None => {
-                let direct = |(index, site): (usize, &Site)| Direct {
-                    running: site.running.clone(),
+                let direct = |index: usize| Direct {
+                    running: self.sites[index].running.clone(),
+                    is_unready: self.is_unready.clone(),
                     host: host.clone(),
                     fetch_time: self.fetch_time.clone(),
                     is_silent: if index == 0 { self.is_silent.clone() } else { Arc::default() },
                 };
                 Role::Follower(
-                    self.sites[..2].iter().enumerate().map(|site| Arc::new(direct(site)) as _).collect(),
+                    site.settings.upstream.iter().map(|&index| Arc::new(direct(index)) as _).collect(),
                 )
             }
         };
@@ -243,11 +295,9 @@ impl Cluster {
 
     /// Connects a validator's machine to the others.
     pub async fn connect(&self, host: &Host, index: usize) -> (Network, Links) {
-        let validators = self.genesis.validators.iter().zip(&self.sites);
-        let peers =
-            validators.map(|(peer, site)| (peer.identity, site.machine.address().to_string())).collect();
-        let listen = self.sites[index].machine.address();
-        Network::start(host, &keys_of(index), &self.genesis, listen, &peers).await.unwrap()
+        let Site { machine, settings: Settings { peers, address, .. }, .. } = &self.sites[index];
+        let (keys, listen) = (keys_of(index), machine.address());
+        Network::start_at(host, &keys, &self.genesis, listen, peers, address.as_deref()).await.unwrap()
     }
 
     /// Cuts the power, which loses unsynced writes.
@@ -294,6 +344,13 @@ impl Cluster {
     pub async fn reach(&self, height: Height, nodes: &[usize]) {
         let what = format!("reached {height} on {nodes:?}");
         self.until(&what, || nodes.iter().all(|&index| self.height(index) >= Some(height))).await;
+    }
+
+    /// Lets a block time pass, and checks that a node answers from no block that is over 22 s behind node 0's.
+    pub async fn serves_nothing_old(&self, index: usize) {
+        self.pass(BLOCK_TIME).await;
+        let lag = self.height(index).map(|height| self.height(0).unwrap().saturating_sub(height));
+        assert!(lag <= Some(11), "it serves {lag:?} blocks behind");
     }
 
     pub fn sign(&mut self, expires: Height, call: impl ToString) -> Transaction {
@@ -348,10 +405,15 @@ impl Cluster {
 
     /// Passes a motion, and waits until node 0 has it.
     pub async fn decide(&self, action: Action) {
-        let decided = || self.node(0).serving().unwrap().system().ballots.sequence;
-        let (sequence, expires) = (decided(), self.height(0).unwrap() + 9);
+        self.decide_on([0, 1], action).await;
+    }
+
+    /// The same, where each operator goes to one of these nodes.
+    pub async fn decide_on(&self, nodes: [usize; 2], action: Action) {
+        let decided = || self.node(nodes[0]).serving().unwrap().system().ballots.sequence;
+        let (sequence, expires) = (decided(), self.height(nodes[0]).unwrap() + 9);
         let motion = Motion { chain_id: self.genesis.chain_id(), sequence, expires, action };
-        for (index, key) in operators().iter().enumerate() {
+        for (index, key) in nodes.into_iter().zip(&operators()) {
             self.node(index).govern(Message::Approval(motion.approve(key))).await.unwrap();
         }
         self.until("decided", || decided() > sequence).await;
@@ -397,6 +459,7 @@ struct Direct {
     host: Host,
     fetch_time: Arc<Mutex<Duration>>,
     is_silent: Arc<Mutex<bool>>,
+    is_unready: Arc<Mutex<bool>>,
 }
 
 impl Direct {
@@ -428,8 +491,12 @@ impl Source for Direct {
 
 impl Upstream for Direct {
     fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>> {
-        async move { self.node().await?.serving().map(drop).map_err(|error| SourceError(error.to_string())) }
-            .boxed()
+        async move {
+            let condition = self.node().await?.serving().map(drop);
+            let condition = if *self.is_unready.lock() { Err(Unavailable::Syncing) } else { condition };
+            condition.map_err(|error| SourceError(error.to_string()))
+        }
+        .boxed()
     }
 
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {

@@ -58,6 +58,20 @@ fn a_follower_that_is_slower_than_the_chain_stops_answering() {
 }
 
 #[test]
+fn a_follower_stops_answering_while_its_upstream_nodes_give_blocks_and_vouch_for_none() {
+    simulate(5, async |cluster| {
+        let follower = add_follower(cluster).await;
+        *cluster.is_unready.lock() = true;
+        for turn in 0..150 {
+            *cluster.fetch_time.lock() = Duration::from_millis(150 * turn.min(80));
+            cluster.serves_nothing_old(follower).await;
+        }
+        (*cluster.is_unready.lock(), *cluster.fetch_time.lock()) = (false, Duration::ZERO);
+        cluster.reach(cluster.height(0).unwrap(), &[follower]).await;
+    });
+}
+
+#[test]
 fn a_silent_upstream_node_holds_up_no_payment() {
     simulate(4, async |cluster| {
         let follower = add_follower(cluster).await;

@@ -1,6 +1,8 @@
 //! Whole clusters of the real node, on simulated clocks, links and disks.
 
 mod backlog;
+mod changes;
+mod churn;
 mod clocks;
 mod cluster;
 mod faults;
@@ -9,9 +11,11 @@ mod followers;
 mod golden;
 mod home;
 mod motions;
+mod moves;
 mod overload;
 mod races;
 mod recoveries;
 mod restores;
+mod rosters;
 mod serving;
 mod staging;

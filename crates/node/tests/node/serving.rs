@@ -292,3 +292,15 @@ fn a_removed_members_backlog_holds_nobody_up() {
         cluster.settle(ALL).await;
     });
 }
+
+#[test]
+fn a_validator_whose_consensus_lags_on_a_slow_disk_serves_nothing_old() {
+    for sync_time in [BLOCK_TIME / 4, BLOCK_TIME / 2, BLOCK_TIME * 3 / 4] {
+        simulate(31, async |cluster| {
+            cluster.sites[3].machine.slow_down_disk("", sync_time);
+            for _ in 0..100 {
+                cluster.serves_nothing_old(3).await;
+            }
+        });
+    }
+}
