@@ -10,7 +10,7 @@ use stepwise_engine::State;
 use stepwise_types::{Height, PublicKey, limits::PROMISED_EXPIRY};
 
 /// A node refuses clients when it is behind by this many blocks, and by this long.
-const STALE_BLOCKS: u32 = 5;
+pub const STALE_BLOCKS: u32 = 5;
 const STALE_AFTER: Duration = Duration::from_secs(15);
 
 /// The blocks whose [`Work`] is remembered.
@@ -60,6 +60,8 @@ pub struct Condition {
     pub peers: usize,
     pub connected: BTreeSet<PublicKey>,
     pub voters: BTreeSet<PublicKey>,
+    /// The validators whose latest answer showed a block near this node's.
+    pub keeping_up: BTreeSet<PublicKey>,
     /// Whether this is a validator that has yet to reach the highest block that its roll call shows.
     pub is_coming_back: bool,
     pub wait: Option<Wait>,

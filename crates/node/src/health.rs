@@ -191,7 +191,7 @@ pub struct Health {
     pub epoch: Arc<Epoch>,
     /// The validators that it has a link to.
     pub peers: usize,
-    /// The other validators that it sees vote.
+    /// The other validators that it sees vote and keep up.
     pub voters: BTreeSet<PublicKey>,
     /// Transactions waiting.
     pub pool_transactions: usize,

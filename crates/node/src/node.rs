@@ -113,7 +113,7 @@ impl Node {
             epoch: (condition.state.as_ref())
                 .map_or_else(|| Epoch::first(&self.genesis).into(), |state| state.epoch().clone()),
             peers: condition.peers,
-            voters: condition.voters.clone(),
+            voters: &condition.voters & &condition.keeping_up,
             pool_transactions: pool.transactions,
             pool_bytes: pool.bytes,
             disk_bytes,

@@ -17,6 +17,7 @@ mod backlog;
 mod catch_up;
 mod cure;
 mod halt;
+mod laggards;
 mod open;
 mod recovery;
 mod roster;

@@ -69,6 +69,7 @@ impl Node {
         together!(
             leading,
             self.watch_tip(contacts.peers),
+            self.watch_laggards(contacts.exchange),
             self.send_reports(&links.pace),
             self.sweep_ahead(),
             self.show_clock(&links.pace),

@@ -304,3 +304,35 @@ fn a_validator_whose_consensus_lags_on_a_slow_disk_serves_nothing_old() {
         });
     }
 }
+
+#[test]
+fn a_validator_that_signs_but_has_fallen_behind_is_not_counted_among_the_voters() {
+    simulate(32, async |cluster| {
+        let counts = || cluster.node(0).health().voters.len() == 3;
+        cluster.until("counted", counts).await;
+        // Its consensus runs on, while its node applies hardly a block.
+        cluster.sites[3].machine.set_work_time(8 * BLOCK_TIME);
+        let lag = || cluster.held(0).saturating_sub(cluster.held(3));
+        cluster.until("behind", || lag() > 12).await;
+        for _ in 0..100 {
+            cluster.pass(BLOCK_TIME / 5).await;
+            assert!(!counts() || lag() <= 10, "it counts, {} blocks behind", lag());
+        }
+        cluster.sites[3].machine.set_work_time(std::time::Duration::ZERO);
+        cluster.until("counted again", counts).await;
+    });
+}
+
+#[test]
+fn a_validator_that_wakes_far_behind_counts_only_once_it_has_caught_up() {
+    simulate(33, async |cluster| {
+        let sleeper = &cluster.sites[3].machine;
+        sleeper.set_paused(true);
+        cluster.pass(60 * BLOCK_TIME).await;
+        sleeper.set_work_time(BLOCK_TIME / 10);
+        sleeper.set_paused(false);
+        cluster.until("counted", || cluster.node(0).health().voters.len() == 3).await;
+        let lag = cluster.held(0).saturating_sub(cluster.held(3));
+        assert!(lag <= 6, "it counts, {lag} blocks behind");
+    });
+}
