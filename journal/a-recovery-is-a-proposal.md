@@ -34,3 +34,8 @@ It came from reading only. These parts changed:
 - A block that only lost disks knew is gone. With at most f intact records nothing can show that there is none, so the commands ask for `--accept-loss`.
 - A survivor might cast the last vote for a block only after its testimony, while holding the lost validators' earlier votes. It then refuses the recovery, and `apply` sends nothing if it is named. If it is not, and a quorum of others takes the recovery, that block is dropped and the survivor halts. From reading; not tried.
 - Validators can lie in a testimony.
+
+## Do the tests bite?
+
+They use the new testimonies, so they cannot run on 0.5.0. Six parts of the fix were switched off instead, one at a time: the owed blocks, the names of processes, the check of a validator's own vote,
+the rule for a peer's recovery, forgetting lost heights, and testifying without the library. Each failed at least one test of `node/tests/node/recoveries.rs`.
