@@ -25,12 +25,14 @@ impl Upstream for Http {
 
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
         async move {
+            let mut result = Ok(());
             for batch in transactions.chunks(MAX_BATCH) {
                 let verdicts =
                     self.0.submit_all(batch).await.map_err(|error| SourceError(error.to_string()))?;
-                verdicts.into_iter().try_for_each(|verdict| worth_repeating(verdict.map_err(Error::from)))?;
+                let judge = |verdict: Result<_, _>| worth_repeating(verdict.map_err(Error::from));
+                result = result.and(verdicts.into_iter().try_for_each(judge));
             }
-            Ok(())
+            result
         }
         .boxed()
     }

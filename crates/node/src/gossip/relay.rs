@@ -7,7 +7,7 @@ use futures::{
     future::{BoxFuture, ready},
     stream::FuturesUnordered,
 };
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
 use stepwise_chain::{Request, Response, Source, SourceError};
 use stepwise_types::{Height, Transaction, governance::Message};
 
@@ -22,7 +22,7 @@ pub trait Upstream: Source {
     /// Fails unless the node answers clients, and so is up to date.
     fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>>;
 
-    /// Hands over transactions.
+    /// Hands over all these transactions, even if some are refused.
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>>;
 
     /// Hands over a governance message.
@@ -49,26 +49,102 @@ impl Source for Vouching {
     }
 }
 
+/// The upstream nodes, and whose turn it is. The turn passes with each round, and whenever a node fails or refuses.
+struct Turns<'a> {
+    node: &'a Node,
+    upstream: &'a [Arc<dyn Upstream>],
+    turn: usize,
+    chosen: Option<&'a Arc<dyn Upstream>>,
+}
+
+/// One pass over all that waits.
+#[derive(Default)]
+struct Round {
+    number: u64,
+    sent_messages: u64,
+    /// The batches that were not taken in full. One is offered again at each tick, and later ones do not wait for it.
+    refused: VecDeque<Vec<Transaction>>,
+}
+
+impl<'a> Turns<'a> {
+    async fn target(&mut self) -> Option<&'a Arc<dyn Upstream>> {
+        if self.chosen.is_none() {
+            self.chosen = self.node.first_ready(self.upstream, self.turn).await;
+        }
+        self.chosen
+    }
+
+    fn pass(&mut self) {
+        (self.turn, self.chosen) = (self.turn + 1, None);
+    }
+
+    /// Hands something to the node whose turn it is, and says whether that took it.
+    async fn hand(
+        &mut self,
+        send: impl FnOnce(&'a dyn Upstream) -> BoxFuture<'a, Result<(), SourceError>>,
+    ) -> bool {
+        let Some(target) = self.target().await else { return false };
+        let Err(SourceError(error)) = send(&**target).await else { return true };
+        tracing::debug!(upstream = target.name(), error, "could not relay");
+        self.pass();
+        false
+    }
+}
+
+impl Round {
+    async fn submit(&mut self, turns: &mut Turns<'_>, batch: Vec<Transaction>) {
+        if !batch.is_empty() && !turns.hand(|upstream| upstream.submit(batch.clone())).await {
+            self.refused.push_back(batch);
+        }
+    }
+}
+
 impl Node {
     /// Relays everything until it is final or expired. Each round starts over, with the next upstream node.
     pub(crate) async fn relay(&self, upstream: &[Arc<dyn Upstream>]) -> Infallible {
-        let (mut round, mut period, mut sent_messages) = (0, 0, 0);
-        let mut chosen = None;
+        let (mut turns, mut round) =
+            (Turns { node: self, upstream, turn: 0, chosen: None }, Round::default());
         loop {
             self.host.sleep(self.tick()).await;
             let Some(head) = self.head.borrow().clone() else { continue };
-            if head.state.height() / RESEND_BLOCKS != period {
-                (round, period, sent_messages) = (round + 1, head.state.height() / RESEND_BLOCKS, 0);
+            let number = head.state.height() / RESEND_BLOCKS;
+            if number > round.number {
+                round = Round { number, ..Round::default() };
+                turns.pass();
             }
-            if chosen.is_none_or(|(of, _)| of != round) {
-                chosen = self.first_ready(upstream, round).await.map(|target| (round, target));
+            if turns.target().await.is_some() {
+                self.relay_messages(&mut turns, &mut round).await;
+                self.relay_transactions(&mut turns, &mut round, head).await;
             }
-            let Some((_, target)) = chosen else { continue };
-            if let Err(SourceError(error)) =
-                self.relay_unsent(&**target, head, round, &mut sent_messages).await
-            {
-                tracing::debug!(upstream = target.name(), error, "could not relay");
-                (round, sent_messages) = (round + 1, 0);
+        }
+    }
+
+    /// If one is refused, its batch is sent again at the next tick. Transactions do not wait for that.
+    async fn relay_messages(&self, turns: &mut Turns<'_>, round: &mut Round) {
+        let (messages, next) = self.unsent_messages(round.sent_messages);
+        for message in messages {
+            if !turns.hand(|upstream| upstream.govern(message)).await {
+                return;
+            }
+        }
+        round.sent_messages = next;
+    }
+
+    async fn relay_transactions(&self, turns: &mut Turns<'_>, round: &mut Round, head: Head) {
+        if let Some(batch) = round.refused.pop_front() {
+            round.submit(turns, batch).await;
+        }
+        for _ in 0..BATCHES_PER_TICK {
+            let (head, number) = (head.clone(), round.number);
+            let (transactions, has_more) = (self.pool.ask(move |owner, _| {
+                owner.queue.turn_to(number);
+                let batch = outgoing(&mut owner.queue, &head, number, false);
+                (Vec::from_iter(batch.transactions().map(|(_, it)| Transaction::clone(it))), batch.has_more)
+            }))
+            .await;
+            round.submit(turns, transactions).await;
+            if !has_more {
+                break;
             }
         }
     }
@@ -86,35 +162,5 @@ impl Node {
             node.ready().await.ok().map(|()| node)
         };
         FuturesUnordered::from_iter(in_turn.zip(0..).map(ask)).filter_map(ready).next().await
-    }
-
-    async fn relay_unsent(
-        &self,
-        upstream: &dyn Upstream,
-        head: Head,
-        round: usize,
-        sent_messages: &mut u64,
-    ) -> Result<(), SourceError> {
-        let (messages, next) = self.unsent_messages(*sent_messages);
-        for message in messages {
-            upstream.govern(message).await?;
-        }
-        *sent_messages = next;
-        for _ in 0..BATCHES_PER_TICK {
-            let head = head.clone();
-            let (transactions, has_more) = (self.pool.ask(move |owner, _| {
-                owner.queue.turn_to(round as u64);
-                let batch = outgoing(&mut owner.queue, &head, round as u64, false);
-                (Vec::from_iter(batch.transactions().map(|(_, it)| Transaction::clone(it))), batch.has_more)
-            }))
-            .await;
-            if !transactions.is_empty() {
-                upstream.submit(transactions).await?;
-            }
-            if !has_more {
-                break;
-            }
-        }
-        Ok(())
     }
 }
