@@ -16,7 +16,7 @@ use ahead::{Ahead, Right};
 use prepare::Prepared;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_types::{Outcome, Rules};
+use stepwise_types::{Outcome, Rules, Transaction};
 use stepwise_vm::{Block, Failure, Instance, Metered, Runtime, Signer, Stop, WriteSet};
 
 /// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
@@ -253,6 +253,24 @@ impl State {
     /// For each call, whether the operators hold it. A pool refuses such a call for now.
     pub fn held(&self, calls: &[&str]) -> Result<Vec<bool>, Fault> {
         held(self.holds(), &self.runtime()?, calls)
+    }
+
+    /// Tries `transactions` on this state, which it leaves as it is, up to the first that has an outcome. For each
+    /// before that, it says whether it needs a repair. The others wait for a large account.
+    pub fn try_blocked(&self, transactions: &[&Transaction]) -> Result<Vec<bool>, Fault> {
+        let (conversion, runtime) = (self.conversion()?, self.runtime()?);
+        let block = Block { height: self.height(), time_ms: self.header().time_ms };
+        let mut calls =
+            Calls::new(&runtime, self.stored(conversion.as_ref()), self.rules(), block, u64::MAX)?;
+        let mut blocked = Vec::new();
+        for transaction in transactions {
+            let Err(deferred) = calls.run_alone(Signer::Member(transaction.signer), &transaction.call)?
+            else {
+                break;
+            };
+            blocked.push(matches!(deferred, Deferred::Parked(_)));
+        }
+        Ok(blocked)
     }
 }
 

@@ -8,8 +8,14 @@ use super::{
 };
 use crate::Node;
 use std::{collections::BTreeSet, convert::Infallible};
-use stepwise_engine::{Checked, State, weight};
+use stepwise_engine::{Checked, Fault, State, weight};
 use stepwise_types::{PublicKey, Receipt};
+
+/// The late transactions that are tried on one ledger, which keeps all the accounts that they touch.
+const TRIED_AT_ONCE: usize = 1024;
+
+/// About what a byte of a large call weighs at least, since the runtime also has to parse it.
+const LARGE_CALL_BYTE: u64 = weight::CALL_BYTE * 4 / 3;
 
 /// Work for the owner.
 pub type Job = Box<dyn FnOnce(&mut Owner, &Node) + Send>;
@@ -77,6 +83,8 @@ impl Owner {
         receipts: &[Receipt],
         calls: usize,
     ) {
+        // The next block meets any fault itself.
+        let _ = self.set_aside_blocked(&state);
         let mut gone = self.queue.finalized(state.height(), receipts, state.header().migration.parked > 0);
         // The state has forgotten what ran in its last possible block.
         let last_chance = receipts.iter().filter(|receipt| receipt.expires == state.height());
@@ -90,10 +98,31 @@ impl Owner {
             gone.extend(self.queue.remove(state.height(), |checked| is_removed(&checked.signer)));
         }
         statuses.lock().settled(&gone, &expired);
-        if self.state.as_ref().is_some_and(|last| last.header().code_hash != state.header().code_hash) {
-            self.queue.wake();
-        }
         self.follow(state, calls);
+    }
+
+    /// Finds the late transactions that need an item which cannot be converted, before they count as a backlog.
+    ///
+    /// Leaders keep this node's order, so those gather at the front. Behind one that could have run, there is a backlog
+    /// anyway. So a block costs one try more in each lane than it finds.
+    fn set_aside_blocked(&mut self, state: &State) -> Result<(), Fault> {
+        if state.system().open_migration().is_none() {
+            return Ok(());
+        }
+        let mut blocked = Vec::new();
+        for due in self.queue.due() {
+            let mut late = due.filter(|checked| can_follow(checked, state)).peekable();
+            while late.peek().is_some() {
+                let batch = Vec::from_iter(late.by_ref().take(TRIED_AT_ONCE));
+                let found = state.try_blocked(&Vec::from_iter(batch.iter().map(|checked| &***checked)))?;
+                blocked.extend(batch.iter().map(|checked| checked.id()).zip(found.iter().copied()));
+                if found.len() < batch.len() {
+                    break;
+                }
+            }
+        }
+        self.queue.block(&blocked);
+        Ok(())
     }
 
     /// Drops the state, until the next [`Owner::jump`].
@@ -112,15 +141,27 @@ impl Owner {
     /// Sizes the room for blocks of so many `calls`, holds back what the state keeps out, and lets go what it
     /// no longer does.
     fn follow(&mut self, state: State, calls: usize) {
-        let calls =
-            calls.min((state.system().block_weight / weight::of_typical_transaction(state.rules())) as usize);
+        if self.state.as_ref().is_none_or(|last| may_have_repaired(last, &state)) {
+            self.queue.wake();
+        }
+        let typical = weight::of_typical_transaction(state.rules());
+        let calls = calls.min((state.system().block_weight / typical) as usize);
+        let large_bytes = (calls as u64 * typical / LARGE_CALL_BYTE) as usize;
         let (max_bytes, validators) = (state.rules().max_transactions_bytes, state.epoch().validators.len());
-        self.queue.expect(BlockSize { calls, max_bytes, validators });
+        self.queue.expect(BlockSize { calls, large_bytes, max_bytes, validators });
 
         // A block would leave these out anyway, and meet any fault itself.
         let _ = self.waits.follow(&state, &mut self.queue);
         self.state = Some(state);
     }
+}
+
+/// Whether an item that could not be converted in one state may be usable in a later one.
+fn may_have_repaired(last: &State, state: &State) -> bool {
+    let is_open = |state: &State| state.system().open_migration().is_some();
+    last.header().code_hash != state.header().code_hash
+        || last.header().migration.parked > state.header().migration.parked
+        || is_open(last) && !is_open(state)
 }
 
 /// Whether a transaction has neither run nor expired by this state.

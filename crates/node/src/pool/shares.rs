@@ -7,6 +7,8 @@ use stepwise_types::PublicKey;
 #[derive(Default)]
 pub struct Shares {
     held: BTreeMap<PublicKey, usize>,
+    /// How many keys hold each amount.
+    holders: BTreeMap<usize, usize>,
     bytes: usize,
 }
 
@@ -16,19 +18,39 @@ impl Shares {
         self.held.get(key).is_none_or(|held| 4 * held * self.held.len() < self.bytes)
     }
 
-    /// Whether `used` leaves a key some of `room`. Anyone may fill three quarters, and modest keys the rest.
-    pub fn leaves(&self, key: &PublicKey, used: usize, room: usize) -> bool {
-        4 * used < 3 * room || used < room && self.is_modest(key)
+    /// Whether some of `room` is left for a key. Anyone may fill three quarters. Of the rest, the largest holder gets
+    /// nothing, one with half as much gets half, and so on. So the more a key holds, the sooner it is refused.
+    pub fn leaves(&self, key: &PublicKey, room: usize) -> bool {
+        let largest = self.holders.last_key_value().map_or(1, |(held, _)| *held);
+        let [bytes, room, held, largest] =
+            [self.bytes, room, self.held_by(key), largest].map(|it| it as u128);
+        4 * bytes * largest < room * (4 * largest - held)
+    }
+
+    fn held_by(&self, key: &PublicKey) -> usize {
+        self.held.get(key).copied().unwrap_or(0)
     }
 
     pub fn take(&mut self, key: PublicKey, bytes: usize) {
-        *self.held.entry(key).or_default() += bytes;
+        let held = self.held.entry(key).or_default();
+        let before = std::mem::replace(held, *held + bytes);
+        self.recount(before, before + bytes);
         self.bytes += bytes;
     }
 
     pub fn release(&mut self, key: PublicKey, bytes: usize) {
-        subtract(&mut self.held, key, bytes);
+        let left = subtract(&mut self.held, key, bytes);
+        self.recount(left + bytes, left);
         self.bytes -= bytes;
+    }
+
+    fn recount(&mut self, before: usize, after: usize) {
+        if before > 0 {
+            subtract(&mut self.holders, before, 1);
+        }
+        if after > 0 {
+            *self.holders.entry(after).or_default() += 1;
+        }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
@@ -40,13 +62,11 @@ impl Shares {
     }
 }
 
-/// Takes back what was added to a sum, and forgets a sum that comes to zero.
-pub fn subtract<K: Ord>(sums: &mut BTreeMap<K, usize>, key: K, amount: usize) {
+/// Takes back what was added to a sum, and gives what is left. A sum that comes to zero is forgotten.
+pub fn subtract<K: Ord>(sums: &mut BTreeMap<K, usize>, key: K, amount: usize) -> usize {
     let std::collections::btree_map::Entry::Occupied(mut sum) = sums.entry(key) else {
         panic!("only what was added is taken back")
     };
     *sum.get_mut() -= amount;
-    if *sum.get() == 0 {
-        sum.remove();
-    }
+    if *sum.get() == 0 { sum.remove() } else { *sum.get() }
 }

@@ -1,5 +1,8 @@
 //! More traffic than blocks hold, on enough validators that each has a small share of a block.
 
+mod blocked;
+mod relay;
+
 use crate::cluster::{BLOCK_TIME, Cluster, simulate, simulate_with, transfer};
 use std::{mem, time::Duration};
 use stepwise_consensus::Committee;
@@ -71,6 +74,17 @@ fn nothing_accepted_expires_in_a_long_threefold_overload() {
         let longest = clients.longest_wait(cluster).await;
         assert!(longest <= 12, "a transfer waited {longest} blocks");
         assert!(clients.taken.len() >= 60 * BLOCK, "only {} were taken", clients.taken.len());
+    });
+}
+
+/// All of it comes before any node has seen a backlog.
+#[test]
+fn nothing_accepted_expires_in_a_sudden_overload() {
+    simulate_with(VALIDATORS, 10, async |cluster| {
+        let mut clients = Clients::default();
+        clients.offer(cluster, 80 * BLOCK, &Vec::from_iter(0..VALIDATORS)).await;
+        clients.longest_wait(cluster).await;
+        assert!(clients.taken.len() >= 10 * BLOCK, "only {} were taken", clients.taken.len());
     });
 }
 

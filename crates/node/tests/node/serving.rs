@@ -1,9 +1,11 @@
 //! What clients see while nothing fails.
 
-use crate::cluster::{ACCOUNTS, BALANCE, BLOCK_TIME, Cluster, Folders, simulate, transfer};
+use crate::cluster::{
+    ACCOUNTS, BALANCE, BLOCK_TIME, Cluster, Folders, genesis_of, simulate, simulate_from, transfer,
+};
 use stepwise_engine::{Ending, Rejection};
 use stepwise_node::{Refused, TransactionStatus};
-use stepwise_types::{Hash, Nonce, Phase, SecretKey, Transaction, encode, governance::Action};
+use stepwise_types::{Hash, Nonce, Phase, Protocol, SecretKey, Transaction, encode, governance::Action};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
 
@@ -252,7 +254,12 @@ fn a_validator_that_forwards_many_invalid_transactions_is_ignored_for_the_view()
     });
 }
 
-/// Has a new member send 37 MiB of the largest calls to every node.
+/// A chain whose blocks each run about 8 MiB of large calls. A slower one would refuse such a flood.
+fn simulate_with_room(seed: u64, test: impl AsyncFnOnce(&mut Cluster)) {
+    simulate_from(genesis_of(ACCOUNTS, 300_000_000, 1_000_000), Protocol::newest(), 4, seed, test);
+}
+
+/// Has a new member send each node another 37 MiB of the largest calls.
 async fn flood_with_large_calls(cluster: &Cluster) -> SecretKey {
     let flooder = SecretKey::from_seed([9; 32]);
     cluster.decide(Action::AddMembers(vec![flooder.public()])).await;
@@ -262,16 +269,18 @@ async fn flood_with_large_calls(cluster: &Cluster) -> SecretKey {
     let sign = |nonce: u128| {
         Transaction::sign(&chain_id, &flooder, expires, Nonce(nonce.to_be_bytes()), call.clone())
     };
-    let flood = Vec::from_iter((0..300).map(sign));
+    let mut flood = (0..).map(sign);
     for &index in ALL {
-        assert!(cluster.node(index).submit(flood.clone()).await.iter().all(Result::is_ok));
+        assert!(
+            cluster.node(index).submit(flood.by_ref().take(300).collect()).await.iter().all(Result::is_ok)
+        );
     }
     flooder
 }
 
 #[test]
 fn a_members_large_calls_hold_nobody_up() {
-    simulate(9, async |cluster| {
+    simulate_with_room(9, async |cluster| {
         flood_with_large_calls(cluster).await;
         for &index in ALL {
             cluster.pay(index).await;
@@ -282,7 +291,7 @@ fn a_members_large_calls_hold_nobody_up() {
 
 #[test]
 fn a_removed_members_backlog_holds_nobody_up() {
-    simulate(8, async |cluster| {
+    simulate_with_room(8, async |cluster| {
         let flooder = flood_with_large_calls(cluster).await;
         cluster.decide(Action::RemoveMembers(vec![flooder.public()])).await;
         cluster.pass(4 * BLOCK_TIME).await;

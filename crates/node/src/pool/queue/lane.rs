@@ -73,7 +73,9 @@ pub struct Lane {
     fresh: BTreeMap<Height, usize>,
     /// Clients' transactions that are not fresh. They take memory, but delay nobody.
     pub held_back: usize,
+    /// Clients' transactions, and the fresh ones among them.
     pub members: Shares,
+    queued: Shares,
     /// Peers' copies: ordinary ones, and those at the front.
     peers: [Shares; 2],
     /// The bytes that went to the front since the last block.
@@ -93,6 +95,7 @@ impl Lane {
             fresh: BTreeMap::new(),
             held_back: 0,
             members: Shares::default(),
+            queued: Shares::default(),
             peers: Default::default(),
             moved_forward: 0,
         }
@@ -119,7 +122,7 @@ impl Lane {
     }
 
     fn backlog(&self) -> usize {
-        self.fresh.values().sum()
+        self.queued.bytes()
     }
 
     /// The blocks for which a client has had the transaction, if it signed the furthest expiry that is always taken.
@@ -131,11 +134,11 @@ impl Lane {
     pub fn has_room(&self, transaction: &Transaction) -> bool {
         let (backlog, signer) = (self.backlog(), &transaction.signer);
         let fits_behind = || {
-            transaction.expires >= self.height + self.room.blocks_needed(backlog)
-                && self.members.leaves(signer, backlog, self.room.size(self.age(transaction)))
+            let blocks_left = transaction.expires.saturating_sub(self.height);
+            blocks_left >= self.room.blocks_needed(backlog)
+                && self.queued.leaves(signer, self.room.size(self.age(transaction), blocks_left))
         };
-        self.members.leaves(signer, self.members.bytes(), self.max_bytes)
-            && (fits_behind() || self.goes_to_front(transaction))
+        self.members.leaves(signer, self.max_bytes) && (fits_behind() || self.goes_to_front(transaction))
     }
 
     /// A modest member passes a backlog, however long, unless too many have done so already.
@@ -150,7 +153,7 @@ impl Lane {
     pub fn has_room_for_copy(&self, peer: &PublicKey, since: Height) -> bool {
         let peers = &self.peers[usize::from(since == FRONT)];
         let blocks = if since == FRONT { 1 } else { BLOCKS_IN_MEMORY };
-        peers.leaves(peer, peers.bytes(), blocks * self.room.block())
+        peers.leaves(peer, blocks * self.room.block())
     }
 
     /// Adds a transaction under an arrival number, and says whether it is now held.
@@ -242,7 +245,10 @@ impl Lane {
         let (shares, key) = self.shares(&entry);
         shares.take(key, bytes);
         match entry.is_fresh() {
-            true => *self.fresh.entry(entry.arrived).or_default() += bytes,
+            true => {
+                *self.fresh.entry(entry.arrived).or_default() += bytes;
+                self.queued.take(key, bytes);
+            }
             false => self.held_back += usize::from(entry.peer.is_none()),
         }
         let shelf = match (&entry.wait, entry.peer) {
@@ -265,7 +271,10 @@ impl Lane {
         let (shares, key) = self.shares(&entry);
         shares.release(key, bytes);
         match entry.is_fresh() {
-            true => subtract(&mut self.fresh, entry.arrived, bytes),
+            true => {
+                subtract(&mut self.fresh, entry.arrived, bytes);
+                self.queued.release(key, bytes);
+            }
             false => self.held_back -= usize::from(entry.peer.is_none()),
         }
         Some(entry)

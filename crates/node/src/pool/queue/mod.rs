@@ -39,6 +39,8 @@ pub struct Admitted {
 pub struct BlockSize {
     /// Common calls.
     pub calls: usize,
+    /// The bytes of large calls that weigh as much.
+    pub large_bytes: usize,
     /// The protocol's limit on transactions' bytes.
     pub max_bytes: usize,
     /// How many validators share them.
@@ -67,8 +69,8 @@ impl Queue {
     }
 
     /// Sizes the room for the coming blocks.
-    pub fn expect(&mut self, BlockSize { calls, max_bytes, validators }: BlockSize) {
-        let blocks = [max_bytes.min(calls.saturating_mul(COMMON_BYTES)), max_bytes];
+    pub fn expect(&mut self, BlockSize { calls, large_bytes, max_bytes, validators }: BlockSize) {
+        let blocks = [calls.saturating_mul(COMMON_BYTES), large_bytes].map(|bytes| bytes.min(max_bytes));
         for (lane, block) in self.lanes.iter_mut().zip(blocks) {
             lane.room.expect(block, validators);
             lane.max_bytes = BLOCKS_IN_MEMORY * max_bytes;
@@ -119,6 +121,11 @@ impl Queue {
         self.lanes.iter().flat_map(Lane::entries).filter(is_left_out).map(|entry| &*entry.checked)
     }
 
+    /// For each lane, clients' transactions on offer that are late if the next block leaves them, in their turn.
+    pub fn due(&self) -> impl Iterator<Item = impl Iterator<Item = &Checked>> {
+        self.lanes.iter().map(|lane| lane.due().map(|entry| &*entry.checked))
+    }
+
     /// Whether the transaction would be taken now, from a client or as a peer's copy.
     pub fn has_room(&self, transaction: &Transaction, forwarded: Option<(PublicKey, Height)>) -> bool {
         let lane = &self.lanes[usize::from(is_large(transaction))];
@@ -159,6 +166,13 @@ impl Queue {
     pub fn set_aside(&mut self, ids: &[Hash]) {
         for lane in &mut self.lanes {
             ids.iter().for_each(|id| lane.pass_over(id, lane.height + 1));
+        }
+    }
+
+    /// Takes in transactions on offer that the state blocks, each with whether it needs a repair.
+    pub fn block(&mut self, blocked: &[(Hash, bool)]) {
+        for lane in &mut self.lanes {
+            blocked.iter().for_each(|(id, needs_repair)| lane.block(id, *needs_repair));
         }
     }
 

@@ -1,6 +1,9 @@
 //! Transactions that cannot run yet. They are neither forwarded nor offered, so they take no time from a block.
 
-use super::lane::{Entry, Lane, Shelf, Turn};
+use super::{
+    lane::{Entry, Lane, Shelf, Turn},
+    room::LATE_BLOCKS,
+};
 use stepwise_types::{Hash, Height};
 
 /// The longest wait before a transaction that blocks left out is offered again.
@@ -10,6 +13,8 @@ const MAX_REST: Height = 8;
 pub enum Wait {
     /// This finalized height. Blocks left it out, as they do if it needs a parked item.
     Until(Height),
+    /// New code, or fewer parked items. This node has tried it, and it needs an item that cannot be converted.
+    Repair,
     /// A change of the state: a large account's conversion, or the end of the operators' hold. It then goes on in
     /// its old turn, and so before whatever came later.
     Release,
@@ -34,6 +39,12 @@ impl Lane {
         }
     }
 
+    /// Clients' transactions on offer that are late if the next block leaves them, in their turn.
+    pub fn due(&self) -> impl Iterator<Item = &Entry> {
+        let is_due = |entry: &&Entry| entry.arrived + LATE_BLOCKS <= self.height + 1;
+        self.shelf(Shelf::Own).values().filter(is_due)
+    }
+
     /// Notes that the block at `height` left a transaction out. The first time costs no wait, since a lost message
     /// looks the same.
     pub fn pass_over(&mut self, id: &Hash, height: Height) {
@@ -46,6 +57,15 @@ impl Lane {
             if rest > 0 {
                 entry.turn.0 = height + rest;
             }
+        });
+    }
+
+    /// Takes a transaction out of the backlog that the state blocks. One that needs a repair is not offered either,
+    /// or it would take the place of others in each block. A leader has to see any other, to ask for its account.
+    pub fn block(&mut self, id: &Hash, needs_repair: bool) {
+        self.change(id, |entry| {
+            entry.passed_over = entry.passed_over.max(1);
+            entry.wait = needs_repair.then_some(Wait::Repair);
         });
     }
 

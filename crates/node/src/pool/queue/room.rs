@@ -4,7 +4,7 @@
 //! a few whole blocks, however many they are. Sizes are in bytes.
 
 use std::collections::VecDeque;
-use stepwise_types::Height;
+use stepwise_types::{Height, limits::PROMISED_EXPIRY};
 
 /// The room, in blocks of this node's rate. Most members can use three quarters of it.
 const BLOCKS_HELD: usize = 10;
@@ -39,11 +39,13 @@ pub struct Room {
     overloaded: usize,
     /// What recent blocks take of this node's transactions.
     share: usize,
+    /// What the last block took of them, or half of the figure before if that is more.
+    carried: usize,
 }
 
 impl Room {
     pub fn new() -> Self {
-        Self { validators: 1, block: 1, recent: VecDeque::new(), overloaded: 0, share: 1 }
+        Self { validators: 1, block: 1, recent: VecDeque::new(), overloaded: 0, share: 1, carried: 0 }
     }
 
     /// Takes the size of the coming blocks, and how many validators share them.
@@ -53,6 +55,7 @@ impl Room {
 
     pub fn observe(&mut self, block: Drained) {
         self.overloaded = self.overloaded.saturating_sub(1);
+        self.carried = block.own.max(self.carried / 2);
         // Every node has turns in a full block. If none of ours ran, they cannot run, or were lost.
         if block.own > 0 {
             if block.waited >= LATE_BLOCKS {
@@ -100,8 +103,17 @@ impl Room {
 
     /// The most that may wait before a transaction that its client has tried to send for `age` blocks. Each block
     /// adds a hundredth, so room that comes free goes to the oldest, and not to whoever retries fastest.
-    pub fn size(&self, age: Height) -> usize {
-        BLOCKS_HELD * self.rate() * (100 + age as usize) / 100
+    pub fn size(&self, age: Height, blocks_left: Height) -> usize {
+        let size = BLOCKS_HELD * self.rate() * (100 + age as usize) / 100;
+        if self.overloaded > 0 { size } else { size.min(self.assured(blocks_left)) }
+    }
+
+    /// What may wait if every other node is being flooded too, which no block can have shown yet. This node then
+    /// has an even share, or what it has been getting, for two thirds of the blocks that are left. What normally
+    /// waits comes on top.
+    fn assured(&self, blocks_left: Height) -> usize {
+        let blocks = LATE_BLOCKS + blocks_left.min(PROMISED_EXPIRY) * 2 / 3;
+        blocks as usize * self.carried.max(self.block.div_ceil(self.validators))
     }
 
     /// The blocks that a transaction must have left, to be accepted behind a backlog.

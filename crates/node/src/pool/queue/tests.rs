@@ -34,9 +34,17 @@ fn copy(peer: u8, since: Height, number: u64) -> Admitted {
     Admitted { forwarded: Some((PublicKey([peer; 32]), since)), ..admitted(0, number, 50) }
 }
 
+fn blocks_of(calls: usize) -> BlockSize {
+    BlockSize { calls, large_bytes: MAX_BYTES, max_bytes: MAX_BYTES, validators: VALIDATORS }
+}
+
 fn queue() -> Queue {
+    queue_among(VALIDATORS)
+}
+
+fn queue_among(validators: usize) -> Queue {
     let mut queue = Queue::new();
-    queue.hold(CAPACITY);
+    queue.expect(BlockSize { validators, ..blocks_of(CAPACITY) });
     queue.run([]);
     queue
 }
@@ -48,7 +56,7 @@ impl Queue {
 
     /// Expects blocks of so many calls.
     fn hold(&mut self, calls: usize) {
-        self.expect(BlockSize { calls, max_bytes: MAX_BYTES, validators: VALIDATORS });
+        self.expect(blocks_of(calls));
     }
 
     /// A member's payment, signed now with the usual expiry.
@@ -127,11 +135,75 @@ fn what_has_waited_longer_elsewhere_goes_first() {
 
 #[test]
 fn a_flooding_member_leaves_room_for_others() {
-    let mut queue = queue();
+    let mut queue = queue_among(4);
     let taken = (0..10_000).filter(|&number| queue.pay(0, number)).count();
     assert!((3 * CAPACITY..4 * CAPACITY).contains(&taken), "{taken}");
     let others = (1..=255).filter(|&member| queue.pay(member, 10_000 + u64::from(member)));
     assert_eq!(others.count(), taken / 3);
+}
+
+/// The flooder comes first to the room that a block has freed, and quiet members keep the average holding low.
+/// Everybody resends what was refused, oldest first, until it has 10 blocks left.
+#[test]
+fn a_flood_is_refused_before_members_that_are_only_busy() {
+    const TAKEN: usize = 200;
+    let (mut queue, mut numbers, mut longest) = (queue_among(4), 0.., 0);
+    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TAKEN) });
+    let (mut flood, mut others) = (Vec::new(), Vec::new());
+    for _ in 0..100 {
+        let height = queue.height();
+        let mut sign = |member| (member, numbers.next().unwrap(), height);
+        flood.retain(|(_, _, signed)| signed + 40 >= height);
+        flood.extend(iter::repeat_n(0, TAKEN).map(&mut sign));
+        others.extend((10..60).chain([1, 2, 3].into_iter().cycle().take(45)).map(&mut sign));
+        for unsent in [&mut flood, &mut others] {
+            unsent.retain(|&(member, number, signed)| !queue.insert(admitted(member, number, signed + 50)));
+        }
+        longest = others.iter().map(|(_, _, signed)| height + 1 - signed).fold(longest, Height::max);
+        queue.take(TAKEN);
+    }
+    assert!(flood.len() > 10 * TAKEN, "the flood was taken");
+    assert!(longest <= 2, "a payment was refused for {longest} blocks");
+}
+
+/// Every node is flooded at once, and each gets an even share of the blocks.
+#[test]
+fn nothing_that_is_accepted_before_an_overload_shows_expires() {
+    for (validators, blocks_left) in [(4, 50), (20, 50), (100, 50), (20, 20)] {
+        let mut queue = queue_among(validators);
+        let expires = queue.height() + blocks_left;
+        let taken = (0..2000).filter(|&number| queue.insert(admitted(number as u8, number, expires))).count();
+        assert!(taken >= 10 * CAPACITY / validators, "only {taken} were taken");
+        while queue.count() > 0 {
+            queue.take(CAPACITY / validators);
+        }
+    }
+}
+
+/// Blocks hold a fifth of what their size suggests.
+#[test]
+#[should_panic(expected = "known issue: sudden-overload-expires-accepted")]
+fn known_issue_nothing_expires_in_a_sudden_flood_of_dear_calls() {
+    let mut queue = queue_among(4);
+    (0..2000).for_each(|number| _ = queue.pay(0, number));
+    while queue.count() > 0 {
+        let expired = queue.run_beside(queue.offered().into_iter().take(CAPACITY / 20), CAPACITY / 5, false);
+        assert!(
+            expired.is_empty(),
+            "known issue: sudden-overload-expires-accepted: {} expired",
+            expired.len()
+        );
+    }
+}
+
+#[test]
+fn a_node_that_carries_the_whole_load_has_its_full_room_after_one_block() {
+    let (mut queue, mut numbers) = (queue_among(100), 0..);
+    let mut flood =
+        |queue: &mut Queue| numbers.by_ref().take(1000).filter(|&number| queue.pay(0, number)).count();
+    let first = flood(&mut queue);
+    queue.run(queue.offered());
+    assert_eq!((first, flood(&mut queue)), (27, 375));
 }
 
 /// The flood is six times what blocks take of it, and its members hold equal shares.
@@ -157,7 +229,7 @@ fn a_quiet_members_payment_makes_the_next_block_in_any_flood() {
 
 #[test]
 fn a_flood_of_either_size_leaves_half_of_a_block_to_the_other() {
-    let mut queue = queue();
+    let mut queue = queue_among(4);
     (0..300).for_each(|number| assert!(queue.pay(0, number)));
     (1000..1040).for_each(|number| assert!(queue.insert(sized(0, number, 50, MEMO))));
     let memos = queue.offered().into_iter().enumerate().filter(|(_, number)| *number >= 1000);
@@ -188,7 +260,7 @@ fn behind_a_backlog_what_was_signed_earlier_goes_first() {
 /// No block moves the height in an outage, so all that is signed in it has one expiry.
 #[test]
 fn what_is_sent_first_after_an_outage_runs_first() {
-    let mut queue = queue();
+    let mut queue = queue_among(4);
     (0..20).for_each(|_| drop(queue.run([])));
     let (expires, sent) = (queue.height() + 49, 0..3 * CAPACITY as u64);
     sent.clone().for_each(|number| assert!(queue.insert(admitted(0, number, expires))));
@@ -198,7 +270,7 @@ fn what_is_sent_first_after_an_outage_runs_first() {
 #[test]
 fn bytes_are_bounded() {
     let mut queue = queue();
-    queue.hold(1_000_000);
+    queue.expect(BlockSize { validators: 4, ..blocks_of(1_000_000) });
     for number in 0..2000 {
         queue.insert(sized(number as u8, number, 50, 100_000));
     }
@@ -286,7 +358,7 @@ fn a_leader_that_is_full_still_takes_what_goes_to_the_front() {
 
 #[test]
 fn a_leader_is_sent_twice_what_blocks_take_of_a_backlog() {
-    let mut queue = queue();
+    let mut queue = queue_among(4);
     (0..200).for_each(|number| assert!(queue.pay(0, number)));
     assert_eq!(queue.sent(1).len(), 200);
     queue.take(30);
@@ -296,7 +368,7 @@ fn a_leader_is_sent_twice_what_blocks_take_of_a_backlog() {
 
 #[test]
 fn a_batch_that_the_link_refused_is_sent_again() {
-    let mut queue = queue();
+    let mut queue = queue_among(4);
     (0..300).for_each(|number| assert!(queue.pay(0, number)));
     let batch = queue.batch(1);
     queue.take_back(1, batch);
@@ -305,7 +377,7 @@ fn a_batch_that_the_link_refused_is_sent_again() {
 
 #[test]
 fn refuses_what_would_expire_in_the_queue() {
-    let mut queue = queue();
+    let mut queue = queue_among(1);
     (0..2 * CAPACITY as u64).for_each(|number| assert!(queue.pay(0, number)));
     assert!(!queue.insert(admitted(1, 1000, queue.height() + 2)));
     assert!(queue.insert(admitted(1, 1000, queue.height() + 3)));
@@ -367,6 +439,17 @@ fn resting() -> Queue {
     queue.pay(0, 1);
     (0..4).for_each(|_| queue.set_aside(&[queue.id(1)]));
     queue
+}
+
+#[test]
+fn what_needs_a_repair_takes_no_place_in_a_block_until_then() {
+    let mut queue = queue();
+    (1..=3).for_each(|number| assert!(queue.pay(0, number)));
+    queue.block(&[(queue.id(1), true), (queue.id(2), false)]);
+    (0..20).for_each(|_| drop(queue.run([])));
+    assert_eq!((queue.offered(), queue.sent(1), queue.held_back()), (vec![2, 3], vec![2, 3], 2));
+    queue.wake();
+    assert_eq!(queue.offered(), [1, 2, 3]);
 }
 
 #[test]
@@ -451,7 +534,7 @@ fn a_block_is_topped_up_with_only_what_has_arrived_since() {
 
 #[test]
 fn a_node_with_no_backlog_takes_an_even_share_only_after_a_sizeable_block_of_old_transactions() {
-    for (calls, blocks_left, taken) in [(CAPACITY, 20, 38), (CAPACITY, 48, 375), (CAPACITY / 10, 20, 375)] {
+    for (calls, blocks_left, taken) in [(CAPACITY, 20, 38), (CAPACITY, 48, 132), (CAPACITY / 10, 20, 132)] {
         let mut queue = queue();
         let receipt = Receipt { id: Hash::default(), expires: 2 + blocks_left, outcome: Outcome::Succeeded };
         queue.finalized(2, &vec![receipt; calls], false);

@@ -1,0 +1,15 @@
+# A sudden overload was accepted, and expired
+
+Found by a model that wrote none of the code, on 0.5.0.
+
+**How it showed.** Four validators were offered 10,000 holds a second with 16 KiB memos, where blocks carried 500. Of 82,282 accepted, 24,115 expired, all from the first two blocks.
+
+**Causes.** A node expected a block to hold the protocol's 64 MiB of large calls, whatever its weight and the pace allow. And until it saw a backlog, each node took nearly four blocks' worth, which with over 13 nodes is more than any expiry.
+
+**Fix.** The room for large calls follows the weight of the common calls that the pace allows. Before a backlog shows, a node takes an even share of a block, or what it has been getting, for about two thirds of the blocks that the call has left.
+
+**Tests.** `nothing_accepted_expires_in_a_sudden_overload` in `crates/node/tests/node/overload.rs`, where 780 of 2,480 expired without the fix. `nothing_that_is_accepted_before_an_overload_shows_expires` in `crates/node/src/pool/queue/tests.rs`. Seven older tests there fill an idle node among 20, which is what the fix refuses, so they run among fewer, and an eighth expects the smaller room. Two tests in `serving.rs` had nodes accept 300 calls where a block runs one and they expire in 90. They have larger blocks, and four times the flood.
+
+**Cost.** With eight validators or more, an idle node takes a smaller burst at once: 0.44 of a block among 60. A block later it has its full room. A near expiry needs a shorter queue than it did.
+
+**Still open.** A node judges a call by its size. A sudden flood of calls that cost several times what others of their size do can still be accepted and expire, as can one that is spread over many followers, which no node can count. `known_issue_nothing_expires_in_a_sudden_flood_of_dear_calls` shows the first.
