@@ -97,7 +97,9 @@ pub struct Comparison {
     pub tips: Option<(Height, Height)>,
     /// The roots compared, one for each node and height.
     pub roots: usize,
-    /// Whether all are of one chain, and each height has one root and one code.
+    /// The nodes that no shared height links to the first, even through others.
+    pub uncompared: usize,
+    /// Whether all are of one chain and linked, and each height has one root and one code.
     pub roots_agree: bool,
     /// The heights that do not.
     pub disagreements: Vec<Height>,
@@ -139,11 +141,13 @@ impl Comparison {
         let slow = times.iter().filter(|(_, ms)| **ms > Some(*budget_ms)).map(|((_, height), _)| height);
         let samples: Vec<f64> = times.values().flatten().map(|&ms| ms as f64).collect();
         let one_chain = digests.iter().all(|it| (it.chain_id, it.format) == (*chain_id, FORMAT));
+        let uncompared = tips.len() - linked_to(&names[0], times.keys().copied());
         Self {
             nodes: tips.len(),
+            uncompared,
             tips: tips.values().copied().min().zip(tips.values().copied().max()),
             roots: times.len(),
-            roots_agree: one_chain && disagreements.is_empty() && times.len() > seen.len(),
+            roots_agree: one_chain && disagreements.is_empty() && times.len() > seen.len() && uncompared == 0,
             disagreements,
             enactments: enacted.into_iter().map(|(height, nodes)| (height, nodes.len())).collect(),
             timed: samples.len(),
@@ -153,6 +157,22 @@ impl Comparison {
             peak_rss_bytes: digests.iter().filter_map(|digest| digest.peak_rss_bytes).max(),
         }
     }
+}
+
+/// How many nodes are `first`, or share a height with it or with such a node.
+fn linked_to<'a>(first: &'a str, held: impl Iterator<Item = (&'a str, Height)>) -> usize {
+    let (mut heights, mut nodes) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+    for (node, height) in held {
+        heights.entry(node).or_default().push(height);
+        nodes.entry(height).or_default().push(node);
+    }
+    let (mut linked, mut waiting) = (0, vec![first]);
+    while let Some(node) = waiting.pop() {
+        let Some(own) = heights.remove(node) else { continue };
+        linked += 1;
+        waiting.extend(own.iter().filter_map(|height| nodes.remove(height)).flatten());
+    }
+    linked
 }
 
 impl Display for Comparison {
@@ -170,6 +190,13 @@ impl Display for Comparison {
         match (self.roots_agree, self.disagreements.first()) {
             (true, _) => write!(f, "Roots       one at each height, {roots} compared"),
             (false, Some(height)) => write!(f, "Roots       DIFFER, first at height {height}"),
+            (false, None) if self.uncompared > 0 => {
+                write!(
+                    f,
+                    "Roots       NOT COMPARED: {} nodes share no height with the others",
+                    self.uncompared
+                )
+            }
             (false, None) => {
                 write!(f, "Roots       NOT COMPARED: no shared height, or several chains or formats")
             }
@@ -180,6 +207,27 @@ impl Display for Comparison {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_shares_no_height_with_another_is_not_compared() {
+        let digest = |url: &str, first, count| Digest {
+            format: FORMAT,
+            chain_id: Hash::default(),
+            identity: None,
+            url: url.to_owned(),
+            budget_ms: 1,
+            peak_rss_bytes: None,
+            first,
+            blocks: vec![("ab".to_owned(), None); count],
+            code: vec![(first, Hash::default())],
+        };
+        let agree_with = |more: &[Digest]| {
+            Comparison::of(&[&[digest("a", 1, 5), digest("b", 1, 5)], more].concat()).roots_agree
+        };
+        assert!(agree_with(&[digest("c", 5, 3)]));
+        assert!(!agree_with(&[digest("c", 6, 3)]) && !agree_with(&[digest("c", 3, 0)]));
+        assert!(!agree_with(&[digest("c", 6, 3), digest("d", 6, 3)]));
+    }
 
     #[test]
     fn a_digest_keeps_its_format() {

@@ -45,7 +45,8 @@ fn a_script_is_judged_beside_foreign_traffic_and_a_changed_record_fails() {
 #[test]
 fn a_load_that_waits_for_a_migration_gives_up_when_no_upgrade_comes() {
     let network = Network::up(200);
-    let ended = network.start("load --dir net --snapshot genesis --rate 10 --until-finished").wait();
+    let ended =
+        network.start("load --dir net --snapshot genesis --rate 10 --until-finished --record record").wait();
     assert_eq!(ended.code, Some(3), "{}", ended.stderr);
     assert!(
         ended.json["problems"].to_string().contains("no upgrade was pending"),
@@ -53,6 +54,16 @@ fn a_load_that_waits_for_a_migration_gives_up_when_no_upgrade_comes() {
         ended.json["problems"]
     );
     assert!(count(&ended.json["writes"]["final"]) > 0);
+    for records in ["record", "record record"] {
+        let judged = network.start(&format!("load --judge {records}")).wait();
+        assert_eq!(judged.code, Some(3));
+        assert!(judged.json["problems"].to_string().contains("no upgrade was pending"), "{records}");
+    }
+
+    let mut load = network.start("load --dir net --snapshot genesis --rate 10 --until-finished");
+    load.wait_for("block ");
+    signal(load.0.id().into(), "INT");
+    assert!(load.wait().json["problems"].to_string().contains("the run was cut short"));
 }
 
 #[test]
@@ -78,6 +89,8 @@ fn a_pause_excuses_only_the_node_and_the_blocks_that_the_tester_names() {
         network.start(&format!("load --judge paused --paused {url}={first}-{last}")).wait()
     };
     assert_eq!(network.start("load --judge paused").wait().code, Some(3));
+    let merged = network.start("load --judge record paused").wait();
+    assert!(merged.json["problems"].to_string().contains("spent 45000 ms"), "{}", merged.json["problems"]);
     let excused = judge(network.api(1), slow - 1, slow);
     assert_eq!(
         (excused.code, count(&excused.json["over_budget_explained"])),

@@ -49,6 +49,12 @@ fn a_module_that_answers_wrongly_is_stopped_and_corrected() {
     day(&network, "A module that answers wrongly");
     let correction = &network.run(&format!("upgrade status --node {}", network.api(3)))["correction"];
     assert!(correction["next"] == correction["terms"]["calls"] && correction["next"].as_u64() > Some(10));
+
+    // Books that start from the wrong records name the correction, and blame no node.
+    let ended = network.start("load --dir net --snapshot now --rate 100 --duration 2s").wait();
+    let problems = ended.json["problems"].as_array().unwrap();
+    assert!(problems.iter().all(|problem| problem["check"] != "answers"), "{problems:?}");
+    assert!(ended.json["problems"].to_string().contains("what a correction did"), "{problems:?}");
 }
 
 fn section(heading: &str) -> Vec<&'static str> {

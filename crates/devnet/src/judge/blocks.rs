@@ -1,24 +1,23 @@
 //! Checks on headers: agreement, permanence, enactment, the counters and the budget.
 
+use super::decisions::{Decisions, authorized};
 use crate::{
     record::{Micros, Shown, Start},
     report::{BlockPoint, Check, NodeCoverage, Report, Spread},
 };
 use std::{collections::BTreeMap, ops::RangeInclusive};
-use stepwise_types::{
-    Header, Height, Phase, Progress,
-    governance::{Action, ChangeKind, Decision, Upgrade},
-    quorum,
-};
+use stepwise_types::{Header, Height, Phase, Progress, governance::Upgrade, quorum};
 
 /// What the nodes showed, by height.
 #[derive(Default)]
 pub struct Blocks {
     heights: BTreeMap<Height, Seen>,
-    pub decisions: BTreeMap<u64, Decision>,
+    pub decisions: Decisions,
     pub locked_in: Vec<Upgrade>,
     /// The blocks through which a fault had a node stopped or behind.
     pub away: Vec<(usize, RangeInclusive<Height>)>,
+    /// Whether several machines made the record. One URL may then be another node on each.
+    pub is_merged: bool,
     /// Whether two headers were given for one height.
     split: bool,
 }
@@ -51,7 +50,11 @@ impl Blocks {
         seen.first_at = seen.first_at.into_iter().chain(at).min();
         let (root, known) = (header.state_root(), seen.header.state_root());
         match seen.by_node.get_mut(&node) {
-            Some(earlier) if earlier.header == header => earlier.work_ms = earlier.work_ms.or(work_ms),
+            Some(earlier) if earlier.header == header => {
+                if earlier.work_ms.is_none() || self.is_merged && work_ms > earlier.work_ms {
+                    earlier.work_ms = work_ms;
+                }
+            }
             Some(earlier) => {
                 let before = earlier.header.state_root();
                 self.split = true;
@@ -115,7 +118,7 @@ impl Blocks {
             if header.parent != parent.hash() {
                 report.fail(Check::Finality, format!("block {height} does not follow the block before it"));
             }
-            self.check_code(parent, header, report);
+            self.check_code(start, parent, header, report);
             if let Err(why) = check_counters(parent, header) {
                 report.fail(Check::Migration, format!("{why} at block {height}: {:?}", header.migration));
             }
@@ -138,9 +141,12 @@ impl Blocks {
         report.roots_agree = !self.split && end > start.height;
     }
 
-    fn check_code(&self, parent: &Header, header: &Header, report: &mut Report) {
+    fn check_code(&self, start: &Start, parent: &Header, header: &Header, report: &mut Report) {
         let (height, code) = (header.height, header.code_hash);
-        if code != parent.code_hash && !self.authorized(header) {
+        let terms = || {
+            authorized(&self.decisions, start.params.lead_blocks, height).map(|it| (it.code_hash, it.height))
+        };
+        if code != parent.code_hash && terms() != Some((code, height)) {
             report.fail(Check::Enactment, format!("code {code} began at block {height} without authority"));
         }
         if let Some(upgrade) = self.locked_in.iter().find(|upgrade| upgrade.height == height)
@@ -151,22 +157,6 @@ impl Blocks {
                 format!("block {height} ran {code}, not the locked-in {}", upgrade.code_hash),
             );
         }
-    }
-
-    /// Whether the operators' last word before the block names its code and height.
-    fn authorized(&self, header: &Header) -> bool {
-        let in_force = |decision: &&Decision| decision.refusal.is_none() && decision.height < header.height;
-        let last_word = self.decisions.values().rev().filter(in_force).find_map(|decision| {
-            match decision.motion.action {
-                Action::Upgrade(upgrade) => {
-                    Some((upgrade.code_hash, upgrade.height) == (header.code_hash, header.height))
-                }
-                Action::Cancel => Some(false),
-                Action::Withdraw(target) if target.change == ChangeKind::Upgrade => Some(false),
-                _ => None,
-            }
-        });
-        last_word == Some(true)
     }
 
     /// Every block over the budget is counted. It fails the run unless each slow node was away, and

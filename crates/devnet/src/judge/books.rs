@@ -2,7 +2,7 @@
 
 use super::{
     calls::Op,
-    rows::{Account, Hold, Item, Name, Purse, Row},
+    rows::{Account, Hold, Issuance, Item, Name, Purse, Row},
 };
 use std::collections::{HashMap, HashSet};
 use stepwise_types::PublicKey;
@@ -13,13 +13,19 @@ const MAX_OTHER_CURRENCIES: usize = 32;
 pub const LOST_TRACK: &str =
     "is unchecked: an account has no starting row, or changed in a way that the books could not follow";
 
+/// A correction is made of stored bytes and its module's own rules, and the books know neither.
+pub const CORRECTED: &str = "differs from the books, which cannot tell what a correction did to its account; check \
+                             that with `verify`, and start the next run from a snapshot after it";
+
 #[derive(Default)]
 pub struct Books {
     rows: HashMap<Item, Row>,
-    /// Each added currency's issuer, and what it has issued since the opening.
+    /// Each added currency's issuer, and its supply.
     currencies: HashMap<Name, (PublicKey, u128)>,
     /// Accounts that changed in a way that the books could not follow.
     lost_track: HashSet<Name>,
+    /// Accounts that a correction has written. Most leave the rows as the books have them.
+    corrected: HashSet<Name>,
 }
 
 /// Why a call does not take effect on the books.
@@ -35,6 +41,22 @@ impl Books {
         self.rows.insert(item, row);
     }
 
+    pub fn open_currency(&mut self, currency: Name, Issuance { issuer, supply }: Issuance) {
+        self.currencies.insert(currency, (issuer, supply.0));
+    }
+
+    pub fn has_currency(&self, currency: Name) -> bool {
+        self.currencies.contains_key(&currency)
+    }
+
+    pub fn correct(&mut self, accounts: impl IntoIterator<Item = Name>) {
+        self.corrected.extend(accounts);
+    }
+
+    pub fn is_corrected(&self, item: Item) -> bool {
+        self.corrected.contains(&item.account)
+    }
+
     /// The item now, if the books know.
     pub fn row(&self, item: Item) -> Option<&Row> {
         self.rows.get(&item).filter(|_| !self.lost_track.contains(&item.account))
@@ -43,7 +65,9 @@ impl Books {
     /// Takes an operators' call that succeeded. One from before the opening is in the rows already.
     pub fn decree(&mut self, op: &Op, after_opening: bool) {
         match *op {
-            Op::AddCurrency { currency, issuer } => drop(self.currencies.insert(currency, (issuer, 0))),
+            Op::AddCurrency { currency, issuer } => {
+                _ = self.currencies.entry(currency).or_insert((issuer, 0))
+            }
             _ if after_opening => self.lost_track.extend(op.items().map(|item| item.account)),
             _ => {}
         }
@@ -155,7 +179,7 @@ impl Books {
     }
 
     fn existing(&self, currency: Option<Name>) -> Result<Option<Name>, Stop> {
-        let exists = currency.is_none_or(|name| self.currencies.contains_key(&name));
+        let exists = currency.is_none_or(|name| self.has_currency(name));
         exists.then_some(currency).ok_or(Stop::Fails("a missing currency"))
     }
 }

@@ -191,6 +191,13 @@ impl Op {
         self.currency() == Some(Currency::Unnamed)
     }
 
+    /// The currencies that it names, but for the original one.
+    pub fn other_currencies(&self) -> impl Iterator<Item = Name> {
+        let parts =
+            if let Self::Batch { transfers, .. } = self { transfers } else { std::slice::from_ref(self) };
+        parts.iter().filter_map(|part| part.currency()?.other())
+    }
+
     pub fn uses_other_currency(&self) -> bool {
         self.currency().and_then(Currency::other).is_some()
     }

@@ -4,7 +4,7 @@
 mod blocks;
 mod books;
 mod calls;
-mod holds;
+mod decisions;
 mod latency;
 mod reads;
 mod rows;
@@ -21,7 +21,9 @@ use blocks::Blocks;
 use books::Books;
 use calls::Op;
 use reads::{Attempt, Reads};
-use rows::{Item, Names, Row};
+use rows::{Issuance, Item, Name, Names, Row};
+use serde::Deserialize;
+use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use stepwise_types::{Height, governance::Action};
 use writes::Writes;
@@ -35,7 +37,9 @@ pub struct Judge {
     blocks: Blocks,
     writes: Writes,
     reads: Reads,
-    parked: HashSet<rows::Name>,
+    parked: HashSet<Name>,
+    /// The accounts that each block's calls of a correction wrote.
+    corrected: BTreeMap<Height, Vec<Name>>,
     /// By node and height, the waits that nodes left out of their time on a block.
     recovery_ms: BTreeMap<(usize, Height), f64>,
     report: Report,
@@ -67,6 +71,7 @@ impl Judge {
             writes: Writes::default(),
             reads: Reads::default(),
             parked: HashSet::new(),
+            corrected: BTreeMap::new(),
             recovery_ms: BTreeMap::new(),
         }
     }
@@ -110,18 +115,37 @@ impl Judge {
                 report.peak_disk_bytes = report.peak_disk_bytes.max(Some(disk_bytes));
             }
             Event::Opening { request, row } => {
-                let item = Item::parse(&request, names);
-                match item.and_then(|item| Some((item, Row::parse(item, &row, names)?))) {
-                    Some((item, row)) => self.books.open(item, row),
-                    None => {
-                        report.fail(Check::Coverage, format!("the books cannot read the starting row {row}"))
-                    }
+                if self.open(&request, &row).is_none() {
+                    self.report.fail(Check::Coverage, format!("the books cannot read the starting row {row}"))
                 }
             }
             Event::Away { node, first, last } => blocks.away.push((node, first..=last)),
             Event::Recovered { node, height, ms } => _ = self.recovery_ms.insert((node, height), ms),
+            Event::Corrected { height, accounts } => {
+                self.corrected.entry(height).or_default().extend(accounts.iter().map(|it| names.add(it)))
+            }
+            Event::CutShort(why) => report.fail(Check::Coverage, format!("the run was cut short: {why}")),
             Event::End { height, .. } => self.end = Some(height),
         }
+    }
+
+    /// Takes the snapshot's answer to a query, if it can read it.
+    fn open(&mut self, request: &str, row: &Value) -> Option<()> {
+        let Self { names, books, .. } = self;
+        if let Some(item) = Item::parse(request, names) {
+            books.open(item, Row::parse(item, row, names)?);
+            return Some(());
+        }
+        let currency = Name::of_currency_query(request, names)?;
+        if let Some(issuance) = Option::<Issuance>::deserialize(row).ok()? {
+            books.open_currency(currency, issuance);
+        }
+        Some(())
+    }
+
+    /// Says that the events come from several machines, on each of which one URL may be another node.
+    pub fn expect_several_machines(&mut self) {
+        self.blocks.is_merged = true;
     }
 
     /// Takes a pause as it would one of `chaos`'s own faults, and says so in the report.
@@ -153,7 +177,12 @@ impl Judge {
     pub fn missing_openings(&self) -> Vec<String> {
         let touched: BTreeSet<Item> = self.writes.items().chain(self.reads.items()).collect();
         let missing = touched.into_iter().filter(|item| self.books.row(*item).is_none());
-        missing.map(|item| item.request(&self.names)).collect()
+        let currencies = BTreeSet::from_iter(self.writes.currencies()).into_iter();
+        let currencies = currencies.filter(|currency| !self.books.has_currency(*currency));
+        missing
+            .map(|item| item.request(&self.names))
+            .chain(currencies.map(|it| it.currency_query(&self.names)))
+            .collect()
     }
 
     /// Replays the finalized order on the books, and checks everything against them.
@@ -179,7 +208,7 @@ impl Judge {
 
     /// Gives the last height that the books reached.
     fn replay(&mut self, end: Height) -> Height {
-        let Self { start, names, books, blocks, writes, reads, report, .. } = self;
+        let Self { start, names, books, blocks, writes, reads, corrected, report, .. } = self;
         let opening = start.opening.height;
         let mut calls = blocks.decisions.values().filter(|decision| decision.refusal.is_none()).peekable();
         for height in opening..=end {
@@ -188,6 +217,7 @@ impl Judge {
                     books.decree(&Op::parse(call, names), decision.height > opening);
                 }
             }
+            books.correct(corrected.remove(&height).unwrap_or_default());
             if height > opening && !writes.run(height, books, names, report) {
                 report.fail(Check::Coverage, format!("the order of block {height} is not in the record"));
                 return height - 1;

@@ -128,6 +128,30 @@ impl Item {
     }
 }
 
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum CurrencyQuery {
+    Currency { currency: String },
+}
+
+impl Name {
+    /// The currency that a query asks for.
+    pub fn of_currency_query(request: &str, names: &mut Names) -> Option<Self> {
+        serde_json::from_str(request).ok().map(|CurrencyQuery::Currency { currency }| names.add(&currency))
+    }
+
+    pub fn currency_query(self, names: &Names) -> String {
+        json!({"currency": {"currency": names.text(self)}}).to_string()
+    }
+}
+
+/// The row of an added currency.
+#[derive(Deserialize)]
+pub struct Issuance {
+    pub issuer: PublicKey,
+    pub supply: Number,
+}
+
 /// What an item holds.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Row {

@@ -9,8 +9,9 @@ use crate::{
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use stepwise_types::{
-    Hash, Header, Height, Nonce, Outcome, Params, Phase, Progress, Receipt, SecretKey, Transaction,
-    governance::{Action, Ceiling, Decision, Motion, Upgrade},
+    Hash, Header, Height, Nonce, Outcome, Params, Phase, Progress, Receipt, RosterChange, SecretKey,
+    Transaction,
+    governance::{Action, Authorization, Ceiling, ChangeKind, Decision, Motion, Upgrade},
     receipts_hash,
 };
 
@@ -380,6 +381,89 @@ fn early_late_or_unauthorized_code_breaks_the_third_promise() {
 }
 
 #[test]
+fn a_cancellation_withdraws_the_latest_change_that_is_still_open() {
+    let roster = |height| Action::Roster(RosterChange { height, ..RosterChange::default() });
+    let code = || Action::Upgrade(upgrade(V2, 3));
+    let deciding =
+        |decisions: &[(Height, Action)]| after(|run| drop(run.decisions.splice(..1, decisions.to_vec())));
+    let withdraw = |change, decision| Action::Withdraw(Authorization { change, decision });
+    for cancel in [Action::Cancel, withdraw(ChangeKind::Roster, 1)] {
+        let report = deciding(&[(1, code()), (1, roster(9)), (1, cancel)]);
+        assert!(report.passed, "{report}");
+    }
+    for decisions in [
+        &[(1, roster(9)), (1, code()), (1, Action::Cancel)][..],
+        &[(1, code()), (1, roster(9)), (1, Action::Cancel), (1, Action::Cancel)],
+        &[(1, code()), (1, roster(9)), (1, withdraw(ChangeKind::Upgrade, 0))],
+        &[(0, code()), (0, roster(2)), (1, Action::Cancel)],
+    ] {
+        caught(deciding(decisions), Check::Enactment, "without authority");
+    }
+}
+
+#[test]
+fn a_currency_from_before_the_opening_has_the_snapshots_issuer_and_supply() {
+    let founded_with = |supply: u128| {
+        after(|run| {
+            run.decisions.pop();
+            let row = json!({"currency": "GOLD", "decimals": 3, "issuer": key().public(), "supply": supply.to_string()});
+            run.extra
+                .push(Event::Opening { request: json!({"currency": {"currency": "GOLD"}}).to_string(), row });
+        })
+    };
+    assert!(founded_with(u128::MAX - 9).passed, "{}", founded_with(0));
+    caught(founded_with(u128::MAX - 8), Check::Answers, "no right to issue that much");
+    caught(after(|run| drop(run.decisions.pop())), Check::Answers, "no right to issue");
+}
+
+#[test]
+fn a_removed_member_is_turned_away_and_nobody_else_is() {
+    let other = SecretKey::from_seed([8; 32]);
+    let call = Transaction::sign(&CHAIN, &other, 5, Nonce::default(), transfer(1).call);
+    let removed = |height| (height, Action::RemoveMembers(vec![other.public()]));
+    let answered = |answer: &Answer<()>, decisions: &[(Height, Action)]| {
+        after(|run| {
+            run.decisions.splice(1..1, decisions.to_vec());
+            let (ids, answer) = (vec![call.id(&CHAIN)], answer.clone());
+            run.extra.push(Event::Signed { due: 0, transaction: call.clone() });
+            run.extra.push(Event::Submitted { at: 0, node: 0, ids, answer });
+        })
+    };
+    let stranger = Answer::Rejected(format!("The signer is not a member: {}", other.public()));
+    for (answer, check) in [(&stranger, Check::Answers), (&Answer::Given(()), Check::Finality)] {
+        let report = answered(answer, &[removed(2)]);
+        assert!(report.passed && report.writes.set_aside == 1, "{report}");
+        for decision in [(2, Action::RemoveMembers(Vec::new())), removed(5)] {
+            caught(answered(answer, &[decision]), check, "transaction");
+        }
+        caught(
+            answered(answer, &[removed(0), (0, Action::AddMembers(vec![other.public()]))]),
+            check,
+            "transaction",
+        );
+    }
+    caught(answered(&Answer::Rejected("no".into()), &[removed(2)]), Check::Answers, "rejected the valid");
+    let ran_on = after(|run| run.decisions.insert(1, (4, Action::RemoveMembers(vec![key().public()]))));
+    caught(ran_on, Check::Answers, "ran in block 5, though its signer was no member");
+}
+
+#[test]
+fn what_a_correction_may_have_changed_is_unproven_and_no_other_answer_is() {
+    let corrected = |height, id: &str| Event::Corrected { height, accounts: vec![id.to_owned()] };
+    assert!(with(corrected(2, "a")).passed);
+    let misread = |event| after(|run| run.extra.extend([event, read_a(3, account("a", 46))]));
+    assert_eq!(caught(misread(corrected(3, "a")), Check::Coverage, "a correction").reads.wrong, 0);
+    for event in [corrected(4, "a"), corrected(3, "b")] {
+        caught(misread(event), Check::Answers, "answered");
+    }
+    let refused = after(|run| {
+        run.blocks[4].results[1].1 = false;
+        run.extra.splice(3.., [corrected(4, "a")]);
+    });
+    assert_eq!(caught(refused, Check::Coverage, "a correction").writes.wrong, 0);
+}
+
+#[test]
 fn a_slow_block_or_a_wrong_answer_breaks_the_fourth_promise() {
     let slow = caught(showing(3, |_, work_ms| *work_ms = Some(1000.1)), Check::Budget, "node 1 spent");
     assert_eq!(slow.over_budget_blocks, 1);
@@ -574,6 +658,7 @@ fn what_could_not_be_checked_shows() {
         "order of block 4",
     );
     caught(without(|event| matches!(event, Event::End { .. })), Check::Coverage, "ends before");
+    caught(with(Event::CutShort("no upgrade".into())), Check::Coverage, "cut short: no upgrade");
     caught(with(read_a(6, account("a", 0))), Check::Coverage, "name block 6");
 }
 

@@ -1,9 +1,9 @@
 //! Checks on transactions: each runs at most once, in time, as the books predict, and stays final.
 
 use super::{
-    books::{Books, LOST_TRACK},
+    books::{Books, CORRECTED, LOST_TRACK},
     calls::Op,
-    holds::kept_out,
+    decisions::{Decisions, is_removed, kept_out, was_removed},
     rows::{Item, Name, Names},
 };
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
 };
 use std::collections::{BTreeMap, HashMap, HashSet};
 use stepwise_types::{
-    Hash, Header, Height, Outcome, PublicKey, Receipt, Transaction, governance::Decision, receipts_hash,
+    Hash, Header, Height, Outcome, PublicKey, Receipt, Transaction, api::Cause, receipts_hash,
 };
 
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub struct Writes {
     /// Each block's transactions, with whether the chain says that they succeeded.
     orders: BTreeMap<Height, Vec<(usize, bool)>>,
     statuses: Vec<Claim>,
+    /// Each node that said that a valid transaction's signer is no member, with the transaction and its words.
+    disowned: Vec<(usize, usize, String)>,
 }
 
 pub struct Write {
@@ -93,8 +95,10 @@ impl Writes {
             if let Answer::Rejected(why) = answer
                 && write.op.is_valid_everywhere()
             {
-                report
-                    .fail(Check::Answers, format!("node {node} rejected the valid transaction {id}: {why}"));
+                match why.starts_with(Cause::NotMember.describe().2) {
+                    true => self.disowned.push((node, index, why.clone())),
+                    false => write.blame(node, why, report),
+                }
             }
         }
     }
@@ -140,6 +144,10 @@ impl Writes {
         self.orders.values().flatten().flat_map(|&(index, _)| self.all[index].op.items())
     }
 
+    pub fn currencies(&self) -> impl Iterator<Item = Name> {
+        self.orders.values().flatten().flat_map(|&(index, _)| self.all[index].op.other_currencies())
+    }
+
     /// The transactions of one block.
     pub fn in_block(&self, height: Height) -> impl Iterator<Item = &Write> {
         self.orders.get(&height).into_iter().flatten().map(|&(index, _)| &self.all[index])
@@ -165,6 +173,7 @@ impl Writes {
                     format!("transaction {id} ran in block {height}, after its expiry"),
                 );
             }
+            let is_corrected = write.op.items().any(|item| books.is_corrected(item));
             match books.apply(&write.signer, &write.op, succeeded) {
                 None if ours && !matches!(write.op, Op::Unknown { .. }) => {
                     report.writes.unchecked += 1;
@@ -173,6 +182,11 @@ impl Writes {
                 }
                 None => report.writes.unchecked += u64::from(ours),
                 Some(expected) if expected.is_ok() == succeeded => {}
+                Some(_) if is_corrected => {
+                    report.writes.unchecked += u64::from(ours);
+                    let call = write.op.describe(names);
+                    report.fail_unchecked(format!("in block {height}, {call} {CORRECTED} ({id})"));
+                }
                 Some(expected) => {
                     report.writes.wrong += u64::from(ours);
                     let what =
@@ -191,13 +205,19 @@ impl Writes {
     }
 
     /// Accounts for each of our transactions, once the books have run every block up to `end`.
-    pub fn close(
-        &self,
-        end: Height,
-        parked: &HashSet<Name>,
-        decisions: &BTreeMap<u64, Decision>,
-        report: &mut Report,
-    ) {
+    pub fn close(&self, end: Height, parked: &HashSet<Name>, decisions: &Decisions, report: &mut Report) {
+        let was_removed = |write: &Write| was_removed(decisions, &write.signer, write.expires);
+        for (node, write, why) in self.disowned.iter().filter(|(_, write, _)| !was_removed(&self.all[*write]))
+        {
+            self.all[*write].blame(*node, why, report);
+        }
+        for Write { id, signer, ran, .. } in &self.all {
+            if let Some((height, _)) = ran.filter(|(height, _)| is_removed(decisions, signer, *height)) {
+                let detail =
+                    format!("transaction {id} ran in block {height}, though its signer was no member");
+                report.fail(Check::Answers, detail);
+            }
+        }
         for write in self.all.iter().filter(|write| write.due.is_some()) {
             let counts = &mut report.writes;
             counts.submitted += 1;
@@ -206,7 +226,7 @@ impl Writes {
             if let Some((_, succeeded)) = write.ran {
                 counts.finalized += 1;
                 counts.failed += u64::from(!succeeded);
-            } else if write.op.items().any(|item| parked.contains(&item.account)) {
+            } else if write.op.items().any(|item| parked.contains(&item.account)) || was_removed(write) {
                 counts.set_aside += 1;
             } else if !write.accepted {
                 counts.never_accepted += 1;
@@ -233,6 +253,10 @@ impl Writes {
 }
 
 impl Write {
+    fn blame(&self, node: usize, why: &str, report: &mut Report) {
+        report.fail(Check::Answers, format!("node {node} rejected the valid transaction {}: {why}", self.id));
+    }
+
     fn allows(&self, status: Status, floor: Height, end: Height) -> bool {
         match status {
             Status::Succeeded(height) => {

@@ -108,6 +108,7 @@ impl Job {
                 played = player => played?,
                 finished = finished, if self.until_finished => finished,
                 () = stop => {
+                    anyhow::ensure!(!self.until_finished, "a signal stopped it before a migration had finished");
                     notes.push("The run was stopped early by a signal.".to_owned());
                     Ok(())
                 }

@@ -21,7 +21,7 @@ pub use verdict::judge_records;
 use crate::{
     blocking,
     record::{Event, FORMAT, Recorder, Recording, Start},
-    report::{Check, Report},
+    report::Report,
 };
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
@@ -239,6 +239,9 @@ impl Load {
                 *session.ordered.borrow()
             }
         };
+        if let Some(trouble) = trouble {
+            session.recorder.add(Event::CutShort(format!("{trouble:#}")));
+        }
         session.recorder.add(Event::End { at: session.now(), height });
 
         let recording = self.recording.take().expect("only finishing takes it");
@@ -256,9 +259,6 @@ impl Load {
                     .notes
                     .push(format!("Node {node} was replaced, and the run followed it to {}.", last.url()));
             }
-        }
-        if let Some(trouble) = trouble {
-            report.fail(Check::Coverage, format!("the run was cut short: {trouble:#}"));
         }
         Ok(report)
     }

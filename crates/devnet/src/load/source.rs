@@ -1,13 +1,22 @@
 //! What a run fetches from the nodes besides answers: members, others' transactions and a snapshot.
 
 use anyhow::{Context, Result, bail};
-use std::{collections::HashSet, path::Path, sync::Arc};
+use serde_json::Value;
+use std::{
+    collections::{BTreeSet, HashSet},
+    path::Path,
+    sync::Arc,
+};
 use stepwise_chain::{Part, Peers, Request, Response, Snapshot, Source};
 use stepwise_client::{Client, Error, Nodes};
 use stepwise_engine::Runtimes;
 use stepwise_host::Host;
 use stepwise_offline::Meter;
-use stepwise_types::{Body, Height, PublicKey, Transaction, governance::Action, limits::MAX_BLOCK_BYTES};
+use stepwise_types::{
+    Body, Height, PublicKey,
+    governance::{Action, Message},
+    limits::MAX_BLOCK_BYTES,
+};
 
 /// The keys that may sign now: the first members, as the operators have since changed them.
 pub async fn members(nodes: &Nodes) -> Result<HashSet<PublicKey>, Error> {
@@ -27,8 +36,8 @@ pub async fn members(nodes: &Nodes) -> Result<HashSet<PublicKey>, Error> {
         .await
 }
 
-/// A block's transactions. The judge ties them to the header through their ids.
-pub async fn transactions(client: &Client, height: Height) -> Result<Vec<Transaction>> {
+/// A block's body. The judge ties its transactions to the header through their ids.
+pub async fn body(client: &Client, height: Height) -> Result<Body> {
     let mut bytes = Vec::new();
     for index in 0.. {
         match client.ask(Request::Piece { part: Part::Body, height, index }).await? {
@@ -38,10 +47,22 @@ pub async fn transactions(client: &Client, height: Height) -> Result<Vec<Transac
             _ => break,
         }
         if let Ok(body) = borsh::from_slice::<Body>(&bytes) {
-            return Ok(body.transactions);
+            return Ok(body);
         }
     }
     bail!("{} does not give the body of block {height}", client.url())
+}
+
+/// The accounts that a block's calls of a correction name.
+pub fn corrected_accounts(body: &Body) -> Vec<String> {
+    let mut accounts = BTreeSet::new();
+    for message in &body.governance {
+        let Message::Correction(it) = message else { continue };
+        let call: Value = serde_json::from_str(&it.call).unwrap_or_default();
+        let records = call["correct"]["records"].as_array().into_iter().flatten();
+        accounts.extend(records.filter_map(|record| Some(record["account"].as_str()?.to_owned())));
+    }
+    accounts.into_iter().collect()
 }
 
 /// Saves the nodes' latest state into `dir`.

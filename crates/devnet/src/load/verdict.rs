@@ -24,6 +24,9 @@ pub fn judge_records(paths: &[PathBuf], pauses: &[Pause]) -> Result<Report> {
 fn read_records(paths: &[PathBuf]) -> Result<Judge> {
     let (start, events) = record::read(paths)?;
     let mut judge = Judge::new(start);
+    if paths.len() > 1 {
+        judge.expect_several_machines();
+    }
     for event in events {
         judge.observe(event?);
     }

@@ -3,6 +3,7 @@
 use super::{
     REQUEST_TIMEOUT, ask, deliver,
     session::{Open, Session, Signed, Tip, failure},
+    source,
 };
 use crate::{
     network::Devnet,
@@ -24,6 +25,7 @@ use stepwise_offline::traffic::account_query;
 use stepwise_types::{
     Hash, Header, Height, Phase,
     api::{Cause, Stage},
+    correction::Correcting,
 };
 use tokio::time::sleep;
 
@@ -150,9 +152,18 @@ fn raise(tip: &mut Tip, header: &Header, work_ms: Option<f64>) -> bool {
     higher || slower
 }
 
+/// How far the chain's governance has been followed.
+#[derive(Default)]
+struct Followed {
+    decisions: u64,
+    correction: Option<Correcting>,
+    /// No later block that has been seen holds a call of a correction.
+    corrected_by: Height,
+}
+
 /// Records each block's order, and the decisions up to it. Returns only if no node can give one.
 pub async fn follow_order(session: Arc<Session>) -> anyhow::Error {
-    let mut decisions = 0;
+    let mut followed = Followed::default();
     let mut tip = session.tip.subscribe();
     loop {
         let height = *session.ordered.borrow() + 1;
@@ -161,7 +172,7 @@ pub async fn follow_order(session: Arc<Session>) -> anyhow::Error {
         let mut pruned = HashSet::new();
         let mut node = session.pick();
         for attempt in 1.. {
-            let Err(error) = record_block(&session, node, height, &mut decisions).await else { break };
+            let Err(error) = record_block(&session, node, height, &mut followed).await else { break };
             if error.downcast_ref::<Error>().is_some_and(|error| error.is(Cause::Pruned)) {
                 pruned.insert(node);
             }
@@ -181,20 +192,24 @@ async fn record_block(
     session: &Arc<Session>,
     node: usize,
     height: Height,
-    decisions: &mut u64,
+    followed: &mut Followed,
 ) -> Result<()> {
     let client = &session.nodes[node].client();
     let header = client.block(height, POLL).await?.header;
     let results = client.results(height, Duration::ZERO).await?.results;
-    record_governance(session, client, &header, decisions).await?;
+    record_governance(session, client, &header, followed).await?;
     let strangers: HashSet<Hash> = {
         let open = session.open.lock();
         results.iter().map(|result| result.id).filter(|id| !open.contains_key(id)).collect()
     };
     let mut foreign = Vec::new();
-    if !strangers.is_empty() {
-        foreign =
-            super::source::transactions(client, height).await.context("cannot fetch others' transactions")?;
+    if !strangers.is_empty() || height <= followed.corrected_by {
+        let body = source::body(client, height).await.context("cannot fetch what others sent")?;
+        let accounts = source::corrected_accounts(&body);
+        if !accounts.is_empty() {
+            session.recorder.add(Event::Corrected { height, accounts });
+        }
+        foreign = body.transactions;
         foreign.retain(|transaction| strangers.contains(&transaction.id(&session.chain_id)));
     }
     // The run may end as soon as nothing is open, and must then wait for this block.
@@ -217,13 +232,16 @@ async fn record_governance(
     session: &Session,
     client: &Client,
     header: &Header,
-    decisions: &mut u64,
+    Followed { decisions, correction, corrected_by }: &mut Followed,
 ) -> Result<()> {
     let chain = client.governance().await?;
     ensure!(chain.height >= header.height, "the node's state is behind its blocks");
     while *decisions < chain.sequence {
         session.recorder.add(Event::Decided(Box::new(client.decision(*decisions).await?)));
         *decisions += 1;
+    }
+    if chain.correction != *correction {
+        (*correction, *corrected_by) = (chain.correction, chain.height.max(*corrected_by));
     }
     if chain.pending.is_some() || matches!(header.migration.phase, Phase::Migrating | Phase::Paused) {
         session.upgrading_at.fetch_max(header.height, Relaxed);

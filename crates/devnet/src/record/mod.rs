@@ -53,13 +53,17 @@ pub enum Event {
     Parked { accounts: Vec<String> },
     /// A node's peak memory so far, and its disk now.
     Usage { node: usize, peak_rss_bytes: Option<u64>, disk_bytes: u64 },
-    /// The snapshot's answer to a query for an account or hold that the run touched.
+    /// The snapshot's answer to a query for an account, hold or currency that the run touched.
     Opening { request: String, row: Value },
     /// A fault of the run's own making had this node stopped or behind, from the latest final block
     /// when it landed to the block that was under way when the node had caught up.
     Away { node: usize, first: Height, last: Height },
     /// A block waited this long for staging, which the node puts down to a fault and leaves out of its time.
     Recovered { node: usize, height: Height, ms: f64 },
+    /// The accounts that this block's calls of a correction wrote.
+    Corrected { height: Height, accounts: Vec<String> },
+    /// Why the run did less than it was asked to.
+    CutShort(String),
     /// The run is over, and everything up to this height should have been seen.
     End { at: Micros, height: Height },
 }
