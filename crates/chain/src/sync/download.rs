@@ -68,7 +68,9 @@ impl Peers {
         let lease = self.lease(interrupted, tip.sealed.map_or(0, |sealed| sealed.header.height)).await?;
 
         let disk = folder.disks.state.clone();
-        let begin = move |_: &Self| match resume_download(&disk)? {
+        // The download never reads again what it has.
+        let is_intact = |store: &Store| store.latest().0.check(&|_| {}).is_ok();
+        let begin = move |_: &Self| match resume_download(&disk)?.filter(is_intact) {
             Some(store) => Ok::<_, Error>(store),
             None => wipe(&*disk, &[]).and_then(|()| Ok(Store::create(disk)?)),
         };

@@ -268,6 +268,23 @@ fn an_interrupted_save_goes_on_with_its_lease_while_the_chain_moves() {
 }
 
 #[test]
+fn an_interrupted_save_keeps_nothing_that_has_been_damaged_since() {
+    let (source, dir) = (Machine::at(MIGRATING).open().unwrap(), TempDir::new().unwrap());
+    simulate(0, async |host| {
+        let (flaky, _) = metered(host, &source, STATE_BYTES / 2);
+        assert!(peers(host, [flaky]).save(dir.path(), RUNTIMES.clone(), &|_| {}).await.is_err());
+        let files = std::fs::read_dir(dir.path().join("state")).unwrap().map(|entry| entry.unwrap().path());
+        let largest = files.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+        let mut bytes = std::fs::read(&largest).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        std::fs::write(largest, bytes).unwrap();
+        let snapshot = peers(host, [honest(host, &source)]).save(dir.path(), RUNTIMES.clone(), &|_| {}).await;
+        snapshot.unwrap().check(&|_| {}).unwrap();
+    });
+}
+
+#[test]
 fn a_crash_at_any_write_of_a_sync_leaves_the_old_state_the_new_or_none() {
     let source = Machine::at(4).open().unwrap();
     let run = |data: &Data| simulate(0, async |host| sync(&peers(host, [honest(host, &source)]), data).await);
