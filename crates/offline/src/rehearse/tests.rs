@@ -309,6 +309,15 @@ async fn rehearse_recorded(mut chain: Chain, quiet: usize, call: &str, code: &[u
     tokio::task::block_in_place(|| rehearse(&snapshot, code, &options)).unwrap()
 }
 
+/// `marrow-v2` with other words of the same length.
+fn reworded(was: &str, is: &str) -> Vec<u8> {
+    let mut code = MARROW_V2.to_vec();
+    while let Some(start) = code.windows(was.len()).position(|window| window == was.as_bytes()) {
+        code[start..][..was.len()].copy_from_slice(is.as_bytes());
+    }
+    code
+}
+
 const OVERDRAFT: &str = r#"{"transfer":{"from":"a1","to":"a2","amount":"99999999"}}"#;
 const PAYMENT: &str = r#"{"transfer":{"from":"a1","to":"a2","amount":"1"}}"#;
 
@@ -332,9 +341,7 @@ async fn a_rehearsal_that_was_to_compare_calls_and_compared_none_fails() {
 #[tokio::test(flavor = "multi_thread")]
 async fn other_words_for_an_error_are_a_change() {
     let (was, is) = ("insufficient funds", "account is blocked");
-    let mut code = MARROW_V2.to_vec();
-    let start = code.windows(was.len()).position(|window| window == was.as_bytes()).unwrap();
-    code[start..][..is.len()].copy_from_slice(is.as_bytes());
+    let code = reworded(was, is);
     let report = rehearse_recorded(Chain::new(), 0, OVERDRAFT, &code).await;
     assert!(!report.passed && report.changes.contains_key(&format!("error: {was} -> {is}")), "{report}");
     assert!(rehearse_recorded(Chain::new(), 0, OVERDRAFT, MARROW_V2).await.passed);
@@ -375,4 +382,21 @@ fn a_block_that_rewrites_a_whole_small_ledger_damages_nothing() {
     generate(Recipe { profile: Profile::Marrow, accounts: 10, seed: 1 }, &path).unwrap();
     let options = RehearseOptions { rate: 100, ceiling: Ceiling::default(), ..options() };
     assert!(rehearse(&path, MARROW_V2, &options).unwrap().offline_root_matches);
+}
+
+#[test]
+fn counts_that_a_fold_adds_must_match_its_rows() {
+    let ledger = ledger();
+    let v2 = ledger.root.path().join("v2");
+    assert!(migrate(&ledger.path, MARROW_V2, Default::default(), &v2).unwrap().passed);
+    let report = rehearse(&v2, &module("faulty/marrow-v3-half"), &options()).unwrap();
+    assert!(!report.passed && report.changes["hold_counts-miscounted"].count == 7, "{report}");
+}
+
+/// The query `currency` is new in v2, and here its answer lacks a field that clients need.
+#[test]
+#[should_panic(expected = "known issue: rehearse-passes-wrong-additions")]
+fn known_issue_what_only_the_new_code_gives_is_not_checked() {
+    let report = rehearse(&ledger().path, &reworded("decimals", "decimalz"), &options()).unwrap();
+    assert!(!report.passed, "known issue: rehearse-passes-wrong-additions");
 }

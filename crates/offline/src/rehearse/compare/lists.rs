@@ -1,9 +1,15 @@
-//! Compares an account's list of holds, which shows entries that no row does.
+//! Compares an account's list and counts of holds, which show what no row does.
 
-use super::{Comparison, differences::Differences, questions, records::Side};
-use crate::{Error, Finding};
+use super::{
+    Comparison,
+    differences::Differences,
+    questions,
+    records::{ORIGINAL_CURRENCY, Side},
+};
+use crate::{Error, Finding, ledger::reader::Record};
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
+use std::collections::BTreeMap;
 
 const LIST: &str = "list of holds";
 
@@ -21,7 +27,49 @@ impl<'a> Page<'a> {
     }
 }
 
+/// A row of the answer to the `hold_counts` query.
+#[derive(Deserialize)]
+struct Count {
+    currency: String,
+    count: String,
+}
+
+#[derive(Deserialize)]
+struct HoldRow {
+    #[serde(rename = "hold")]
+    _hold: serde::de::IgnoredAny,
+    currency: Option<String>,
+}
+
 impl Comparison<'_> {
+    /// Holds the counts that only the new code gives against its own rows. `is` has the whole account.
+    pub(super) fn right_counts(&mut self, account: &str, is: &mut Side) -> Result<(), Error> {
+        let answer = is.ask(&questions::hold_counts(account))?.and_then(Result::ok);
+        // An author's query of that name may mean something else.
+        let Some(given) = answer.and_then(|it| serde_json::from_str::<Vec<Count>>(&it).ok()) else {
+            return Ok(());
+        };
+        let mut held = BTreeMap::<String, u64>::new();
+        for row in is.opened.records()?.iter().filter_map(Record::row) {
+            if let Ok(HoldRow { currency, .. }) = serde_json::from_str(row) {
+                *held.entry(currency.unwrap_or_else(|| ORIGINAL_CURRENCY.to_owned())).or_default() += 1;
+            }
+        }
+        let held =
+            BTreeMap::from_iter(held.into_iter().map(|(currency, count)| (currency, count.to_string())));
+        let given = BTreeMap::from_iter(given.into_iter().map(|it| (it.currency, it.count)));
+        self.checked += 1;
+        if given != held {
+            let reason = format!("gives {given:?}, and the account's rows give {held:?}");
+            let reason = self.unaccepted("hold_counts", Differences::whole("-miscounted", reason));
+            let item = || "query of its hold counts".to_owned();
+            reason.into_iter().for_each(|reason| {
+                self.answers.push(Finding { account: account.to_owned(), item: item(), reason })
+            });
+        }
+        Ok(())
+    }
+
     /// Reads up to `pages` of both lists in step, until they differ. Pages may end at different holds.
     pub(super) fn same_list(
         &mut self,

@@ -20,7 +20,7 @@ use stepwise_engine::{State, item::SETTINGS};
 use stepwise_vm::Block;
 
 /// Marrow's first currency, which unlike added ones has no stored setting.
-const ORIGINAL_CURRENCY: &str = "MRW";
+pub const ORIGINAL_CURRENCY: &str = "MRW";
 
 /// One unit under one of the two logics.
 pub struct Side<'a> {
@@ -55,6 +55,7 @@ impl Comparison<'_> {
         let original = currency_query(ORIGINAL_CURRENCY);
         let has_currencies = questions::is_known(old, &original)?;
         let has_counts = questions::is_known(old, &questions::hold_counts("any"))?;
+        let adds_counts = !has_counts && questions::is_known(new, &questions::hold_counts("any"))?;
         if has_currencies {
             let item = || format!("query of currency {ORIGINAL_CURRENCY}");
             self.judge("currency", SETTINGS, item, answer(old, &original)?, answer(new, &original)?);
@@ -76,6 +77,9 @@ impl Comparison<'_> {
                     let request = questions::hold_counts(&account);
                     let item = || "query of its hold counts".to_owned();
                     found.judge("hold_counts", &account, item, was.ask(&request)?, is.ask(&request)?);
+                }
+                if adds_counts && folds {
+                    found.right_counts(&account, &mut is)?;
                 }
                 if let Some(Some(whole)) = widened.get(index) {
                     was = Side { opened: old_reader.open(whole)?, state: old, block };
