@@ -128,13 +128,15 @@ impl State {
         };
         let (height, layout) = (self.height() + 1, manifest.layout);
         let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: false };
-        let mut state = self.unhindered(params)?;
-        let mut system = (*state.system).clone();
+        // The code must fit the protocol that the state has, whichever `params` brings.
+        let system = records::system(&self.tree, &self.genesis)?;
         let fits = fits(&system, self.conversion()?.as_ref(), &manifest, &upgrade);
         if let Err(reason) = system.allows_layout(layout).map_err(stepwise_types::reason::in_words).and(fits)
         {
             return Ok(Err(reason));
         }
+        let mut state = self.unhindered(params)?;
+        let mut system = (*state.system).clone();
         if let Some(migration) = system.open_migration_mut() {
             migration.pause = None;
         }

@@ -400,3 +400,11 @@ fn known_issue_what_only_the_new_code_gives_is_not_checked() {
     let report = rehearse(&ledger().path, &reworded("decimals", "decimalz"), &options()).unwrap();
     assert!(!report.passed, "known issue: rehearse-passes-wrong-additions");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_block_time_lets_in_no_code_that_the_chains_protocol_refuses() {
+    let mut chain = Chain::on_first_protocol();
+    chain.block(Vec::new());
+    let refusal = rehearse(&chain.save().await, &faulty("clock"), &options()).unwrap_err();
+    assert!(refusal.to_string().contains("upgrade protocol"), "{refusal}");
+}
