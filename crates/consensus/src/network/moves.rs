@@ -60,6 +60,8 @@ pub struct Moves {
     changes: watch::Sender<()>,
     /// The connected peers that have been sent them all.
     told: BTreeSet<PublicKey>,
+    /// The peers that have been asked for theirs. One may take this process for the last, which it has told.
+    asked: BTreeSet<PublicKey>,
     /// For each peer that sent an announcement of a stranger, the directory's edition at that time.
     skipped: BTreeMap<PublicKey, u64>,
 }
@@ -74,6 +76,7 @@ impl Moves {
             announcements: own.into_iter().map(|own| (own.identity, own)).collect(),
             changes: watch::Sender::default(),
             told: BTreeSet::new(),
+            asked: BTreeSet::new(),
             skipped: BTreeMap::new(),
         }
     }
@@ -89,7 +92,7 @@ impl Moves {
         while let Some((peer, message)) = self.link.try_recv() {
             self.take(peer, &message);
         }
-        self.ask_again();
+        self.ask();
         self.tell();
         let has_moved = self.announcements.contains_key(&self.keys.identity.public());
         let is_turn = (now.as_secs() / DIALING_TURN.as_secs()).is_multiple_of(2);
@@ -161,13 +164,18 @@ impl Moves {
         Some(())
     }
 
-    /// A stranger may have become a peer since its announcement was dropped.
-    fn ask_again(&mut self) {
-        let (link, nothing) = (&self.link, encode(&Vec::<Announcement>::new()));
-        let edition = link.directory.lock().edition;
-        self.skipped.retain(|peer, seen| {
-            *seen == edition || link.is_connected(peer) && !link.send(*peer, nothing.clone().into())
-        });
+    /// Asks each peer once, and again if a stranger whose announcement it sent may have become a peer since.
+    fn ask(&mut self) {
+        let edition = self.link.directory.lock().edition;
+        for (peer, _) in self.skipped.extract_if(.., |_, seen| *seen != edition) {
+            self.asked.remove(&peer);
+        }
+        for peer in self.link.peers() {
+            if !self.asked.contains(&peer) && self.link.send(peer, encode(&Vec::<Announcement>::new()).into())
+            {
+                self.asked.insert(peer);
+            }
+        }
     }
 
     fn tell(&mut self) {
