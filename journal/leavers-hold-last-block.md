@@ -11,3 +11,5 @@
 **Test.** `the_next_roster_fetches_an_epochs_last_blocks_from_those_who_left`, in `crates/node/tests/node/rosters.rs`. The script is a race, and held once on 0.5.0; the test stores the handover first.
 
 **Cost.** A node that is catching up dials validators that may be gone.
+
+**The script** runs with `BEHIND=6`: a change lapses if the next roster has been down for the 25 blocks of its default.

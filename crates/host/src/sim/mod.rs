@@ -271,6 +271,11 @@ impl Machine {
         self.restore_disk(&DiskImage::default());
     }
 
+    /// Makes everything that is sent to it from now on arrive this much later.
+    pub fn set_lag(&self, lag: Duration) {
+        self.0.world.net.lags.lock().insert(self.0.number, lag);
+    }
+
     /// Makes each sync of its consensus storage take longer, in the partitions whose names contain this text.
     pub fn slow_down_disk(&self, partitions: &'static str, by: Duration) {
         self.0.disk.slow_down(partitions, by);

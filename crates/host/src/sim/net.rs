@@ -24,6 +24,8 @@ pub struct Net {
     /// The directions in which nothing passes.
     pub cuts: watch::Sender<BTreeSet<(usize, usize)>>,
     pub delay: Mutex<RangeInclusive<Duration>>,
+    /// How much longer packets take to reach each machine.
+    pub lags: Mutex<BTreeMap<usize, Duration>>,
     random: Mutex<ChaCha8Rng>,
     listeners: Mutex<BTreeMap<(SocketAddr, usize), mpsc::UnboundedSender<End>>>,
 }
@@ -43,6 +45,7 @@ pub struct Listener {
 }
 
 pub struct Sink {
+    peer: usize,
     outgoing: mpsc::UnboundedSender<Packet>,
     clock: deterministic::Context,
     net: Arc<Net>,
@@ -61,6 +64,7 @@ impl Net {
         Self {
             cuts: watch::Sender::default(),
             delay: Mutex::new(Duration::from_millis(1)..=Duration::from_millis(10)),
+            lags: Mutex::default(),
             random: Mutex::new(random),
             listeners: Mutex::default(),
         }
@@ -107,7 +111,8 @@ impl End {
             cuts: boot.net().cuts.subscribe(),
             clock: clock.child("stream"),
         };
-        (Sink { outgoing: self.outgoing, clock: clock.child("sink"), net: boot.net().clone() }, stream)
+        let (peer, net) = (self.peer, boot.net().clone());
+        (Sink { peer, outgoing: self.outgoing, clock: clock.child("sink"), net }, stream)
     }
 }
 
@@ -128,7 +133,8 @@ impl Sink {
     /// A closed connection shows on the reading side.
     pub fn send(&mut self, data: IoBuf) {
         let delay = self.net.draw(self.net.delay.lock().clone());
-        let _ = self.outgoing.send((self.clock.current() + delay, data));
+        let lag = self.net.lags.lock().get(&self.peer).copied().unwrap_or_default();
+        let _ = self.outgoing.send((self.clock.current() + delay + lag, data));
     }
 }
 

@@ -58,11 +58,13 @@ impl Churn<'_> {
             1 => running.iter().copied().filter(|index| self.roster.contains(index)).collect(),
             _ => self.pick(self.below(running.len()), &running),
         };
-        let (partitions, delay) =
-            (["", "-seals", "-blocks"][self.below(3)], self.below(2) as u32 * BLOCK_TIME);
+        let stalls = [("", 0), ("", 1), ("-seals", 2), ("-seals", 2)];
+        let (partitions, blocks) = stalls[self.below(stalls.len())];
+        let delay = blocks * BLOCK_TIME;
         println!("{victims:?} crash at block {last}, with {delay:?} for a sync of {partitions:?}");
         let machine = |index: &usize| self.cluster.sites[*index].machine.clone();
         victims.iter().for_each(|index| machine(index).slow_down_disk(partitions, delay));
+        self.cluster.host().sleep(delay / 2).await;
         self.pause(3 * BLOCK_TIME / 2).await;
         self.cluster.crash_all(&victims).await;
         victims.iter().for_each(|index| machine(index).slow_down_disk("", Duration::ZERO));

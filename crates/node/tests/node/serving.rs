@@ -303,15 +303,16 @@ fn a_removed_members_backlog_holds_nobody_up() {
 }
 
 #[test]
-fn a_validator_whose_consensus_lags_on_a_slow_disk_serves_nothing_old() {
-    for sync_time in [BLOCK_TIME / 4, BLOCK_TIME / 2, BLOCK_TIME * 3 / 4] {
-        simulate(31, async |cluster| {
-            cluster.sites[3].machine.slow_down_disk("", sync_time);
-            for _ in 0..100 {
-                cluster.serves_nothing_old(3).await;
-            }
-        });
-    }
+fn a_validator_that_gets_its_peers_messages_ever_later_serves_nothing_old() {
+    simulate(31, async |cluster| {
+        // The lag grows slowly, so that blocks keep coming.
+        for turn in 0..150 {
+            cluster.sites[3].machine.set_lag(BLOCK_TIME * turn / 5);
+            cluster.serves_nothing_old(3).await;
+        }
+        cluster.sites[3].machine.set_lag(std::time::Duration::ZERO);
+        cluster.all_vote(&[0, 1, 2, 3]).await;
+    });
 }
 
 #[test]
