@@ -407,3 +407,23 @@ fn the_encoding_is_pinned() {
     let response = Response::Handovers(vec![Handover::Recovery(signed.clone())]);
     assert_eq!(encode(&response), encode(&(9u8, 1u32, 1u8, signed)));
 }
+
+#[test]
+#[should_panic(expected = "known issue: former-quorum-feeds-lagging-node")]
+fn known_issue_a_removed_set_that_shows_its_removal_passes_off_other_blocks_before_it() {
+    let ((_, real), rival) = (after_changes(1), founded().run().unwrap());
+    blocks(&rival, 1);
+    assert_ne!(real.history().header(1).unwrap(), rival.history().header(1).unwrap());
+    let handovers = Vec::from_iter(real.epochs().handovers().cloned());
+    simulate(0, async |host| {
+        let shown = handovers.clone();
+        let liar = peer(host, &rival, move |request, response| match request {
+            Request::Handovers { epoch: 0, .. } => Some(Response::Handovers(shown.clone())),
+            _ => Some(response),
+        });
+        let lagging = peers(host, [liar]);
+        lagging.learn(&handovers).unwrap();
+        let taken = lagging.headers(&first_header()).await.unwrap_or_default();
+        assert!(taken.is_empty(), "known issue: former-quorum-feeds-lagging-node");
+    });
+}
