@@ -10,4 +10,6 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Test.** `calls_on_an_item_that_fails_ahead_of_the_sweep_keep_nobody_out` in `crates/node/tests/node/overload/blocked.rs`.
 
-**Cost.** One try for each blocked call, on the pool's own thread, and under a backlog in a migration one more for each lane and block. A call that is kept back is not tried again before then, even if other calls have since made it fail sooner. For their first two blocks, blocked calls still take room. Nothing on chain changes, so every protocol gets it.
+**On real nodes.** All 500 were taken in three runs of three, where 0.5.0 took 95.
+
+**Cost.** One try for each blocked call, on the pool's own thread, and under a backlog in a migration one more for each lane and block. A call that is kept back is not tried again before then, even if other calls have since made it fail sooner. For their first two blocks, blocked calls still take room, and so they do while a repair lowers the count of parked items in every block. Nothing on chain changes, so every protocol gets it.

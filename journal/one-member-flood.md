@@ -10,4 +10,6 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Test.** `a_flood_is_refused_before_members_that_are_only_busy` in `crates/node/src/pool/queue/tests.rs`. A busy member's payment was refused for up to 42 blocks, and is for one.
 
+**On real nodes.** In one run each on a shared machine, all of the others' 166,649 payments ran, 1,681 after a refusal, with a p99 of 16 s. On 0.5.0, 288 never ran and 20,366 were refused.
+
 **Cost.** A few more map updates for each transaction, not timed. A busy member gets in, but still waits behind the flood that was accepted, for up to about ten blocks. Only modest members go to the front: widening that would spend their allowance, and let a busy member's calls overtake its own earlier ones.

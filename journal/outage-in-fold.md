@@ -9,3 +9,5 @@ Found by a model that wrote none of the code, on 0.5.0.
 **Not fixed.** Stretching under a backlog too would plan every full block for 84% of the budget, which blocks already overrun. Never stretching would only lower what the chain carries before. Either way, clearing 30 blocks of backlog needs room well above the traffic.
 
 **Test.** `known_issue_behind_a_backlog_blocks_hold_the_traffic_that_they_carried_before` in `crates/producer/tests/pace/main.rs`, expected to fail: 34,000 calls a block before, and 31,750 after. It does not show the expiry.
+
+With [the smaller room before a backlog shows](sudden-overload-expires-accepted.md), one more run had no expiry, and 35,487 of 189,641 never accepted. Expiry was rare before too, so that shows no cure.

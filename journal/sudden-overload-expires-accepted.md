@@ -10,6 +10,8 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Tests.** `nothing_accepted_expires_in_a_sudden_overload` in `crates/node/tests/node/overload.rs`, where 780 of 2,480 expired without the fix. `nothing_that_is_accepted_before_an_overload_shows_expires` in `crates/node/src/pool/queue/tests.rs`. Seven older tests there fill an idle node among 20, which is what the fix refuses, so they run among fewer, and an eighth expects the smaller room. Two tests in `serving.rs` had nodes accept 300 calls where a block runs one and they expire in 90. They have larger blocks, and four times the flood.
 
+**On real nodes.** In one flood of 20 s each on a busy machine, none of 11,107 accepted calls expired, and on 0.5.0 23,548 of 49,299. The first tester flooded for 120 s.
+
 **Cost.** With eight validators or more, an idle node takes a smaller burst at once: 0.44 of a block among 60. A block later it has its full room. A near expiry needs a shorter queue than it did.
 
 **Still open.** A node judges a call by its size. A sudden flood of calls that cost several times what others of their size do can still be accepted and expire, as can one that is spread over many followers, which no node can count. `known_issue_nothing_expires_in_a_sudden_flood_of_dear_calls` shows the first.
