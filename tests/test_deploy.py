@@ -1,16 +1,20 @@
 """Commands that start and stop nodes touch only the right homes and processes."""
 
 import fcntl
+import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import PROGRAM, attempt, stepwise
 
+HOMES = ["node0", "node1", "node2", "node3"]
+
 
 @pytest.fixture
 def host(tmp_path):
-    """The folder of one machine with four homes, which never start."""
+    """The folder of one machine with four homes, none of which runs."""
     stepwise(
         "genesis",
         "generate",
@@ -60,6 +64,20 @@ def running_homes(folder):
         return False
 
     return sorted(lock.parent.name for lock in folder.glob("*/node.pid") if is_held(lock))
+
+
+def test_copies_beside_the_homes_are_never_started(host, tmp_path):
+    up = ["deploy", "up", "--dir", host, "--genesis", tmp_path / "genesis"]
+    stepwise(*up, "--no-start")
+    shutil.copytree(host / "node0", host / "node0.bak")
+    (host / "node1.tar.gz").touch()
+    assert [Path(node["home"]).name for node in stepwise(*up, "--no-start")["nodes"]] == HOMES
+    assert stepwise("deploy", "down", "--dir", host) == {"stopped": 0}
+
+    (host / "node0.bak").rename(host / "node00")
+    ended = attempt(*up)
+    assert (ended.returncode, "one validator's key" in ended.stderr) == (1, True), ended.stderr
+    assert running_homes(host) == []
 
 
 def test_down_and_up_finish_a_replacement_that_was_interrupted(devnet):

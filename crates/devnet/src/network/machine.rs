@@ -1,9 +1,10 @@
 //! One machine's share of a network that spans many: a folder of homes.
 
 use super::{Lifetime, Processes, Validator, processes};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use std::{
+    collections::BTreeMap,
     fs,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
@@ -24,13 +25,13 @@ pub struct Machine {
 }
 
 impl Machine {
-    /// Reads every home in `dir` whose name begins with `node`.
+    /// Reads every home in `dir` whose name is `node` and a number. So a copy such as `node0.bak` is left alone.
     pub fn open(dir: &Path) -> Result<Self> {
         let dir = dir.canonicalize().with_context(|| format!("cannot open {}", dir.display()))?;
         let mut paths = fs::read_dir(&dir)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-        paths
-            .retain(|path| path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"node")));
-        paths.sort_by_key(|path| (path.as_os_str().len(), path.clone()));
+        let number = |path: &Path| path.file_name()?.to_str()?.strip_prefix("node")?.parse::<u32>().ok();
+        paths.retain(|path| number(path).is_some());
+        paths.sort_by_key(|path| number(path));
         ensure!(!paths.is_empty(), "{} holds no homes: `stepwise deploy init` writes them", dir.display());
         let homes = paths.par_iter().map(|path| Home::open(path)).collect::<Result<Vec<_>, _>>()?;
         let node = |home: &Home| Ok(Validator { pid: running_pid(home.dir())?, ..Validator::new(home) });
@@ -66,6 +67,17 @@ impl Machine {
     /// Starts the validators that are not running, and returns when each answers as itself. It does not
     /// wait for them to be ready, which takes the other machines.
     pub async fn start(&mut self, program: &Path) -> Result<()> {
+        let mut seen = BTreeMap::new();
+        for home in &self.homes {
+            if let Some(twin) = seen.insert(home.identity(), home.dir()) {
+                bail!(
+                    "{} and {} hold one validator's key. Move the copy out of {}",
+                    twin.display(),
+                    home.dir().display(),
+                    self.dir.display()
+                );
+            }
+        }
         let mut started = Processes::start(&mut self.nodes, program, Lifetime::Detached)?;
         let is_itself = async |index: usize, client: &Client| {
             ensure!(
@@ -75,6 +87,7 @@ impl Machine {
             Ok(())
         };
         started.await_each(&self.nodes, Duration::ZERO, is_itself).await?;
+        started.check_alive(&self.nodes)?;
         started.release();
         Ok(())
     }
