@@ -111,6 +111,11 @@ impl Devnet {
     /// The validators, with time for a step of governance. Fails at once if none is running.
     pub fn connect(&self) -> Result<Nodes> {
         ensure!(!self.running()?.is_empty(), "the devnet in {} is not running", self.dir.display());
+        self.connect_when_up()
+    }
+
+    /// The same for validators that were just started, and may not hold their homes yet.
+    fn connect_when_up(&self) -> Result<Nodes> {
         let patience = (self.params.block_time() * 30).max(Duration::from_secs(120));
         Ok(Nodes::new(self.clients()?, patience)?)
     }

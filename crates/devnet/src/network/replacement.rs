@@ -76,7 +76,7 @@ impl Devnet {
     /// Ends a replacement that was interrupted: the node that the chain seats stays, and the other stops.
     pub(super) async fn settle_seat(&mut self, program: &Path) -> Result<()> {
         let Some((index, mut rival)) = self.rival.clone() else { return Ok(()) };
-        let nodes = self.connect()?;
+        let nodes = self.connect_when_up()?;
         Processes::start(slice::from_mut(&mut rival), program, Lifetime::Detached)?.release();
         let seated = loop {
             let chain = nodes.retry(|client| async move { client.governance().await }).await?;
