@@ -116,15 +116,24 @@ def test_a_bank_pays_once_and_learns_of_it(key, kind):
 def test_a_failure_to_print_changes_no_exit_code(nodes, key, options):
     with open("/dev/full", "w") as full:
 
-        def code(*arguments):
+        def code(*arguments, stderr=full):
             command = [PROGRAM, "tx", *arguments, named(nodes)]
             return subprocess.run(
-                command, stdout=full, stderr=full, timeout=HANG_SECONDS, check=False
+                command, stdout=full, stderr=stderr, timeout=HANG_SECONDS, check=False
             ).returncode
 
-        assert code("send", CALL, "--key", key, *options) == 0
+        assert code("send", CALL, "--key", key, *options, stderr=subprocess.PIPE) == 0
         (paid,) = nodes[0].ran
         assert (code("status", paid), code("status", "00" * 32)) == (0, 4)
+        assert code("send", CALL, "--key", key, "--expires=250", "--nonce", "00" * 16, *options) == 0
+        assert len(nodes[0].ran) == 2
+
+
+def test_a_payment_whose_nonce_cannot_be_printed_is_not_sent(nodes, key):
+    with open("/dev/full", "w") as full:
+        command = [PROGRAM, "tx", "send", CALL, "--key", key, named(nodes)]
+        ended = subprocess.run(command, stderr=full, timeout=HANG_SECONDS, check=False)
+    assert (ended.returncode, nodes[0].asked(SEND)) == (1, [])
 
 
 def test_a_flaw_is_refused_before_the_signature_is_sent(nodes, key):

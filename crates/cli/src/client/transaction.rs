@@ -3,11 +3,12 @@
 use crate::{
     arguments::{Connection, duration},
     files::read_json,
-    output::{Exit, Output, note, text},
+    output::{Exit, Output, text},
 };
 use anyhow::{Context, bail, ensure};
 use serde_json::{Value, json};
 use std::{
+    io::{self, Write},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -78,7 +79,11 @@ impl Send {
         };
         let (id, nodes) = (transaction.id(chain_id), self.connection.for_writing()?);
         // Said before sending, so that even Ctrl-C leaves a way to learn the outcome.
-        note(format_args!("sending {id} (--expires {} --nonce {})", transaction.expires, transaction.nonce));
+        let (expires, nonce) = (transaction.expires, transaction.nonce);
+        let said = writeln!(io::stderr(), "sending {id} (--expires {expires} --nonce {nonce})");
+        if is_first_copy {
+            said.context("nothing was sent, since the options that repeat it safely cannot be printed")?;
+        }
         let result = if self.no_wait {
             nodes.submit(chain_id, transaction).await
         } else {
@@ -97,10 +102,8 @@ impl Send {
                 );
                 bail!(Exit::Retryable(format!(
                     "outcome unknown ({}). Do not sign the call afresh. To learn the outcome, send it again \
-                     with --expires {} --nonce {}, or from its file",
-                    text::plain(&error.to_string()),
-                    transaction.expires,
-                    transaction.nonce
+                     with --expires {expires} --nonce {nonce}, or from its file",
+                    text::plain(&error.to_string())
                 )))
             }
         }
