@@ -216,6 +216,19 @@ def test_one_liar_of_four_cannot_hide_a_payment_in_the_blocks(nodes):
         node.forgetful = True
     nodes[0].faults["GET /v1/blocks"] = (200, {"results": []}, {})
     assert connect(nodes).settle(sent) == Succeeded(60)
+    for node in nodes:
+        node.first_block = 100
+    assert isinstance(connect(nodes).settle(sent), Unknown)
+
+
+@pytest.mark.parametrize("nodes", [4], indirect=True)
+def test_a_node_that_is_down_does_not_stop_a_search_at_a_pruned_block(nodes):
+    sent = payment(expires=150)
+    nodes[0].ran[sent.id] = 120
+    for node in nodes:
+        node.forgetful, node.first_block = True, 100
+    nodes[0].faults["GET"] = LOST
+    assert connect(nodes).settle(sent, timeout=HANG_SECONDS // 2) == Succeeded(120)
 
 
 @pytest.mark.parametrize("nodes", [4], indirect=True)

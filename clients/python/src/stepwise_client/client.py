@@ -206,8 +206,20 @@ class Client:
                 (self._outcome(result) for result in block["results"] if result["id"] == wanted), None
             )
 
+        # A block that few nodes have may wait for one that is down, so those come last.
+        doubtful = []
         for height in range(max(transaction.expires - WINDOW_BLOCKS, 1), transaction.expires + 1):
             request = Request(f"/v1/blocks/{height}/results")
+            said = []
+            for answer in self._nodes.each(request, find, deadline):
+                said.append(answer)
+                if not isinstance(answer, Refused) and said.count(answer) >= self._nodes.witnesses:
+                    if answer:
+                        return answer
+                    break
+            else:
+                doubtful.append((height, request))
+        for height, request in doubtful:
             try:
                 if outcome := self._nodes.ask(request, find, deadline, self._nodes.witnesses):
                     return outcome
