@@ -241,10 +241,11 @@ impl Table {
         }
         let memo = self.columns.iter().position(|column| *column == Column::Field(Field::Memo))?;
         let pair = cells.get(memo.checked_sub(1)?..=memo)?;
-        let is_digits = |cell: &Cell| {
-            !cell.quoted && !cell.text.is_empty() && cell.text.bytes().all(|it| it.is_ascii_digit())
+        let is_number = |cell: &Cell| {
+            let text = cell.text.trim();
+            !cell.quoted && !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit() || it == b'.')
         };
-        pair.iter().all(is_digits).then(|| {
+        pair.iter().all(is_number).then(|| {
             let number = shown(&format!("{},{}", pair[0].text, pair[1].text));
             format!("the row has more cells than the header, so {number} may be one number")
         })

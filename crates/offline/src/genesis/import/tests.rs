@@ -264,6 +264,8 @@ fn a_cell_that_may_have_split_a_number_or_swallowed_rows_is_refused() {
     for (rows, total, cause) in [
         ("a,,,7,1,000,\n", 901, "one number"),
         ("a,,,7,12,50,\n", 912, "one number"),
+        ("a,,,7, 1,000,\n", 901, "one number"),
+        ("a,,,7,1,000.50,\n", 901, "one number"),
         ("a,,,7,5,\"Invoice\nb,KEY,5000,,,\na,,,8,70,pipe\"\n", 905, "a row of its own"),
         ("a,,,7,5,\"Invoice\r\na,,,8,70,pipe 12\"\n", 905, "a row of its own"),
     ] {
