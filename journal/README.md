@@ -1,6 +1,6 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, what failed, and the choice. Figures here are
+One file for each [bug](#bugs), and one for each key decision: the problem, the options with their numbers, what failed, and the choice. Figures here are
 those of the day of the decision. [docs/](../docs) has the current ones, and [experiments/](../experiments) the designs that lost.
 
 | File | Decision |
@@ -28,6 +28,9 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [state-sync.md](state-sync.md) | Keep history in checksummed logs, and move state as subtrees that are checked one by one |
 | [consensus-library.md](consensus-library.md) | Use commonware's Simplex, and execute a block before the vote that finalizes it |
 | [coming-back.md](coming-back.md) | A restarted validator asks its peers before it trusts its own vote record |
+| [who-may-clear-a-muster.md](who-may-clear-a-muster.md) | Only more than f original homes let the validators resume |
+| [a-recovery-is-a-proposal.md](a-recovery-is-a-proposal.md) | A recovery is a proposal until its term seals a block |
+| [no-block-is-erased.md](no-block-is-erased.md) | Only pruning and a restore remove a block |
 | [recovery-time.md](recovery-time.md) | A returning node times a replay against a state sync, and takes the faster |
 | [going-back.md](going-back.md) | A node remembers the highest block that it held, and a new chain gets a new id |
 | [terms.md](terms.md) | Run consensus anew for each set of validators, and for each recovery |
@@ -38,6 +41,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [block-first.md](block-first.md) | Serving, checking and replaying wait for their turn, so that a block has both cores |
 | [http-api.md](http-api.md) | A node that is behind refuses, and each kind of request has room of its own |
 | [proofs-and-feed.md](proofs-and-feed.md) | Prove a read by running the query on proven pages, and give the feed a cursor that holds on every node |
+| [paying-once.md](paying-once.md) | A client signs afresh only when the old bytes can never run |
+| [signs-without-terminal.md](signs-without-terminal.md) | Without a terminal, naming the key is the consent |
 | [operating.md](operating.md) | Found a network from signed cards, and count each address's requests by the second |
 | [health.md](health.md) | The server makes one list of notices for every surface, and nothing waits for the log |
 | [offline-reference.md](offline-reference.md) | The reference converts the state of H-1 in one pass, and replays the calls up to F |
@@ -54,6 +59,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [upgrade-day.md](upgrade-day.md) | Playing through an upgrade on real processes, with timed scenarios |
 | [sixty-validators.md](sixty-validators.md) | Migrating 20 million accounts on 60 two-core machines |
 | [bugs-found-by-simulation.md](bugs-found-by-simulation.md) | Simulating whole clusters from a seed |
+| [changes-of-roster-by-seed.md](changes-of-roster-by-seed.md) | Changing the roster from a seed, with crashes at an epoch's end |
 | [bugs-found-by-chaos.md](bugs-found-by-chaos.md) | Injecting faults into real processes |
 | [wide-area-faults.md](wide-area-faults.md) | Injecting faults on separate machines in four regions |
 | [steady-tests.md](steady-tests.md) | Reserving a devnet's ports, and making overload in tests certain |
@@ -63,3 +69,149 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [dependencies-runtime.md](dependencies-runtime.md) | Reading the runtime, the signatures and the API beside their libraries' source |
 | [dependencies-consensus.md](dependencies-consensus.md) | A model's reading of consensus and the node against commonware's source |
 | [newcomer-trials.md](newcomer-trials.md) | A model's trials as an author and an operator, from the docs alone |
+
+## Bugs
+
+Each file says who found the bug, how it showed, its cause, the fix, its test and its cost. [The README](../README.md#known-issues) lists those that are open.
+
+| File | Bug |
+|---|---|
+| [accept-loss-cannot-pass-lost-blocks.md](accept-loss-cannot-pass-lost-blocks.md) | Accepting a loss did not get past blocks that were gone |
+| [apply-to-follower-exits-0.md](apply-to-follower-exits-0.md) | A recovery applied to a follower reached no validator |
+| [archive-unusable-after-next-upgrade.md](archive-unusable-after-next-upgrade.md) | An archive could not be audited after the next upgrade |
+| [array-429-after-taken.md](array-429-after-taken.md) | An array got 429 after its payment was taken |
+| [backups-from-before-growth-fork.md](backups-from-before-growth-fork.md) | Founders put back to before a growth forked the chain |
+| [bad-sector-halts-for-good.md](bad-sector-halts-for-good.md) | One unreadable sector halted a validator for good |
+| [batch-loads-before-weighing.md](batch-loads-before-weighing.md) | A leader loaded all that its candidates name before it weighed any |
+| [batch-on-large-accounts-expires.md](batch-on-large-accounts-expires.md) | A call demanded its large accounts one at a time |
+| [budget-in-simulation.md](budget-in-simulation.md) | Seeds of the simulation pass the budget (open) |
+| [build-hash-follows-cargo-config.md](build-hash-follows-cargo-config.md) | `runtime build` gave another hash under a folder with a Cargo profile |
+| [burst-of-holds.md](burst-of-holds.md) | A burst of holds passes the budget (open) |
+| [burst-on-parked-item-shuts-out-others.md](burst-on-parked-item-shuts-out-others.md) | A burst of calls on a parked account made a node refuse everybody |
+| [busy-operator-blocks-submit.md](busy-operator-blocks-submit.md) | One operator's eight open motions kept a signed hold off the chain |
+| [calls-on-failing-item-shut-out-others.md](calls-on-failing-item-shut-out-others.md) | Calls on an item that fails to convert made a node refuse everybody |
+| [cleaner-falls-behind.md](cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
+| [cut-in-short-cut-erases-history.md](cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
+| [dead-newcomer-counts-as-ready.md](dead-newcomer-counts-as-ready.md) | A newcomer that had died still counted as ready |
+| [deploy-starts-backups.md](deploy-starts-backups.md) | `deploy up` started backups in place of their homes |
+| [digest-stores-password.md](digest-stores-password.md) | A URL's password reached digests and messages |
+| [down-signals-other-namespace.md](down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
+| [draft-ignores-certificate.md](draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
+| [failed-writes-end-the-process.md](failed-writes-end-the-process.md) | Writes that failed for a few seconds ended the node's process |
+| [false-handover-crashes-follower.md](false-handover-crashes-follower.md) | A false handover aborted whoever checked it |
+| [fold-runs-waiting-calls-out-of-order.md](fold-runs-waiting-calls-out-of-order.md) | With over 64 large accounts awaited, calls ran out of order |
+| [follower-serves-far-behind.md](follower-serves-far-behind.md) | A follower served without bound behind an upstream node that said `syncing` |
+| [former-quorum-halts-follower.md](former-quorum-halts-follower.md) | Removed validators halted a follower that had seen their removal |
+| [founding-on-damaged-genesis.md](founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |
+| [from-snapshot-drops-correction.md](from-snapshot-drops-correction.md) | A successor chain dropped an unfinished correction |
+| [from-snapshot-drops-voted-block.md](from-snapshot-drops-voted-block.md) | A successor chain dropped a block that a named node held |
+| [half-speed-in-fold.md](half-speed-in-fold.md) | A validator at half speed overruns block H (open) |
+| [hold-misses-batch.md](hold-misses-batch.md) | A hold on transfers missed batches under older modules |
+| [hot-backup-passes-as-original.md](hot-backup-passes-as-original.md) | A backup of a running home passed as an original |
+| [import-guesses-amounts.md](import-guesses-amounts.md) | `genesis import` read `1,000` as 1, and two stray quotes swallowed rows |
+| [import-padded-split-number.md](import-padded-split-number.md) | `genesis import` still read `1,000` as 1 after a space |
+| [join-twice-never-starts.md](join-twice-never-starts.md) | Joining twice kept a new chain from starting |
+| [judge-passes-failed-run.md](judge-passes-failed-run.md) | `load --judge` passed the record of a run that had failed |
+| [kept-block-not-spread.md](kept-block-not-spread.md) | A recovery spread without its kept block |
+| [known10-disk-images-revert.md](known10-disk-images-revert.md) | A quorum of disk images reverted a payment |
+| [known11-cut-record-passes-as-intact.md](known11-cut-record-passes-as-intact.md) | A vote record that was cut short testified as intact |
+| [known11-two-flipped-bits-fork.md](known11-two-flipped-bits-fork.md) | A flipped bit in each of two vote records reverted a payment |
+| [known13-kill-in-short-cut.md](known13-kill-in-short-cut.md) | A kill during the state-sync short cut erased a validator's history |
+| [known14-correction-twice.md](known14-correction-twice.md) | A correction could run twice |
+| [known15-cancel-wrong-change.md](known15-cancel-wrong-change.md) | A cancellation withdrew the wrong change |
+| [known15-old-removal.md](known15-old-removal.md) | An old removal undid a newer addition |
+| [known16-unchecked-module-mints.md](known16-unchecked-module-mints.md) | A module without `stepwise-buckets` created money |
+| [known22-python-a-third-suffices.md](known22-python-a-third-suffices.md) | Exactly a third of the Python client's URLs could fake an outcome |
+| [known22-tx-send-believes-expired.md](known22-tx-send-believes-expired.md) | `tx send` believed one node's impossible `expired` |
+| [known23-killed-export-imports.md](known23-killed-export-imports.md) | An interrupted `export` imported as a smaller ledger |
+| [known26-testimony-memory.md](known26-testimony-memory.md) | A testimony took many times its blocks in memory |
+| [known27-demands-delay-payment.md](known27-demands-delay-payment.md) | Unsigned demands made a payment wait |
+| [known28-repair-waits-in-pause.md](known28-repair-waits-in-pause.md) | A repair did not reach a large parked account in a paused fold |
+| [known29-damaged-blocks-on-all.md](known29-damaged-blocks-on-all.md) | With recent blocks damaged on all validators, no recovery could start |
+| [known30-missed-founding.md](known30-missed-founding.md) | A validator that misses the founding cannot stand in for one that stops |
+| [known37-relay-starts-over.md](known37-relay-starts-over.md) | A follower's relay started over at any 429 |
+| [lacks-protocol-aborts-in-migration.md](lacks-protocol-aborts-in-migration.md) | In a migration, a node that lacked the next protocol aborted |
+| [lagging-node-false-exit-3.md](lagging-node-false-exit-3.md) | Uploads and corrections exited with 3 on a lagging node's word |
+| [lagging-node-false-success.md](lagging-node-false-success.md) | A hold through a lagging node reported success and held nothing |
+| [lagging-validator-runs-out-of-files.md](lagging-validator-runs-out-of-files.md) | A validator that lags keeps every block of the lag in consensus's storage |
+| [last-block-without-seal.md](last-block-without-seal.md) | A crash of all at an epoch's last block left the chain stopped |
+| [leading-zeros-run-out-of-gas.md](leading-zeros-run-out-of-gas.md) | An amount with 100,000 leading zeros was admitted, and failed with an unlisted error |
+| [leavers-hold-last-block.md](leavers-hold-last-block.md) | The next roster hung up on the only holders of an epoch's last blocks |
+| [load-blames-cancelled-roster.md](load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |
+| [load-blames-correction.md](load-blames-correction.md) | `load` blamed the nodes for what a correction did |
+| [load-blames-removed-member.md](load-blames-removed-member.md) | `load` blamed the nodes when the operators removed a member |
+| [load-lacks-genesis-currencies.md](load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
+| [locked-change-blocks-cancel.md](locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
+| [long-polls-take-every-connection.md](long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
+| [lying-leader.md](lying-leader.md) | A lying leader forces overruns in its turns (open) |
+| [may-stop-counts-stuck-validator.md](may-stop-counts-stuck-validator.md) | `node may-stop` counted a validator that a change of protocol had left behind |
+| [may-stop-counts-syncing-validator.md](may-stop-counts-syncing-validator.md) | `node may-stop` counted a validator that was far behind |
+| [may-stop-never-on-0.4.md](may-stop-never-on-0.4.md) | The documented roll from 0.4.0 never got its permission to stop |
+| [move-with-slow-clock.md](move-with-slow-clock.md) | A second move, to a machine whose clock was behind, was ignored |
+| [moved-newcomer-unknown-to-latecomer.md](moved-newcomer-unknown-to-latecomer.md) | A move was dropped by a validator that did not know the mover yet |
+| [moved-validators-cannot-meet.md](moved-validators-cannot-meet.md) | Validators that had moved could not meet after a restart |
+| [no-birth-time-backup-forks.md](no-birth-time-backup-forks.md) | Without creation times, a backup passed as an original |
+| [no-failover-after-proxy-4xx.md](no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
+| [old-history-damage-wipes-node.md](old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
+| [old-recovery-releases-backups.md](old-recovery-releases-backups.md) | An old recovery let copied homes fork the chain |
+| [one-member-flood.md](one-member-flood.md) | One member's flood shut out the other busy members |
+| [one-slow-clock-holds-stamps-back.md](one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
+| [one-upstream-erases-follower.md](one-upstream-erases-follower.md) | One upstream's word made a follower erase its state and history |
+| [open-motions-halt.md](open-motions-halt.md) | Open motions outgrew the system record |
+| [outage-in-fold.md](outage-in-fold.md) | After an outage, blocks stay below the traffic that they carried (open) |
+| [pending-on-a-node-that-never-took-it.md](pending-on-a-node-that-never-took-it.md) | A node said `pending` of a call that it never took |
+| [program-needs-the-builders-processor.md](program-needs-the-builders-processor.md) | The program needed its builder's processor |
+| [protocol-approval-after-rollback.md](protocol-approval-after-rollback.md) | One approval stopped a validator that had just gone back to 0.4.0 |
+| [proxy-refuses-recovery.md](proxy-refuses-recovery.md) | The shipped proxy refused a recovery that kept over 4 MiB of blocks |
+| [proxy-spools-bodies.md](proxy-spools-bodies.md) | The shipped proxy let one client spool 32 GiB |
+| [python-feed-stuck-on-a-failed-call.md](python-feed-stuck-on-a-failed-call.md) | One failed call that is not JSON stopped every Python feed |
+| [python-never-confirms-expired.md](python-never-confirms-expired.md) | Python's `settle` said `Unknown` for ever of an expired payment |
+| [python-one-liar-fakes-rejected.md](python-one-liar-fakes-rejected.md) | One lying URL of four made the Python client say `Rejected` |
+| [python-reads-another-chain.md](python-reads-another-chain.md) | The Python client used a node of another chain |
+| [python-search-stuck-on-dead-url.md](python-search-stuck-on-dead-url.md) | One dead URL kept the Python client from finding an old payment |
+| [refused-recovery-halts-all.md](refused-recovery-halts-all.md) | A refused recovery halted every validator |
+| [rehearse-counts-non-members.md](rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
+| [rehearse-ignores-error-text.md](rehearse-ignores-error-text.md) | `rehearse` passed a module that changes an error's text |
+| [rehearse-on-archive-compares-new-with-new.md](rehearse-on-archive-compares-new-with-new.md) | On a snapshot of H-1, `rehearse` took the pending module for the old code |
+| [rehearse-passes-wrong-additions.md](rehearse-passes-wrong-additions.md) | `rehearse` passes wrong data that only the new code has |
+| [rehearse-recorded-empty-first-block.md](rehearse-recorded-empty-first-block.md) | `rehearse --recorded` compared no call if the first block was empty |
+| [rehearse-reports-false-damage.md](rehearse-reports-false-damage.md) | `rehearse` reported damage on an intact small ledger |
+| [rehearse-skips-held-calls.md](rehearse-skips-held-calls.md) | `rehearse` compared no held call |
+| [relative-height-never-joins.md](relative-height-never-joins.md) | Operators who each gave `--height +N` never joined one motion |
+| [released-phantom-hold.md](released-phantom-hold.md) | The example correction miscounted a hold that only the wrong fold had made |
+| [remade-home-releases-backups.md](remade-home-releases-backups.md) | A home that was made again released a quorum of backups |
+| [remove-members-typo.md](remove-members-typo.md) | Removing a key that was no member exited with 0 |
+| [removed-founders-block-sync.md](removed-founders-block-sync.md) | Removed founders under `[peers]` kept a validator from fetching the state |
+| [repeat-runs-twice.md](repeat-runs-twice.md) | A repeated `upgrade call` ran twice |
+| [replace-interrupted-orphans-node.md](replace-interrupted-orphans-node.md) | Ctrl-C in `devnet replace` orphaned a node |
+| [replaced-correction.md](replaced-correction.md) | Replacing a stopped correction corrupted the records that it had reached |
+| [restart-makes-backup-intact.md](restart-makes-backup-intact.md) | A restart turned a backup into an intact vote record |
+| [restore-as-root-bricks-service.md](restore-as-root-bricks-service.md) | A restore as root left a node that could not start |
+| [restore-wipes-rival-history.md](restore-wipes-rival-history.md) | A restore destroyed the only copy of final blocks |
+| [restore-without-state-forgets-height.md](restore-without-state-forgets-height.md) | A home without its state forgot how far it had come |
+| [restored-peers-make-holder-erase.md](restored-peers-make-holder-erase.md) | The only holder of some blocks erased them on its peers' word |
+| [resumed-save-keeps-damage.md](resumed-save-keeps-damage.md) | A resumed `snapshot save` kept damaged pages |
+| [reused-hold-id.md](reused-hold-id.md) | A correction rewrote a new hold that had a released one's id |
+| [roster-needed-miscounts.md](roster-needed-miscounts.md) | A change of roster showed the wrong number of validators as needed |
+| [saved-proof-lacks-handovers.md](saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
+| [second-recovery-drops-kept-block.md](second-recovery-drops-kept-block.md) | A second recovery dropped the block that the first one kept |
+| [short-notice-in-migration.md](short-notice-in-migration.md) | Changes of roster and protocol got a repair's short notice |
+| [short-pause-in-fold.md](short-pause-in-fold.md) | A short pause in a migration makes later blocks overrun (open) |
+| [since-accepts-former-quorum.md](since-accepts-former-quorum.md) | `proof get --since` verified a balance from validators that it knew were removed |
+| [slow-disk-serves-far-behind.md](slow-disk-serves-far-behind.md) | A validator on a slow disk served ever older answers |
+| [smaller-roster-damage-never-heals.md](smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
+| [smaller-roster-strands-validator.md](smaller-roster-strands-validator.md) | A validator that missed a removal waited for a quorum of the old roster |
+| [staged-damage.md](staged-damage.md) | Touching staged files just before a block overruns the budget (open) |
+| [staged-file-lost-wipes-node.md](staged-file-lost-wipes-node.md) | A lost staged file made a validator erase its state and history |
+| [stale-cancel.md](stale-cancel.md) | A late operator's cancellation spoiled the next one |
+| [status-passes-gutted-archive.md](status-passes-gutted-archive.md) | `snapshot status` passed an archive that had lost its blocks |
+| [sudden-overload-expires-accepted.md](sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
+| [sync-keeps-old-state-open.md](sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
+| [transfer-between-large-accounts-is-overtaken.md](transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
+| [trial-panics-on-unknown-protocol.md](trial-panics-on-unknown-protocol.md) | A module and an unknown protocol at one height crashed every validator |
+| [tx-send-exits-1-after-paying.md](tx-send-exits-1-after-paying.md) | `tx send` exited 1 after a payment that succeeded |
+| [tx-send-repeat-exits-1.md](tx-send-repeat-exits-1.md) | The documented repeat of `tx send` exited 1 for a call that succeeded |
+| [unprinted-nonce-pays-twice.md](unprinted-nonce-pays-twice.md) | `tx send` sent a payment whose nonce it could not print |
+| [verify-forgets-unfinished-correction.md](verify-forgets-unfinished-correction.md) | A later migration's correction excused an unfinished one |
+| [verify-skips-pruned-correction.md](verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
+| [void-motion-says-try-again.md](void-motion-says-try-again.md) | A motion that was void for good got "try again" |
