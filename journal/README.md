@@ -66,6 +66,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [fuzzing.md](fuzzing.md) | Fuzzing the parsers and the rewriter, and testing the fuzzer with planted bugs |
 | [review-findings.md](review-findings.md) | A model's reading of code that it had not written |
 | [review-of-0.5.md](review-of-0.5.md) | A model's review of the change from 0.4.0: how time is counted, and which tests changed |
+| [contradictions.md](contradictions.md) | A model's list of places where the manual contradicted itself |
 | [dependencies-runtime.md](dependencies-runtime.md) | Reading the runtime, the signatures and the API beside their libraries' source |
 | [dependencies-consensus.md](dependencies-consensus.md) | A model's reading of consensus and the node against commonware's source |
 | [newcomer-trials.md](newcomer-trials.md) | A model's trials as an author and an operator, from the docs alone |

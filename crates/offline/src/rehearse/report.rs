@@ -10,8 +10,8 @@ use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
 use stepwise_types::{Hash, Height, Progress, governance::Ceiling};
 
-/// Clients set an expiry up to 50 blocks ahead, and the live migration may be slower than its rehearsal.
-const MAX_WAIT_BLOCKS: u64 = 25;
+/// What a large account's owner is promised. Its payments expire after 50 blocks.
+const MAX_WAIT_BLOCKS: u64 = 10;
 
 /// The report of [`rehearse`](super::rehearse).
 #[derive(Clone, Debug, Serialize)]
