@@ -6,11 +6,20 @@ use crate::{
 };
 use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers, Ingress, authenticated::lookup};
 use commonware_utils::{Hostname, ordered::Map};
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 use stepwise_types::{Hash, PublicKey};
 
 /// Stands for the address of a peer that can only dial us.
 const NOWHERE: ([u8; 4], u16) = ([0; 4], 0);
+
+/// An address that its owner has announced. Nothing shows whether the one that this validator was given is newer.
+struct Move {
+    address: Address,
+    /// Whether it is the given address's turn.
+    is_doubted: bool,
+    /// Since when the address in use has brought no link.
+    failing_since: Option<Duration>,
+}
 
 pub struct Directory {
     oracle: lookup::Oracle<Peer>,
@@ -19,8 +28,7 @@ pub struct Directory {
     /// The most peers that the library has room for.
     pub room: usize,
     peers: BTreeMap<PublicKey, (Peer, Option<Address>)>,
-    /// Addresses that their owners have announced. They come before any other.
-    moved: BTreeMap<PublicKey, Address>,
+    moved: BTreeMap<PublicKey, Move>,
     /// How often the peers have been replaced.
     pub edition: u64,
     dials_all: bool,
@@ -61,8 +69,24 @@ impl Directory {
     }
 
     pub fn note_move(&mut self, identity: PublicKey, address: Address) {
-        self.moved.insert(identity, address);
+        self.moved.insert(identity, Move { address, is_doubted: false, failing_since: None });
         self.track();
+    }
+
+    /// Tries a peer's announced address and its given one for a `turn` each, until it is `connected`.
+    pub fn alternate(&mut self, connected: &[PublicKey], now: Duration, turn: Duration) {
+        let mut has_changed = false;
+        for (identity, moved) in &mut self.moved {
+            let given = self.peers.get(identity).and_then(|(_, given)| given.as_ref());
+            if connected.binary_search(identity).is_ok() || given.is_none_or(|it| *it == moved.address) {
+                moved.failing_since = None;
+            } else if now >= *moved.failing_since.get_or_insert(now) + turn {
+                (moved.is_doubted, moved.failing_since, has_changed) = (!moved.is_doubted, None, true);
+            }
+        }
+        if has_changed {
+            self.track();
+        }
     }
 
     /// A validator whose address some do not know yet has to dial even those that would dial it.
@@ -75,7 +99,8 @@ impl Directory {
     fn track(&mut self) {
         let (mut dialed, mut awaited) = (Vec::new(), Vec::new());
         for (identity, (peer, given)) in &self.peers {
-            match self.moved.get(identity).or(given.as_ref()).cloned() {
+            let moved = self.moved.get(identity).filter(|moved| !moved.is_doubted || given.is_none());
+            match moved.map(|moved| &moved.address).or(given.as_ref()).cloned() {
                 Some(address) if self.dials_all || self.dials(identity) => {
                     dialed.push((peer.clone(), address))
                 }

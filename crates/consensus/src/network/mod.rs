@@ -182,7 +182,7 @@ impl Network {
         let [.., roll_calls] = &channels;
         let moves = link(roll_calls.open(MOVES, SMALL), &census.all);
         let moves = Arc::new(Mutex::new(Moves::new(moves, chain_id, keys.clone(), announcement)));
-        host.spawn("moves", Moves::run(moves.clone(), host.clone()));
+        host.spawn("moves", Moves::run(moves.clone(), host.clone(), timeouts.silence));
         builder.start(6, census.clone());
         let network = Self {
             host: host.clone(),

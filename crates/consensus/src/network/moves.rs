@@ -81,14 +81,14 @@ impl Moves {
         }
     }
 
-    pub async fn run(moves: Arc<Mutex<Self>>, host: Host) {
+    pub async fn run(moves: Arc<Mutex<Self>>, host: Host, dial_timeout: Duration) {
         loop {
             host.sleep(CENSUS_PERIOD).await;
-            moves.lock().step(host.elapsed());
+            moves.lock().step(host.elapsed(), dial_timeout);
         }
     }
 
-    fn step(&mut self, now: Duration) {
+    fn step(&mut self, now: Duration, dial_timeout: Duration) {
         while let Some((peer, message)) = self.link.try_recv() {
             self.take(peer, &message);
         }
@@ -96,7 +96,10 @@ impl Moves {
         self.tell();
         let has_moved = self.announcements.contains_key(&self.keys.identity.public());
         let is_turn = (now.as_secs() / DIALING_TURN.as_secs()).is_multiple_of(2);
+        let connected = self.link.peers();
         let mut directory = self.link.directory.lock();
+        // A dial of the other address may be under way, and this end may dial only half of the time.
+        directory.alternate(&connected, now, dial_timeout + 2 * DIALING_TURN);
         let lacks_some = self.told.len() < directory.count();
         directory.set_dials_all(has_moved && (self.told.is_empty() || lacks_some && is_turn));
     }
@@ -154,8 +157,8 @@ impl Moves {
             }
             Some(_) => {}
             None => tracing::warn!(
-                "its peers dial this validator at {address}, which it once announced. If it is elsewhere, set \
-                 `address` in config.toml"
+                "its peers first dial this validator at {address}, which it once announced. If it is elsewhere, \
+                 set `address` in config.toml"
             ),
         }
         self.announcements.insert(identity, announcement);

@@ -1,6 +1,7 @@
 //! Validators move to other machines, and nobody edits the others' settings.
 
 use crate::cluster::{Cluster, keys_of, simulate};
+use std::time::Duration;
 use stepwise_state::{Disk, MemDisk};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
@@ -70,5 +71,29 @@ fn a_second_move_counts_though_the_new_machines_clock_is_behind() {
             cluster.sites[3].settings.address.clone().unwrap(),
         );
         cluster.until("stored", || record().windows(address.len()).any(|it| it == address.as_bytes())).await;
+    });
+}
+
+#[test]
+fn corrected_peers_are_found_though_older_addresses_were_announced() {
+    simulate(5, async |cluster| {
+        for &index in ALL {
+            move_and_vote(cluster, index, ALL).await;
+        }
+        for &index in ALL {
+            cluster.relocate(index).await;
+        }
+        let peers = cluster.addresses(0..4);
+        for site in &mut cluster.sites {
+            (site.settings.address, site.settings.peers) = (None, peers.clone());
+        }
+        cluster.start_all(ALL).await;
+        cluster.all_vote(ALL).await;
+        cluster.until("connected", || ALL.iter().all(|&it| cluster.node(it).health().peers == 3)).await;
+        // A link that is up is left alone.
+        for _ in 0..600 {
+            cluster.pass(Duration::from_millis(100)).await;
+            assert!(ALL.iter().all(|&index| cluster.node(index).health().peers == 3));
+        }
     });
 }
