@@ -21,6 +21,10 @@ use stepwise_host::Host;
 use stepwise_types::{Height, PublicKey};
 use tokio::sync::{Notify, watch};
 
+/// Peers can fetch the blocks of about this long ago, within the bounds below.
+const KEEP_MS: u64 = 30_000;
+const KEEP_BLOCKS: (u64, u64) = (8, 64);
+
 /// What the tasks of one validator share. It holds no app, so an app may hold a `Voter`.
 pub struct Shared {
     pub host: Host,
@@ -59,6 +63,18 @@ pub struct Shared {
 impl Shared {
     pub fn raise_applied(&self, height: Height) {
         self.applied.send_modify(|applied| *applied = height.max(*applied));
+    }
+
+    /// How many blocks the library keeps below the last one applied.
+    pub fn kept_blocks(&self) -> u64 {
+        (KEEP_MS / self.committee.params().block_time_ms.max(1)).clamp(KEEP_BLOCKS.0, KEEP_BLOCKS.1)
+    }
+
+    /// Whether the library should hear no votes and certificates for now, as if it were cut off. It stores every final
+    /// block until the node has applied it, and a node that is this far behind fetches blocks by itself.
+    pub fn is_left_behind(&self) -> bool {
+        let applied = *self.applied.borrow();
+        self.witness.lock().height() > applied.saturating_add(self.kept_blocks())
     }
 
     /// Gives the library a certificate that came by another way than its own channel.

@@ -13,10 +13,6 @@ use std::{sync::Arc, time::Duration};
 use stepwise_types::{Block, Seal};
 use tokio::sync::Notify;
 
-/// Peers can fetch the blocks of about this long ago, within the bounds below.
-const KEEP_MS: u64 = 30_000;
-const KEEP_BLOCKS: (u64, u64) = (8, 64);
-
 /// How often the library is asked for the seal of a block that the node has not taken without one.
 const SEAL_PAUSE: Duration = Duration::from_secs(1);
 
@@ -42,8 +38,6 @@ impl Delivery {
     }
 
     pub async fn run(self, app: Arc<dyn App>, marshal: Marshal) {
-        let block_time_ms = self.shared.committee.params().block_time_ms.max(1);
-        let keep = (KEEP_MS / block_time_ms).clamp(KEEP_BLOCKS.0, KEEP_BLOCKS.1);
         let processed = marshal.get_processed().await.map_or(0, |processed| processed.height().get());
         self.deliver_archived(self.shared.committee.base() + processed, &*app, &marshal).await;
         loop {
@@ -59,7 +53,7 @@ impl Delivery {
                 self.deliver(block, &*app, &marshal).await;
             }
             acknowledgement.acknowledge();
-            marshal.prune(self.in_term(height.saturating_sub(keep)));
+            marshal.prune(self.in_term(height.saturating_sub(self.shared.kept_blocks())));
         }
     }
 

@@ -72,11 +72,15 @@ impl Receiver for Inlet {
     type PublicKey = Peer;
 
     async fn recv(&mut self) -> Result<Message<Peer>, Infallible> {
-        let (peer, message) = self.inner.pop().await;
-        if let Some(index) = self.shared.committee.peers().position(&peer) {
-            self.shared.attendance.lock().voted(index, self.shared.host.elapsed());
+        loop {
+            let (peer, message) = self.inner.pop().await;
+            if let Some(index) = self.shared.committee.peers().position(&peer) {
+                self.shared.attendance.lock().voted(index, self.shared.host.elapsed());
+            }
+            if !self.shared.is_left_behind() {
+                return Ok((peer, message));
+            }
         }
-        Ok((peer, message))
     }
 
     fn capacity(&self) -> NonZeroUsize {

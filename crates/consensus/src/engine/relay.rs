@@ -91,7 +91,12 @@ impl Receiver for Relay {
 
     async fn recv(&mut self) -> Result<Message<Peer>, Infallible> {
         let Shared { committee, certificates, pacer, .. } = &*self.shared;
-        let (peer, message) = certificates.pop().await;
+        let (peer, message) = loop {
+            let received = certificates.pop().await;
+            if !self.shared.is_left_behind() {
+                break received;
+            }
+        };
         // It is not verified yet, but a forged one gains its sender only a longer wait for its block.
         if let Some(certificate) = committee.read_certificate(message.as_ref().to_vec())
             && let Some(sender) = committee.peers().position(&peer)

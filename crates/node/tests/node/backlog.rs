@@ -78,8 +78,7 @@ fn a_state_that_is_given_up_for_lack_of_room_is_not_kept_open_and_the_blocks_sta
 }
 
 #[test]
-#[should_panic(expected = "known issue: lagging-validator-runs-out-of-files")]
-fn known_issue_consensus_keeps_every_block_that_a_slow_validator_has_not_run() {
+fn consensus_keeps_only_a_few_of_the_blocks_that_a_slow_validator_has_not_run() {
     simulate(44, async |cluster| {
         cluster.node(3).model_costs(|effort| match effort {
             Effort::Commit { .. } => 1000 * BLOCK_TIME,
@@ -91,6 +90,25 @@ fn known_issue_consensus_keeps_every_block_that_a_slow_validator_has_not_run() {
             sizes.push([0, 3].map(|index| cluster.sites[index].machine.disk_image().bytes()));
         }
         let [level, lagging] = sizes[2];
-        assert!(lagging < 3 * level, "known issue: lagging-validator-runs-out-of-files: {sizes:?}");
+        assert!(lagging < 3 * level, "{sizes:?}");
     });
+}
+
+#[test]
+fn validators_that_were_left_behind_vote_again_even_if_the_chain_has_stopped_for_them() {
+    for (seed, slow) in [(45, &[3][..]), (46, &[2, 3]), (47, &[0, 1, 2, 3])] {
+        simulate(seed, async |cluster| {
+            let (host, until) = (cluster.host().clone(), cluster.host().elapsed() + 100 * BLOCK_TIME);
+            let cost = move |effort| match effort {
+                Effort::Commit { .. } if host.elapsed() < until => 5 * BLOCK_TIME,
+                _ => Duration::ZERO,
+            };
+            slow.iter().for_each(|&index| cluster.node(index).model_costs(cost.clone()));
+            cluster.pass(95 * BLOCK_TIME).await;
+            cluster.crash(0).await;
+            cluster.all_vote(&[1, 2, 3]).await;
+            cluster.traffic(3, &[1, 2, 3]).await;
+            cluster.settle(&[1, 2, 3]).await;
+        });
+    }
 }
