@@ -17,8 +17,9 @@ use stepwise_types::{
     api::{Condition, Governance, NodeStatus, PendingUpgrade, Stage, Work},
 };
 
-/// The blocks whose times are judged.
+/// The blocks whose times are judged, and how many of them a stall may have made late.
 const JUDGED_BLOCKS: usize = 120;
+const LATE_BLOCKS: usize = 6;
 
 #[derive(clap::Args)]
 pub struct Ready {
@@ -147,7 +148,7 @@ fn memory(node: &NodeStatus) -> anyhow::Result<Check> {
     Ok(check("memory", available >= peak, detail))
 }
 
-/// One late block in twenty is a stall. More is a machine that is too slow.
+/// A node that has just started has timed few blocks, and a stall makes as many of those late.
 fn budget(works: &[Work], budget_ms: u64) -> Check {
     let timed = works.iter().filter(|work| !work.catching_up);
     let times: Vec<f64> = timed.map(|work| work.total_ms).collect();
@@ -155,7 +156,7 @@ fn budget(works: &[Work], budget_ms: u64) -> Check {
     let (count, worst) = (times.len(), times.into_iter().fold(0.0, f64::max));
     let detail =
         format!("{late} of the last {count} blocks took over {budget_ms} ms; the worst took {worst:.0} ms");
-    check("budget", late <= count / 20, detail)
+    check("budget", late <= LATE_BLOCKS, detail)
 }
 
 /// The validator's own report on chain, which says that this version compiled the code and tried it.
@@ -230,7 +231,7 @@ mod tests {
     }
 
     #[test]
-    fn one_late_block_in_twenty_is_forgiven() {
+    fn six_late_blocks_are_forgiven_however_few_were_timed() {
         let holds = |late, catching_up| {
             let block = |height| {
                 let total_ms = if height < late { 2001.0 } else { 2000.0 };
@@ -238,6 +239,6 @@ mod tests {
             };
             budget(&(0..20).map(block).collect::<Vec<_>>(), 2000).holds
         };
-        assert_eq!([holds(1, false), holds(2, false), holds(20, true)], [true, false, true]);
+        assert_eq!([holds(6, false), holds(7, false), holds(20, true)], [true, false, true]);
     }
 }
