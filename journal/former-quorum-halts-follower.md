@@ -13,7 +13,6 @@ A node that is still inside the ended epoch takes its headers only from peers th
 
 **Cost.** One more request for each run of headers in an ended epoch. A rival history of an ended epoch no longer halts a node that is past it.
 
-**What remains.** A former quorum that lies on purpose can show the true handover and then its own blocks. A node that is short of the handover then halts, without having served from them.
-`known_issue_a_removed_set_that_shows_its_removal_passes_off_other_blocks_before_it`, in `crates/chain/tests/chain/epochs.rs`, shows that it takes their headers.
+**What remained.** A former quorum that lied on purpose could show the true handover and then [its own blocks](former-quorum-feeds-lagging-node.md). That fix replaced the check of the peer's handover.
 
 **The script** was adapted in one step: it starts the copies from their own folders, and vouches for them, since copied homes no longer start a chain by themselves.

@@ -9,6 +9,7 @@ use crate::{Error, Result};
 use borsh::BorshDeserialize;
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
+    future::try_join_all,
     stream::{self, BoxStream},
 };
 use std::time::Duration;
@@ -57,6 +58,22 @@ impl Peers {
         Ok(tip)
     }
 
+    /// Asks every peer for its latest sealed block, so that blocks are sought up to the highest. The first to answer
+    /// [`Peers::tip`] may have its own tip from the asker.
+    pub async fn survey(&self) -> Result<()> {
+        let ask = |peer| async move {
+            let (mut tip, answer) = (Tip::default(), self.ask(peer, Request::Tip).await);
+            let checked = self.raise_tip(&mut tip, peer, answer).await;
+            if let Err(Miss::Final(error)) = checked {
+                return Err(error);
+            }
+            self.judge(peer, &checked);
+            self.note_final(tip.sealed.map_or(0, |sealed| sealed.header.height));
+            Ok(())
+        };
+        try_join_all(self.everyone().into_iter().map(ask)).await.map(drop)
+    }
+
     async fn raise_tip(&self, tip: &mut Tip, peer: Peer, answer: Attempt<Response>) -> Attempt<()> {
         let shown = match answer? {
             Response::Tip(shown) => shown,
@@ -81,6 +98,10 @@ impl Peers {
     /// none if more than a third of the peers have nothing later, unless a later height is known to be final.
     pub async fn headers(&self, after: &Header) -> Result<Vec<(Header, Option<Seal>)>> {
         let from = after.height + 1;
+        let end = &self.end_of_epoch(from);
+        if let Some(last) = end {
+            self.trace_back(&last.header, from).await?;
+        }
         // Hundreds may answer together, and one good answer is enough.
         let checking = &futures::lock::Mutex::new(());
         let attempt = |peer| async move {
@@ -88,11 +109,14 @@ impl Peers {
                 Response::Headers(headers) => headers,
                 other => return Err(Miss::of(other, from)),
             };
-            self.check_knows_end(peer, from).await?;
             let _turn = checking.lock().await;
             let (height, ours) = (after.height, after.hash());
             let (sealed, headers) = self.blocking(move |_| (seals_of_run(from, &headers), headers)).await;
             self.check_seals(peer, sealed?, "one of its headers has a bad seal").await?;
+            let headers = match end {
+                Some(last) => self.leading_to(last, headers)?,
+                None => headers,
+            };
             self.note_final(height + headers.len() as u64);
             match &headers[0].0 {
                 first if first.parent == ours => Ok(headers),

@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt, future::try_join, stream};
 use std::path::Path;
 use stepwise_engine::{Runtimes, State};
 use stepwise_state::{Importer, Range, Store};
-use stepwise_types::{Hash, Header, encode, limits::EXPIRY_WINDOW};
+use stepwise_types::{Hash, Header, Height, encode, limits::EXPIRY_WINDOW};
 
 /// The blocks whose receipts are on their way at once. Each may queue behind a peer's chunks.
 const PARALLEL_RECEIPTS: usize = 12;
@@ -159,7 +159,7 @@ impl Peers {
             self.receipts(&header).await.map(|receipts| Recalled { header, body: None, receipts })
         };
         let fetch_all = async {
-            let mut window = self.window_headers(&sealed.header).await?;
+            let mut window = self.window_headers(sealed.header.height, sealed.header.hash()).await?;
             let whole = match depth {
                 Depth::Window => Vec::new(),
                 Depth::Gap => self.recall(&sealed.header).await,
@@ -189,14 +189,15 @@ impl Peers {
         }
     }
 
-    pub(super) async fn window_headers(&self, last: &Header) -> Result<Vec<Header>> {
+    /// The window that ends in the header with this height and hash.
+    pub(super) async fn window_headers(&self, height: Height, hash: Hash) -> Result<Vec<Header>> {
         let attempt = |peer| async move {
-            let headers: Vec<_> = match self.ask(peer, Request::Window(last.height)).await? {
+            let headers: Vec<_> = match self.ask(peer, Request::Window(height)).await? {
                 Response::Headers(headers) => headers.into_iter().map(|(header, _)| header).collect(),
-                other => return Err(Miss::of(other, last.height)),
+                other => return Err(Miss::of(other, height)),
             };
-            let is_window = headers.len() == window_of(last.height).count()
-                && headers.last() == Some(last)
+            let is_window = headers.len() == window_of(height).count()
+                && headers.last().map(Header::hash) == Some(hash)
                 && headers.windows(2).all(|pair| pair[1].parent == pair[0].hash());
             is_window.then_some(headers).ok_or(Miss::False("its headers do not lead to the sealed one"))
         };

@@ -9,7 +9,7 @@ use borsh::BorshDeserialize;
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
 use stepwise_consensus::{Basis, Term};
-use stepwise_types::{Block, Height, api::MAX_RECOVERY_BYTES};
+use stepwise_types::{Block, api::MAX_RECOVERY_BYTES};
 
 /// The most peers that are asked for handovers at once. One honest one is enough.
 const ASKED_PEERS: usize = 16;
@@ -111,23 +111,6 @@ impl Peers {
                 }
                 Err(error) => return Err(error.into()),
             }
-        }
-    }
-
-    /// Checks that a peer knows the handover that ended the epoch of `height`, if it has ended. Old homes of
-    /// validators that have left do not, and seal another history if they are started.
-    pub(super) async fn check_knows_end(&self, peer: Peer, height: Height) -> Attempt<()> {
-        let epochs = self.epochs();
-        let is_end = |it: &&Handover| it.recovery().is_none() && it.last().height >= height;
-        let Some(end) = epochs.handovers().find(is_end) else { return Ok(()) };
-        let request = Request::Handovers { epoch: end.term().epoch - 1, recoveries: u8::MAX };
-        match self.ask(peer, request).await? {
-            Response::Handovers(theirs) => match theirs.first() {
-                Some(theirs) if theirs.last() == end.last() => Ok(()),
-                Some(_) => Err(Miss::False("its epoch ends in another block")),
-                None => Err(Miss::Failed("it does not know that the epoch has ended".to_owned())),
-            },
-            other => Err(Miss::of(other, 0)),
         }
     }
 

@@ -12,6 +12,7 @@ mod flow;
 mod gap;
 mod handovers;
 mod import;
+mod lineage;
 mod offers;
 mod peers;
 mod protocol;

@@ -1,9 +1,9 @@
 //! Putting a question to several peers until one gives an answer that checks out.
 
-use super::{Request, Response, timing::Timing};
+use super::{Request, Response, lineage::Lineages, timing::Timing};
 use crate::{Data, Epochs, Error, Handover, Result};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::BTreeMap,
     sync::{Arc, OnceLock},
@@ -116,6 +116,7 @@ struct Shared {
     learning: Mutex<()>,
     data: OnceLock<Data>,
     standing: Mutex<Standing>,
+    lineages: Mutex<Lineages>,
 }
 
 struct Standing {
@@ -170,6 +171,7 @@ impl Peers {
             learning: Mutex::default(),
             data: OnceLock::new(),
             standing,
+            lineages: Mutex::default(),
         }))
     }
 
@@ -230,6 +232,10 @@ impl Peers {
 
     pub(super) fn final_height(&self) -> Height {
         self.0.standing.lock().final_height
+    }
+
+    pub(super) fn lineages(&self) -> MutexGuard<'_, Lineages> {
+        self.0.lineages.lock()
     }
 
     pub(super) fn genesis(&self) -> &Genesis {
@@ -375,13 +381,14 @@ impl Peers {
         let (count, mut waiting) = (among.len(), among.into_iter());
         let mut running = FuturesUnordered::new();
         let mut asked = Vec::new();
-        let (mut behind, mut pruned, mut reason) = (0, Vec::new(), String::from("there is no peer to ask"));
+        let (mut behind, mut pruned) = (Vec::new(), Vec::new());
+        let mut reason = String::from("there is no peer to ask");
         // The witnesses among those that are behind, and among those that have pruned the block.
         let (mut lacking, mut claims, mut is_slow) = (0, 0, false);
         let searched = self.witnesses().max(ARCHIVE_SEARCH_PEERS);
         while lacking < enough_behind && claims < searched {
             let needed = (enough_behind - lacking).min(searched - claims);
-            let width = (WIDENING * (behind + pruned.len())).min(needed + needed / 2);
+            let width = (WIDENING * (behind.len() + pruned.len())).min(needed + needed / 2);
             let hedge = usize::from(running.len() < HEDGED_PEERS);
             // Silent peers must not use up the width.
             let counted = if std::mem::take(&mut is_slow) { 0 } else { running.len() };
@@ -408,11 +415,12 @@ impl Peers {
                     for &(overtaken, _) in &asked[..position] {
                         self.judge::<T>(overtaken, &Err(Miss::Failed(String::new())));
                     }
+                    self.put_after(peer, &behind);
                     return Ok(Some(answer));
                 }
                 Err(Miss::Final(error)) => return Err(error),
                 Err(Miss::Behind) => {
-                    behind += 1;
+                    behind.push(peer);
                     lacking += usize::from(self.is_witness(peer));
                 }
                 Err(Miss::Pruned(height)) => {
@@ -425,15 +433,23 @@ impl Peers {
         let is_lost = |height: Height| {
             let is_witnessed = match claims {
                 _ if height + SETTLED_BLOCKS <= self.final_height() => lacking + claims >= self.witnesses(),
-                1 if behind > 0 => false,
+                1 if !behind.is_empty() => false,
                 _ => height <= self.final_height() && claims >= self.witnesses(),
             };
-            is_witnessed && (pruned.len() > 1 || behind + 1 == count || self.has_long_been_said(height))
+            is_witnessed && (pruned.len() > 1 || behind.len() + 1 == count || self.has_long_been_said(height))
         };
         match pruned.first() {
             Some(&height) if is_lost(height) => Err(Error::Pruned(height)),
             _ if !exists && lacking >= self.witnesses() => Ok(None),
             _ => Err(Error::Retry(format!("no peer gave a good answer ({reason})"))),
+        }
+    }
+
+    /// Named nodes that lacked what `ahead` gave are asked after it from now on. They may be followers of the asker.
+    fn put_after(&self, ahead: Peer, behind: &[Peer]) {
+        for &peer in behind.iter().filter(|&&peer| self.identity(peer).is_none()) {
+            let strikes = &mut self.0.standing.lock().strikes;
+            strikes[peer] = strikes[peer].max(strikes[ahead].saturating_add(1));
         }
     }
 

@@ -38,7 +38,7 @@ impl Peers {
     async fn recall_into(&self, last: &Header, blocks: &mut Vec<Recalled>) -> Result<()> {
         let (mut oldest, mut bytes) = (last.clone(), 0);
         while oldest.height > 0 {
-            let mut headers = self.window_headers(&oldest).await?;
+            let mut headers = self.window_headers(oldest.height, oldest.hash()).await?;
             // Each window ends with the first block of the one after it.
             if !blocks.is_empty() {
                 headers.pop();

@@ -1,10 +1,14 @@
 //! Whoever has only the genesis document follows changes of validators, and recoveries.
 
 use crate::fixture::{
-    CHAIN, Machine, RUNTIMES, garbling, genesis_folder, honest, operators, peer, simulate, validators,
+    CHAIN, Machine, RUNTIMES, delayed, garbling, genesis_folder, honest, operators, peer, simulate,
+    validators,
 };
 use futures::TryStreamExt;
-use std::sync::{Arc, LazyLock};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 use stepwise_chain::{Data, Epochs, Error, Handover, Options, Peers, Request, Response, Snapshot, Source};
 use stepwise_consensus::{Committee, Keys, Recovery, SignedRecovery};
 use stepwise_engine::Proposal;
@@ -408,22 +412,43 @@ fn the_encoding_is_pinned() {
     assert_eq!(encode(&response), encode(&(9u8, 1u32, 1u8, signed)));
 }
 
+/// The founders' copy of the chain, which parts from the real one at block 1, and which shows the real handovers.
+fn former_quorum(host: &Host, real: &Data, count: Height) -> Arc<dyn Source> {
+    let rival = founded().run().unwrap();
+    let other = rival.state().unwrap().draft().unwrap().propose(0, 999, Vec::new(), Vec::new(), &|| true);
+    let Proposal { block, applied, .. } = other.unwrap();
+    rival.commit(&block, &applied, Some(&seal(&rival.epochs().latest().committee, &block.header))).unwrap();
+    blocks(&rival, count - 1);
+    let shown = Vec::from_iter(real.epochs().handovers().cloned());
+    peer(host, &rival, move |request, response| match request {
+        Request::Handovers { epoch: 0, .. } => Some(Response::Handovers(shown.clone())),
+        _ => Some(response),
+    })
+}
+
 #[test]
-#[should_panic(expected = "known issue: former-quorum-feeds-lagging-node")]
-fn known_issue_a_removed_set_that_shows_its_removal_passes_off_other_blocks_before_it() {
-    let ((_, real), rival) = (after_changes(1), founded().run().unwrap());
-    blocks(&rival, 1);
-    assert_ne!(real.history().header(1).unwrap(), rival.history().header(1).unwrap());
-    let handovers = Vec::from_iter(real.epochs().handovers().cloned());
-    simulate(0, async |host| {
-        let shown = handovers.clone();
-        let liar = peer(host, &rival, move |request, response| match request {
-            Request::Handovers { epoch: 0, .. } => Some(Response::Handovers(shown.clone())),
-            _ => Some(response),
+fn a_removed_set_that_shows_its_removal_passes_off_no_block_and_no_state_before_it() {
+    for length in [0, 3 * stepwise_types::limits::EXPIRY_WINDOW + 7] {
+        let real = founded().run().unwrap();
+        blocks(&real, length);
+        approach_a_change(&real);
+        blocks(&real, 3);
+        let (handovers, tip) = (Vec::from_iter(real.epochs().handovers().cloned()), real.sealed().unwrap());
+        let truth =
+            Vec::from_iter((1..=tip.header.height).map(|it| real.history().header(it).unwrap().unwrap()));
+        simulate(0, async |host| {
+            let liar = former_quorum(host, &real, length + 2);
+            let alone = peers(host, [liar.clone()]);
+            alone.learn(&handovers).unwrap();
+            assert!(matches!(alone.headers(&first_header()).await, Err(Error::Retry(_))));
+            let synced = alone.sync(&Machine::default().run().unwrap(), &|_| {}).await;
+            assert!(matches!(synced, Err(Error::Retry(_))));
+
+            let slow = delayed(host, &real, Duration::from_millis(50), Box::new(|_, it| Some(it)));
+            let both = peers(host, [liar.clone(), liar, slow]);
+            both.learn(&handovers).unwrap();
+            let taken = both.blocks(first_header()).map_ok(|(block, _)| block.header);
+            assert_eq!(taken.try_collect::<Vec<_>>().await.unwrap(), truth);
         });
-        let lagging = peers(host, [liar]);
-        lagging.learn(&handovers).unwrap();
-        let taken = lagging.headers(&first_header()).await.unwrap_or_default();
-        assert!(taken.is_empty(), "known issue: former-quorum-feeds-lagging-node");
-    });
+    }
 }

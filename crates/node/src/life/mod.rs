@@ -63,6 +63,7 @@ impl Node {
                     together!(
                         self.keep_up(&data, &peers, self.tick()),
                         self.watch_tip(&peers),
+                        self.survey_upstream(&peers, upstream.len()),
                         self.sweep_ahead(),
                         self.relay(&upstream),
                         self.prepare_upgrades(None),

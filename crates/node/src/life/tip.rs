@@ -96,6 +96,16 @@ impl Node {
         }
     }
 
+    /// Keeps a follower from waiting on an upstream node that is itself waiting, while another has blocks.
+    pub(super) async fn survey_upstream(&self, peers: &Peers, count: usize) -> Infallible {
+        if count > 1 {
+            while peers.survey().await.map_err(|error| self.stop_for(error)).is_ok() {
+                self.host.sleep(self.block_time()).await;
+            }
+        }
+        std::future::pending().await
+    }
+
     /// Notes that a height is final.
     pub(super) fn hear(&self, height: Height) {
         let mut condition = self.condition.lock();

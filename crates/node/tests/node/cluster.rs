@@ -107,6 +107,8 @@ impl Folders {
 pub struct Settings {
     /// The sites that a follower reads from. A validator has none.
     pub upstream: Vec<usize>,
+    /// How much later its answers reach a follower.
+    pub distance: Duration,
     pub peers: BTreeMap<PublicKey, String>,
     /// Where a validator says that it has moved to.
     pub address: Option<String>,
@@ -277,6 +279,7 @@ impl Cluster {
                     running: self.sites[index].running.clone(),
                     is_unready: self.is_unready.clone(),
                     host: host.clone(),
+                    distance: self.sites[index].settings.distance,
                     fetch_time: self.fetch_time.clone(),
                     is_silent: if index == 0 { self.is_silent.clone() } else { Arc::default() },
                 };
@@ -457,6 +460,7 @@ pub fn transfer(from: &str, to: &str, amount: u64) -> Value {
 struct Direct {
     running: Arc<Mutex<Option<Node>>>,
     host: Host,
+    distance: Duration,
     fetch_time: Arc<Mutex<Duration>>,
     is_silent: Arc<Mutex<bool>>,
     is_unready: Arc<Mutex<bool>>,
@@ -464,6 +468,9 @@ struct Direct {
 
 impl Direct {
     async fn node(&self) -> Result<Node, SourceError> {
+        if !self.distance.is_zero() {
+            self.host.sleep(self.distance).await;
+        }
         if *self.is_silent.lock() {
             self.host.sleep(Duration::from_secs(10)).await;
             return Err(SourceError("it timed out".to_owned()));

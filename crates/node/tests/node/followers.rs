@@ -86,6 +86,33 @@ fn a_silent_upstream_node_holds_up_no_payment() {
     });
 }
 
+#[test]
+fn two_followers_that_list_each_other_keep_up_with_a_validator_that_was_away() {
+    simulate(6, async |cluster| {
+        cluster.sites[0].settings.distance = Duration::from_millis(20);
+        let pair = [(); 2].map(|()| cluster.add(Folders::default()));
+        for (follower, other) in [(pair[0], pair[1]), (pair[1], pair[0])] {
+            cluster.sites[follower].settings.upstream = vec![other, 0];
+            cluster.start(follower).await;
+        }
+        for away in [1, 3, 60] {
+            cluster.reach(cluster.height(1).unwrap() + 2, &pair).await;
+            cluster.crash(0).await;
+            cluster.pass(away * BLOCK_TIME).await;
+            cluster.start(0).await;
+            cluster.reach(cluster.height(1).unwrap() + 3, &[0]).await;
+            for _ in 0..60 {
+                let height = cluster.height(0).unwrap();
+                cluster.pass(BLOCK_TIME / 2).await;
+                assert!(
+                    pair.iter().all(|&it| cluster.height(it) >= Some(height)),
+                    "after {away} blocks away"
+                );
+            }
+        }
+    });
+}
+
 /// Gives stopped node 0 one more sealed block, which runs a transfer and also loses account "a7".
 fn seal_a_wrong_block(cluster: &mut Cluster) -> Height {
     let Storage { disks, options, runtimes, .. } = cluster.sites[0].folders.storage();

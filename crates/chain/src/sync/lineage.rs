@@ -1,0 +1,70 @@
+//! Telling the blocks of an epoch that has ended from others that its validators could seal afterwards.
+//!
+//! A handover names the epoch's last block, and each header names its parent. Only that chain is trusted.
+
+use super::{Peers, Sealed, peers::Miss};
+use crate::{Error, Handover, Result};
+use std::collections::BTreeMap;
+use stepwise_types::{Hash, Header, Height, Seal, limits::EXPIRY_WINDOW};
+
+/// For the last height of each ended epoch, the hashes of its headers from there backwards, as far as they are known.
+pub(super) type Lineages = BTreeMap<Height, Vec<Hash>>;
+
+impl Peers {
+    /// The last block of the epoch of `height`, if that has ended.
+    pub(super) fn end_of_epoch(&self, height: Height) -> Option<Sealed> {
+        self.epochs().handovers().find_map(|handover| match handover {
+            Handover::Epoch { last, .. } if last.header.height >= height => Some(last.clone()),
+            _ => None,
+        })
+    }
+
+    /// Follows the parents of an epoch's `last` block down to `from`. It goes on from where an earlier call stopped.
+    pub(super) async fn trace_back(&self, last: &Header, from: Height) -> Result<()> {
+        let end = last.height;
+        loop {
+            let (top, hash) = {
+                let mut lineages = self.lineages();
+                lineages.retain(|end, _| *end >= from);
+                let hashes = lineages.entry(end).or_insert_with(|| vec![last.hash(), last.parent]);
+                let Some(oldest) = end.checked_sub(hashes.len() as u64 - 1).filter(|it| *it > from) else {
+                    return Ok(());
+                };
+                // A peer may hold nothing before `from`.
+                let top = oldest.max(from + EXPIRY_WINDOW - 1).min(end);
+                (top, hashes[(end - top) as usize])
+            };
+            let window = self.window_headers(top, hash).await.map_err(|error| match error {
+                Error::Pruned(_) => Error::Pruned(from),
+                error => error,
+            })?;
+            if let Some(hashes) = self.lineages().get_mut(&end) {
+                for header in window.iter().rev() {
+                    if end - header.height + 1 == hashes.len() as u64 {
+                        hashes.push(header.parent);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The part of a linked run that lies in the epoch which `last` ends, if it leads there.
+    pub(super) fn leading_to(
+        &self,
+        last: &Sealed,
+        mut run: Vec<(Header, Option<Seal>)>,
+    ) -> std::result::Result<Vec<(Header, Option<Seal>)>, Miss> {
+        let end = last.header.height;
+        run.retain(|(header, _)| header.height <= end);
+        let (header, seal) = run.last_mut().expect("the run begins in the epoch");
+        let known = self.lineages().get(&end).and_then(|it| it.get((end - header.height) as usize).copied());
+        match known {
+            Some(hash) if hash == header.hash() => {
+                seal.get_or_insert_with(|| last.seal.clone());
+                Ok(run)
+            }
+            Some(_) => Err(Miss::False("its blocks do not lead to the last of their epoch")),
+            None => Err(Miss::Failed("a later epoch's blocks were asked for meanwhile".to_owned())),
+        }
+    }
+}
