@@ -4,13 +4,15 @@
 //! at or after F. The node's own history is pruned as usual, and reads fall back on these.
 
 use crate::{
-    Disks, Epochs, Error, History, Result, Retention,
+    Disks, Epochs, Error, Handover, History, Result, Retention,
     snapshot::{Writer, is_finished},
 };
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
 };
+use stepwise_consensus::Term;
 use stepwise_engine::State;
 use stepwise_state::{OsDisk, Store};
 use stepwise_types::Height;
@@ -18,23 +20,24 @@ use stepwise_types::Height;
 /// The archives of one node.
 pub struct Archive {
     dir: PathBuf,
-    /// Those that have not reached F, with the height of their snapshot.
-    growing: Vec<(Height, History)>,
+    /// Each, by the height of its snapshot.
+    kept: BTreeMap<Height, History>,
+    /// Those of the node's own chain, and whether each wants later blocks.
+    attached: BTreeMap<Height, bool>,
+    /// The latest term that was known when they were compared with the chain.
+    reviewed: Option<Term>,
 }
 
 impl Archive {
-    /// Opens the archives in `dir` and attaches them to the node's history.
-    pub fn open(dir: &Path, history: &History) -> Result<Self> {
+    /// Opens the archives in `dir`. Nothing reads them before [`Archive::review`].
+    pub fn open(dir: &Path) -> Result<Self> {
         OsDisk::create_folder(dir)?;
-        let mut heights = Vec::new();
+        let mut archive =
+            Self { dir: dir.to_owned(), kept: BTreeMap::new(), attached: BTreeMap::new(), reviewed: None };
         for entry in fs::read_dir(dir)? {
-            heights.extend(entry?.file_name().to_str().and_then(|name| name.parse::<Height>().ok()));
-        }
-        heights.sort_unstable();
-        let mut archive = Self { dir: dir.to_owned(), growing: Vec::new() };
-        for height in heights {
-            if is_finished(&archive.folder(height)) {
-                archive.attach(height, history)?;
+            let height = entry?.file_name().to_str().and_then(|name| name.parse().ok());
+            if let Some(height) = height.filter(|height| is_finished(&archive.folder(*height))) {
+                archive.load(height)?;
             }
         }
         Ok(archive)
@@ -44,11 +47,29 @@ impl Archive {
         self.dir.join(height.to_string())
     }
 
-    fn attach(&mut self, height: Height, history: &History) -> Result<()> {
-        let kept = History::open(Disks::existing(&self.folder(height)).history, Retention::default())
-            .map_err(Error::in_archive)?;
-        history.attach(kept.clone());
-        self.growing.push((height, kept));
+    fn load(&mut self, height: Height) -> Result<()> {
+        let kept = History::open(Disks::existing(&self.folder(height)).history, Retention::default());
+        self.kept.insert(height, kept.map_err(Error::in_archive)?);
+        Ok(())
+    }
+
+    /// Lets `history` fall back on the archives that are of its chain. Archives outlive a restore, so one may hold
+    /// blocks that a recovery gave up.
+    pub fn review(&mut self, history: &History, epochs: &Epochs) -> Result<()> {
+        self.attached.clear();
+        for (&height, kept) in &self.kept {
+            if belongs(kept, history, epochs)? {
+                self.attached.insert(height, true);
+            } else {
+                let folder = self.folder(height);
+                tracing::warn!(
+                    ?folder,
+                    "an archive is not served: its blocks are not known to be this chain's"
+                );
+            }
+        }
+        history.attach(self.attached.keys().map(|height| self.kept[height].clone()).collect());
+        self.reviewed = Some(epochs.term());
         Ok(())
     }
 
@@ -61,24 +82,55 @@ impl Archive {
         history: &History,
         epochs: &Epochs,
     ) -> Result<()> {
-        let folder = self.folder(parent.height());
-        if parent.system().layout == child.system().layout || is_finished(&folder) {
+        if self.reviewed != Some(epochs.term()) {
+            self.review(history, epochs)?;
+        }
+        let (height, folder) = (parent.height(), self.folder(parent.height()));
+        if parent.system().layout == child.system().layout {
             return Ok(());
         }
-        tracing::info!(height = parent.height(), "archiving the state before the migration");
+        if let Some(kept) = self.kept.get(&height).cloned() {
+            if belongs(&kept, history, epochs)? {
+                return self.review(history, epochs);
+            }
+            let mut free = (1..).map(|number| self.dir.join(format!("{height}.rival-{number}")));
+            fs::rename(&folder, free.find(|name| !name.exists()).expect("the names never end"))?;
+            self.kept.remove(&height);
+        }
+        tracing::info!(height, "archiving the state before the migration");
         Writer::copying(&folder, store)?.finish_copy(parent, history, epochs)?;
-        self.attach(parent.height(), history)
+        self.load(height)?;
+        self.review(history, epochs)
     }
 
     /// Copies the blocks that the growing archives lack.
     pub fn keep_blocks(&mut self, history: &History) -> Result<()> {
-        for (start, kept) in std::mem::take(&mut self.growing) {
-            if extend(start, &kept, history)? {
-                self.growing.push((start, kept));
-            }
+        for (start, is_growing) in self.attached.iter_mut().filter(|(_, is_growing)| **is_growing) {
+            *is_growing = extend(*start, &self.kept[start], history)?;
         }
         Ok(())
     }
+}
+
+/// Whether the node's own blocks, or else a seal, show that an archive's last block is on its chain.
+fn belongs(kept: &History, history: &History, epochs: &Epochs) -> Result<bool> {
+    let archived = |height| kept.header_and_seal(height).map_err(Error::in_archive);
+    let heights = kept.heights();
+    let Some(last) = heights.clone().next_back() else { return Ok(false) };
+    let shared = last.min(history.last().unwrap_or(0));
+    match (history.own_header(shared)?, archived(shared)?) {
+        (Some(ours), Some((theirs, _))) if ours != theirs => return Ok(false),
+        (Some(_), Some(_)) if shared == last => return Ok(true),
+        _ => {}
+    }
+    for height in heights.rev() {
+        if let Some((header, Some(seal))) = archived(height)? {
+            let mut recoveries = epochs.handovers().filter_map(Handover::recovery);
+            let is_fenced = recoveries.any(|signed| (height..last).contains(&signed.recovery.end()));
+            return Ok(!is_fenced && epochs.verify(&header, &seal));
+        }
+    }
+    Ok(false)
 }
 
 /// Brings one archive up to date, and says whether it wants later blocks.

@@ -4,7 +4,7 @@
 //! are durable. While it exists, the node has no state. The marker says whether the state folder holds
 //! leftovers or a download that can be resumed, and whether the history stays. Only a restore replaces that.
 
-use super::{Data, Leases, reached};
+use super::{Data, Leases, archive::Archive, reached};
 use crate::{
     Disks, Epochs, Error, Handover, History, Result, Snapshot,
     disks::{commit_state, holds, read_record, resume_download, wipe},
@@ -136,7 +136,7 @@ impl Data {
     }
 
     fn install(&self, snapshot: &Snapshot, founding: bool) -> Result<State> {
-        let _writing = self.0.archive.lock();
+        let mut archive = self.0.archive.lock();
         let epochs = if founding { self.epochs() } else { self.epochs_with(snapshot)? };
         if snapshot.finality().is_some_and(|it| !founding && !epochs.verify(&it.header, &it.seal)) {
             return Err(Error::Refused(
@@ -154,7 +154,7 @@ impl Data {
         } else {
             self.0.history.copy_window(snapshot.history(), snapshot.state().height())?;
         }
-        self.publish(store)
+        self.publish(store, &mut archive)
     }
 
     /// Gives up the state, and returns the store to download into. What it holds of the
@@ -181,13 +181,14 @@ impl Data {
     /// Ends a download whose state and window are durable, and runs any later blocks that the history holds.
     pub(crate) fn finish_download(&self, store: Store) -> Result<State> {
         let mut archive = self.0.archive.lock();
-        self.publish(store)?;
+        self.publish(store, &mut archive)?;
         self.replay(&mut archive)?;
         Ok(self.current()?.state)
     }
 
-    fn publish(&self, store: Store) -> Result<State> {
+    fn publish(&self, store: Store, archive: &mut Option<Archive>) -> Result<State> {
         let current = self.load(store)?;
+        self.review(archive)?;
         self.0.disks.history.remove(MARKER)?;
         self.0.disks.history.sync()?;
         Ok(self.0.current.write().insert(current).state.clone())

@@ -92,7 +92,7 @@ impl Data {
         let lock = disks.lock()?;
         let has_state = install::recover(&disks)?;
         let history = History::open(disks.history.clone(), options.retention)?;
-        let archive = options.archive.map(|dir| Archive::open(&dir, &history)).transpose()?;
+        let archive = options.archive.map(|dir| Archive::open(&dir)).transpose()?;
         let data = Self(Arc::new(Shared {
             discarded: Mutex::new(if has_state { disks.discarded() } else { disks.reached() }?),
             epochs: RwLock::new(Epochs::load(&*disks.history, genesis)?),
@@ -106,6 +106,7 @@ impl Data {
             _lock: lock,
         }));
         data.forget_fenced();
+        data.review(&mut data.0.archive.lock())?;
         if has_state {
             let current = data.load(Store::open(data.0.disks.state.clone())?)?;
             *data.0.current.write() = Some(current);
@@ -139,6 +140,10 @@ impl Data {
         self.keep_epochs(epochs.map_err(Error::into_damage)?)?;
         current.advance(state, seal);
         Ok(current)
+    }
+
+    fn review(&self, archive: &mut Option<Archive>) -> Result<()> {
+        archive.as_mut().map_or(Ok(()), |archive| archive.review(&self.0.history, &self.epochs()))
     }
 
     fn replay(&self, archive: &mut Option<Archive>) -> Result<()> {

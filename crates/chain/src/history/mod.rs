@@ -279,7 +279,34 @@ impl History {
         self.record(height, Kind::Receipts)
     }
 
+    /// The header at `height`, unless only an archive has it.
+    pub(crate) fn own_header(&self, height: Height) -> Result<Option<Header>> {
+        let decode = |bytes: Vec<u8>| decode::<(Header, Option<Seal>)>(&bytes, height);
+        Ok(self.own_record(height, Kind::Headers)?.map(decode).transpose()?.map(|(header, _)| header))
+    }
+
     fn record(&self, height: Height, kind: Kind) -> Result<Option<Vec<u8>>> {
+        if let Some(payload) = self.own_record(height, kind)? {
+            return Ok(Some(payload));
+        }
+        let archives = self.0.archives.read().clone();
+        for archive in archives {
+            match archive.present_record(height, kind) {
+                Ok(Some(payload)) if self.fits(height, kind, &payload)? => return Ok(Some(payload)),
+                Ok(_) => {}
+                // No state needs it, so no client's request may halt the node.
+                Err(Error::Damaged(reason)) => {
+                    tracing::error!(
+                        "in an archive, {reason}, so that block counts as pruned; check the disk"
+                    );
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    fn own_record(&self, height: Height, kind: Kind) -> Result<Option<Vec<u8>>> {
         let is_old = || height.saturating_add(RECENT_BLOCKS) < self.heights().end;
         match self.present_record(height, kind) {
             Ok(None) => {}
@@ -296,9 +323,7 @@ impl History {
         {
             return Ok(Some(payload));
         }
-        let archives = self.0.archives.read().clone();
-        let archived = archives.iter().find_map(|archive| archive.present_record(height, kind).transpose());
-        archived.transpose().map_err(Error::in_archive)
+        Ok(None)
     }
 
     fn present_record(&self, height: Height, kind: Kind) -> Result<Option<Vec<u8>>> {
@@ -475,9 +500,9 @@ impl History {
         Ok(())
     }
 
-    /// Lets reads fall back on `archive`.
-    pub(crate) fn attach(&self, archive: History) {
-        self.0.archives.write().push(archive);
+    /// Lets reads fall back on `archives`, and on no others.
+    pub(crate) fn attach(&self, archives: Vec<History>) {
+        *self.0.archives.write() = archives;
     }
 }
 

@@ -1,8 +1,11 @@
 //! An archive keeps H-1 to F while the rest is pruned.
 
-use crate::fixture::{CHAIN, H, LAST, Machine, RUNTIMES, advance, assert_state, saved};
+use crate::{
+    epochs::{GENESIS, recovery},
+    fixture::{CHAIN, H, LAST, Machine, RUNTIMES, advance, assert_state, genesis_folder, saved, validators},
+};
 use std::path::Path;
-use stepwise_chain::{Data, Error, Options, Retention, Snapshot};
+use stepwise_chain::{Data, Error, Handover, Options, Retention, Snapshot};
 use tempfile::TempDir;
 
 fn options(dir: &Path) -> Options {
@@ -48,6 +51,57 @@ fn a_damaged_archive_is_no_reason_to_discard_the_state() {
     advance(&machine.open_with(options(dir.path())).unwrap(), H + 1).unwrap();
     std::fs::write(dir.path().join(format!("{}/history/bodies-{H:020}.log", H - 1)), "").unwrap();
     assert!(matches!(machine.open_with(options(dir.path())), Err(Error::Fault(_))));
+}
+
+#[test]
+fn a_flipped_bit_in_an_archive_makes_its_block_pruned() {
+    let dir = TempDir::new().unwrap();
+    let data = Machine::at(H - 1).open_with(options(dir.path())).unwrap();
+    advance(&data, LAST).unwrap();
+    let file = dir.path().join(format!("{}/history/bodies-{H:020}.log", H - 1));
+    let (mut bytes, body) = (std::fs::read(&file).unwrap(), stepwise_types::encode(&CHAIN.block(H).0.body));
+    let start = bytes.windows(body.len()).position(|window| window == body).unwrap();
+    bytes[start + body.len() / 2] ^= 1;
+    std::fs::write(file, bytes).unwrap();
+    assert_eq!(data.history().block(H).unwrap(), None);
+    assert_eq!(data.history().block(H + 1).unwrap().as_ref(), Some(&CHAIN.block(H + 1).0));
+}
+
+#[test]
+fn an_archive_of_another_chain_is_not_served() {
+    let dir = TempDir::new().unwrap();
+    advance(&Machine::at(H - 1).open_with(options(dir.path())).unwrap(), LAST).unwrap();
+    let other =
+        Data::open(Machine::default().disks(), &GENESIS, RUNTIMES.clone(), options(dir.path())).unwrap();
+    other.found(&genesis_folder().1).unwrap();
+    assert_eq!(other.history().header(H).unwrap(), None);
+}
+
+#[test]
+fn blocks_that_a_recovery_gave_up_are_not_served_and_the_migration_is_archived_anew() {
+    // The archive ends with a sealed block, or with one whose child sealed it.
+    for (end, reached) in [(H - 3, H + 1), (H + 1, H + 2)] {
+        let dir = TempDir::new().unwrap();
+        advance(&Machine::at(H - 1).open_with(options(dir.path())).unwrap(), reached).unwrap();
+        let machine = Machine::at(end);
+        let data = machine.open_with(options(dir.path())).unwrap();
+        assert!(data.history().block(reached).unwrap().is_some());
+        data.adopt(&[Handover::Recovery(recovery(&data, &[]).into())], || Ok(())).unwrap();
+        for height in end + 1..=H + 3 {
+            let draft = data.state().unwrap().draft().unwrap();
+            let next = draft.propose(0, height, Vec::new(), Vec::new(), &|| true).unwrap();
+            let seal = data.epochs().latest().committee.seal(&validators(), &next.block.header).unwrap();
+            data.commit(&next.block, &next.applied, Some(&seal)).unwrap();
+            assert_eq!(data.history().block(height + 1).unwrap(), None);
+        }
+        drop(data);
+        let data = machine.open_with(options(dir.path())).unwrap();
+        if end < H {
+            let anew = Snapshot::open(dir.path().join((H - 1).to_string()), RUNTIMES.clone()).unwrap();
+            assert_eq!(anew.history().header(H + 3).unwrap().as_ref(), Some(data.state().unwrap().header()));
+            assert!(dir.path().join(format!("{}.rival-1/snapshot.json", H - 1)).exists());
+        }
+    }
 }
 
 #[test]
