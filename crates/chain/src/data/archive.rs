@@ -98,7 +98,17 @@ impl Archive {
             self.kept.remove(&height);
         }
         tracing::info!(height, "archiving the state before the migration");
-        Writer::copying(&folder, store)?.finish_copy(parent, history, epochs)?;
+        let copy = Writer::copying(&folder, store)?;
+        if let Err(error) = copy.store().audit() {
+            tracing::error!(
+                height,
+                "the state cannot be archived, so an audit needs an earlier snapshot: {error}"
+            );
+            drop(copy);
+            fs::remove_dir_all(&folder)?;
+            return Err(error.into());
+        }
+        copy.finish_copy(parent, history, epochs)?;
         self.load(height)?;
         self.review(history, epochs)
     }

@@ -6,6 +6,7 @@ use crate::{
 };
 use std::path::Path;
 use stepwise_chain::{Data, Error, Handover, Options, Retention, Snapshot};
+use stepwise_state::Disk;
 use tempfile::TempDir;
 
 fn options(dir: &Path) -> Options {
@@ -65,6 +66,20 @@ fn a_flipped_bit_in_an_archive_makes_its_block_pruned() {
     std::fs::write(file, bytes).unwrap();
     assert_eq!(data.history().block(H).unwrap(), None);
     assert_eq!(data.history().block(H + 1).unwrap().as_ref(), Some(&CHAIN.block(H + 1).0));
+}
+
+#[test]
+fn a_damaged_state_is_not_archived() {
+    let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 1));
+    let data = machine.open_with(options(dir.path())).unwrap();
+    let (block, seal) = CHAIN.block(H);
+    let applied = data.state().unwrap().draft().unwrap().apply(block).unwrap();
+    for name in machine.state.list().unwrap().iter().filter(|name| name.ends_with(".segment")) {
+        let bytes = machine.state.read(name).unwrap().len() as u64;
+        (bytes / 2..bytes).step_by(1000).for_each(|offset| assert!(machine.state.flip(name, offset)));
+    }
+    assert!(matches!(data.commit(block, &applied, seal.as_ref()), Err(Error::Damaged(_))));
+    assert!(!dir.path().join((H - 1).to_string()).exists());
 }
 
 #[test]
