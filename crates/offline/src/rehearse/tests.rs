@@ -393,6 +393,19 @@ fn counts_that_a_fold_adds_must_match_its_rows() {
     assert!(!report.passed && report.changes["hold_counts-miscounted"].count == 7, "{report}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_counts_of_an_account_that_a_repair_converts_must_match_its_rows() {
+    let mut chain = Chain::on_v2();
+    chain.authorize(&module("faulty/marrow-v3-key-zero"));
+    chain.sweep();
+    let snapshot = chain.save().await;
+    let options = RehearseOptions { rate: 0, ..options() };
+    let right = rehearse(&snapshot, &module("faulty/marrow-v3-repair"), &options).unwrap();
+    assert!(right.passed, "{right}");
+    let wrong = rehearse(&snapshot, &module("faulty/marrow-v3-half"), &options).unwrap();
+    assert!(!wrong.passed && wrong.changes["hold_counts-miscounted"].count == 1, "{wrong}");
+}
+
 /// The query `currency` is new in v2, and here its answer lacks a field that clients need.
 #[test]
 #[should_panic(expected = "known issue: rehearse-passes-wrong-additions")]

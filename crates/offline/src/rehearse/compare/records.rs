@@ -55,7 +55,7 @@ impl Comparison<'_> {
         let original = currency_query(ORIGINAL_CURRENCY);
         let has_currencies = questions::is_known(old, &original)?;
         let has_counts = questions::is_known(old, &questions::hold_counts("any"))?;
-        let adds_counts = !has_counts && questions::is_known(new, &questions::hold_counts("any"))?;
+        let gives_counts = questions::is_known(new, &questions::hold_counts("any"))?;
         if has_currencies {
             let item = || format!("query of currency {ORIGINAL_CURRENCY}");
             self.judge("currency", SETTINGS, item, answer(old, &original)?, answer(new, &original)?);
@@ -73,12 +73,15 @@ impl Comparison<'_> {
                     continue;
                 }
                 let account = is.opened.account.to_owned();
-                if has_counts {
-                    let request = questions::hold_counts(&account);
+                let request = questions::hold_counts(&account);
+                let counts = has_counts.then(|| was.ask(&request)).transpose()?;
+                // The code of the old layout speaks for a parked account, and may lack the query.
+                if let Some(counts) =
+                    counts.filter(|it| !(was.opened.is_parked && matches!(it, Some(Err(_)))))
+                {
                     let item = || "query of its hold counts".to_owned();
-                    found.judge("hold_counts", &account, item, was.ask(&request)?, is.ask(&request)?);
-                }
-                if adds_counts && folds {
+                    found.judge("hold_counts", &account, item, counts, is.ask(&request)?);
+                } else if gives_counts && folds {
                     found.right_counts(&account, &mut is)?;
                 }
                 if let Some(Some(whole)) = widened.get(index) {
