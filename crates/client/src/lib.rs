@@ -11,6 +11,7 @@ pub mod governance;
 pub mod keys;
 mod nodes;
 mod proof;
+mod same_json;
 mod sending;
 mod source;
 mod witnesses;

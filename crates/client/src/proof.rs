@@ -1,5 +1,6 @@
 //! Checking a proven read from the genesis document, trusting no node.
 
+use crate::same_json::same_json;
 use std::sync::{Arc, Mutex, PoisonError};
 use stepwise_chain::Epochs;
 use stepwise_engine::{Runtimes, check_query};
@@ -58,8 +59,7 @@ impl Verifier {
             return Err(FalseProof(format!("the validators of {chain_id} did not seal this block {height}")));
         }
         let answer = check_query(&self.runtimes, &self.genesis, header, query, proof).map_err(FalseProof)?;
-        // Compared as text, since parsers differ on large numbers and repeated fields.
-        if without_spacing(&answer).ne(without_spacing(result.get())) {
+        if !same_json(&answer, result.get()) {
             return Err(FalseProof(format!("the proof shows another result: {answer}")));
         }
         Ok(())
@@ -68,24 +68,5 @@ impl Verifier {
     /// The compiled modules of the proofs that it has checked.
     pub fn runtimes(&self) -> &Runtimes {
         &self.runtimes
-    }
-}
-
-/// The bytes of valid JSON text, without what a pretty-printer adds.
-fn without_spacing(json: &str) -> impl Iterator<Item = u8> {
-    let (mut in_string, mut is_escaped) = (false, false);
-    json.bytes().filter(move |&byte| {
-        in_string ^= byte == b'"' && !is_escaped;
-        is_escaped = byte == b'\\' && !is_escaped;
-        in_string || !byte.is_ascii_whitespace()
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn spacing_counts_only_inside_strings() {
-        let text = super::without_spacing("{ \"a \\\" b\\\\\" :\n [1, \" \"] }").collect();
-        assert_eq!(String::from_utf8(text).unwrap(), r#"{"a \" b\\":[1," "]}"#);
     }
 }
