@@ -79,6 +79,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 |---|---|
 | [accept-loss-cannot-pass-lost-blocks.md](accept-loss-cannot-pass-lost-blocks.md) | Accepting a loss did not get past blocks that were gone |
 | [apply-to-follower-exits-0.md](apply-to-follower-exits-0.md) | A recovery applied to a follower reached no validator |
+| [archive-copies-damage.md](archive-copies-damage.md) | A follower archived a damaged state in silence |
+| [archive-damage-halts-follower.md](archive-damage-halts-follower.md) | A read of a damaged archive halted its follower |
+| [archive-serves-lost-branch.md](archive-serves-lost-branch.md) | An archive served blocks that a recovery had given up |
 | [archive-unusable-after-next-upgrade.md](archive-unusable-after-next-upgrade.md) | An archive could not be audited after the next upgrade |
 | [array-429-after-taken.md](array-429-after-taken.md) | An array got 429 after its payment was taken |
 | [backups-from-before-growth-fork.md](backups-from-before-growth-fork.md) | Founders put back to before a growth forked the chain |
@@ -100,8 +103,12 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [draft-ignores-certificate.md](draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
 | [failed-writes-end-the-process.md](failed-writes-end-the-process.md) | Writes that failed for a few seconds ended the node's process |
 | [false-handover-crashes-follower.md](false-handover-crashes-follower.md) | A false handover aborted whoever checked it |
+| [feed-skips-after-accepted-loss.md](feed-skips-after-accepted-loss.md) | After an accepted loss, the feed skipped later payments |
+| [feed-skips-on-successor.md](feed-skips-on-successor.md) | The feed skipped a successor chain's first blocks |
 | [fold-runs-waiting-calls-out-of-order.md](fold-runs-waiting-calls-out-of-order.md) | With over 64 large accounts awaited, calls ran out of order |
+| [follower-pair-freezes.md](follower-pair-freezes.md) | Two followers that listed each other froze |
 | [follower-serves-far-behind.md](follower-serves-far-behind.md) | A follower served without bound behind an upstream node that said `syncing` |
+| [former-quorum-feeds-lagging-node.md](former-quorum-feeds-lagging-node.md) | Removed validators could feed their own blocks to a node that knew of their removal |
 | [former-quorum-halts-follower.md](former-quorum-halts-follower.md) | Removed validators halted a follower that had seen their removal |
 | [founding-on-damaged-genesis.md](founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |
 | [from-snapshot-drops-correction.md](from-snapshot-drops-correction.md) | A successor chain dropped an unfinished correction |
@@ -134,7 +141,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [lacks-protocol-aborts-in-migration.md](lacks-protocol-aborts-in-migration.md) | In a migration, a node that lacked the next protocol aborted |
 | [lagging-node-false-exit-3.md](lagging-node-false-exit-3.md) | Uploads and corrections exited with 3 on a lagging node's word |
 | [lagging-node-false-success.md](lagging-node-false-success.md) | A hold through a lagging node reported success and held nothing |
-| [lagging-validator-runs-out-of-files.md](lagging-validator-runs-out-of-files.md) | A validator that lags keeps every block of the lag in consensus's storage |
+| [lagging-validator-runs-out-of-files.md](lagging-validator-runs-out-of-files.md) | A validator that lagged kept every block of the lag in consensus's storage |
 | [last-block-without-seal.md](last-block-without-seal.md) | A crash of all at an epoch's last block left the chain stopped |
 | [leading-zeros-run-out-of-gas.md](leading-zeros-run-out-of-gas.md) | An amount with 100,000 leading zeros was admitted, and failed with an unlisted error |
 | [leavers-hold-last-block.md](leavers-hold-last-block.md) | The next roster hung up on the only holders of an epoch's last blocks |
@@ -170,10 +177,12 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [python-one-liar-fakes-rejected.md](python-one-liar-fakes-rejected.md) | One lying URL of four made the Python client say `Rejected` |
 | [python-reads-another-chain.md](python-reads-another-chain.md) | The Python client used a node of another chain |
 | [python-search-stuck-on-dead-url.md](python-search-stuck-on-dead-url.md) | One dead URL kept the Python client from finding an old payment |
+| [ready-strict-after-restart.md](ready-strict-after-restart.md) | `node ready` failed a node for one late block after a restart |
 | [refused-recovery-halts-all.md](refused-recovery-halts-all.md) | A refused recovery halted every validator |
 | [rehearse-counts-non-members.md](rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
 | [rehearse-ignores-error-text.md](rehearse-ignores-error-text.md) | `rehearse` passed a module that changes an error's text |
 | [rehearse-on-archive-compares-new-with-new.md](rehearse-on-archive-compares-new-with-new.md) | On a snapshot of H-1, `rehearse` took the pending module for the old code |
+| [rehearse-passes-miscounting-repair.md](rehearse-passes-miscounting-repair.md) | In a fold, `rehearse` failed the right repair and then passed a wrong one |
 | [rehearse-passes-wrong-additions.md](rehearse-passes-wrong-additions.md) | `rehearse` passes wrong data that only the new code has |
 | [rehearse-recorded-empty-first-block.md](rehearse-recorded-empty-first-block.md) | `rehearse --recorded` compared no call if the first block was empty |
 | [rehearse-reports-false-damage.md](rehearse-reports-false-damage.md) | `rehearse` reported damage on an intact small ledger |
@@ -193,6 +202,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [restored-peers-make-holder-erase.md](restored-peers-make-holder-erase.md) | The only holder of some blocks erased them on its peers' word |
 | [resumed-save-keeps-damage.md](resumed-save-keeps-damage.md) | A resumed `snapshot save` kept damaged pages |
 | [reused-hold-id.md](reused-hold-id.md) | A correction rewrote a new hold that had a released one's id |
+| [rewritten-proof-called-false.md](rewritten-proof-called-false.md) | A true proof was called false once a JSON library had saved it |
 | [roster-needed-miscounts.md](roster-needed-miscounts.md) | A change of roster showed the wrong number of validators as needed |
 | [saved-proof-lacks-handovers.md](saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
 | [second-recovery-drops-kept-block.md](second-recovery-drops-kept-block.md) | A second recovery dropped the block that the first one kept |
@@ -206,6 +216,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [staged-file-lost-wipes-node.md](staged-file-lost-wipes-node.md) | A lost staged file made a validator erase its state and history |
 | [stale-cancel.md](stale-cancel.md) | A late operator's cancellation spoiled the next one |
 | [status-passes-gutted-archive.md](status-passes-gutted-archive.md) | `snapshot status` passed an archive that had lost its blocks |
+| [stored-moves-override-peers.md](stored-moves-override-peers.md) | A stored announcement overrode a corrected `[peers]` for ever |
 | [sudden-overload-expires-accepted.md](sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [sync-keeps-old-state-open.md](sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
 | [transfer-between-large-accounts-is-overtaken.md](transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |

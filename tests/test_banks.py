@@ -270,6 +270,22 @@ def test_the_feed_waits_and_refuses_what_no_page_gave(migrating):
         assert page(**parameters).json()["type"] == "urn:stepwise:malformed"
 
 
+def test_a_successor_chain_and_its_predecessor_refuse_each_others_cursors(migrating, tmp_path):
+    old = migrating.run("feed", "--from=1", "--limit=1")["next"]
+    migrating.run("snapshot", "save", "--out", tmp_path / "last")
+    stepwise("genesis", "from-snapshot", "last", "--out=genesis", "--accept-loss", cwd=tmp_path)
+    up = stepwise("devnet", "up", "--dir=net", "--genesis=genesis", "--block-time=300ms", cwd=tmp_path)
+    try:
+        first, second = (node["api"] for node in up["nodes"][:2])
+        new = stepwise("feed", "--from=1", "--node", first)["next"]
+        assert stepwise("feed", "--from", new, "--node", second)["calls"] == []
+        for cursor, api in (old, first), (new, migrating.apis[0]):
+            ended = attempt("feed", "--from", cursor, "--node", api)
+            assert (ended.returncode, "change of chain" in ended.stderr) == (1, True), ended.stderr
+    finally:
+        stepwise("devnet", "down", "--dir=net", cwd=tmp_path)
+
+
 def test_a_node_without_the_block_says_so_and_the_command_asks_the_next(migrating):
     api, home = migrating.apis[3], migrating.homes[3]
     migrating.run("snapshot", "save", "--out=recent")

@@ -143,6 +143,11 @@ impl Params {
         Self { epoch_blocks, ..self }
     }
 
+    /// Whether these are terms that [`Params::succeeding`] gave.
+    pub fn is_successor(&self) -> bool {
+        self.epoch_blocks >> 48 == 1
+    }
+
     /// These terms for a network that adopts the genesis folder whose document is `folder`.
     pub fn adopting(self, folder: &Genesis) -> Self {
         Self { epoch_blocks: folder.params.epoch_blocks, ..self }

@@ -101,7 +101,7 @@ fn blocks_that_a_recovery_gave_up_are_not_served_and_the_migration_is_archived_a
         let machine = Machine::at(end);
         let data = machine.open_with(options(dir.path())).unwrap();
         assert!(data.history().block(reached).unwrap().is_some());
-        data.adopt(&[Handover::Recovery(recovery(&data, &[]).into())], || Ok(())).unwrap();
+        data.adopt(&[Handover::Recovery(recovery(&data, &[]))], || Ok(())).unwrap();
         for height in end + 1..=H + 3 {
             let draft = data.state().unwrap().draft().unwrap();
             let next = draft.propose(0, height, Vec::new(), Vec::new(), &|| true).unwrap();

@@ -7,10 +7,10 @@ use crate::{
 };
 use axum::{Json, extract::State};
 use serde::Deserialize;
-use stepwise_chain::{Error, History};
+use stepwise_chain::{Epochs, Error, Handover, History};
 use stepwise_types::{
-    Block, Height, Outcome,
-    api::{Cause, Cursor, FeedPage, FinalCall, MAX_FEED_CALLS, Problem, TransactionStatus},
+    Block, Hash, Height, Outcome,
+    api::{Cause, Cursor, FeedPage, FinalCall, Issuer, MAX_FEED_CALLS, Problem, TransactionStatus},
     governance::Action,
 };
 
@@ -27,7 +27,7 @@ const PAGE_BLOCKS: u64 = 1000;
 #[serde(deny_unknown_fields)]
 pub struct Paging {
     /// The first block's height, or the `next` of the page before.
-    #[param(value_type = String, pattern = "^[0-9]{1,19}(\\.[0-9]{1,9})?$", example = "1")]
+    #[param(value_type = String, pattern = "^[0-9]{1,19}(\\.[0-9]{1,9}(\\.[0-9]{1,10})?)?$", example = "1")]
     from: Cursor,
     /// The most calls to give. The default is 1,000.
     #[param(minimum = 1, maximum = 10_000)]
@@ -51,11 +51,45 @@ pub async fn feed(
     if !(1..=MAX_FEED_CALLS).contains(&limit) {
         return Err(extract::malformed(format!("`limit` must be from 1 to {MAX_FEED_CALLS}")).into());
     }
+    app.await_height(from.height.max(1), wait.deadline()).await?;
+    let (state, history, epochs) = (app.node.serving()?, app.node.history()?, app.node.epochs()?);
+    let issuer = |cursor| issuer(&state, &epochs, cursor);
+    if ![Issuer::Client, issuer(from)].contains(&from.issuer) {
+        let advice = match last_loss(&epochs, from) {
+            Some((end, _)) => format!(
+                "a recovery gave up the blocks after {end}, so undo those and read on from {}",
+                end + 1
+            ),
+            None => "after a change of chain, start from its export".to_owned(),
+        };
+        return Err(extract::malformed(format!("no page of this chain ended at {from}: {advice}")).into());
+    }
     // Block 0 ran nothing.
-    let from = from.max(Cursor { height: 1, index: 0 });
-    app.await_height(from.height, wait.deadline()).await?;
-    let (state, history) = (app.node.serving()?, app.node.history()?);
-    Ok(Json(app.feed.read(&app.node, move || page(&state, &history, from, limit)).await??))
+    let from = if from.height == 0 { Cursor { height: 1, index: 0, ..from } } else { from };
+    let read = state.clone();
+    let mut page = app.feed.read(&app.node, move || page(&read, &history, from, limit)).await??;
+    page.next.issuer = issuer(page.next);
+    Ok(Json(page))
+}
+
+/// What this chain's pages say at `cursor`. A successor that was founded before protocol 3 has given out no marks.
+fn issuer(state: &stepwise_engine::State, epochs: &Epochs, cursor: Cursor) -> Issuer {
+    let params = &state.genesis_document().params;
+    let founding = (params.is_successor() && params.protocol.version >= 3).then_some(*state.chain_id());
+    let mark = |hash: Hash| u32::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
+    last_loss(epochs, cursor)
+        .map(|(_, hash)| hash)
+        .or(founding)
+        .map(mark)
+        .map_or(Issuer::Chain, Issuer::Marked)
+}
+
+/// The end and the hash of the latest recovery that may have given up a block at a height which a client at `cursor` has read.
+fn last_loss(epochs: &Epochs, cursor: Cursor) -> Option<(Height, Hash)> {
+    let read = cursor.height.saturating_sub(u64::from(cursor.index == 0));
+    let recoveries = epochs.handovers().filter_map(Handover::recovery).map(|signed| &signed.recovery);
+    let loss = recoveries.filter(|it| it.may_lose_payments && it.end() < read).last();
+    loss.map(|it| (it.end(), it.hash()))
 }
 
 fn page(
@@ -83,7 +117,7 @@ fn page(
             (bytes, next.index) = (bytes + call.call.len(), next.index + 1);
             calls.push(call);
         }
-        next = Cursor { height: next.height + 1, index: 0 };
+        next = Cursor { height: next.height + 1, index: 0, ..next };
     }
     Ok(Ok(FeedPage { calls, next, complete_height: next.height - 1, height: state.height() }))
 }

@@ -9,19 +9,37 @@ use utoipa::ToSchema;
 /// The most calls in one page of the feed.
 pub const MAX_FEED_CALLS: usize = 10_000;
 
-/// A place in the feed, written `HEIGHT.INDEX` or `HEIGHT`. It means the same on every node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A place in the feed, written `HEIGHT`, `HEIGHT.INDEX` or `HEIGHT.INDEX.MARK`. It means the same on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Cursor {
     /// The block.
     pub height: Height,
     /// How many of its calls come before.
     pub index: usize,
+    /// Who made it.
+    pub issuer: Issuer,
+}
+
+/// Where a cursor comes from. Heights are used again by a successor chain, and after a recovery that gives up blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Issuer {
+    /// A client, which gave a height.
+    Client,
+    /// A page before any such event.
+    Chain,
+    /// A page after one, by the start of its hash.
+    Marked(u32),
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}", self.height, self.index)
+        let Self { height, index, issuer } = self;
+        match issuer {
+            Issuer::Client => write!(f, "{height}"),
+            Issuer::Chain => write!(f, "{height}.{index}"),
+            Issuer::Marked(mark) => write!(f, "{height}.{index}.{mark}"),
+        }
     }
 }
 
@@ -29,11 +47,15 @@ impl FromStr for Cursor {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (height, index) = text.split_once('.').unwrap_or((text, "0"));
-        match (height.parse(), index.parse()) {
-            (Ok(height), Ok(index)) => Ok(Self { height, index }),
-            _ => Err("expected a height, or the `next` of a page"),
-        }
+        let parse = || {
+            let (height, index, issuer) = match Vec::from_iter(text.splitn(3, '.'))[..] {
+                [height, index, mark] => (height, index, Issuer::Marked(mark.parse().ok()?)),
+                [height, index] => (height, index, Issuer::Chain),
+                _ => (text, "0", Issuer::Client),
+            };
+            Some(Self { height: height.parse().ok()?, index: index.parse().ok()?, issuer })
+        };
+        parse().ok_or("expected a height, or the `next` of a page")
     }
 }
 
