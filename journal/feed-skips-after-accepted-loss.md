@@ -9,3 +9,5 @@ Found by a model that wrote none of the code. The chain went on from height 8, a
 **Test.** The end of `operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes`, in `crates/cli/tests/devnet/roster.rs`.
 
 **Cost.** On a chain that accepted a loss under 0.5.0, stored cursors are refused once. Nodes and commands of 0.5.0 cannot read a marked cursor.
+
+**The script** does not expect a refusal, so it still ends as broken or void. Its output shows the refusal where the skip was.

@@ -10,3 +10,5 @@ For that reason a successor that 0.5.0 founded has no mark.
 **Test.** `test_a_successor_chain_and_its_predecessor_refuse_each_others_cursors` in `tests/test_banks.py`.
 
 **Not changed.** A bare height names no chain. The stopped chain's nodes refuse the feed, as any node does that cannot show that it is current: a page from one would tell a client that it had caught up.
+
+**The script** does not expect a refusal, so it still ends as broken or void. Its output shows the refusal where the skip was.

@@ -46,14 +46,6 @@ impl Error {
             other => other,
         }
     }
-
-    /// Damage to an archive is a fault: no peer can replace it, and discarding the state would not help.
-    pub(crate) fn in_archive(self) -> Self {
-        match self {
-            Self::Damaged(reason) => Self::Fault(format!("an archive is damaged, so move it away: {reason}")),
-            other => other,
-        }
-    }
 }
 
 /// The result of this crate's calls.

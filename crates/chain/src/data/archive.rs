@@ -49,7 +49,7 @@ impl Archive {
 
     fn load(&mut self, height: Height) -> Result<()> {
         let kept = History::open(Disks::existing(&self.folder(height)).history, Retention::default());
-        self.kept.insert(height, kept.map_err(Error::in_archive)?);
+        self.kept.extend(unless_damaged(height, kept)?.map(|kept| (height, kept)));
         Ok(())
     }
 
@@ -58,7 +58,7 @@ impl Archive {
     pub fn review(&mut self, history: &History, epochs: &Epochs) -> Result<()> {
         self.attached.clear();
         for (&height, kept) in &self.kept {
-            if belongs(kept, history, epochs)? {
+            if belongs(height, kept, history, epochs)? {
                 self.attached.insert(height, true);
             } else {
                 let folder = self.folder(height);
@@ -89,9 +89,10 @@ impl Archive {
         if parent.system().layout == child.system().layout {
             return Ok(());
         }
-        if let Some(kept) = self.kept.get(&height).cloned() {
-            if belongs(&kept, history, epochs)? {
-                return self.review(history, epochs);
+        if is_finished(&folder) {
+            self.review(history, epochs)?;
+            if self.attached.contains_key(&height) {
+                return Ok(());
             }
             let mut free = (1..).map(|number| self.dir.join(format!("{height}.rival-{number}")));
             fs::rename(&folder, free.find(|name| !name.exists()).expect("the names never end"))?;
@@ -123,8 +124,8 @@ impl Archive {
 }
 
 /// Whether the node's own blocks, or else a seal, show that an archive's last block is on its chain.
-fn belongs(kept: &History, history: &History, epochs: &Epochs) -> Result<bool> {
-    let archived = |height| kept.header_and_seal(height).map_err(Error::in_archive);
+fn belongs(start: Height, kept: &History, history: &History, epochs: &Epochs) -> Result<bool> {
+    let archived = |height| unless_damaged(start, kept.header_and_seal(height)).map(Option::flatten);
     let heights = kept.heights();
     let Some(last) = heights.clone().next_back() else { return Ok(false) };
     let shared = last.min(history.last().unwrap_or(0));
@@ -147,7 +148,7 @@ fn belongs(kept: &History, history: &History, epochs: &Epochs) -> Result<bool> {
 fn extend(start: Height, kept: &History, history: &History) -> Result<bool> {
     let mut last = kept.last().unwrap_or(start);
     loop {
-        let (header, seal, _) = kept.result(last).map_err(Error::in_archive)?;
+        let Some((header, seal, _)) = unless_damaged(start, kept.result(last))? else { return Ok(false) };
         if last > start && seal.is_some() && !header.migration.phase.is_open() {
             return Ok(false);
         }
@@ -165,5 +166,16 @@ fn extend(start: Height, kept: &History, history: &History) -> Result<bool> {
         };
         let (_, seal, receipts) = history.result(last)?;
         kept.append(&block, &receipts, seal.as_ref())?;
+    }
+}
+
+/// No state needs an archive and no peer can replace one, so its damage is no reason to halt.
+fn unless_damaged<T>(start: Height, read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Damaged(reason)) => {
+            tracing::error!(start, "an archive is damaged, so an audit may need another: {reason}");
+            Ok(None)
+        }
+        read => read.map(Some),
     }
 }

@@ -51,7 +51,12 @@ fn a_damaged_archive_is_no_reason_to_discard_the_state() {
     let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 1));
     advance(&machine.open_with(options(dir.path())).unwrap(), H + 1).unwrap();
     std::fs::write(dir.path().join(format!("{}/history/bodies-{H:020}.log", H - 1)), "").unwrap();
-    assert!(matches!(machine.open_with(options(dir.path())), Err(Error::Fault(_))));
+    let data = machine.open_with(options(dir.path())).unwrap();
+    assert_state(&data.state().unwrap(), H + 1);
+    advance(&data, LAST).unwrap();
+    assert_eq!(data.history().block(H).unwrap(), None);
+    let archive = Snapshot::open(dir.path().join((H - 1).to_string()), RUNTIMES.clone());
+    assert!(matches!(archive.and_then(|it| it.check_archive()), Err(Error::Damaged(_))));
 }
 
 #[test]
