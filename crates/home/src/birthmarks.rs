@@ -32,10 +32,9 @@ pub struct Mark {
     pub written: SystemTime,
 }
 
-/// The vote that a mark's name holds, or zero.
-pub fn vote_in(name: &str) -> u64 {
-    let vote = name.split_once('-').and_then(|(kind, _)| kind.split_once('.'));
-    vote.and_then(|(_, vote)| vote.parse().ok()).unwrap_or(0)
+/// The vote that a mark's name holds. Those of 0.5.0 hold none.
+pub fn vote_in(name: &str) -> Option<u64> {
+    name.split_once('-')?.0.split_once('.')?.1.parse().ok()
 }
 
 /// The birthmarks of one folder.
@@ -180,7 +179,7 @@ mod tests {
         home.renew(3, |_| ()).unwrap();
         let halfway = |_: &str| {
             let (provenance, marks) = home.read().unwrap();
-            let votes = marks.iter().map(|mark| vote_in(&mark.name));
+            let votes = marks.iter().filter_map(|mark| vote_in(&mark.name));
             assert_eq!((provenance, votes.sum()), (Provenance::Original, 3 + 4));
         };
         home.renew(4, halfway).unwrap();

@@ -6,6 +6,7 @@ mod config;
 mod founding;
 mod keys;
 mod lock;
+mod memory;
 mod names;
 mod provenance;
 

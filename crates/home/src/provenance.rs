@@ -5,23 +5,19 @@
 
 use super::{
     Home, HomeError, at,
-    birthmarks::{Folder, sync, vote_in},
+    birthmarks::{Folder, Mark, sync, vote_in},
+    memory::{Memory, Recollection, in_use_for},
 };
 use std::{
-    fs::{self, File},
+    fs::File,
     io,
-    os::unix::fs::{MetadataExt, lchown, symlink},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 use stepwise_consensus::Provenance;
-use stepwise_types::Hash;
 
 /// A home whose marks are older than this may be a disk image, unless the machine remembers them.
 pub const MAX_AGE: Duration = Duration::from_secs(600);
-
-const MEMORY: &str = "/dev/shm";
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// What a validator's home and its machine know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,40 +30,15 @@ pub struct Findings {
     pub is_behind: bool,
 }
 
-/// A link in a memory-backed folder, whose target is the name of a home's latest mark. It is written only once that
-/// mark is synced. Where there is none, nothing follows.
-struct MemoryMark {
-    path: PathBuf,
-    /// Anybody may write to the folder, so only a link of the home's owner or of our own user counts.
-    owner: u32,
-}
-
-impl MemoryMark {
-    fn of(home: &Home) -> io::Result<Self> {
-        let (boot, dir) = (fs::read(BOOT_ID)?, home.dir.canonicalize()?);
-        let identity = home.identity().map_or([0; 32], |key| key.0);
-        let place = dir.as_os_str().as_encoded_bytes();
-        let key = Hash::of_parts(&[&boot, &home.genesis.chain_id().0, &identity, place]);
-        Ok(Self {
-            path: Path::new(MEMORY).join(format!("stepwise-{key:.32}")),
-            owner: fs::metadata(dir)?.uid(),
-        })
-    }
-
-    fn read(self) -> Option<String> {
-        let trusted = [self.owner, fs::metadata("/proc/self").ok()?.uid()];
-        fs::symlink_metadata(&self.path).ok().filter(|link| trusted.contains(&link.uid()))?;
-        fs::read_link(self.path).ok()?.into_os_string().into_string().ok()
-    }
-
-    fn write(self, name: &str) -> io::Result<()> {
-        let new = self.path.with_extension("new");
-        let _ = fs::remove_file(&new);
-        symlink(name, &new)?;
-        // A link that root kept could not be replaced by the node.
-        let _ = lchown(&new, Some(self.owner), None);
-        fs::rename(new, self.path)
-    }
+/// Whether the machine remembers a vote from after these marks. Those of 0.5.0 name no vote, and it tells the machine
+/// nothing, so only their time can show that it ran last. The vote record is still held to the vote.
+fn is_later(recalled: &Recollection, marks: &[Mark]) -> bool {
+    let vote = vote_in(&recalled.name).unwrap_or(0);
+    let covers = |mark: &Mark| match vote_in(&mark.name) {
+        Some(marked) if recalled.is_trusted => marked >= vote,
+        marked => marked >= Some(vote) || mark.written > recalled.written,
+    };
+    vote > 0 && !marks.iter().any(covers)
 }
 
 fn touch(path: &Path) -> io::Result<()> {
@@ -86,14 +57,24 @@ impl Home {
 
     /// What a validator's home and its machine know.
     pub fn examine(&self) -> Result<Findings, HomeError> {
+        self.examine_with(in_use_for(self))
+    }
+
+    fn examine_with(&self, in_use_for: Option<Duration>) -> Result<Findings, HomeError> {
         let (provenance, marks) = Folder::of(&self.consensus_dir()).read().map_err(at(&self.dir))?;
-        let remembered = MemoryMark::of(self).ok().and_then(MemoryMark::read);
-        let marked = marks.iter().map(|mark| vote_in(&mark.name)).max().unwrap_or(0);
-        let last_vote = remembered.as_deref().map_or(0, vote_in).max(marked);
-        let is_behind = last_vote > marked;
+        let recalled = Memory::of(self).and_then(|memory| memory.read()).unwrap_or_default();
+        let (trusted, foreign): (Vec<_>, Vec<_>) = recalled.into_iter().partition(|it| it.is_trusted);
+        let names = marks.iter().map(|mark| &mark.name).chain(trusted.iter().map(|it| &it.name));
+        let last_vote = names.filter_map(|name| vote_in(name)).max().unwrap_or(0);
+        let is_behind = trusted.iter().any(|it| is_later(it, &marks));
         let age = |time: SystemTime| time.elapsed().unwrap_or_else(|ahead| ahead.duration());
-        let is_recent =
-            marks.iter().any(|mark| Some(&mark.name) == remembered.as_ref() || age(mark.written) <= MAX_AGE);
+        let is_no_old_image = |mark: &Mark| {
+            age(mark.written) <= MAX_AGE
+                || trusted.iter().any(|it| it.name == mark.name)
+                || vote_in(&mark.name).is_none() && Some(age(mark.written)) < in_use_for
+        };
+        // Another user's word can make a home wait for everybody, and no more.
+        let is_recent = marks.iter().any(is_no_old_image) && !foreign.iter().any(|it| is_later(it, &marks));
         let provenance = match provenance {
             Provenance::Unmarked if self.served().exists() || is_behind => Provenance::Replacement,
             Provenance::Original if is_behind => Provenance::Copy,
@@ -105,7 +86,7 @@ impl Home {
 
     /// Durably marks the home as the one that holds the validator's latest votes, the last of them in this view.
     pub fn mark_original(&self, last_vote: u64) -> Result<(), HomeError> {
-        let remember = |name: &str| drop(MemoryMark::of(self).and_then(|mark| mark.write(name)));
+        let remember = |name: &str| drop(Memory::of(self).and_then(|memory| memory.write(name)));
         Folder::of(&self.consensus_dir()).renew(last_vote, remember).map_err(at(&self.dir))
     }
 
@@ -146,13 +127,14 @@ impl Home {
 mod tests {
     use super::*;
     use crate::Config;
-    use std::process::Command;
+    use std::{fs, os::unix::fs::MetadataExt, process::Command};
     use stepwise_consensus::Keys;
-    use stepwise_types::{Genesis, Params};
+    use stepwise_types::{Genesis, Hash, Params};
 
+    /// The homes in one folder are of one validator, and share a chain unless their block times differ.
     fn home(dir: PathBuf, block_seconds: u64) -> Home {
         let genesis = Genesis {
-            ledger_root: Hash::default(),
+            ledger_root: Hash::of(dir.parent().unwrap().as_os_str().as_encoded_bytes()),
             code_hash: Hash::default(),
             members: Vec::new(),
             operators: Vec::new(),
@@ -167,7 +149,7 @@ mod tests {
     }
 
     fn reboot(home: &Home) {
-        fs::remove_file(MemoryMark::of(home).unwrap().path).unwrap();
+        fs::remove_file(Memory::of(home).unwrap().path()).unwrap();
     }
 
     #[test]
@@ -184,10 +166,10 @@ mod tests {
         assert_eq!(join("restored", &backup, 6), Provenance::Unmarked);
         assert_eq!(join("another-chain", &keys, 5), Provenance::Original);
 
-        // The machine remembers that a home in this place has voted, although the keys' backup does not.
+        // The machine remembers that a home has voted, although the keys' backup does not.
         home(dir.path().join("voted"), 6).mark_original(7).unwrap();
         shell(dir.path(), "rm -r voted");
-        assert_eq!(join("voted", &dir.path().join("other"), 6), Provenance::Replacement);
+        assert_eq!(join("elsewhere", &dir.path().join("other"), 6), Provenance::Replacement);
     }
 
     #[test]
@@ -221,5 +203,83 @@ mod tests {
                 if time.contains("11") { Provenance::Aged } else { Provenance::Original }
             );
         }
+    }
+
+    #[test]
+    fn a_home_that_was_left_behind_is_no_original_once_its_copy_has_voted_elsewhere() {
+        let dir = tempfile::tempdir().unwrap();
+        let [left, moved] = ["left", "moved"].map(|name| home(dir.path().join(name), 6));
+        left.mark_original(3).unwrap();
+        shell(dir.path(), "sleep 0.02; cp -a left/consensus moved");
+        moved.vouch().unwrap();
+        assert_eq!(left.examine().unwrap().provenance, Provenance::Original);
+        moved.mark_original(4).unwrap();
+        assert_eq!(
+            left.examine().unwrap(),
+            Findings { provenance: Provenance::Copy, last_vote: 4, is_behind: true }
+        );
+        assert!(left.vouch().is_err());
+        reboot(&moved);
+    }
+
+    #[test]
+    fn another_users_word_counts_only_until_the_home_is_marked_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = home(dir.path().join("home"), 6);
+        home.mark_original(3).unwrap();
+        let (_, marks) = Folder::of(&home.consensus_dir()).read().unwrap();
+        let (before, after) = (marks[0].written - MAX_AGE, marks[0].written + MAX_AGE);
+        let counts = |name: &str, written, is_trusted| {
+            is_later(&Recollection { name: name.to_owned(), written, is_trusted }, &marks)
+        };
+        assert!(counts("last.4-0", after, false) && counts("last.4-0", before, true));
+        assert!(!counts("last.4-0", before, false) && !counts("last.3-0", after, false));
+        reboot(&home);
+    }
+
+    /// Replaces the changing mark as 0.5.0 does.
+    fn run_0_5_0(home: &Home) {
+        let folder = home.consensus_dir().join("birthmarks");
+        shell(&folder, "sleep 0.02; rm last*; touch new; sleep 0.02");
+        let new = fs::metadata(folder.join("new")).unwrap();
+        let born = new
+            .created()
+            .map_or(new.ino().into(), |time| time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_nanos());
+        fs::rename(folder.join("new"), folder.join(format!("last-{born}"))).unwrap();
+    }
+
+    #[test]
+    fn a_home_that_0_5_0_ran_last_is_an_original_unless_the_machine_has_seen_a_vote_since() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = home(dir.path().join("home"), 6);
+        home.mark_original(3).unwrap();
+        run_0_5_0(&home);
+        let original = Findings { provenance: Provenance::Original, last_vote: 3, is_behind: false };
+        assert_eq!(home.examine().unwrap(), original);
+        shell(dir.path(), "mv home/consensus image");
+        home.mark_original(4).unwrap();
+        shell(dir.path(), "rm -r home/consensus; mv image home/consensus");
+        assert!(home.examine().unwrap().is_behind);
+        reboot(&home);
+    }
+
+    #[test]
+    fn an_old_home_of_0_5_0_is_an_original_if_the_machine_has_run_from_its_disk_ever_since() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = home(dir.path().join("home"), 6);
+        home.mark_original(0).unwrap();
+        reboot(&home);
+        run_0_5_0(&home);
+        // Without creation times, a mark whose time was set is false.
+        if fs::metadata(home.dir()).unwrap().created().is_ok() {
+            shell(dir.path(), "touch -d '-1 hour' home/consensus/birthmarks/*");
+            let provenance = |minutes: Option<u64>| {
+                home.examine_with(minutes.map(Duration::from_mins)).unwrap().provenance
+            };
+            let found = [Some(120), Some(30), None].map(provenance);
+            assert_eq!(found, [Provenance::Original, Provenance::Aged, Provenance::Aged]);
+        }
+        let elsewhere = Home { dir: "/proc".into(), ..home.clone() };
+        assert!(in_use_for(&Home { dir: "/".into(), ..home }).is_some() && in_use_for(&elsewhere).is_none());
     }
 }

@@ -17,6 +17,9 @@ use tokio::net::TcpSocket;
 
 pub const BLOCK_TIME: &str = "300ms";
 
+/// With this folder, a network whose keys other tests have too runs as on a machine of its own.
+pub const OWN_MEMORY: &str = "machine-memory";
+
 /// Only ends a test that hangs. No test depends on how long anything takes.
 const HANG: Duration = Duration::from_secs(300);
 
@@ -57,6 +60,7 @@ pub fn start(dir: &Path, line: &str) -> Running {
     let stream = |name| fs::File::create(streams.path().join(name)).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_stepwise"));
     command.current_dir(dir).arg("--json").args(line.split_whitespace()).stdin(Stdio::piped());
+    command.envs(Some(dir.join(OWN_MEMORY)).filter(|it| it.exists()).map(|it| ("STEPWISE_MEMORY_DIR", it)));
     Running(command.stdout(stream("out")).stderr(stream("err")).spawn().unwrap(), streams)
 }
 

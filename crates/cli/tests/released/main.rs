@@ -4,7 +4,7 @@
 #[path = "../devnet/harness.rs"]
 mod harness;
 
-use harness::{Network, count, own_address, run, start};
+use harness::{Network, OWN_MEMORY, count, own_address, run, start};
 use serde_json::Value;
 use std::{collections::BTreeSet, fs, path::Path, process::Command, time::Duration};
 use stepwise_types::Phase;
@@ -76,6 +76,7 @@ fn resume(version: &str) -> Network {
     Network::with_genesis(|dir| {
         unpack(version, dir);
         move_to_free_ports(dir);
+        fs::create_dir(dir.join(OWN_MEMORY)).unwrap();
         // Unpacking makes copies of homes that have birthmarks. Older ones cannot know, and go on once all answer.
         for home in fs::read_dir(dir.join("net")).unwrap().map(|entry| entry.unwrap().path()) {
             if home.join("consensus/birthmarks").exists() {
