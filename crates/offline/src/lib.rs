@@ -25,6 +25,7 @@ pub use export::{Format, export, export_to_file, sheet::rows_as_csv};
 pub use folder::discard_on_signals;
 pub use genesis::{
     Cents, Founded, Frozen,
+    dropped::Dropped,
     generate::{Profile, Recipe, generate},
     import::{ImportOptions, import, read_rows},
     successor::{Successor, SuccessorOptions, from_snapshot},

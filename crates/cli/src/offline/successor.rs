@@ -97,8 +97,8 @@ impl FromSnapshot {
             }));
         }
         // Nobody should accept a loss, only to be refused for something else.
-        if !doubts.is_empty() && !self.accept_loss && self.options.correction.is_none() {
-            self.options.uncorrected.check(snapshot.state())?;
+        if !doubts.is_empty() && !self.accept_loss {
+            self.options.check(snapshot.state())?;
         }
         if !doubts.is_empty() {
             let loss = Loss { end: header.height + kept.len() as u64, known_height };

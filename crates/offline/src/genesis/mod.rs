@@ -1,5 +1,6 @@
 //! Builds a genesis folder from sorted rows. The v1 runtime makes every stored byte.
 
+pub mod dropped;
 pub mod generate;
 pub mod import;
 pub mod successor;

@@ -1,5 +1,6 @@
 //! Makes a genesis folder from a snapshot, for a chain that takes over from one that cannot go on.
 
+use super::dropped::{self, Dropped};
 use crate::{
     Error, Totals, Uncorrected,
     correct::unfinished,
@@ -14,9 +15,10 @@ use std::{
     path::{Path, PathBuf},
 };
 use stepwise_chain::Snapshot;
+use stepwise_engine::State;
 use stepwise_types::{Hash, Height, Layout};
 
-/// What [`from_snapshot`] does with an unfinished correction.
+/// What [`from_snapshot`] does with what a new chain cannot take over.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct SuccessorOptions {
     /// The file of an unfinished correction. Its remaining calls run before the ledger is written
@@ -25,6 +27,20 @@ pub struct SuccessorOptions {
     #[command(flatten)]
     #[allow(missing_docs, reason = "clap would take it for the command's")]
     pub uncorrected: Uncorrected,
+    /// Go on though the new chain starts without these
+    #[arg(long, value_name = "KIND", value_delimiter = ',')]
+    pub drop: Vec<Dropped>,
+}
+
+impl SuccessorOptions {
+    /// Refuses a state with anything that the new chain would lack, unless these options allow that. It names those
+    /// of the operators' decisions and motions that they do.
+    pub fn check(&self, state: &State) -> Result<Vec<String>, Error> {
+        if self.correction.is_none() {
+            self.uncorrected.check(state)?;
+        }
+        dropped::check(state, &self.drop)
+    }
 }
 
 /// The report of [`from_snapshot`].
@@ -52,6 +68,8 @@ pub struct Successor {
     pub totals: Totals,
     /// The code of an upgrade that was authorized and not enacted. It is not carried over.
     pub dropped_upgrade: Option<Hash>,
+    /// All that the operators had decided or begun and that is not carried over, in words.
+    pub dropped: Vec<String>,
 }
 
 /// Writes a genesis folder with a snapshot's ledger, code and members. An open migration is completed
@@ -64,9 +82,7 @@ pub fn from_snapshot(
 ) -> Result<Successor, Error> {
     let (state, system) = (snapshot.state(), snapshot.state().system());
     snapshot.check_restores(snapshot.genesis())?;
-    if options.correction.is_none() {
-        options.uncorrected.check(state)?;
-    }
+    let dropped = options.check(state)?;
     let enacted = state.code(&system.code_hash)?;
     let enacted = enacted.ok_or_else(|| Error::Fault("the snapshot lacks its own code".into()))?;
     let logic = match repair {
@@ -102,6 +118,7 @@ pub fn from_snapshot(
         correction_calls,
         totals: conversion.totals,
         dropped_upgrade: system.pending.as_ref().map(|pending| pending.upgrade.code_hash),
+        dropped,
     };
     let params = super::unadopted_params().succeeding(state.header());
     super::finish_with(writer, tree, state.members().to_vec(), repair.unwrap_or(&enacted), params)?;
@@ -123,8 +140,8 @@ impl fmt::Display for Successor {
                 HumanCount(self.correction_calls)
             )?;
         }
-        if let Some(code) = self.dropped_upgrade {
-            writeln!(f, "The pending upgrade to {code} was dropped. Propose it again on the new chain.")?;
+        for dropped in &self.dropped {
+            writeln!(f, "The new chain starts without {dropped}.")?;
         }
         writeln!(f, "{}old chain    {}", self.totals, self.old_chain_id)?;
         writeln!(f, "ledger root  {}", self.ledger_root)?;

@@ -1,7 +1,7 @@
 //! What may and may not pass over a correction that has not finished.
 
 use super::*;
-use crate::{SuccessorOptions, Uncorrected, fixture::open, from_snapshot, migrate};
+use crate::{Dropped, SuccessorOptions, Uncorrected, fixture::open, from_snapshot, migrate};
 use stepwise_types::governance::Upgrade;
 
 fn next_layout(chain: &Chain) -> Action {
@@ -56,12 +56,42 @@ async fn a_successor_finishes_the_correction_or_is_refused() {
     assert!(refusals.iter().all(|it| it.to_string().contains("is unfinished: 1 of")) && !out.exists());
     Uncorrected { skip_correction: true }.check(snapshot.state()).unwrap();
 
-    let options = SuccessorOptions { correction: Some(file), ..SuccessorOptions::default() };
+    let options = SuccessorOptions {
+        correction: Some(file),
+        drop: vec![Dropped::Pause],
+        ..SuccessorOptions::default()
+    };
     let successor = from_snapshot(&snapshot, None, &options, &out).unwrap();
     assert_eq!(successor.correction_calls, report.terms.calls - 1);
     chain.block([&messages[..1], &messages[2..]].concat());
     assert_eq!(exported(&open(&out), Format::JsonLines), exported(&chain.state, Format::JsonLines));
     Uncorrected::default().check(&chain.state).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_successor_drops_nothing_of_the_operators_unless_told_to_and_names_it() {
+    let mut chain = after_a_wrong_conversion();
+    chain.is_quiet = true;
+    let code_hash = Hash::of(b"a later version");
+    let (height, ceiling) = (chain.state.height() + 50, Ceiling::default());
+    chain.decide(Action::Pause);
+    chain.decide(Action::Hold(Some("transfer".to_owned())));
+    chain.decide(Action::Upgrade(Upgrade { code_hash, height, layout: 2, ceiling, skip_trial: true }));
+    chain.decide(Action::BlockWeight(chain.state.system().block_weight + 1));
+    chain.block(chain.approvals(Action::Resume)[..1].to_vec());
+    let (path, out) = (chain.save().await, chain.ledger.root.path().join("successor"));
+    let snapshot = Snapshot::open(&path, crate::runtimes()).unwrap();
+    let found = |drop| from_snapshot(&snapshot, None, &SuccessorOptions { drop, ..Default::default() }, &out);
+
+    let all = [Dropped::Holds, Dropped::Pause, Dropped::Changes, Dropped::Motions, Dropped::Weight];
+    for kept in all {
+        let refusal = found(all.into_iter().filter(|kind| *kind != kept).collect()).unwrap_err().to_string();
+        assert!(refusal.contains("--drop holds,pause,changes,motions,weight") && !out.exists(), "{refusal}");
+    }
+    let report = found(all.into()).unwrap().to_string();
+    for named in ["hold on \"transfer\"", "pause", &code_hash.to_string(), "open motion", "block weight"] {
+        assert!(report.contains(named), "{report}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,63 @@
+//! What the operators of a chain have decided or begun, and a genesis document has no place for.
+
+use crate::Error;
+use clap::ValueEnum;
+use stepwise_engine::{Pause, State};
+
+/// A kind of thing that a successor chain starts without.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Dropped {
+    /// Holds on calls. The new chain runs those calls from its first block
+    Holds,
+    /// The operators' pause of the open migration, which is completed all the same
+    Pause,
+    /// A pending upgrade, or change of protocol or roster
+    Changes,
+    /// Motions that are still open
+    Motions,
+    /// A block weight that a motion has set
+    Weight,
+}
+
+fn found_in(state: &State) -> Vec<(Dropped, String)> {
+    let (system, mut found) = (state.system(), Vec::new());
+    let holds = &system.v2.holds;
+    if holds.all {
+        found.push((Dropped::Holds, "the hold on every call".to_owned()));
+    }
+    found.extend(holds.kinds.iter().map(|kind| (Dropped::Holds, format!("the hold on {kind:?} calls"))));
+    if system.open_migration().is_some_and(|migration| migration.pause == Some(Pause::Operators)) {
+        found.push((
+            Dropped::Pause,
+            "the pause of the migration, whose conversion runs to its end".to_owned(),
+        ));
+    }
+    let changes = [
+        system.pending.as_ref().map(|it| format!("the pending upgrade to {}", it.upgrade.code_hash)),
+        system.protocols.pending().map(|it| format!("the change of protocol at height {}", it.height)),
+        system.pending_roster().map(|it| format!("the change of roster at height {}", it.height)),
+    ];
+    found.extend(changes.into_iter().flatten().map(|change| (Dropped::Changes, change)));
+    let open = system.ballots.open.iter().filter(|open| open.motion.expires > state.height());
+    found.extend(open.map(|open| (Dropped::Motions, format!("the open motion \"{}\"", open.motion.action))));
+    if system.block_weight != state.params().block_weight {
+        found.push((Dropped::Weight, format!("the block weight of {}", system.block_weight)));
+    }
+    found
+}
+
+/// Names each thing that a successor of `state` lacks. It refuses unless all their kinds are `allowed`.
+pub(super) fn check(state: &State, allowed: &[Dropped]) -> Result<Vec<String>, Error> {
+    let (mut kinds, names): (Vec<_>, Vec<_>) = found_in(state).into_iter().unzip();
+    if kinds.iter().all(|kind| allowed.contains(kind)) {
+        return Ok(names);
+    }
+    kinds.dedup();
+    let values = kinds.iter().filter_map(Dropped::to_possible_value);
+    Err(Error::Refused(format!(
+        "a new chain cannot take over {}. To go on, give `--drop {}`, and have the new chain's operators decide \
+         again before any member gets its id",
+        names.join("; "),
+        Vec::from_iter(values.map(|value| value.get_name().to_owned())).join(",")
+    )))
+}
