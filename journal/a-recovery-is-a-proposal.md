@@ -27,7 +27,7 @@ It came from reading only. These parts changed:
 
 - Validators need 0.6.0 to recover, and a draft of 0.5.0 must be made again. A node of 0.5.0 still binds itself to whatever recovery a peer shows.
 - A validator without an intact record that restarts between the draft and the apply refuses. If a quorum needs it, operators draft and sign again.
-- A validator that takes a recovery which the others refuse stays out until it is replaced. `apply` prevents that, unless the chain resumes between its two requests, or the file is posted by hand.
+- A validator that takes a recovery which the others refuse loses its vote record, and [returns once they have gone on](stale-recovery-strands-its-taker.md). `apply` prevents that, unless the chain resumes between its two requests, or the file is posted by hand.
 
 ## What remains
 

@@ -13,4 +13,4 @@ The journal is synced first, so a power cut never looks like damage.
 `copies_that_lack_only_their_votes_to_finalize_do_not_give_up_a_final_view`.
 
 **What stays.** A whole home that is put back takes its birthmarks with it. If its machine has rebooted, no peer saw the lost vote and the chain needs it, it sees what a moved home sees, and one moved home
-must be able to resume. It may then give up a view that it voted to finalize, but only one that never became final. `known_issue_a_restored_disk_can_contradict_a_vote_that_nobody_saw` shows it. [The decisions and costs](who-may-clear-a-muster.md) are shared with related bugs.
+must be able to resume. Refusing moved homes would not close it: a young image sees what a power cut leaves, and that must resume with no person. It may then give up a view that it voted to finalize, but only one that never became final. `known_issue_a_restored_disk_can_contradict_a_vote_that_nobody_saw` shows it. [The decisions and costs](who-may-clear-a-muster.md) are shared with related bugs.

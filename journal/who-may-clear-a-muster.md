@@ -18,7 +18,7 @@ was erased with no evidence. [The argument](../crates/consensus/src/comeback/arg
 ## The seeded test
 
 `crates/consensus/tests/network/disasters.rs` puts back, empties or damages any number of homes, among changes of roster, restarts and recoveries. No final block may be replaced unless operators signed for a loss, and within f no person may be needed.
-Seeds 0 to 99 pass. Its nodes are toys, and it drafts recoveries itself, so it tests neither the `recover` commands nor stale recoveries.
+Seeds 0 to 99 pass. Its nodes are toys, and it drafts recoveries itself, so [another](recovery-past-roster-change.md) tests the node's own recoveries.
 
 | Planted bug | Seeds that fail | Other tests that fail |
 |---|---|---|
@@ -35,7 +35,7 @@ Seeds 0 to 99 pass. Its nodes are toys, and it drafts recoveries itself, so it t
   now asserts that they wait, vouches for two, and keeps its deadline. The test of 0.5.0's archive vouches for the homes that it unpacks.
 - After a power cut of over ten minutes on all but f or fewer, a validator that stays off, or comes back without a good record, makes operators vouch.
 - Each vote to finalize waits for a file to be created and its folder synced. An idle original does that every 10 s. The same calls from a script took 1.5 ms at the median and 8 ms at most, in 200 tries on a busy machine. The effect on a chain was not measured.
-- A chain cannot be founded a second time from the same homes in the same place until the machine reboots.
+- A chain cannot be founded a second time from the same keys on the same machine until the machine reboots.
 - Each home leaves a link in `/dev/shm` until the next reboot.
 
 No message changed its format. A validator of 0.5.0 still calls itself checked once all have answered, so the protection is whole only when all have upgraded.

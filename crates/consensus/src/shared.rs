@@ -54,6 +54,8 @@ pub struct Shared {
     /// Whether the muster is over.
     pub answered: watch::Sender<bool>,
     pub caught_up: AtomicBool,
+    /// The height at which a pending change of roster ends the term.
+    pub end: Mutex<Option<Height>>,
     /// Whether the vote record covers the current view.
     pub covered: AtomicBool,
     /// Tells the roll call that the view or `caught_up` changed.

@@ -218,6 +218,7 @@ impl Network {
             applied: watch::Sender::new(height),
             answered: watch::Sender::new(false),
             caught_up: AtomicBool::new(false),
+            end: Mutex::default(),
             covered: AtomicBool::new(false),
             changed: Notify::new(),
         });
@@ -241,8 +242,8 @@ impl Network {
         let provenance = match self.origin.provenance {
             _ if is_unused || is_recovered => Provenance::Original,
             _ if last_vote.is_none() => Provenance::Copy,
-            // Only the first term can be begun a second time from the genesis document.
-            Provenance::Replacement if term > 0 => Provenance::Copy,
+            // Only the first term can be begun a second time from the genesis document, and 0.4.0 had no other.
+            Provenance::Replacement | Provenance::Unmarked if term > 0 => Provenance::Copy,
             provenance => provenance,
         };
         comeback::start(shared.clone(), record, provenance, is_unused);
@@ -283,6 +284,13 @@ impl Voter {
     /// is not moving: it may be waiting for this validator.
     pub fn caught_up(&self) {
         if !self.shared.caught_up.swap(true, Ordering::SeqCst) {
+            self.shared.changed.notify_one();
+        }
+    }
+
+    /// Says at which height a pending change of roster ends the term. Call it before [`Voter::caught_up`].
+    pub fn expect_end(&self, end: Option<Height>) {
+        if std::mem::replace(&mut *self.shared.end.lock(), end) != end {
             self.shared.changed.notify_one();
         }
     }

@@ -1,8 +1,9 @@
-//! A node's chain of trust. It only grows, outlives every state and history, and may run ahead of them.
+//! A node's chain of trust. It outlives every state and history, and may run ahead of them. Only a recovery that has
+//! sealed no block can leave it.
 
 use super::Data;
-use crate::{Epochs, Error, Handover, Result, Sealed};
-use stepwise_consensus::{Recovery, SignedRecovery};
+use crate::{Epochs, Error, Handover, Result, Sealed, disks::write_record, epochs::FILE};
+use stepwise_consensus::{Recovery, SignedRecovery, Term};
 use stepwise_types::{Hash, Header};
 
 impl Data {
@@ -11,7 +12,7 @@ impl Data {
         self.0.epochs.read().clone()
     }
 
-    /// Checks recoveries that have sealed no block, and keeps them for good. It refuses them if they leave out a
+    /// Checks recoveries that have sealed no block, and keeps them. It refuses them if they leave out a
     /// block that this node knows to be final. Otherwise `end_term` has the last word, while no block can be committed.
     pub fn adopt(&self, handovers: &[Handover], end_term: impl FnOnce() -> Result<()>) -> Result<()> {
         let _writing = self.0.archive.lock();
@@ -28,6 +29,15 @@ impl Data {
         })?;
         end_term()?;
         self.keep_epochs(extended)
+    }
+
+    /// Forgets the recoveries after `term`, which [`crate::Peers::term_that_went_on`] has shown to be dead.
+    pub fn withdraw_after(&self, term: Term) -> Result<()> {
+        let _writing = self.0.archive.lock();
+        let earlier = self.epochs().until(term);
+        write_record(&*self.0.disks.history, FILE, &Vec::from_iter(earlier.handovers()))?;
+        *self.0.epochs.write() = earlier;
+        Ok(())
     }
 
     /// Checks the handovers of terms that have begun, oldest first, and keeps them for good. It fails with

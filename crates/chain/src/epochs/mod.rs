@@ -33,6 +33,12 @@ pub struct Tenure {
 }
 
 impl Tenure {
+    /// Whether it is an epoch's first term, or has sealed the block `shown`.
+    fn has_begun(&self, shown: Option<&Sealed>) -> bool {
+        self.committee.term().recoveries == 0
+            || shown.is_some_and(|it| self.committee.verify(&it.header, &it.seal))
+    }
+
     /// Whether this term began with a recovery that lists `header` among the blocks to keep.
     fn keeps(&self, header: &Header) -> bool {
         self.kept_at(header.height).is_some_and(|hash| hash == header.hash())
@@ -159,13 +165,23 @@ impl Epochs {
         if !handovers.iter().any(|it| it.recovery().is_some() && it.term() > self.term()) {
             return Ok(handovers);
         }
-        let has_begun = |Tenure { committee, .. }: &Tenure| {
-            committee.term().recoveries == 0 || shown.is_some_and(|it| committee.verify(&it.header, &it.seal))
-        };
         let extended = self.extended(handovers)?;
-        let begun = extended.tenures.iter().rev().find(|tenure| has_begun(tenure));
+        let begun = extended.tenures.iter().rev().find(|tenure| tenure.has_begun(shown));
         let term = begun.map_or(self.term(), |tenure| tenure.committee.term().max(self.term()));
         Ok(&handovers[..handovers.iter().take_while(|it| it.term() <= term).count()])
+    }
+
+    /// These terms without the recoveries at their end that came after the term which sealed `last`.
+    pub(crate) fn without_proposals(&self, last: Option<&Sealed>) -> Self {
+        let has_begun = self.tenures.iter().rev().find(|tenure| tenure.has_begun(last));
+        self.until(has_begun.map_or(self.term(), |tenure| tenure.committee.term()))
+    }
+
+    /// These terms without the recoveries at their end that came after `term`.
+    pub(crate) fn until(&self, term: Term) -> Self {
+        let stays = |it: &Arc<Tenure>| it.committee.term() <= term || it.committee.term().recoveries == 0;
+        let last = self.tenures.iter().rposition(stays).expect("the first term is no recovery");
+        Self { tenures: self.tenures[..=last].into(), ..self.clone() }
     }
 
     fn successor(&self, handover: &Handover) -> Result<Tenure> {

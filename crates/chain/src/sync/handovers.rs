@@ -4,12 +4,12 @@ use super::{
     Peers, ProposalPart, Request, Response, Sealed,
     peers::{Attempt, Miss, Peer},
 };
-use crate::{Error, Handover, Result};
+use crate::{Epochs, Error, Handover, Result};
 use borsh::BorshDeserialize;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
 use stepwise_consensus::{Basis, Term};
-use stepwise_types::{Block, api::MAX_RECOVERY_BYTES};
+use stepwise_types::{Block, Height, api::MAX_RECOVERY_BYTES};
 
 /// The most peers that are asked for handovers at once. One honest one is enough.
 const ASKED_PEERS: usize = 16;
@@ -50,6 +50,38 @@ impl Peers {
             }
         }
         Ok(proposals)
+    }
+
+    /// The last term before this node's recoveries that have sealed nothing, if a quorum of validators has gone on without
+    /// those and holds blocks above `limit`. More than f of them are honest, and never take a recovery that leaves out
+    /// such a block. `last` is the node's own last sealed block.
+    pub async fn term_that_went_on(&self, last: Option<Sealed>, limit: Height) -> Option<Term> {
+        let earlier = self.blocking(move |peers| peers.epochs().without_proposals(last.as_ref())).await;
+        if earlier.term() == self.epochs().term() {
+            return None;
+        }
+        let validators = self.everyone().into_iter().filter(|&peer| self.is_witness(peer));
+        let answers = join_all(validators.map(|peer| self.has_gone_on(peer, &earlier, limit))).await;
+        let count = answers.into_iter().filter(|has_gone_on| *has_gone_on).count();
+        (count >= earlier.latest().committee.quorum()).then(|| earlier.term())
+    }
+
+    async fn has_gone_on(&self, peer: Peer, earlier: &Epochs, limit: Height) -> bool {
+        let Sealed { header, seal } = match self.ask(peer, Request::Tip).await {
+            Ok(Response::Tip(Some(tip))) if tip.header.height > limit => *tip,
+            _ => return false,
+        };
+        let (Term { epoch, recoveries }, earlier) = (earlier.term(), earlier.clone());
+        let Ok(Response::Handovers(theirs)) = self.ask(peer, Request::Handovers { epoch, recoveries }).await
+        else {
+            return false;
+        };
+        self.blocking(move |peers| {
+            let leads_there =
+                |known: Epochs| known.extended(&theirs).is_ok_and(|it| it.verify(&header, &seal));
+            leads_there(earlier) && !leads_there(peers.epochs())
+        })
+        .await
     }
 
     /// The basis of a proposal's last recovery. The caller checks it.

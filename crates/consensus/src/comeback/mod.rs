@@ -125,7 +125,7 @@ async fn run(mut call: RollCall, mut record: Record) {
             () = shared.changed.notified() => {}
             (peer, message) = shared.roll_call.recv() => call.receive(peer, &message),
         }
-        let permit = call.rules.permit(&call.situation());
+        let permit = call.permit();
         record = record.mark(call.rules.complete_from()).await;
         call.apply(permit);
     }
@@ -153,6 +153,32 @@ impl RollCall {
             caught_up: self.shared.caught_up.load(Ordering::SeqCst),
             given_up_by: self.shared.pacer.others_that_gave_up(view),
         }
+    }
+
+    /// A home that may be old signs nothing in a term that may be over. It would pass for one that has cast no vote in
+    /// the next, while these validators cannot know how far that has got.
+    fn permit(&mut self) -> Permit {
+        let permit = self.rules.permit(&self.situation());
+        let is_first = permit.from.is_some() && self.permit.from.is_none();
+        if is_first && !self.rules.is_original() && self.may_have_ended() {
+            Permit::default()
+        } else {
+            permit
+        }
+    }
+
+    /// Whether the term's last block may have been notarized. Each view adds at most one block.
+    fn may_have_ended(&self) -> bool {
+        let Shared { end, witness, committee, .. } = &*self.shared;
+        let Some(end) = *end.lock() else { return false };
+        let (tip, height, notarized, final_view) = {
+            let witness = witness.lock();
+            (witness.tip().cloned(), witness.height(), witness.notarized_view(), witness.final_view())
+        };
+        let reaches_end = |sealed: u64| height + notarized.saturating_sub(sealed.max(MARGIN)) >= end;
+        // The tip's view is at most the final one, and takes milliseconds to find.
+        let tip_view = || Some(tip.and_then(|(header, seal)| committee.open(&header, &seal))?.view().get());
+        reaches_end(final_view) || reaches_end(tip_view().unwrap_or(0))
     }
 
     /// Each call costs two messages a peer, and all may be calling. Without a quorum it can settle

@@ -134,6 +134,11 @@ impl Witness {
         finalization.as_ref().map_or(0, |certificate| certificate.view().get())
     }
 
+    /// The highest view that is known to be notarized.
+    pub fn notarized_view(&self) -> u64 {
+        self.recent.last_key_value().map_or(0, |((view, _), _)| *view)
+    }
+
     /// The highest certificate of each kind.
     pub fn highest(&self) -> impl Iterator<Item = &Certificate> {
         self.highest.iter().flatten()

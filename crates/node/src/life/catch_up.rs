@@ -149,6 +149,7 @@ impl Node {
             self.host.sleep(2 * self.block_time()).await;
             if self.condition.lock().height() == before {
                 self.hear_of_terms(peers).await?;
+                self.check_not_stranded(peers).await?;
             }
         }
     }

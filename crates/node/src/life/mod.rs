@@ -22,6 +22,7 @@ mod open;
 mod recovery;
 mod roster;
 mod seat;
+mod stranded;
 mod tip;
 mod validator;
 mod warm;

@@ -8,8 +8,10 @@ use crate::{Node, Refused, Unavailable, condition::stale_after};
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
 use stepwise_chain::{Data, Epochs, Error, Handover, Peers, ProposalPart, Response, Sealed, Tenure};
-use stepwise_consensus::{Basis, Objection, Recovery, RecoveryFile, Term, Testimony, Voter, Votes, Wait};
-use stepwise_types::{Block, Hash, Header, encode};
+use stepwise_consensus::{
+    Basis, NextRoster, Objection, Recovery, RecoveryFile, Term, Testimony, Voter, Votes, Wait,
+};
+use stepwise_types::{Block, Hash, Header, Height, encode};
 
 /// The files in a home that hold the latest recovery's blocks, and its basis.
 const BLOCKS: &str = "kept-blocks";
@@ -97,6 +99,13 @@ impl Node {
                 && recovery_of(&tenure).is_some_and(|it| it.may_lose_payments),
             validators: committee.members().len() as u32,
             operators: epoch.operators.clone(),
+            next_roster: state.system().proposed_epoch().filter(|next| next.number > epoch.number).map(
+                |next| NextRoster {
+                    first_height: next.first_height,
+                    validators: next.validators.iter().map(|validator| validator.identity).collect(),
+                },
+            ),
+            notice_blocks: state.params().notice_blocks.min(state.params().repair_notice_blocks),
             is_stopped: self.is_stopped(is_level),
             known_height,
             may_know_more: is_unread
@@ -240,6 +249,14 @@ impl Node {
             condition.network_height = condition.network_height.min(recovery.end());
             peers.forget_final_above(recovery.end());
         }
+    }
+
+    /// The height up to which the latest recovery keeps or gives up blocks, if one began the term and that is known.
+    pub(super) fn given_up_through(&self, data: &Data) -> Option<Height> {
+        let latest = data.epochs().latest().clone();
+        let recovery = recovery_of(&latest)?;
+        let known = if recovery.may_lose_payments { self.basis(&latest)?.known_height } else { 0 };
+        Some(recovery.end().max(known))
     }
 
     /// The basis of the recovery that begins a term, if this node took that as a proposal.

@@ -92,6 +92,7 @@ impl Node {
         links: &Links,
     ) -> Result<Infallible> {
         let (mut heights, mut seen, mut obstacle) = (self.heights(), None, None);
+        let mut level_since = None;
         loop {
             let (state, epochs) = (self.condition.lock().state.clone(), contacts.peers.epochs());
             let latest = &epochs.latest().epoch;
@@ -109,7 +110,11 @@ impl Node {
                     obstacle = self.prepare_roster(contacts, &state, next.clone(), is_parting).await?;
                     obstacle = obstacle.or_else(|| misnames(next.as_ref()?, keys));
                 }
-                if let Some((sequence, next)) = change.zip(next).filter(|_| self.level().is_ok()) {
+                level_since = self.level().ok().map(|()| level_since.unwrap_or(state.height()));
+                // Backups of the validators show a tip too. Only a new block shows a newcomer that its term has not begun.
+                let has_seat = epoch.has_validator(&keys.identity.public());
+                let may_report = level_since.is_some_and(|since| has_seat || since < state.height());
+                if let Some((sequence, next)) = change.zip(next).filter(|_| may_report) {
                     self.report_on_roster(
                         contacts.network,
                         keys,

@@ -3,7 +3,8 @@
 use crate::{Node, driver::InEpoch};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error, Handover, Result, Sealed, Tenure};
-use stepwise_consensus::{Network, Seat, StartingPoint, Status, Voter, Wait};
+use stepwise_consensus::{Committee, Network, Seat, StartingPoint, Status, Voter, Wait};
+use stepwise_engine::State;
 use stepwise_types::Height;
 use tokio::sync::watch;
 
@@ -107,6 +108,8 @@ impl Node {
         let has_changed = condition.wait != status.wait || condition.is_coming_back && is_level;
         condition.is_coming_back &= !is_level;
         condition.wait = status.wait;
+        let seated = condition.state.as_ref().zip(condition.committee.as_ref());
+        let end = seated.and_then(|(state, committee)| end_of(committee, state));
         let has_fetched = std::mem::take(&mut condition.has_fetched);
         drop(condition);
         if has_changed {
@@ -115,10 +118,19 @@ impl Node {
         if has_fetched && let Some(Sealed { header, seal }) = data.sealed() {
             voter.raise_floor(header, seal);
         }
+        voter.expect_end(end);
         if is_level {
             voter.caught_up();
         }
     }
+}
+
+/// The last height of the committee's epoch, if a change is pending. It is zero once the state has left that epoch.
+fn end_of(committee: &Committee, state: &State) -> Option<Height> {
+    if state.epoch().number > committee.term().epoch {
+        return Some(0);
+    }
+    Some(state.system().pending_roster()?.height - 1).filter(|end| *end > state.height())
 }
 
 fn start(data: &Data, tenure: &Tenure) -> Result<StartingPoint> {

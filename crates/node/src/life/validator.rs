@@ -40,6 +40,7 @@ impl Node {
         let Validator { keys, network, links, failed_runs } = validator;
         let is_seated = watch::Sender::new(true);
         self.condition.lock().is_coming_back = true;
+        self.return_if_stranded(network, &data).await?;
         let voting = async {
             self.cure(network, &data, *failed_runs).await?;
             self.vote(network, &data, &is_seated).await

@@ -2,7 +2,7 @@
 //!
 //! `STEPWISE_CHURN=FIRST..END` runs other seeds.
 
-use crate::cluster::{BLOCK_TIME, Cluster, simulate_with};
+use crate::cluster::{BLOCK_TIME, Cluster, seeds, simulate_with};
 use std::{ops::Range, time::Duration};
 
 const SEEDS: Range<u64> = 0..6;
@@ -15,22 +15,12 @@ struct Churn<'a> {
 }
 
 impl Churn<'_> {
-    fn below(&self, limit: usize) -> usize {
-        (u64::from_le_bytes(self.cluster.host().random()) % limit as u64) as usize
-    }
-
-    /// Some of these nodes, in any order.
-    fn pick(&self, count: usize, among: &[usize]) -> Vec<usize> {
-        let mut rest = among.to_vec();
-        (0..count).map(|_| rest.swap_remove(self.below(rest.len()))).collect()
-    }
-
     async fn pause(&self, longest: Duration) {
-        self.cluster.host().sleep(longest * self.below(1000) as u32 / 1000).await;
+        self.cluster.host().sleep(longest * self.cluster.below(1000) as u32 / 1000).await;
     }
 
     async fn start_in_any_order(&self, nodes: &[usize]) {
-        for index in self.pick(nodes.len(), nodes) {
+        for index in self.cluster.pick(nodes.len(), nodes) {
             self.cluster.start(index).await;
             self.pause(2 * BLOCK_TIME).await;
         }
@@ -38,28 +28,28 @@ impl Churn<'_> {
 
     /// Grows, shrinks or replaces the roster, with a crash aimed at the epoch's end.
     async fn change_roster(&mut self) {
-        let (old, size) = (self.roster.clone(), 4 + self.below(4));
-        let staying = self.pick(2 + self.below(size.min(old.len()) - 1), &old);
+        let (old, size) = (self.roster.clone(), 4 + self.cluster.below(4));
+        let staying = self.cluster.pick(2 + self.cluster.below(size.min(old.len()) - 1), &old);
         let leaving = Vec::from_iter(old.iter().copied().filter(|index| !staying.contains(index)));
         // A motion must change something.
         let joining = (size - staying.len()).max(usize::from(leaving.is_empty()));
         let new = self.cluster.newcomers(joining, &old).await;
         self.roster = [&staying[..], &new].concat();
         let everyone = [&old[..], &new].concat();
-        let absent = self.pick(self.below(2), &staying[1..]);
+        let absent = self.cluster.pick(self.cluster.below(2), &staying[1..]);
         let running = Vec::from_iter(everyone.iter().copied().filter(|index| !absent.contains(index)));
         println!("{old:?} becomes {:?}, while {absent:?} is off", self.roster);
         self.cluster.crash_all(&absent).await;
         let last = self.cluster.schedule(staying[0], &new, &leaving).await;
         self.cluster.lock_in(staying[0], last).await;
 
-        let victims = match self.below(3) {
+        let victims = match self.cluster.below(3) {
             0 => running.clone(),
             1 => running.iter().copied().filter(|index| self.roster.contains(index)).collect(),
-            _ => self.pick(self.below(running.len()), &running),
+            _ => self.cluster.pick(self.cluster.below(running.len()), &running),
         };
         let stalls = [("", 0), ("", 1), ("-seals", 2), ("-seals", 2)];
-        let (partitions, blocks) = stalls[self.below(stalls.len())];
+        let (partitions, blocks) = stalls[self.cluster.below(stalls.len())];
         let delay = blocks * BLOCK_TIME;
         println!("{victims:?} crash at block {last}, with {delay:?} for a sync of {partitions:?}");
         let machine = |index: &usize| self.cluster.sites[*index].machine.clone();
@@ -84,8 +74,8 @@ impl Churn<'_> {
     }
 
     async fn move_some(&mut self) {
-        for index in self.pick(1 + self.below(self.roster.len()), &self.roster) {
-            let offset_ms = [0, 0, -3_600_000][self.below(3)];
+        for index in self.cluster.pick(1 + self.cluster.below(self.roster.len()), &self.roster) {
+            let offset_ms = [0, 0, -3_600_000][self.cluster.below(3)];
             println!("{index} moves to a machine whose clock is off by {offset_ms} ms");
             self.cluster.relocate(index).await;
             self.cluster.sites[index].machine.set_clock_offset_ms(offset_ms);
@@ -96,9 +86,9 @@ impl Churn<'_> {
     }
 
     async fn fail(&mut self) {
-        let victim = self.pick(1, &self.roster)[0];
+        let victim = self.cluster.pick(1, &self.roster)[0];
         let others = Vec::from_iter(self.roster.iter().copied().filter(|index| *index != victim));
-        match self.below(3) {
+        match self.cluster.below(3) {
             0 => {
                 println!("{victim} is damaged");
                 self.cluster.damage(victim);
@@ -132,21 +122,15 @@ impl Churn<'_> {
     }
 }
 
-fn seeds() -> Range<u64> {
-    let Ok(range) = std::env::var("STEPWISE_CHURN") else { return SEEDS };
-    let (first, end) = range.split_once("..").expect("STEPWISE_CHURN is FIRST..END");
-    first.parse().unwrap()..end.parse().unwrap()
-}
-
 #[test]
 fn every_validator_votes_again_after_each_change_and_fault() {
-    for seed in seeds() {
+    for seed in seeds("STEPWISE_CHURN", SEEDS) {
         println!("seed {seed}");
         let founders = 4 + seed as usize % 4;
         simulate_with(founders, seed, async |cluster| {
             let mut churn = Churn { cluster, roster: (0..founders).collect() };
             for _ in 0..STEPS {
-                if churn.below(3) == 0 {
+                if churn.cluster.below(3) == 0 {
                     churn.move_some().await
                 } else {
                     churn.change_roster().await

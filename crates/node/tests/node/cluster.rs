@@ -1,5 +1,6 @@
 //! Four validators, and a client that keeps its own books.
 
+use crate::operators::Marks;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -122,6 +123,8 @@ pub struct Site {
     /// What its next process is told.
     pub failed_runs: u32,
     pub provenance: Provenance,
+    /// Birthmarks, which take the place of `provenance`.
+    pub marks: Option<Arc<Marks>>,
     pub settings: Settings,
     running: Arc<Mutex<Option<Node>>>,
     has_ended: Arc<Mutex<bool>>,
@@ -145,6 +148,13 @@ pub struct Cluster {
     /// Whether copies of validators' old homes have been started, which vote again in old views.
     pub has_twins: bool,
     nonce: u128,
+}
+
+/// The usual seeds, or those that `variable` gives as FIRST..END.
+pub fn seeds(variable: &str, usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
+    let Ok(range) = std::env::var(variable) else { return usual };
+    let (first, end) = range.split_once("..").expect("seeds are given as FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 /// Runs a test on four serving validators, and checks at the end that nothing went wrong.
@@ -222,6 +232,7 @@ impl Cluster {
             folders,
             failed_runs: 0,
             provenance: Provenance::Original,
+            marks: None,
             settings: Settings { upstream: vec![0, 1], ..Settings::default() },
             running: Arc::default(),
             has_ended: Arc::default(),
@@ -251,6 +262,16 @@ impl Cluster {
         self.sim.host()
     }
 
+    pub fn below(&self, limit: usize) -> usize {
+        (u64::from_le_bytes(self.host().random()) % limit as u64) as usize
+    }
+
+    /// Some of these nodes, in any order.
+    pub fn pick(&self, count: usize, among: &[usize]) -> Vec<usize> {
+        let mut rest = among.to_vec();
+        (0..count).map(|_| rest.swap_remove(self.below(rest.len()))).collect()
+    }
+
     pub fn node(&self, index: usize) -> Node {
         self.sites[index].running.lock().clone().expect("the node runs")
     }
@@ -265,7 +286,10 @@ impl Cluster {
         let role = match keys {
             Some(keys) => {
                 let (network, mut links) = self.connect(&host, index).await;
-                let network = network.with_provenance(site.provenance);
+                let network = match &site.marks {
+                    Some(marks) => network.with_provenance(marks.provenance()).with_birthmarks(marks.clone()),
+                    None => network.with_provenance(site.provenance),
+                };
                 let lost = self.lost.clone();
                 hooks::rewrite_sent(&mut links.transactions, move |message| {
                     let mut batch: Vec<(Height, Transaction)> = borsh::from_slice(&message).unwrap();

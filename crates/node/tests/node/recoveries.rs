@@ -1,9 +1,8 @@
 //! Operators recover a stopped chain, and slip: they repeat steps, use stale files and name the wrong nodes.
 
-use crate::cluster::{BLOCK_TIME, Cluster, Folders, genesis_folder, keys, operators, simulate};
+use crate::cluster::{BLOCK_TIME, Cluster, Folders, genesis_folder, simulate};
 use stepwise_chain::{Data, Options, Storage};
-use stepwise_consensus::{Ending, Provenance, RecoveryFile, Testimony};
-use stepwise_host::sim::Choice;
+use stepwise_consensus::{Provenance, RecoveryFile};
 use stepwise_node::{Refused, recorded_halt};
 use stepwise_types::{Header, Height};
 
@@ -36,36 +35,6 @@ fn remake(cluster: &mut Cluster, index: usize) {
         (Folders::default(), Provenance::Replacement);
 }
 
-fn split(cluster: &Cluster, groups: &[&[usize]]) {
-    let machines =
-        |group: &[usize]| Vec::from_iter(group.iter().map(|&index| cluster.sites[index].machine.clone()));
-    for (index, group) in groups.iter().enumerate() {
-        groups[..index].iter().for_each(|other| cluster.sim.partition(&machines(group), &machines(other)));
-    }
-}
-
-async fn testimonies(cluster: &Cluster, nodes: &[usize]) -> Option<Vec<Testimony>> {
-    let mut words = Vec::new();
-    for &index in nodes {
-        words.push(cluster.node(index).testify().await.ok()?);
-    }
-    Some(words)
-}
-
-/// Drafts once the nodes have settled, and has every operator sign.
-async fn draft(cluster: &Cluster, nodes: &[usize]) -> RecoveryFile {
-    cluster.pass(10 * BLOCK_TIME).await;
-    for _ in 0..100 {
-        let words = testimonies(cluster, nodes).await.unwrap_or_default();
-        if let Ok(mut file) = Ending::of(&words).and_then(|ending| ending.draft()) {
-            operators().iter().for_each(|key| file.approve(key));
-            return file;
-        }
-        cluster.pass(BLOCK_TIME).await;
-    }
-    panic!("no draft: {:#?}", testimonies(cluster, nodes).await);
-}
-
 async fn apply(cluster: &Cluster, file: &RecoveryFile, nodes: &[usize]) {
     for &index in nodes {
         cluster.node(index).recover(file.clone()).await.unwrap();
@@ -84,20 +53,9 @@ async fn refusal(cluster: &Cluster, file: &RecoveryFile, index: usize) -> String
 async fn lose_a_block_that_one_survivor_voted_for(cluster: &mut Cluster) -> Header {
     cluster.traffic(2, ALL).await;
     cluster.crash(1).await;
-    let step = std::time::Duration::from_millis(1);
-    let finalizes = |cluster: &Cluster| {
-        let votes = cluster.sim.votes().into_iter().filter(|it| matches!(it.choice, Choice::Finalize(_)));
-        votes.filter(|vote| vote.signer == keys()[0].identity.public()).count()
-    };
-    cluster.sim.set_delay(50 * step..=50 * step);
     cluster.pass(2 * BLOCK_TIME).await;
-    let before = finalizes(cluster);
-    while finalizes(cluster) == before {
-        cluster.host().sleep(step).await;
-    }
-    let height = tip(cluster, 0).height;
-    cluster.host().sleep(20 * step).await;
-    cluster.crash(0).await;
+    cluster.crash_after_voting(&[0]).await;
+    let height = cluster.open(0).history().last().unwrap();
     cluster.until("it is final", || [2, 3].iter().any(|&index| tip(cluster, index).height > height)).await;
     let lost = [2, 3].map(|index| tip(cluster, index)).into_iter().max_by_key(|it| it.height).unwrap();
     crash(cluster, &[2, 3]).await;
@@ -121,9 +79,9 @@ fn a_kept_block_is_kept_by_every_later_recovery_until_it_is_sealed() {
     simulate(1, async |cluster| {
         let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
         for _ in 0..3 {
-            let file = draft(cluster, ALL).await;
+            let file = cluster.draft(ALL).await;
             assert_eq!((&file.signed.recovery.kept[..], file.loss()), (&[lost.hash()][..], None));
-            split(cluster, &[&[0], &[1], &[2], &[3]]);
+            cluster.split(&[&[0], &[1], &[2], &[3]]);
             apply(cluster, &file, ALL).await;
         }
         cluster.sim.heal();
@@ -135,7 +93,7 @@ fn a_kept_block_is_kept_by_every_later_recovery_until_it_is_sealed() {
 fn a_recovery_spreads_with_its_kept_block() {
     simulate(1, async |cluster| {
         let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
-        apply(cluster, &draft(cluster, ALL).await, &[3]).await;
+        apply(cluster, &cluster.draft(ALL).await, &[3]).await;
         cluster.until("it spread", || (0..3).any(|index| recoveries(cluster, index) == 1)).await;
         cluster.crash(3).await;
         goes_on_with(cluster, &lost, &[0, 1, 2]).await;
@@ -146,12 +104,12 @@ fn a_recovery_spreads_with_its_kept_block() {
 fn a_draft_that_did_not_hear_of_a_vote_is_refused_by_the_voter_and_a_second_one_unites_all() {
     simulate(1, async |cluster| {
         let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
-        let blind = draft(cluster, &[1, 2, 3]).await;
+        let blind = cluster.draft(&[1, 2, 3]).await;
         assert!(blind.blocks.is_empty() && blind.loss().is_some());
         assert!(refusal(cluster, &blind, 0).await.contains("a block that the recovery lacks"));
-        split(cluster, &[&[0, 1], &[2, 3]]);
+        cluster.split(&[&[0, 1], &[2, 3]]);
         apply(cluster, &blind, &[2, 3]).await;
-        let second = draft(cluster, ALL).await;
+        let second = cluster.draft(ALL).await;
         // What the first gave up, the second does not claim to have.
         assert!(second.signed.recovery.number == 2 && second.loss().is_some());
         apply(cluster, &second, &[2, 3]).await;
@@ -164,12 +122,12 @@ fn a_draft_that_did_not_hear_of_a_vote_is_refused_by_the_voter_and_a_second_one_
 fn validators_that_took_two_drafts_with_one_number_are_united_by_a_third() {
     simulate(1, async |cluster| {
         let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
-        let (whole, blind) = (draft(cluster, ALL).await, draft(cluster, &[1, 2, 3]).await);
-        split(cluster, &[&[0, 1], &[2, 3]]);
+        let (whole, blind) = (cluster.draft(ALL).await, cluster.draft(&[1, 2, 3]).await);
+        cluster.split(&[&[0, 1], &[2, 3]]);
         apply(cluster, &whole, &[0, 1]).await;
         apply(cluster, &blind, &[2, 3]).await;
         cluster.sim.heal();
-        apply(cluster, &draft(cluster, ALL).await, &[0]).await;
+        apply(cluster, &cluster.draft(ALL).await, &[0]).await;
         goes_on_with(cluster, &lost, ALL).await;
         let [ours, theirs] = [0, 3].map(|index| cluster.node(index).epochs().unwrap());
         assert!(ours.encoded() != theirs.encoded() && ours.extended(theirs.handovers()).is_ok());
@@ -184,7 +142,7 @@ fn an_earlier_recovery_releases_no_copies_of_the_homes() {
             .map(|index| (cluster.sites[index].folders.copy(), cluster.sites[index].machine.disk_image()));
         [2, 3].into_iter().for_each(|index| remake(cluster, index));
         start(cluster, ALL).await;
-        let file = draft(cluster, ALL).await;
+        let file = cluster.draft(ALL).await;
         apply(cluster, &file, ALL).await;
         cluster.reach(file.signed.recovery.end() + 4, ALL).await;
         let last = tip(cluster, 3);
@@ -215,23 +173,24 @@ async fn strand_a_laggard(cluster: &mut Cluster) {
     let follower = cluster.add(Folders::default());
     cluster.start(follower).await;
     cluster.reach(3, &[follower]).await;
-    split(cluster, &[&[0, 1], &[2, 3]]);
-    let file = draft(cluster, ALL).await;
+    cluster.split(&[&[0, 1], &[2, 3]]);
+    let file = cluster.draft(ALL).await;
     assert!(refusal(cluster, &file, follower).await.contains("no validator"));
     cluster.sim.heal();
-    split(cluster, &[&[0, 1, 2], &[3]]);
+    cluster.split(&[&[0, 1, 2], &[3]]);
     cluster.reach(file.signed.recovery.end() + 3, &[0, 1, 2]).await;
     assert!(refusal(cluster, &file, 0).await.contains("is final, and the recovery ends at"));
     apply(cluster, &file, &[3]).await;
 
-    // In the pause, the others ask the laggard for its terms.
+    // In the pause, the others ask the laggard for its terms. Two are too few to call it back.
     cluster.sim.heal();
     cluster.crash(2).await;
     let height = tip(cluster, 0).height;
     cluster.pass(15 * BLOCK_TIME).await;
+    assert_eq!([0, 1, 3, follower].map(|index| recoveries(cluster, index)), [0, 0, 1, 0]);
     cluster.start(2).await;
     cluster.reach(height + 4, &[0, 1, 2, follower]).await;
-    assert_eq!(Vec::from_iter((0..5).map(|index| recoveries(cluster, index))), [0, 0, 0, 1, 0]);
+    assert_eq!([0, 1, 2, follower].map(|index| recoveries(cluster, index)), [0; 4]);
 }
 
 #[test]
@@ -246,12 +205,14 @@ fn a_stale_recovery_that_one_laggard_takes_halts_nobody_and_a_new_home_mends_the
 }
 
 #[test]
-#[should_panic(expected = "known issue: stale-recovery-strands-its-taker")]
-fn known_issue_a_validator_that_alone_took_a_stale_recovery_comes_back_by_itself() {
+fn a_validator_that_alone_took_a_stale_recovery_comes_back_by_itself() {
     simulate(3, async |cluster| {
         strand_a_laggard(cluster).await;
         cluster.pass(30 * BLOCK_TIME).await;
-        assert!(cluster.node(3).health().voting, "known issue: stale-recovery-strands-its-taker");
+        assert!(cluster.node(3).health().voting);
+        cluster.crash(0).await;
+        cluster.traffic(3, &[3, 1, 2]).await;
+        cluster.settle(&[1, 2, 3]).await;
     });
 }
 
@@ -275,7 +236,7 @@ async fn restore_all_to_the_start(cluster: &mut Cluster) -> Height {
 fn operators_who_accept_the_loss_get_past_blocks_that_are_gone_and_are_told_which() {
     simulate(4, async |cluster| {
         let height = restore_all_to_the_start(cluster).await;
-        let file = draft(cluster, ALL).await;
+        let file = cluster.draft(ALL).await;
         let loss = file.loss().unwrap();
         assert!(loss.end == 0 && loss.known_height >= height, "{loss}");
         apply(cluster, &file, &[0]).await;
@@ -294,9 +255,103 @@ fn validators_whose_consensus_keeps_failing_testify_from_their_records_and_lose_
         crash(cluster, ALL).await;
         cluster.sites.iter_mut().for_each(|site| site.failed_runs = 3);
         start(cluster, ALL).await;
-        let file = draft(cluster, ALL).await;
+        let file = cluster.draft(ALL).await;
         assert_eq!((&file.signed.recovery.last, file.loss()), (&last, None));
         apply(cluster, &file, &[0]).await;
         goes_on_with(cluster, &last, ALL).await;
+    });
+}
+
+/// The roster changes. `survivors` stop at the old epoch's last block: the last of them before it if `one_is_off`, and
+/// the others with a vote for it. The rest go on, and lose their homes. It gives that height.
+async fn lose_the_next_epoch(
+    cluster: &mut Cluster,
+    (joining, leaving): (usize, &[usize]),
+    survivors: &[usize],
+    one_is_off: bool,
+) -> Height {
+    let new = cluster.newcomers(joining, ALL).await;
+    let all = [ALL, &new].concat();
+    let last = cluster.schedule(0, &new, leaving).await;
+    cluster.lock_in(0, last).await;
+    let (voters, off) = survivors.split_at(survivors.len() - usize::from(one_is_off));
+    crash(cluster, off).await;
+    cluster.crash_after_voting(voters).await;
+    assert!(survivors.iter().all(|&index| cluster.open(index).history().last() < Some(last)));
+    let lost = Vec::from_iter(all.iter().copied().filter(|index| !survivors.contains(index)));
+    cluster.reach(last + 3, &lost).await;
+    crash(cluster, &lost).await;
+    lost.iter().for_each(|&index| cluster.remake(index, &all));
+    start(cluster, &all).await;
+    last
+}
+
+#[test]
+fn the_old_epochs_records_do_not_rule_out_blocks_of_the_next_one() {
+    simulate(6, async |cluster| {
+        let last = lose_the_next_epoch(cluster, (3, &[]), &[0, 1], true).await;
+        let file = cluster.draft(&[0, 1, 2, 3, 4, 5, 6]).await;
+        assert_eq!((file.signed.recovery.epoch, file.loss().map(|loss| loss.end)), (0, Some(last)));
+    });
+}
+
+#[test]
+fn a_home_that_is_made_again_at_an_epochs_end_has_no_intact_record_of_the_next() {
+    simulate(6, async |cluster| {
+        let last = lose_the_next_epoch(cluster, (2, &[0, 1]), &[0, 1, 2], false).await;
+        cluster.until("the old epoch ended", || (0..6).all(|index| cluster.held(index) == last)).await;
+        for _ in 0..2 {
+            let file = cluster.draft(&[0, 1, 2, 3, 4, 5]).await;
+            assert_eq!((file.signed.recovery.epoch, file.loss().map(|loss| loss.end)), (1, Some(last)));
+            cluster.crash(3).await;
+            cluster.start(3).await;
+        }
+    });
+}
+
+#[test]
+fn survivors_that_the_next_epoch_needs_show_that_it_has_no_block() {
+    simulate(6, async |cluster| {
+        let new = cluster.newcomers(1, ALL).await;
+        let last = cluster.schedule(0, &new, &[3]).await;
+        cluster.lock_in(0, last).await;
+        cluster.crash(1).await;
+        cluster.crash_after_voting(&[0]).await;
+        cluster.until("it is final", || cluster.held(2) == last).await;
+        let (block, all) = (tip(cluster, 2), [0, 1, 2, 3, 4]);
+        crash(cluster, &[2, 3, 4]).await;
+        [2, 3, 4].into_iter().for_each(|index| cluster.remake(index, &all));
+        start(cluster, &all).await;
+        let file = cluster.draft(&all).await;
+        assert_eq!((&file.signed.recovery.kept[..], file.loss()), (&[block.hash()][..], None));
+        apply(cluster, &file, ALL).await;
+        goes_on_with(cluster, &block, &[0, 1, 2, 4]).await;
+    });
+}
+
+#[test]
+fn a_newcomer_that_is_made_again_earns_no_record_from_backups_of_the_old_epoch() {
+    simulate(6, async |cluster| {
+        let new = cluster.newcomers(3, ALL).await;
+        let all = [ALL, &new].concat();
+        crash(cluster, &new).await;
+        let last = cluster.schedule(0, &new, &[]).await;
+        cluster.pass(2 * BLOCK_TIME).await;
+        let copies =
+            Vec::from_iter(cluster.sites.iter().map(|it| (it.folders.copy(), it.machine.disk_image())));
+        start(cluster, &new).await;
+        cluster.reach(last + 2, &all).await;
+        crash(cluster, &all).await;
+        for (site, (folders, image)) in cluster.sites.iter_mut().zip(copies) {
+            site.machine.restore_disk(&image);
+            (site.folders, site.provenance) = (folders, Provenance::Copy);
+        }
+        new.iter().for_each(|&index| cluster.remake(index, &all));
+        start(cluster, &all).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        for index in new {
+            assert_eq!(cluster.held(index), cluster.held(0));
+            assert_eq!(cluster.sites[index].marks.as_ref().unwrap().provenance(), Provenance::Replacement);
+        }
     });
 }

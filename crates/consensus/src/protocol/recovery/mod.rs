@@ -2,7 +2,7 @@
 
 mod testimony;
 
-pub use testimony::{Ending, Loss, Objection, Testimony};
+pub use testimony::{Ending, Loss, NextRoster, Objection, Testimony};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

@@ -3,12 +3,17 @@
 //! A final block had a quorum's votes to finalize it, so one of any f + 1 intact records has such a vote, and every
 //! block that had a vote in a later view descends from it. The branch of the highest vote therefore has every final
 //! block. A recovery that keeps that branch stands in for the vote, with the vote's view, until its own term has votes.
+//! That holds within one epoch. If the branch ends it, only the next roster's records can rule out later blocks.
 //! Views are those of [`crate::Committee::chain_view`], so they compare across terms.
 
 use super::{Basis, Heard, Recovery, RecoveryFile, SignedRecovery, blocks_in_hex};
 use crate::Error;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 use stepwise_types::{Block, Hash, Header, Height, PublicKey, faults, quorum};
 
 /// What one node knows of the end of a stopped chain. A node of 0.5.0 leaves out the fields that have a default.
@@ -35,6 +40,12 @@ pub struct Testimony {
     pub validators: u32,
     /// Its operators.
     pub operators: Vec<PublicKey>,
+    /// The change of roster that is pending at `last`.
+    #[serde(default)]
+    pub next_roster: Option<NextRoster>,
+    /// The fewest blocks from a motion to the change of roster that it decides.
+    #[serde(default)]
+    pub notice_blocks: u64,
     /// The last final block that the node holds.
     pub last: Header,
     /// Whether it finds that the chain has stopped.
@@ -56,6 +67,15 @@ pub struct Testimony {
     /// The branch above `last` that may be final, oldest first.
     #[serde(with = "blocks_in_hex")]
     pub blocks: Vec<Arc<Block>>,
+}
+
+/// The validators of an epoch that has been authorized.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NextRoster {
+    /// The first height that they seal.
+    pub first_height: Height,
+    /// Their identities.
+    pub validators: Vec<PublicKey>,
 }
 
 /// Why a node cannot take a recovery.
@@ -81,6 +101,34 @@ pub enum Objection {
 impl Testimony {
     fn highest_view(&self) -> u64 {
         self.view.max(self.final_view)
+    }
+
+    /// Why the next epoch may have final blocks, if the chain has `blocks` above `height`. An `intact` validator has
+    /// cast no vote in that epoch, so more than f of its members rule that out.
+    fn doubt_of_next_epoch(
+        &self,
+        height: Height,
+        blocks: &[Arc<Block>],
+        intact: &BTreeSet<PublicKey>,
+    ) -> Option<String> {
+        let next = height.saturating_add(blocks.len() as u64 + 1);
+        let with_motions = blocks.iter().find(|block| !block.body.governance.is_empty());
+        let unseen = (self.last.height < height).then(|| self.last.height + 1);
+        if let Some(decided) = unseen.or(with_motions.map(|block| block.header.height))
+            && decided.saturating_add(self.notice_blocks) <= next
+        {
+            return Some(format!("block {decided} or a later one may have decided a change of validators"));
+        }
+        let NextRoster { first_height, validators } =
+            self.next_roster.as_ref().filter(|roster| roster.first_height <= next)?;
+        let count = validators.iter().filter(|identity| intact.contains(identity)).count();
+        let needed = faults(validators.len()) + 1;
+        (count < needed).then(|| {
+            format!(
+                "other validators take over at block {first_height}. {count} of them have intact vote records, \
+                 and it takes {needed} to rule out blocks of theirs"
+            )
+        })
     }
 
     /// Whether the node may leave its term for the one that `recovery` begins.
@@ -184,13 +232,16 @@ impl<'a> Ending<'a> {
                 "a validator has the certificate of a later final block, and none has the block".to_owned(),
             );
         }
-        let intact = validators.values().filter(|it| it.is_intact && it.run.is_some()).count();
-        let needed = faults(highest.validators as usize) + 1;
-        if intact < needed {
+        let intact = validators.iter().filter(|(_, it)| it.is_intact && it.run.is_some());
+        let intact = BTreeSet::from_iter(intact.map(|(identity, _)| *identity));
+        let (count, needed) = (intact.len(), faults(highest.validators as usize) + 1);
+        if count < needed {
             doubts.push(format!(
-                "{intact} vote records are intact, and it takes {needed} to rule out later blocks"
+                "{count} vote records are intact, and it takes {needed} to rule out later blocks"
             ));
         }
+        let witness = of_epoch().filter(|it| it.run.is_some()).max_by_key(|it| it.last.height);
+        doubts.extend(witness.and_then(|it| it.doubt_of_next_epoch(height, &blocks, &intact)));
         if of_epoch().any(|it| it.may_have_lost && it.last.height == height) {
             doubts.push("an earlier recovery could not rule out later blocks".to_owned());
         }

@@ -18,6 +18,8 @@ fn testimonies() -> Vec<Testimony> {
         may_have_lost: false,
         validators: 7,
         operators: vec![operator().public()],
+        next_roster: None,
+        notice_blocks: 3,
         last: last.clone(),
         is_stopped: true,
         known_height: 0,
@@ -88,6 +90,36 @@ fn any_sign_of_a_missing_final_block_is_a_loss_that_its_witness_accepts_once_it_
     assert!(loss(|it| it.known_height = 7).starts_with("blocks 1 to 7 are lost"));
     assert!(loss(|it| it.final_view = 4).ends_with("from block 1 on"));
     assert!(loss(|it| it.may_have_lost = true).ends_with("from block 1 on"));
+}
+
+#[test]
+fn a_branch_that_may_end_its_epoch_needs_intact_records_of_the_next_roster() {
+    let may_lose = |first_height, validators: [u8; 4]| {
+        let mut words = testimonies();
+        let kept = block(&words[0].last, 1);
+        vote(&mut words[0], 8, &[kept]);
+        let next = NextRoster { first_height, validators: validators.map(|it| PublicKey([it; 32])).into() };
+        words.iter_mut().for_each(|word| word.next_roster = Some(next.clone()));
+        draft(&words).loss().is_some()
+    };
+    assert_eq!(
+        [may_lose(2, [2, 3, 4, 9]), may_lose(2, [1, 2, 8, 9]), may_lose(3, [2, 3, 4, 9])],
+        [true, false, false]
+    );
+}
+
+#[test]
+fn a_motion_in_a_long_branch_may_have_ended_the_epoch() {
+    let may_lose = |length, has_motion: bool| {
+        let mut words = testimonies();
+        let mut blocks = vec![block(&words[0].last, 1)];
+        let messages = has_motion.then(|| stepwise_types::governance::Message::Upload(Vec::new()));
+        Arc::make_mut(&mut blocks[0]).body.governance.extend(messages);
+        (1..length).for_each(|index| blocks.push(block(&blocks[index - 1].header, 1)));
+        vote(&mut words[0], 8, &blocks);
+        draft(&words).loss().is_some()
+    };
+    assert_eq!([may_lose(3, true), may_lose(2, true), may_lose(3, false)], [true, false, false]);
 }
 
 #[test]

@@ -1,0 +1,96 @@
+//! Disasters that stop a cluster, and the operators' steps to recover it.
+
+use crate::cluster::{BLOCK_TIME, Cluster, keys_of, operators};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use stepwise_consensus::{Birthmarks, Ending, Provenance, RecoveryFile, Testimony};
+use stepwise_host::sim::{Choice, SignedVote};
+
+/// Birthmarks that make a home an original once consensus renews them, as real ones do.
+pub struct Marks(Mutex<(Provenance, u64)>);
+
+impl Marks {
+    pub fn new(provenance: Provenance, last_vote: u64) -> Arc<Self> {
+        Arc::new(Self(Mutex::new((provenance, last_vote))))
+    }
+
+    pub fn provenance(&self) -> Provenance {
+        self.0.lock().0
+    }
+}
+
+impl Birthmarks for Marks {
+    fn last_vote(&self) -> u64 {
+        self.0.lock().1
+    }
+
+    fn renew(&self, last_vote: u64) -> Result<(), String> {
+        *self.0.lock() = (Provenance::Original, last_vote);
+        Ok(())
+    }
+}
+
+impl Cluster {
+    /// Makes a stopped validator's home again from its keys, with birthmarks, and tells it where `peers` are.
+    pub fn remake(&mut self, index: usize, peers: &[usize]) {
+        self.wipe(index);
+        let peers = self.addresses(peers.iter().copied());
+        self.sites[index].settings.peers.extend(peers);
+        self.sites[index].marks = Some(Marks::new(Provenance::Replacement, 0));
+    }
+
+    pub fn split(&self, groups: &[&[usize]]) {
+        let machines =
+            |group: &[usize]| Vec::from_iter(group.iter().map(|&index| self.sites[index].machine.clone()));
+        for (index, group) in groups.iter().enumerate() {
+            groups[..index].iter().for_each(|other| self.sim.partition(&machines(group), &machines(other)));
+        }
+    }
+
+    /// Cuts each one's power once its next vote to finalize has left, and before the others' votes reach it.
+    pub async fn crash_after_voting(&self, nodes: &[usize]) {
+        let step = Duration::from_millis(1);
+        self.sim.set_delay(50 * step..=50 * step);
+        let is_finalize = |vote: &SignedVote| matches!(vote.choice, Choice::Finalize(_));
+        let finalizes = || self.sim.votes().into_iter().filter(is_finalize);
+        let (seen, deadline) = (finalizes().map(|it| it.view).max(), self.host().elapsed() + 10 * BLOCK_TIME);
+        let mut due = BTreeMap::from_iter(nodes.iter().map(|&index| (index, deadline)));
+        let signers = BTreeMap::from_iter(nodes.iter().map(|&it| (keys_of(it).identity.public(), it)));
+        while !due.is_empty() {
+            self.host().sleep(5 * step).await;
+            let now = self.host().elapsed();
+            for vote in finalizes().filter(|vote| Some(vote.view) > seen) {
+                let at = signers.get(&vote.signer).and_then(|index| due.get_mut(index));
+                at.into_iter().for_each(|at| *at = (now + 20 * step).min(*at));
+            }
+            self.crash_all(&Vec::from_iter(due.extract_if(.., |_, at| *at <= now).map(|it| it.0))).await;
+        }
+    }
+
+    pub async fn testimonies(&self, nodes: &[usize]) -> Option<Vec<Testimony>> {
+        let mut words = Vec::new();
+        for &index in nodes {
+            words.push(self.node(index).testify().await.ok()?);
+        }
+        Some(words)
+    }
+
+    /// Drafts from what these nodes say now, and has every operator sign.
+    pub async fn try_draft(&self, nodes: &[usize]) -> Option<RecoveryFile> {
+        let mut file = Ending::of(&self.testimonies(nodes).await?).ok()?.draft().ok()?;
+        operators().iter().for_each(|key| file.approve(key));
+        Some(file)
+    }
+
+    /// The same, once the nodes have settled.
+    pub async fn draft(&self, nodes: &[usize]) -> RecoveryFile {
+        self.pass(10 * BLOCK_TIME).await;
+        for _ in 0..100 {
+            if let Some(file) = self.try_draft(nodes).await {
+                return file;
+            }
+            self.pass(BLOCK_TIME).await;
+        }
+        panic!("no draft: {:#?}", self.testimonies(nodes).await);
+    }
+}
