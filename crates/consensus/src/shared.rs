@@ -114,6 +114,7 @@ impl Shared {
             wait if is_new && !lost.is_empty() && (is_stopped || wait.is_some()) => {
                 Some(Wait::SecondHomes(lost))
             }
+            Some(Wait::Doubtful(doubtful)) if is_new => Some(Wait::SecondHomes(doubtful)),
             _ if is_stopped => Some(Wait::LostRecords(lost)),
             wait => wait,
         }

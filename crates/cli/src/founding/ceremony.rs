@@ -183,13 +183,18 @@ impl Join {
         if let Some(dir) = &self.check.genesis {
             seed(&[&home], &open_genesis(dir)?)?;
         }
-        if home.inherit_from(&self.keys)? == Provenance::Replacement {
-            eprintln!(
-                "These keys have joined this chain before, so this home will not help to found it. Only if no \
-                 earlier home of theirs ever ran, say so with `stepwise node vouch --home {}`",
-                self.home.display()
-            );
-        }
+        let doubt = match home.inherit_from(&self.keys)? {
+            Provenance::Replacement => "have joined this chain before",
+            Provenance::Unmarked => {
+                "are a copy, which cannot know whether they have joined this chain before"
+            }
+            _ => return Ok((charter, genesis)),
+        };
+        eprintln!(
+            "These keys {doubt}, so this home does not show that the chain is new. Only if no earlier home of \
+             theirs ever ran, say so with `stepwise node vouch --home {}`",
+            self.home.display()
+        );
         Ok((charter, genesis))
     }
 }

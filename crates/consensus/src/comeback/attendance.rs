@@ -13,7 +13,7 @@ pub enum Wait {
     Silent(BTreeSet<PublicKey>),
     /// All have answered, but too few from homes that are originals. These are the others.
     Doubtful(BTreeSet<PublicKey>),
-    /// Nobody knows of a vote, but these validators' keys have had other homes, which may have founded the chain.
+    /// Nobody knows of a vote, but these validators' keys may have had other homes, which may have founded the chain.
     SecondHomes(BTreeSet<PublicKey>),
     /// The vote records of these validators, who are more than f, are lost or old.
     LostRecords(BTreeSet<PublicKey>),
@@ -65,9 +65,9 @@ impl fmt::Display for Wait {
             ),
             Self::SecondHomes(second) => write!(
                 f,
-                "the chain cannot begin, because these validators' keys have joined it before: {}. Only if this \
-                 chain never had a block, stop them and run `stepwise node vouch` on each. Otherwise their vote \
-                 records are lost, and it needs a recovery: see docs/disaster-recovery.md",
+                "the chain cannot begin, because these validators' keys have joined it before, or are copies: {}. \
+                 Only if this chain never had a block, stop them and run `stepwise node vouch` on each. Otherwise \
+                 their vote records are lost, and it needs a recovery: see docs/disaster-recovery.md",
                 names(second)
             ),
             Self::LostRecords(lost) => write!(

@@ -180,13 +180,13 @@ impl Rules {
         }
     }
 
-    /// Whether every validator has answered, and none knows of a vote or of an earlier home. Copied homes and keys
-    /// may found a chain then.
+    /// Whether every validator has answered, and none knows of a vote or of an earlier home. Copied homes may found
+    /// a chain then. One that was joined from copied keys may not: all homes look so after a loss of every disk.
     fn is_ceremony(&self, bound: u64) -> bool {
         self.is_first_term
             && bound == MARGIN
             && self.muster.has_everyone()
-            && self.provenance != Provenance::Replacement
+            && !matches!(self.provenance, Provenance::Replacement | Provenance::Unmarked)
             && !self.replies.values().any(|reply| reply.has_lost_record)
     }
 

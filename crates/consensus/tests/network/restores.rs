@@ -242,7 +242,7 @@ fn no_vote_to_finalize_leaves_before_the_birthmarks_name_it() {
 
 #[test]
 fn second_homes_hold_up_a_founding_and_name_the_remedy() {
-    for (second, others) in [(2, Provenance::Original), (1, Provenance::Unmarked)] {
+    for (second, others) in [(2, Provenance::Original), (1, Provenance::Copy)] {
         run(10, 4, BLOCK_TIME, async |cluster| {
             set_provenance(cluster, 0..second, Provenance::Replacement);
             set_provenance(cluster, second..4, others);
@@ -275,16 +275,40 @@ fn known_issue_young_images_of_a_quorum_on_rebooted_machines_fork_the_chain() {
     });
 }
 
+/// Every founder gets a home that has never run. It says whether a final block is then replaced.
+async fn is_founded_again(cluster: &Cluster, provenance: Provenance) -> bool {
+    cluster.crash(0..4).await;
+    let last = cluster.nodes[3].ledger.lock().last().cloned().unwrap();
+    cluster.nodes.iter().for_each(|node| node.restore(&Backup::default()));
+    set_provenance(cluster, 0..4, provenance);
+    cluster.start(0..4);
+    replaces(cluster, &last).await
+}
+
+#[test]
+fn founders_that_all_join_again_from_backups_of_their_keys_wait_and_name_the_remedy() {
+    run_started(12, 4, async |cluster| {
+        assert!(!is_founded_again(cluster, Provenance::Unmarked).await);
+        assert_waits(cluster, 0..4, &Wait::SecondHomes(identities(cluster, 0..4)));
+    });
+}
+
+/// The homes are copied again from where `deploy init` wrote them.
 #[test]
 #[should_panic(expected = "known issue: founded twice")]
 fn known_issue_founders_that_are_all_made_again_found_the_chain_anew() {
     run_started(12, 4, async |cluster| {
-        cluster.crash(0..4).await;
-        let last = cluster.nodes[3].ledger.lock().last().cloned().unwrap();
-        cluster.nodes.iter().for_each(|node| node.restore(&Backup::default()));
-        set_provenance(cluster, 0..4, Provenance::Unmarked);
+        assert!(!is_founded_again(cluster, Provenance::Copy).await, "known issue: founded twice");
+    });
+}
+
+#[test]
+fn copied_keys_found_a_chain_beside_more_than_f_originals() {
+    run(3, 4, BLOCK_TIME, async |cluster| {
+        set_provenance(cluster, 2..4, Provenance::Unmarked);
         cluster.start(0..4);
-        assert!(!replaces(cluster, &last).await, "known issue: founded twice");
+        cluster.advance(1).await;
+        cluster.all_sign().await;
     });
 }
 
@@ -299,7 +323,7 @@ fn one_home_can_be_moved_while_another_validator_is_gone() {
 }
 
 #[test]
-fn homes_that_may_have_served_found_only_with_everyone_and_those_that_have_never_do() {
+fn copied_homes_found_only_with_everyone_and_homes_from_copied_or_used_keys_never_do() {
     for provenance in [Provenance::Copy, Provenance::Unmarked, Provenance::Replacement] {
         run(3, 4, BLOCK_TIME, async |cluster| {
             set_provenance(cluster, 0..4, provenance);
@@ -308,7 +332,7 @@ fn homes_that_may_have_served_found_only_with_everyone_and_those_that_have_never
             assert_eq!(cluster.sim.votes(), []);
             cluster.start([3]);
             cluster.sleep(MINUTE).await;
-            assert_eq!(cluster.sim.votes().is_empty(), provenance == Provenance::Replacement);
+            assert_eq!(cluster.sim.votes().is_empty(), provenance != Provenance::Copy);
         });
     }
 }

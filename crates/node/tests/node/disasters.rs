@@ -73,7 +73,7 @@ impl Story<'_> {
     /// Runs up to the last block before a change, and gives the old roster.
     async fn approach_a_change(&mut self) -> Vec<usize> {
         let (old, cluster) = (self.present.clone(), &mut *self.cluster);
-        let size = [4, 4, 7][cluster.below(3)];
+        let size = [4, 7][cluster.below(2)];
         let staying = cluster.pick(old.len().min(size - cluster.below(3)), &old);
         let leaving = Vec::from_iter(old.iter().copied().filter(|index| !staying.contains(index)));
         let new = cluster.newcomers((size - staying.len()).max(usize::from(leaving.is_empty())), &old).await;
@@ -92,14 +92,18 @@ impl Story<'_> {
     /// Some validators stop with a vote cast, the rest a little later, and homes are then lost. It says whether
     /// those are few enough for the chain to resume by itself.
     async fn strike(&mut self, voters: &[usize]) -> bool {
-        let early = self.cluster.pick(self.cluster.below(voters.len()), voters);
+        // Often they are just enough to testify, and the next roster can do without them.
+        let counts = [self.cluster.below(voters.len()), faults(voters.len()) + 1];
+        let mut early = self.cluster.pick(voters.len(), voters);
+        early.sort_by_key(|index| self.rosters.last().unwrap().contains(index));
+        early.truncate(counts[self.cluster.below(2)]);
         let late = Vec::from_iter(self.present.iter().copied().filter(|index| !early.contains(index)));
         self.cluster.crash_after_voting(&early).await;
-        self.cluster.pass(self.cluster.below(4) as u32 * 4 * BLOCK_TIME).await;
+        self.cluster.pass(self.cluster.below(8) as u32 * 2 * BLOCK_TIME).await;
         self.check_books(&late);
         self.cluster.crash_all(&late).await;
         // Often the very homes that went furthest are lost.
-        let mut lost = if self.cluster.below(2) == 0 { late } else { self.some_of(&self.present) };
+        let mut lost = if self.cluster.below(3) > 0 { late } else { self.some_of(&self.present) };
         lost.retain(|index| *index != *early.first().unwrap_or(&voters[0]));
         let mut restored = self.some_of(&lost);
         restored.retain(|index| self.backups.contains_key(index));
