@@ -46,6 +46,7 @@ def test_halted_validators_are_not_counted_and_leave_no_margin(tmp_path):
         # A busy machine may hide one more validator for a moment.
         def with_four_peers():
             metrics = fetch(f"{devnet.apis[0]}/metrics")
+            assert not any(f"\nstepwise_peers {count}.0\n" in metrics for count in (5, 6))
             return "\nstepwise_peers 4.0\n" in metrics and metrics
 
         metrics = eventually("four peers", with_four_peers)

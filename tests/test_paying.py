@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import urllib3
-from harness import HANG_SECONDS, PROGRAM, attempt
+from harness import HANG_SECONDS, PROGRAM, attempt, eventually
 from mock_chain import CHAIN_ID, LOST, MockNode, problem
 from stepwise_client import Client, Key, Succeeded, Unavailable, Unknown, calls
 from unruly_chain import OTHER_CHAIN, Chain
@@ -141,9 +141,22 @@ def test_a_flaw_is_refused_before_the_signature_is_sent(nodes, key):
     assert (send(nodes, key).returncode, nodes[0].asked(SEND)) == (1, [])
 
 
+@pytest.mark.parametrize("nodes", [2], indirect=True)
+def test_a_node_that_is_syncing_does_not_keep_a_flaw_from_being_refused(nodes, key):
+    nodes[0].faults[""], nodes[1].faults[CHECK] = problem(503, "syncing", 1), problem(400, "bad-call")
+    ended = send(nodes, key, "--json")
+    assert (ended.returncode, json.loads(ended.stdout)["type"]) == (1, "urn:stepwise:bad-call")
+    assert not any(node.asked(SEND) for node in nodes)
+
+
 @pytest.mark.parametrize(
     "lost",
-    [LOST, (504, b"", {}), (500, {"type": "about:blank", "title": "", "status": 500, "detail": ""}, {})],
+    [
+        LOST,
+        (504, b"", {}),
+        (500, b"<html>", {}),
+        (500, {"type": "about:blank", "title": "", "status": 500, "detail": ""}, {}),
+    ],
 )
 @pytest.mark.parametrize("options", [[], ["--no-wait"]])
 def test_a_refusal_after_a_lost_answer_does_not_hide_that_it_ran(nodes, key, lost, options):
@@ -171,6 +184,18 @@ def test_no_answer_is_final_once_the_signature_has_left(nodes, key, faults):
     assert send(nodes, key, "--timeout=1s").returncode == 4
 
 
+@pytest.mark.parametrize(
+    "refusal", [problem(404, "not-found"), problem(400, "expired")], ids=["gone", "expired"]
+)
+def test_a_node_that_takes_forgets_and_then_refuses_it_settles_nothing(nodes, key, refusal):
+    nodes[0].faults[SEND], nodes[0].forgetful = [None] + [refusal] * 9999, True
+    with ThreadPoolExecutor() as threads:
+        sending = threads.submit(send, nodes, key, f"--timeout={HANG_SECONDS}s")
+        eventually("two refusals", lambda: len(nodes[0].asked(SEND)) > 3 or sending.done())
+        nodes[0].forgetful = False
+        assert (sending.result().returncode, len(nodes[0].ran)) == (0, 1)
+
+
 @pytest.mark.parametrize("faults", [{CHECK: problem(403, "not-member")}, {"": (404, b"<html>", {})}])
 def test_a_repeat_never_says_that_no_node_took_it(nodes, key, faults):
     nodes[0].faults, nodes[0].cut_off = faults, True
@@ -178,13 +203,20 @@ def test_a_repeat_never_says_that_no_node_took_it(nodes, key, faults):
     assert send(nodes, key, *repeat).returncode == send(nodes, "missing.key", *repeat).returncode == 4
 
 
+@pytest.mark.parametrize("expires_on_the_way", [False, True])
 @pytest.mark.parametrize(
     ("ran_at", "first_block", "code"), [(50, 1, 0), (150, 1, 0), (120, 100, 0), (None, 50, 3), (50, 51, 4)]
 )
-def test_the_blocks_decide_once_it_is_too_late_to_send(nodes, key, ran_at, first_block, code):
+def test_the_blocks_decide_once_it_is_too_late_to_send(
+    nodes, key, ran_at, first_block, code, expires_on_the_way
+):
+    if expires_on_the_way:
+        _, status, _ = nodes[0].answer("/v1/status", {}, "")
+        nodes[0].faults["GET /v1/status"] = [(200, status | {"height": 149}, {})] * 4
     signed = Key(SEED).sign(CALL, CHAIN_ID, 150)
     nodes[0].ran[signed.id], nodes[0].first_block, nodes[0].forgetful = ran_at, first_block, True
     assert send(nodes, key, "--expires=150", "--nonce", signed.nonce).returncode == code
+    assert bool(nodes[0].asked(SEND)) == expires_on_the_way
 
 
 def test_a_repeat_is_not_signed_for_another_chain(nodes, key, tmp_path):

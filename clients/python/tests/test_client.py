@@ -97,6 +97,7 @@ def test_the_same_bytes_go_to_the_next_node(nodes, fault):
 def test_a_payment_leaves_a_node_that_is_cut_off(nodes):
     nodes[0].cut_off = True
     assert connect(nodes).settle(payment(), timeout=20) == Succeeded(200)
+    assert [len(node.asked(SEND)) for node in nodes] == [1, 1]
 
 
 def test_no_answer_is_unknown_and_can_be_settled_later(nodes):

@@ -225,7 +225,7 @@ fn no_evidence_replaces_a_known_change_or_skips_one() {
     let (known, first) = (real.epochs(), Epochs::new(&GENESIS).unwrap());
     assert!(matches!(known.extended(rival.epochs().handovers()), Err(Error::Refused(_))));
     assert!(matches!(first.extended(known.handovers().skip(1)), Err(Error::Refused(_))));
-    adopt(&real, old_operators.clone()).unwrap();
+    real.adopt(&[Handover::Recovery(old_operators.clone())], || panic!("it ended the term")).unwrap();
     assert_eq!(real.epochs().encoded(), known.encoded());
     assert_eq!(known.extended([&Handover::Recovery(old_operators)]).unwrap().encoded(), known.encoded());
 }

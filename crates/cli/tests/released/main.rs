@@ -7,7 +7,7 @@ mod harness;
 use harness::{Network, OWN_MEMORY, count, own_address, run, start};
 use serde_json::Value;
 use std::{collections::BTreeSet, fs, path::Path, process::Command, time::Duration};
-use stepwise_types::Phase;
+use stepwise_types::{Phase, Protocol};
 
 macro_rules! release {
     ($module:ident, $version:literal, recorded_writes: $writes:literal) => {
@@ -32,18 +32,29 @@ release!(v0_4_0, "0.4.0", recorded_writes: 66);
 release!(v0_5_0, "0.5.0", recorded_writes: 66);
 
 #[test]
+fn a_network_that_0_4_0_founded_takes_protocol_2_and_has_every_validator_replaced() {
+    check_replacements(2);
+}
+
+#[test]
 fn a_network_that_0_4_0_founded_takes_the_newest_protocol_and_has_every_validator_replaced() {
+    check_replacements(Protocol::newest().version);
+}
+
+fn check_replacements(protocol: u32) {
     let mut network = resume("0.4.0");
     let load = network.load();
     // On a slow machine a change may lapse, which changes nothing.
     while network.status_when(0, "a status", |_| true).rules.protocol == 1 {
-        network.run(&format!("upgrade protocol --height +40 --key net/operators --node {}", network.api(0)));
+        let terms = format!("--version {protocol} --height +40");
+        network.run(&format!("upgrade protocol {terms} --key net/operators --node {}", network.api(0)));
         network.status_when(0, "the change to end", |status| {
             status.rules.protocol_change.as_ref().is_some_and(|change| change.ending.is_some())
         });
     }
     network.replace_all();
     finish_migration(&network);
+    assert_eq!(network.status_when(0, "a status", |_| true).rules.protocol, protocol);
     assert!(count(&load.finish()["writes"]["final"]) > 0);
 
     let chain = network.manifest["chain_id"].as_str().unwrap();

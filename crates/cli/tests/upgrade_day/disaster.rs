@@ -5,7 +5,7 @@ use crate::{
     runbook::{blocks, shell},
 };
 use serde_json::Value;
-use std::path::Path;
+use std::{fs, path::Path};
 use stepwise_types::Phase;
 
 fn rows(dir: &Path, snapshot: &str) -> Vec<String> {
@@ -20,6 +20,36 @@ const CLEANUP: &str = "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n";
 
 #[test]
 fn the_page_carries_a_ledger_from_the_middle_of_a_migration_to_a_new_chain() {
+    follow_the_page(|commands| commands);
+}
+
+/// One vote record cannot rule out a block that the other three made final.
+#[test]
+fn with_one_disk_left_the_page_needs_a_loss_to_be_accepted_and_still_loses_nothing() {
+    let network = follow_the_page(|commands| {
+        let unaccepted =
+            "stepwise genesis from-snapshot last --out stale --node $NODES 2>refusal || [ $? = 3 ]";
+        [
+            ("rm -r net/node2", "rm -r net/node1 net/node2"),
+            ("-om2", "-om1"),
+            ("in net/node0 net/node1;", "in net/node0;"),
+            ("last --out successor", "last --accept-loss --out successor"),
+            ("kill $(jobs -p)", &format!("{unaccepted}\nkill $(jobs -p)")),
+        ]
+        .iter()
+        .fold(commands, |commands, (old, new)| {
+            assert!(commands.contains(old), "the page lacks `{old}`");
+            commands.replace(old, new)
+        })
+    });
+    let first = count(&network.run("snapshot status last")["height"]) + 1;
+    let refusal = fs::read_to_string(network.path().join("refusal")).unwrap();
+    let at_stake = refusal.split("may be lost from block ").nth(1).and_then(|rest| rest.split(' ').next());
+    assert!(at_stake.and_then(|height| height.parse().ok()) >= Some(first), "{refusal}");
+}
+
+/// Runs the page's commands, after `adapt` has had those between the setup and the founding.
+fn follow_the_page(adapt: impl FnOnce(String) -> String) -> Network {
     let page = blocks(include_str!("../../../../docs/disaster-recovery.md"));
     let [setup, recovery @ .., founding] = &page[..] else { panic!("the page has no commands") };
     let network = Network::with_genesis(|dir| shell(dir, setup));
@@ -34,7 +64,11 @@ fn the_page_carries_a_ledger_from_the_middle_of_a_migration_to_a_new_chain() {
         let word = network.ask(0, async |client| client.testimony().await).ok()?;
         (word.is_stopped && !word.may_know_more && word.known_height == word.last.height).then_some(())
     });
-    shell(network.path(), &(CLEANUP.to_owned() + &recovery.concat()));
+    shell(network.path(), &(CLEANUP.to_owned() + &adapt(recovery.concat())));
+    let log = fs::read_to_string(network.path().join("shell.log")).unwrap();
+    let backup = count(&network.run("snapshot status nightly")["height"]);
+    assert!(log.contains(&format!("the snapshot is at height {backup}, and ")), "{log}");
+    assert!(!network.path().join("stale").exists());
 
     let [last, successor] = ["last", "successor"].map(|name| network.run(&format!("snapshot status {name}")));
     assert!(count(&last["height"]) >= served.height && last["migration"]["phase"] == "migrating");
@@ -46,6 +80,7 @@ fn the_page_carries_a_ledger_from_the_middle_of_a_migration_to_a_new_chain() {
     shell(network.path(), &format!("mv net old\n{in_place}"));
     let report = network.start("load --dir net --snapshot successor --rate 100 --duration 2s").wait();
     assert!(count(&report.sound_report()["writes"]["final"]) > 0);
+    network
 }
 
 #[test]

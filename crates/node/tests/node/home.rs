@@ -7,6 +7,7 @@ use std::{
     path::Path,
     time::UNIX_EPOCH,
 };
+use stepwise_consensus::Provenance;
 use stepwise_home::{self as home, Config, Home, HomeError, Site};
 use stepwise_types::{Genesis, Names, PublicKey};
 use tempfile::TempDir;
@@ -93,4 +94,23 @@ fn names_and_birthmarks_keep_their_format() {
     assert!(!home.dir().join("served").exists());
     home.inherit_from(dir.path()).unwrap();
     assert!(home.dir().join("served").exists());
+}
+
+#[test]
+fn birthmarks_of_0_5_0_still_tell_an_original_from_a_copy() {
+    for (offset, provenance) in [(0, Provenance::Original), (1, Provenance::Copy)] {
+        let (dir, (_folder, snapshot)) = (TempDir::new().unwrap(), genesis_folder());
+        let home = found(dir.path(), snapshot.genesis()).unwrap().remove(0);
+        let folder = home.dir().join("consensus/birthmarks");
+        fs::remove_dir_all(&folder).unwrap();
+        fs::create_dir(&folder).unwrap();
+        for (kind, offset) in [("first", 0), ("last", offset)] {
+            let metadata = fs::File::create(folder.join("new")).unwrap().metadata().unwrap();
+            let born = metadata.created().map(|time| time.duration_since(UNIX_EPOCH).unwrap().as_nanos());
+            let name = format!("{kind}-{}", born.unwrap_or(metadata.ino().into()) + offset);
+            fs::rename(folder.join("new"), folder.join(name)).unwrap();
+        }
+        let findings = home.examine().unwrap();
+        assert_eq!((findings.provenance, findings.last_vote), (provenance, 0));
+    }
 }

@@ -1,6 +1,6 @@
 //! Operators recover a stopped chain, and slip: they repeat steps, use stale files and name the wrong nodes.
 
-use crate::cluster::{BLOCK_TIME, Cluster, Folders, genesis_folder, simulate};
+use crate::cluster::{BLOCK_TIME, Cluster, Folders, genesis_folder, operators, simulate};
 use stepwise_chain::{Data, Options, Storage};
 use stepwise_consensus::{Provenance, RecoveryFile};
 use stepwise_node::{Refused, recorded_halt};
@@ -131,6 +131,27 @@ fn validators_that_took_two_drafts_with_one_number_are_united_by_a_third() {
         goes_on_with(cluster, &lost, ALL).await;
         let [ours, theirs] = [0, 3].map(|index| cluster.node(index).epochs().unwrap());
         assert!(ours.encoded() != theirs.encoded() && ours.extended(theirs.handovers()).is_ok());
+    });
+}
+
+#[test]
+fn a_recovery_that_names_a_past_term_is_refused() {
+    simulate(1, async |cluster| {
+        let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
+        let (whole, mut stale) = (cluster.draft(ALL).await, cluster.draft(&[1, 2, 3]).await);
+        apply(cluster, &whole, ALL).await;
+        goes_on_with(cluster, &lost, ALL).await;
+        let new = cluster.newcomers(1, ALL).await;
+        cluster.change(&[0, 1, 2, 3, 4], &new, &[]).await;
+        for (number, cause) in [(1, "another history"), (2, "names a past term")] {
+            stale.signed.recovery.number = number;
+            operators().iter().for_each(|key| stale.approve(key));
+            for index in 0..5 {
+                let reason = refusal(cluster, &stale, index).await;
+                assert!(reason.contains(cause) && recoveries(cluster, index) == 0, "{reason}");
+            }
+        }
+        cluster.traffic(2, ALL).await;
     });
 }
 

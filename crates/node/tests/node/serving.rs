@@ -1,11 +1,14 @@
 //! What clients see while nothing fails.
 
 use crate::cluster::{
-    ACCOUNTS, BALANCE, BLOCK_TIME, Cluster, Folders, genesis_of, simulate, simulate_from, transfer,
+    ACCOUNTS, BALANCE, BLOCK_TIME, Cluster, Folders, genesis_folder, genesis_of, simulate, simulate_from,
+    transfer,
 };
 use stepwise_engine::{Ending, Rejection};
 use stepwise_node::{Refused, TransactionStatus};
-use stepwise_types::{Hash, Nonce, Phase, Protocol, SecretKey, Transaction, encode, governance::Action};
+use stepwise_types::{
+    Hash, Nonce, Phase, Protocol, PublicKey, SecretKey, Transaction, encode, governance::Action,
+};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
 
@@ -254,51 +257,58 @@ fn a_validator_that_forwards_many_invalid_transactions_is_ignored_for_the_view()
     });
 }
 
-/// A chain whose blocks each run about 8 MiB of large calls. A slower one would refuse such a flood.
-fn simulate_with_room(seed: u64, test: impl AsyncFnOnce(&mut Cluster)) {
-    simulate_from(genesis_of(ACCOUNTS, 300_000_000, 1_000_000), Protocol::newest(), 4, seed, test);
+/// Blocks run one of the largest calls, so nodes refuse most of a flood. Or they run about 8 MiB, and nodes take it all.
+fn simulate_flood(seed: u64, test: impl AsyncFn(&mut Cluster, PublicKey)) {
+    for has_room in [false, true] {
+        let genesis = if has_room { genesis_of(ACCOUNTS, 300_000_000, 1_000_000) } else { genesis_folder() };
+        simulate_from(genesis, Protocol::newest(), 4, seed, async |cluster| {
+            let flooder = SecretKey::from_seed([9; 32]);
+            let taken = flood_with_large_calls(cluster, &flooder).await;
+            assert!(!has_room || taken.len() == 1200, "{} were taken", taken.len());
+            test(cluster, flooder.public()).await;
+            for &index in ALL {
+                cluster.pay(index).await;
+            }
+            cluster.settle(ALL).await;
+            let has_run = |id: &&Hash| {
+                matches!(
+                    cluster.node(0).transaction(id),
+                    Ok(TransactionStatus::Succeeded { .. } | TransactionStatus::Failed { .. })
+                )
+            };
+            let ran = taken.iter().filter(has_run).count();
+            assert!(2 * ran < taken.len(), "{ran} of {} ran, so there was no backlog", taken.len());
+        });
+    }
 }
 
-/// Has a new member send each node another 37 MiB of the largest calls.
-async fn flood_with_large_calls(cluster: &Cluster) -> SecretKey {
-    let flooder = SecretKey::from_seed([9; 32]);
+/// Has a new member send each node another 37 MiB of the largest calls. Gives those that were taken.
+async fn flood_with_large_calls(cluster: &Cluster, flooder: &SecretKey) -> Vec<Hash> {
     cluster.decide(Action::AddMembers(vec![flooder.public()])).await;
     cluster.pass(BLOCK_TIME).await;
     let (chain_id, expires) = (cluster.genesis.chain_id(), cluster.height(0).unwrap() + 90);
     let call = transfer("a2", "a3", 1).to_string() + &" ".repeat(127 << 10);
     let sign = |nonce: u128| {
-        Transaction::sign(&chain_id, &flooder, expires, Nonce(nonce.to_be_bytes()), call.clone())
+        Transaction::sign(&chain_id, flooder, expires, Nonce(nonce.to_be_bytes()), call.clone())
     };
-    let mut flood = (0..).map(sign);
+    let (mut flood, mut answers) = ((0..).map(sign), Vec::new());
     for &index in ALL {
-        assert!(
-            cluster.node(index).submit(flood.by_ref().take(300).collect()).await.iter().all(Result::is_ok)
-        );
+        answers.extend(cluster.node(index).submit(flood.by_ref().take(300).collect()).await);
     }
-    flooder
+    assert!(answers.iter().all(|answer| matches!(answer, Ok(_) | Err(Refused::Full))));
+    answers.into_iter().flatten().collect()
 }
 
 #[test]
 fn a_members_large_calls_hold_nobody_up() {
-    simulate_with_room(9, async |cluster| {
-        flood_with_large_calls(cluster).await;
-        for &index in ALL {
-            cluster.pay(index).await;
-        }
-        cluster.settle(ALL).await;
-    });
+    simulate_flood(9, async |_, _| ());
 }
 
 #[test]
 fn a_removed_members_backlog_holds_nobody_up() {
-    simulate_with_room(8, async |cluster| {
-        let flooder = flood_with_large_calls(cluster).await;
-        cluster.decide(Action::RemoveMembers(vec![flooder.public()])).await;
+    simulate_flood(8, async |cluster, flooder| {
+        cluster.decide(Action::RemoveMembers(vec![flooder])).await;
         cluster.pass(4 * BLOCK_TIME).await;
-        for &index in ALL {
-            cluster.pay(index).await;
-        }
-        cluster.settle(ALL).await;
     });
 }
 
