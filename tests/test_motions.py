@@ -1,5 +1,6 @@
-"""Operators who come late, repeat themselves or ask a node that is behind, on a new chain and on one of 0.5.0."""
+"""Operators who come late, repeat themselves or ask a node that lags or lies, on a new chain and on one of 0.5.0."""
 
+import itertools
 import json
 import os
 import pty
@@ -9,7 +10,7 @@ from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from harness import HANG_SECONDS, PROGRAM, ROOT, RUNTIMES, Devnet, attempt, released, stepwise
+from harness import HANG_SECONDS, PROGRAM, ROOT, RUNTIMES, Devnet, attempt, fetch, own_ports, released, stepwise
 
 ALL = "--key=net/operators"
 V2 = f"--code={RUNTIMES}/marrow-v2.wasm"
@@ -52,22 +53,60 @@ def net(request, tmp_path_factory):
 
 
 @contextmanager
-def cut_off(net):
-    """Gives the address of a node that shows governance as it is now, for ever."""
-    view = json.dumps(net.chain()).encode()
+def scripted(answer):
+    """Gives the address of a node whose `answer` to a path is a status and a body."""
 
-    class Behind(BaseHTTPRequestHandler):
+    class Scripted(BaseHTTPRequestHandler):
         def do_GET(self):
-            self.send_response(200 if self.path.startswith("/v1/upgrade") else 503)
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            status, body = answer(self.path.split("?")[0])
+            self.send_response(status)
             self.end_headers()
-            self.wfile.write(view)
+            self.wfile.write(json.dumps(body).encode())
 
         do_POST = do_GET
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Behind) as server:
+        def log_message(self, *_):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Scripted) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield f"127.0.0.1:{server.server_port}"
         server.shutdown()
+
+
+def get(net, path):
+    return json.loads(fetch(net.apis[0] + path) or "null")
+
+
+def moment(net):
+    """What a node shows now."""
+    return {path: get(net, path) for path in ("/v1/status", "/v1/upgrade")}
+
+
+def replaying(moments):
+    """A node that shows one moment after another, and then stays at the last."""
+    rest = itertools.chain(moments, itertools.repeat(moments[-1]))
+    return scripted(lambda path: (200, next(rest)[path]) if path in moments[0] else (503, None))
+
+
+def cut_off(net):
+    return replaying([moment(net)])
+
+
+def lying(net, change=lambda view: None, refusal=None):
+    """A node that keeps up, but has `change` forge its view, and drops or refuses every message."""
+
+    def answer(path):
+        if path == "/v1/governance":
+            problem = {"type": f"urn:stepwise:{refusal}", "title": "No", "status": 400, "detail": "a lie"}
+            return (400, problem) if refusal else (202, {"id": "00" * 32})
+        body = get(net, path)
+        if body and path in ("/v1/upgrade", "/v1/parked"):
+            change(body)
+        return (200, body) if body else (503, None)
+
+    return scripted(answer)
 
 
 def test_a_motion_that_is_void_for_good_says_so(net):
@@ -129,6 +168,150 @@ def test_a_node_that_is_behind_gives_no_verdict(net):
     net.run("upgrade", "cancel", ALL)
 
 
+def test_a_node_that_is_catching_up_gives_no_verdict(net):
+    before = moment(net)
+    net.run("upgrade", "hold", "--out=replayed.json", ALL)
+    moments = []
+    while len(moments) < 8:
+        moments.append(moment(net))
+        net.reach(moments[-1]["/v1/upgrade"]["height"] + 1)
+    net.run("upgrade", "lift", ALL)
+    for command, first in [(["hold"], []), (["hold"], [before] * 4), (["approve", "replayed.json"], [])]:
+        with replaying(first + moments) as behind:
+            ended = net.upgrade(*command, ALL, "--timeout=3s", nodes=behind)
+        assert ended.returncode == 4, ended.stdout + ended.stderr
+
+
+def test_a_chain_whose_stamps_differ_from_this_clock_still_gives_a_verdict(net):
+    def answer(path):
+        body = get(net, path)
+        return (200, body | {"time_ms": 0} if path == "/v1/status" else body) if body else (503, None)
+
+    net.run("upgrade", "hold", ALL)
+    with scripted(answer) as node:
+        assert "decided already" in net.upgrade("hold", ALL, nodes=node).stderr
+    net.run("upgrade", "lift", ALL)
+
+
+def test_one_lying_node_of_three_neither_fakes_a_decision_nor_stops_one(net):
+    held = net.run("upgrade", "hold", ALL)["decision"]
+    net.run("upgrade", "lift", ALL)
+
+    def holds(view):
+        view["decisions"].insert(0, held | {"number": view["sequence"]})
+        view["sequence"] += 1
+
+    lies = [
+        {"change": holds},
+        {"change": lambda view: view.update(height=view["height"] + 10**6)},
+        {"change": lambda view: view.update(sequence=2**60)},
+        {"change": lambda view: view.update(chain_id="ab" * 32)},
+        {"refusal": "superseded"},
+        {"refusal": "bad-message"},
+        {},
+    ]
+    for lie in lies:
+        with lying(net, **lie) as liar:
+            ended = net.upgrade("hold", ALL, nodes=",".join([liar, *net.apis[:2]]))
+        assert ended.returncode == 0 and net.chain()["held_calls"], (lie, ended.stderr)
+        net.run("upgrade", "lift", ALL)
+
+
+def test_one_lying_node_of_three_fakes_no_step_of_an_upgrade(net):
+    net.run("upgrade", "propose", V2, "--height=9000", ALL)
+
+    def is_ready(view):
+        view["items"] = [{"account": "a0", "entry": None, "reason": "a lie"}]
+        if view.get("pending"):
+            view["pending"] |= {"stage": "ready", "ready": 4}
+
+    with lying(net, is_ready) as liar:
+        nodes = ",".join([liar, *net.apis[:2]])
+        assert net.upgrade("ready", nodes=nodes).returncode == 3
+        assert net.run("upgrade", "status", "--node", nodes)["pending"]["stage"] == "authorized"
+        assert not net.run("upgrade", "parked", "--node", nodes)["items"]
+        alone = ",".join([liar, *(f"127.0.0.1:{port}" for port in own_ports(2))])
+        assert net.upgrade("upload", V2, "--timeout=2s", nodes=alone).returncode == 4
+        assert net.upgrade("upload", V2, nodes=nodes).returncode == 0
+        assert net.chain()["pending"]["stage"] != "authorized"
+    with lying(net, lambda view: view.update(pending=None)) as liar:
+        assert net.upgrade("cancel", ALL, nodes=",".join([liar, *net.apis[:2]])).returncode == 0
+    assert not net.chain()["pending"]
+
+
+def test_approvals_of_a_change_that_came_to_nothing_do_not_report_success(net):
+    roster = ["upgrade", "roster", "--height=+5000", ALL, "--add-operator"]
+    net.run(*roster, net.new_key(), "--out=replaced.json")
+    net.run("upgrade", "cancel", ALL)
+    net.run(*roster, net.new_key())
+    ended = net.upgrade("approve", "replaced.json", ALL)
+    assert ended.returncode == 3 and "not in force" in ended.stderr, ended.stderr
+    net.run("upgrade", "cancel", ALL)
+
+    motion = net.run("upgrade", "propose", V2, "--height=+60", "--out=lapsed.json", ALL)["decision"]["motion"]
+    net.reach(motion["action"]["upgrade"]["height"])
+    ended = net.upgrade("approve", "lapsed.json", ALL)
+    assert ended.returncode == 3 and "lapsed" in ended.stderr, ended.stderr
+
+
+@pytest.fixture
+def old_net(tmp_path):
+    with Operators(tmp_path, released("0.5.0")) as network:
+        yield network
+
+
+def cancel_with_0_5_0(net, key):
+    net.by_founder("upgrade", "cancel", f"--key=net/operators/{key}.key", "--node", net.apis[0])
+
+
+def take_protocol_3(net):
+    net.run("upgrade", "protocol", "--height=+40", ALL)
+    net.status_when("protocol 3", lambda status: status["protocol"] == 3)
+
+
+def test_operators_on_two_releases_cancel_together(old_net):
+    for with_0_5_0 in [(0, 1), (1, 2), (0, 2)]:
+        old_net.run("upgrade", "propose", V2, "--height=9000", ALL)
+        for key in range(3):
+            if key in with_0_5_0:
+                cancel_with_0_5_0(old_net, key)
+            else:
+                old_net.run("upgrade", "cancel", f"--key=net/operators/{key}.key")
+        assert not old_net.chain()["pending"]
+
+
+@pytest.mark.parametrize("starter", ["0.5.0", "this release"])
+def test_operators_on_both_sides_of_a_change_of_protocol_cancel_together(old_net, starter):
+    old_net.run("upgrade", "propose", V2, "--height=9000", ALL)
+    if starter == "0.5.0":
+        cancel_with_0_5_0(old_net, 0)
+    old_net.run("upgrade", "cancel", "--key=net/operators/0.key")
+    old_net.run("upgrade", "cancel", "--key=net/operators/1.key")
+    take_protocol_3(old_net)
+    old_net.run("upgrade", "cancel", "--change=upgrade", "--key=net/operators/2.key")
+    assert not old_net.chain()["pending"]
+
+
+def test_a_removal_that_an_addition_outdated_under_protocol_2_blocks_no_new_one(old_net):
+    key = old_net.new_key()
+    old_net.run("upgrade", "add-members", key, ALL)
+    old_net.run("upgrade", "remove-members", key, "--key=net/operators/0.key")
+    old_net.run("upgrade", "add-members", key, old_net.new_key(), ALL)
+    take_protocol_3(old_net)
+    assert old_net.run("upgrade", "remove-members", key, ALL)["decision"]
+
+
+def test_a_removal_is_joined_although_the_listed_decisions_are_all_later(net):
+    key = net.new_key()
+    net.run("upgrade", "add-members", key, ALL)
+    net.run("upgrade", "remove-members", key, "--key=net/operators/1.key")
+    for _ in range(9):
+        net.run("upgrade", "hold", ALL)
+        net.run("upgrade", "lift", ALL)
+    net.run("upgrade", "remove-members", key, "--key=net/operators/2.key")
+    assert net.run("upgrade", "remove-members", key, "--key=net/operators/3.key")["decision"]
+
+
 def test_approvals_of_a_hold_that_has_been_lifted_do_not_report_success(net):
     net.run("upgrade", "hold", "--out=hold.json", ALL)
     net.run("upgrade", "lift", ALL)
@@ -166,6 +349,9 @@ def test_a_call_runs_once_however_often_it_is_asked_for_unless_the_operators_say
     assert net.each("call", call) == [0, 0, 0, 1]
     number = net.chain()["sequence"] - 1
     assert f"--again-after {number}" in net.upgrade("call", call, ALL).stderr
+    for other in (number - 1, number + 1, 2**64 - 1):
+        ended = net.upgrade("call", call, f"--again-after={other}", ALL)
+        assert ended.returncode == 1 and "has not run this call" in ended.stderr, ended.stderr
     chain = net.chain()
     assert (chain["sequence"], chain["motions"]) == (number + 1, [])
     # The currency exists, so the second run fails.

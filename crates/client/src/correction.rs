@@ -6,7 +6,10 @@
 use crate::{
     Client, Nodes,
     files::Lines,
-    governance::{Failure, after_next_block, confirmed},
+    governance::{
+        Failure,
+        pursuit::{Finding, pursue},
+    },
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -124,20 +127,16 @@ impl CorrectionFile {
         Ok(calls.map(|(call, index)| Ok(Message::Correction(self.tree.prove(index, call?)))))
     }
 
-    /// Sends every call that has not run, and returns once all have. It is safe to repeat. It takes the nodes from
-    /// `connect` again whenever a call has run, so that their deadline bounds only a standstill.
-    pub async fn send(
-        &self,
-        connect: impl Fn() -> Result<Nodes, crate::Error>,
-        show: impl Fn(&Correcting),
-    ) -> Result<Correcting, Failure> {
+    /// Sends every call that has not run, and returns once all have. It is safe to repeat. The nodes' patience
+    /// starts again whenever a call has run, so that it bounds only a standstill.
+    pub async fn send(&self, nodes: &Nodes, show: impl Fn(&Correcting)) -> Result<Correcting, Failure> {
         let unreadable = |error: io::Error| Failure::RuledOut(format!("cannot read the calls: {error}"));
         let mut rest = self.messages().map_err(unreadable)?.zip(0..);
         // The calls that the chain would accept now and that have not run, each with the height at which it was
-        // last sent.
-        let mut window = BTreeMap::<u64, (Message, Option<Height>)>::new();
-        let nodes = &connect()?;
-        let (mut read, mut correcting) = (0, confirmed(nodes, |chain| self.standing(chain)).await?);
+        // last sent, and to which node.
+        let mut window = BTreeMap::<u64, (Message, Option<(Height, String)>)>::new();
+        let first = |chain: &Governance| self.finding(chain, None);
+        let (mut read, mut correcting) = (0, pursue(nodes, u64::MAX, first, async |_, _| Ok(())).await?);
         loop {
             show(&correcting);
             if correcting.is_finished() {
@@ -152,30 +151,38 @@ impl CorrectionFile {
             }
             read = read.max(reach);
             let window = &futures::lock::Mutex::new(&mut window);
-            let (nodes, done) = (&connect()?, correcting.done());
-            let step = |client: Client| async move {
-                let chain = nodes.governance(&client).await?;
-                let (height, standing) = (chain.height, self.standing(&chain));
-                if !standing.as_ref().is_ok_and(|now| now.done() <= done) {
-                    return Ok(standing);
-                }
-                let is_due = |sent: &Option<Height>| sent.is_none_or(|sent| height >= sent + RESEND_BLOCKS);
-                for (message, sent) in window.lock().await.values_mut().filter(|(_, sent)| is_due(sent)) {
+            let done = correcting.done();
+            let send = async |client: Client, Governance { height, .. }| {
+                // The node that had a call may drop it again, so the others get their turn first.
+                let is_due = |sent: &Option<(Height, String)>| {
+                    sent.as_ref().is_none_or(|(sent, url)| {
+                        height >= sent + RESEND_BLOCKS * if url == client.url() { 2 } else { 1 }
+                    })
+                };
+                let mut window = window.lock().await;
+                for (message, sent) in window.values_mut().filter(|(_, sent)| is_due(sent)) {
                     match client.govern(message).await {
                         // The next look at the chain tells why.
                         Err(error) if error.is(Cause::Superseded) || error.is(Cause::BadMessage) => {}
                         other => drop(other?),
                     }
-                    *sent = Some(height);
+                    *sent = Some((height, client.url().to_owned()));
                 }
-                let detail = "no further call has run; one may need an account that is parked";
-                Err(after_next_block(&client, height, detail).await)
+                Ok(())
             };
-            correcting = match nodes.retry(step).await? {
-                // These nodes have not been surveyed, so this one may be behind.
-                Err(_) => confirmed(nodes, |chain| self.standing(chain)).await?,
-                Ok(latest) => latest,
-            };
+            correcting =
+                pursue(&nodes.renewed(), u64::MAX, |chain| self.finding(chain, Some(done)), send).await?;
+        }
+    }
+
+    /// Whether more calls than `done` have run.
+    fn finding(&self, chain: &Governance, done: Option<u64>) -> Finding<Correcting> {
+        match self.standing(chain) {
+            Ok(now) if Some(now.done()) > done => Finding::Lasting(now),
+            Ok(_) => {
+                Finding::Open("no further call has run; one may need an account that is parked".to_owned())
+            }
+            ruled_out => Finding::ForNow(ruled_out),
         }
     }
 

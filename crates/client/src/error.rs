@@ -50,6 +50,10 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn two_chains(one: Hash, other: Hash) -> Self {
+        Self::Address(format!("the nodes serve different chains, {one} and {other}: name only those of one"))
+    }
+
     /// Whether the same request may work later, or on another node.
     pub fn is_retryable(&self) -> bool {
         match self {

@@ -4,16 +4,17 @@
 
 mod cancelling;
 mod drafting;
+pub(crate) mod pursuit;
+mod views;
 
 pub use drafting::{Plan, Wish, draft, plan};
+pub use views::{parked, present, view};
 
-use crate::{
-    Client, Error, Nodes,
-    nodes::{POLL, not_yet},
-};
+use crate::{Client, Error, Nodes};
+use pursuit::{Finding, pursue};
 use stepwise_types::{
-    Hash, Height, Protocol, SecretKey,
-    api::{Cause, EndedUpgrade, Ending, Governance, PendingUpgrade, Stage},
+    Hash, Protocol, SecretKey,
+    api::{Cause, EndedUpgrade, Ending, Governance, PausedBy, PendingUpgrade, Stage},
     governance::{Action, Approval, Decision, Message, Motion},
 };
 
@@ -54,37 +55,6 @@ impl Tally {
     }
 }
 
-/// Governance as the furthest of the nodes shows it.
-pub async fn view(nodes: &Nodes) -> Result<Governance, Error> {
-    nodes.survey().await;
-    nodes.retry(|client| async move { nodes.governance(&client).await }).await
-}
-
-/// Governance after a later block than `height`. A node that is cut off still serves for a while, but shows none. So
-/// a verdict that a later block could overturn is given only on such a view.
-pub(crate) async fn view_after(nodes: &Nodes, height: Height, doubt: &str) -> Result<Governance, Error> {
-    let step = |client: Client| async move {
-        let chain = nodes.governance(&client).await?;
-        if chain.height > height {
-            return Ok(chain);
-        }
-        Err(after_next_block(&client, height, &format!("{doubt}, but no later block confirms that")).await)
-    };
-    nodes.retry(step).await
-}
-
-/// What `judge` makes of the nodes' view. Its refusal counts only if it outlasts a block.
-pub(crate) async fn confirmed<T>(
-    nodes: &Nodes,
-    judge: impl Fn(&Governance) -> Result<T, String>,
-) -> Result<T, Failure> {
-    let chain = view(nodes).await?;
-    match judge(&chain) {
-        Ok(value) => Ok(value),
-        Err(doubt) => judge(&view_after(nodes, chain.height, &doubt).await?).map_err(Failure::RuledOut),
-    }
-}
-
 /// Drafts a motion, approves it with every key, and waits until it is decided and carried out.
 pub async fn decide(nodes: &Nodes, action: Action, keys: &[SecretKey]) -> Result<Decision, Failure> {
     let motion = draft(&view(nodes).await?, action, PROMPT_BLOCKS);
@@ -103,45 +73,33 @@ pub async fn submit(nodes: &Nodes, approvals: &[Approval]) -> Result<Tally, Fail
         let open = chain.motions.iter().find(|open| open.motion == *motion);
         open.map(|open| open.approved_by.clone()).unwrap_or_default()
     };
-    let step = |client: Client| async move {
-        let chain = nodes.governance(&client).await?;
-        if chain.chain_id != motion.chain_id {
-            return Ok(Err(format!("the motion is for chain {}, not {}", motion.chain_id, chain.chain_id)));
-        }
-        let mut since = Vec::new();
-        for number in motion.sequence..chain.sequence {
-            since.push(decision(&client, &chain, number).await?);
-        }
-        if let Some(verdict) = judge(motion, &chain, &since) {
-            return Ok(verdict);
-        }
-        if chain.height >= motion.expires {
-            return Ok(Err(format!("the motion expired at height {}", motion.expires)));
-        }
-        let approved = approvers(&chain);
-        let missing: Vec<_> = approvals.iter().filter(|it| !approved.contains(&it.operator)).collect();
-        if missing.is_empty() {
-            let (approvals, threshold) = (approved.len(), chain.threshold);
-            return Ok(Ok(Tally { motion: motion.hash(), approvals, threshold, decision: None }));
-        }
-        check_takes(&chain, &motion.action)?;
-        match send_approvals(&client, &missing).await {
-            Err(error) if error.is(Cause::Superseded) => {
-                // Unless a block has changed something since the first look, the motion is void for good.
-                let later = nodes.governance(&client).await?;
-                if later.sequence == chain.sequence && approvers(&later) == approved {
-                    return Ok(Err(format!("the motion is void: {error}")));
-                }
-                Err(not_yet(error.to_string()))
-            }
-            Err(error) => Err(error),
-            Ok(()) => {
-                Err(after_next_block(&client, chain.height, "the approvals are not on chain yet").await)
-            }
-        }
+    let missing = |chain: &Governance| {
+        Vec::from_iter(approvals.iter().filter(|it| !approvers(chain).contains(&it.operator)))
     };
-    nodes.survey().await;
-    nodes.retry(step).await?.map_err(Failure::RuledOut)
+    let judge = |chain: &Governance| {
+        Finding::ForNow(if chain.chain_id != motion.chain_id {
+            Err(format!("the motion is for chain {}, not {}", motion.chain_id, chain.chain_id))
+        } else if let Some(verdict) = judge(motion, chain) {
+            verdict
+        } else if chain.height >= motion.expires {
+            Err(format!("the motion expired at height {}", motion.expires))
+        } else if missing(chain).is_empty() {
+            let (approvals, threshold) = (approvers(chain).len(), chain.threshold);
+            Ok(Tally { motion: motion.hash(), approvals, threshold, decision: None })
+        } else {
+            return Finding::Open("the approvals are not on chain yet".to_owned());
+        })
+    };
+    let send = async |client: Client, chain: Governance| {
+        check_takes(&chain, &motion.action)?;
+        send_approvals(&client, &missing(&chain)).await
+    };
+    match pursue(nodes, motion.sequence, judge, send).await {
+        Err(Failure::Request(error)) if error.is(Cause::Superseded) => {
+            Err(Failure::RuledOut(format!("the motion is void: {error}")))
+        }
+        result => result,
+    }
 }
 
 /// A node on 0.5.0 takes a motion for a protocol without asking who has it, so one that lacks it is passed over.
@@ -169,36 +127,20 @@ async fn send_approvals(client: &Client, approvals: &[&Approval]) -> Result<(), 
     if refusals.len() < approvals.len() { Ok(()) } else { Err(refusals.swap_remove(0)) }
 }
 
-async fn decision(client: &Client, chain: &Governance, number: u64) -> Result<Decision, Error> {
-    // Older releases do not give a decision's number.
-    match chain.decisions.get((chain.sequence - 1 - number) as usize) {
-        Some(listed) => Ok(Decision { number, ..listed.clone() }),
-        None => Ok(Decision { number, ..client.decision(number).await? }),
-    }
-}
-
 /// Uploads the authorized module, and waits until it is on chain.
 pub async fn upload(nodes: &Nodes, code: &[u8]) -> Result<PendingUpgrade, Failure> {
     let (hash, message) = (Hash::of(code), &Message::Upload(code.to_vec()));
-    let authorized = |chain: &Governance| match &chain.pending {
-        None => Err(nothing_pending(chain)),
-        Some(PendingUpgrade { terms, .. }) if terms.code_hash != hash => {
-            Err(format!("the module's hash is {hash}, but {} is authorized", terms.code_hash))
-        }
-        Some(pending) => Ok(pending.clone()),
-    };
-    confirmed(nodes, authorized).await?;
-    let step = |client: Client| async move {
-        let chain = nodes.governance(&client).await?;
-        match authorized(&chain) {
-            Ok(pending) if pending.stage < Stage::CodeStored => {
-                send(&client, message).await?;
-                Err(after_next_block(&client, chain.height, "the module is not on chain yet").await)
+    let judge = |chain: &Governance| {
+        Finding::ForNow(match &chain.pending {
+            None => Err(nothing_pending(chain)),
+            Some(PendingUpgrade { terms, .. }) if terms.code_hash != hash => {
+                Err(format!("the module's hash is {hash}, but {} is authorized", terms.code_hash))
             }
-            verdict => Ok(verdict),
-        }
+            Some(pending) if pending.stage >= Stage::CodeStored => Ok(pending.clone()),
+            Some(_) => return Finding::Open("the module is not on chain yet".to_owned()),
+        })
     };
-    nodes.retry(step).await?.map_err(Failure::RuledOut)
+    pursue(nodes, u64::MAX, judge, async |client: Client, _| client.govern(message).await.map(drop)).await
 }
 
 /// Waits until a quorum of validators is ready for the pending upgrade, and fails if it lapses first.
@@ -206,23 +148,17 @@ pub async fn upload(nodes: &Nodes, code: &[u8]) -> Result<PendingUpgrade, Failur
 pub async fn await_ready(nodes: &Nodes, code_hash: Hash) -> Result<Option<PendingUpgrade>, Failure> {
     let was_enacted =
         |ended: &EndedUpgrade| ended.ending == Ending::Enacted && ended.upgrade.terms.code_hash == code_hash;
-    let standing =
-        |chain: &Governance| match chain.pending.clone().filter(|it| it.terms.code_hash == code_hash) {
-            None if !chain.ended.as_ref().is_some_and(was_enacted) => Err(nothing_pending(chain)),
-            pending => Ok(pending),
-        };
-    confirmed(nodes, standing).await?;
-    let step = |client: Client| async move {
-        let chain = nodes.governance(&client).await?;
-        match standing(&chain) {
-            Ok(Some(PendingUpgrade { stage, ready, needed, .. })) if stage < Stage::Ready => {
-                let detail = format!("{ready} validators are ready, and {needed} must be");
-                Err(after_next_block(&client, chain.height, &detail).await)
-            }
-            verdict => Ok(verdict),
+    let judge = |chain: &Governance| match chain.pending.clone().filter(|it| it.terms.code_hash == code_hash)
+    {
+        None if !chain.ended.as_ref().is_some_and(was_enacted) => {
+            Finding::ForNow(Err(nothing_pending(chain)))
         }
+        Some(PendingUpgrade { stage, ready, needed, .. }) if stage < Stage::Ready => {
+            Finding::Open(format!("{ready} validators are ready, and {needed} must be"))
+        }
+        pending => Finding::ForNow(Ok(pending)),
     };
-    nodes.retry(step).await?.map_err(Failure::RuledOut)
+    pursue(nodes, u64::MAX, judge, async |_, _| Ok(())).await
 }
 
 /// Says that no upgrade is pending, and what became of the last one.
@@ -233,15 +169,16 @@ pub fn nothing_pending(chain: &Governance) -> String {
     }
 }
 
-/// What the decisions `since` a motion was drafted have made of it, if they have settled it.
-fn judge(motion: &Motion, chain: &Governance, since: &[Decision]) -> Option<Result<Tally, String>> {
+/// What the decisions since a motion was drafted have made of it, if they have settled it.
+fn judge(motion: &Motion, chain: &Governance) -> Option<Result<Tally, String>> {
+    let since = Vec::from_iter(chain.decisions.iter().rev().filter(|it| it.number >= motion.sequence));
     let (subjects, rules) = (motion.action.voided_by(), Protocol::newest().rules().ok()?);
-    let is_rival = |decision: &Decision| {
+    let is_rival = |decision: &&Decision| {
         chain.concurrent_from.is_none_or(|from| decision.number < from)
             || decision.motion.action.subjects(rules).iter().any(|it| subjects.contains(it))
     };
     let index = since.iter().position(|it| it.motion == *motion).or(since.iter().position(is_rival))?;
-    let (decision @ Decision { number, height, .. }, later) = (&since[index], &since[index + 1..]);
+    let (decision @ Decision { number, height, .. }, later) = (since[index], &since[index + 1..]);
     // Another draft of the same action will do, unless its target depends on when it was drafted.
     let is_twin = decision.motion.action == motion.action && motion.action != Action::Cancel;
     let undoing = later.iter().find(|it| it.refusal.is_none() && it.motion.action.undoes(&motion.action));
@@ -251,24 +188,39 @@ fn judge(motion: &Motion, chain: &Governance, since: &[Decision]) -> Option<Resu
         Err(format!("the motion was decided at height {height} but not carried out: {refusal}"))
     } else if let Some(Decision { height: at, motion: other, .. }) = undoing {
         Err(format!("the motion was decided at height {height}, but undone at {at} by: {}", other.action))
-    } else if cancelling::ending_of(chain, *number) == Some(Some(Ending::Cancelled)) {
-        Err(format!("the motion was decided at height {height}, but has been cancelled since"))
+    } else if let Some(fate) = undoing_of(chain, decision) {
+        Err(format!("the motion was decided at height {height}, but {fate}"))
     } else {
         Ok(Tally::decided(decision.clone(), chain.threshold))
     })
 }
 
-/// A block may land between reading the state and sending. The next look tells what it did.
-async fn send(client: &Client, message: &Message) -> Result<(), Error> {
-    match client.govern(message).await {
-        Err(error) if !error.is(Cause::Superseded) => Err(error),
-        _ => Ok(()),
-    }
-}
-
-pub(crate) async fn after_next_block(client: &Client, height: Height, detail: &str) -> Error {
-    match client.block(height + 1, POLL).await {
-        Err(error) if !error.is(Cause::NotYet) => error,
-        _ => not_yet(detail.to_owned()),
+/// What has taken a decision's effect away, where no opposite motion has.
+fn undoing_of(chain: &Governance, decision: &Decision) -> Option<&'static str> {
+    let migration = &chain.migration;
+    let is_in_force = match &decision.motion.action {
+        Action::Upgrade(terms) => chain.code_hash == terms.code_hash,
+        Action::Protocol(terms) => chain.rules.protocol >= terms.protocol.version,
+        Action::Roster(terms) => {
+            terms.add_operators.iter().all(|key| chain.operators.contains(key))
+                && terms.add_validators.iter().all(|it| chain.validators.contains(&it.validator.identity))
+                && !terms.remove_operators.iter().any(|key| chain.operators.contains(key))
+                && !terms.remove_validators.iter().any(|key| chain.validators.contains(key))
+        }
+        // Only an open migration has a ceiling.
+        Action::Pause if migration.ceiling.is_some() && migration.paused_by != Some(PausedBy::Operators) => {
+            return Some("the sweep has started again since");
+        }
+        Action::Pace(ceiling) if migration.ceiling.is_some_and(|now| now != *ceiling) => {
+            return Some("an upgrade has set another ceiling since");
+        }
+        _ => return None,
+    };
+    match cancelling::ending_of(chain, decision.number) {
+        Some(None | Some(Ending::Enacted)) => None,
+        Some(Some(Ending::Cancelled)) => Some("has been cancelled since"),
+        Some(Some(Ending::Lapsed)) => Some("has lapsed since"),
+        // The chain keeps only the latest ending of each kind.
+        None => (!is_in_force).then_some("its change has ended, and is not in force"),
     }
 }

@@ -1,14 +1,13 @@
 //! Retry and failover over the nodes of one chain.
 
 use crate::{Client, Error};
-use futures::{StreamExt, stream::FuturesUnordered};
 use std::{
     collections::BTreeSet,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering},
     },
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 use stepwise_types::{
     Hash, Height,
@@ -17,7 +16,7 @@ use stepwise_types::{
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// The rest for a node that could not be reached, and so gave no `Retry-After`.
-const REST: Duration = Duration::from_millis(500);
+pub(crate) const REST: Duration = Duration::from_millis(500);
 
 /// How long one node may hold a request before we look at the others again.
 pub(crate) const POLL: Duration = Duration::from_secs(10);
@@ -31,10 +30,12 @@ pub struct Nodes {
     clients: Arc<[Client]>,
     /// The node that answered last, which is asked first.
     preferred: Arc<AtomicUsize>,
-    /// The highest height at which any node has shown governance.
+    /// The highest height at which the witnesses have shown governance.
     governed: Arc<AtomicU64>,
-    /// The chain that most nodes named in a survey. No other is asked about governance.
+    /// The chain whose governance they have shown. No other is asked about governance.
     chain_id: Arc<OnceLock<Hash>>,
+    made: SystemTime,
+    patience: Duration,
     deadline: Instant,
 }
 
@@ -47,8 +48,8 @@ impl Nodes {
         let mut named = BTreeSet::new();
         clients.retain(|client| named.insert(client.url().to_owned()));
         // Instants overflow long before durations do.
-        let deadline = Instant::now() + patience.min(Duration::from_secs(u32::MAX.into()));
-        Ok(Self::until(clients.into(), deadline))
+        let patience = patience.min(Duration::from_secs(u32::MAX.into()));
+        Ok(Self { patience, ..Self::until(clients.into(), Instant::now() + patience) })
     }
 
     fn until(clients: Arc<[Client]>, deadline: Instant) -> Self {
@@ -57,8 +58,15 @@ impl Nodes {
             preferred: Arc::default(),
             governed: Arc::default(),
             chain_id: Arc::default(),
+            made: SystemTime::now(),
+            patience: Duration::ZERO,
             deadline,
         }
+    }
+
+    /// The same nodes as if they were made now, with all that is known of them.
+    pub(crate) fn renewed(&self) -> Self {
+        Self { made: SystemTime::now(), deadline: Instant::now() + self.patience, ..self.clone() }
     }
 
     /// Each node by itself, with the same deadline.
@@ -112,29 +120,48 @@ impl Nodes {
         }
     }
 
-    /// One node's view of governance. It is refused if a node has shown a later one, since a step that
-    /// went back in time would take what the last step did for undone.
-    pub(crate) async fn governance(&self, client: &Client) -> Result<Governance, Error> {
-        let chain =
-            self.chain_id.get().map_or(client.clone(), |id| client.on_chain(*id)).governance().await?;
-        let seen = self.governed.fetch_max(chain.height, Ordering::Relaxed);
-        if chain.height < seen {
-            return Err(not_yet(format!("it is at {}, not {seen}", chain.height)));
-        }
-        Ok(chain)
+    /// When they were made, by this machine's clock.
+    pub(crate) fn made(&self) -> SystemTime {
+        self.made
     }
 
-    /// Asks every node for governance, so that later steps pass over those that are behind or on another chain.
-    pub async fn survey(&self) {
-        let views = FuturesUnordered::from_iter(self.clients.iter().map(Client::governance));
-        let views = views.take_until(sleep_until(Instant::now() + SURVEY)).collect::<Vec<_>>().await;
-        let views = Vec::from_iter(views.into_iter().flatten());
-        let on = |chain_id| views.iter().filter(move |view| view.chain_id == chain_id);
-        if let Some(usual) = views.iter().find(|view| 2 * on(view.chain_id).count() > views.len()) {
-            let chain_id = *self.chain_id.get_or_init(|| usual.chain_id);
-            self.governed
-                .fetch_max(on(chain_id).map(|view| view.height).max().unwrap_or(0), Ordering::Relaxed);
+    pub(crate) fn deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    /// Has [`Self::retry`] start with the node at this place.
+    pub(crate) fn prefer(&self, index: usize) {
+        self.preferred.store(index, Ordering::Relaxed);
+    }
+
+    /// Whether the witnesses have shown governance yet.
+    pub(crate) fn has_chain(&self) -> bool {
+        self.chain_id.get().is_some()
+    }
+
+    /// From now on, governance counts only from a node that has reached this height of this chain.
+    pub(crate) fn pass_over_those_behind(&self, chain_id: Hash, height: Height) {
+        self.chain_id.get_or_init(|| chain_id);
+        self.governed.fetch_max(height, Ordering::Relaxed);
+    }
+
+    /// The same client, which takes no answer from another chain than the witnesses'.
+    pub(crate) fn on_chain(&self, client: &Client) -> Client {
+        self.chain_id.get().map_or(client.clone(), |id| client.on_chain(*id))
+    }
+
+    /// One node's view of governance. It is refused if the witnesses have shown a later one, since a step that
+    /// went back in time would take what the last step did for undone.
+    pub(crate) async fn governance(&self, client: &Client) -> Result<Governance, Error> {
+        let mut chain = self.on_chain(client).governance().await?;
+        let seen = self.governed.load(Ordering::Relaxed);
+        if chain.height < seen {
+            let detail = format!("{} is at {}, not {seen}", client.url(), chain.height);
+            return Err(Problem::new(Cause::NotYet, detail).into());
         }
+        // Older releases do not give a decision's number.
+        chain.decisions.iter_mut().zip((0..chain.sequence).rev()).for_each(|(it, number)| it.number = number);
+        Ok(chain)
     }
 
     /// Returns once a node has finalized `height`.

@@ -2,12 +2,22 @@
 
 use crate::{
     Client, Error, Nodes,
-    nodes::{SURVEY, not_yet},
+    nodes::{REST, SURVEY, not_yet},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem::discriminant,
+    time::Duration,
+};
 use stepwise_types::{Hash, Height};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+/// How soon a node is asked again for an answer that changes with the blocks.
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// The different answers of one node that are kept, for a slower node to match.
+const REMEMBERED: usize = 8;
 
 /// A chain, and a height that it has reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,12 +61,82 @@ impl Nodes {
             (!tips.is_empty()).then_some(tips)
         };
         match self.gather(async |node: Self| node.retry(&attempt).await, judge, SURVEY).await?[..] {
-            [one, other, ..] => Err(Error::Address(format!(
-                "the nodes serve different chains, {} and {}: name only those of one",
-                one.chain_id, other.chain_id
-            ))),
+            [one, other, ..] => Err(Error::two_chains(one.chain_id, other.chain_id)),
             ref tips => Ok(tips[0]),
         }
+    }
+
+    /// Asks every node again and again for an answer that changes with the blocks, until the witnesses have given
+    /// answers with one `key`. Gives each such group. If it `surveys`, it gives the other nodes a moment too.
+    pub(crate) async fn concur<T: Clone, K: PartialEq, F>(
+        &self,
+        attempt: impl Fn(Client) -> F,
+        key: impl Fn(&T) -> K,
+        surveys: bool,
+    ) -> Result<Vec<Vec<T>>, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let ask = async |index: usize, rest: Duration| {
+            sleep(rest).await;
+            (index, attempt(self.clients()[index].clone()).await)
+        };
+        let places = 0..self.clients().len();
+        let mut asked = FuturesUnordered::from_iter(places.clone().map(|index| ask(index, Duration::ZERO)));
+        let mut heard = Vec::from_iter(places.map(|_| Heard { answers: VecDeque::new(), error: None }));
+        let (survey_end, mut groups) = (self.deadline().min(Instant::now() + SURVEY), Vec::new());
+        while groups.is_empty() || surveys && heard.iter().any(Heard::is_silent) {
+            let end = if groups.is_empty() { self.deadline() } else { survey_end };
+            let Ok(Some((index, result))) = timeout_at(end, asked.next()).await else { break };
+            let rest = heard[index].note(result.map(|answer| (key(&answer), answer)));
+            asked.extend(rest.map(|rest| ask(index, rest)));
+            // A liar can take its word back, but not its witness.
+            groups = Some(self.groups(&heard)).filter(|now| !now.is_empty()).unwrap_or(groups);
+        }
+        if groups.is_empty() {
+            return Err(self.discord(&heard));
+        }
+        if surveys {
+            self.prefer(heard.iter().position(|node| !node.answers.is_empty()).unwrap_or(0));
+        }
+        Ok(groups)
+    }
+
+    /// The answers that have their witnesses, one from each node.
+    fn groups<K: PartialEq, T: Clone>(&self, heard: &[Heard<K, T>]) -> Vec<Vec<T>> {
+        let (mut keys, mut groups) = (Vec::new(), Vec::new());
+        for (key, _) in heard.iter().flat_map(|node| &node.answers) {
+            if !keys.contains(&key) {
+                keys.push(key);
+                let same =
+                    heard.iter().filter_map(|node| node.answers.iter().find(|(other, _)| other == key));
+                let same = Vec::from_iter(same.map(|(_, answer)| answer));
+                groups.extend((same.len() >= self.witnesses()).then(|| same.into_iter().cloned().collect()));
+            }
+        }
+        groups
+    }
+
+    /// Why the nodes did not concur. An error too stands as it is only if it has its witnesses.
+    fn discord<K: PartialEq, T>(&self, heard: &[Heard<K, T>]) -> Error {
+        let errors = Vec::from_iter(heard.iter().zip(self.clients()).filter_map(|(node, client)| {
+            let (url, reason) = (client.url().to_owned(), "none came before the deadline".to_owned());
+            node.error.clone().or(node.is_silent().then_some(Error::Unreachable { url, reason }))
+        }));
+        let kind = |error: &Error| (discriminant(error), error.problem().map(|it| it.title.clone()));
+        let is_witnessed = |error: &&Error| {
+            errors.iter().filter(|other| kind(other) == kind(error)).count() >= self.witnesses()
+        };
+        match errors.iter().filter(is_witnessed).max_by_key(|error| error.is_retryable()) {
+            Some(error) if heard.iter().all(|node| node.answers.is_empty()) => error.clone(),
+            _ => self.too_few(errors.into_iter().next()),
+        }
+    }
+
+    fn too_few(&self, error: Option<Error>) -> Error {
+        let cause = error.map_or("they differ".to_owned(), |error| error.to_string());
+        let (needed, named) = (self.witnesses(), self.clients().len());
+        not_yet(format!("{needed} of the {named} nodes must give one answer; {cause}"))
     }
 
     pub(crate) fn witnessed<'a, T: PartialEq>(&self, answers: &'a [T]) -> Option<&'a T> {
@@ -95,10 +175,35 @@ impl Nodes {
         }
         match errors.into_iter().max_by_key(Error::is_retryable) {
             Some(error) if answers.is_empty() => Err(error),
-            error => {
-                let cause = error.map_or("they differ".to_owned(), |error| error.to_string());
-                let (needed, named) = (self.witnesses(), self.clients().len());
-                Err(not_yet(format!("{needed} of the {named} nodes must give one answer; {cause}")))
+            error => Err(self.too_few(error)),
+        }
+    }
+}
+
+/// What one node has answered lately, by key.
+struct Heard<K, T> {
+    answers: VecDeque<(K, T)>,
+    error: Option<Error>,
+}
+
+impl<K: PartialEq, T> Heard<K, T> {
+    fn is_silent(&self) -> bool {
+        self.answers.is_empty() && self.error.is_none()
+    }
+
+    /// Gives the rest after which the node is asked again, if it ever is.
+    fn note(&mut self, result: Result<(K, T), Error>) -> Option<Duration> {
+        match result {
+            Ok(answer) => {
+                self.answers.retain(|(key, _)| *key != answer.0);
+                self.answers.push_front(answer);
+                self.answers.truncate(REMEMBERED);
+                self.error = None;
+                Some(PAUSE)
+            }
+            Err(error) => {
+                let error = self.error.insert(error);
+                error.is_retryable().then(|| error.retry_after().unwrap_or(REST).max(PAUSE))
             }
         }
     }

@@ -9,7 +9,6 @@ use stepwise_client::{Client, Error, Nodes, governance};
 use stepwise_types::{
     Hash,
     api::{Cause, Problem},
-    governance::Action,
 };
 use tokio::net::TcpListener;
 
@@ -133,33 +132,38 @@ fn at(height: u64) -> Reply {
     (200, chain.to_string())
 }
 
+async fn nodes_that_show(views: &[Reply]) -> Nodes {
+    let mut clients = Vec::new();
+    for view in views {
+        clients.push(node(vec![view.clone()]).await.0);
+    }
+    Nodes::new(clients, PATIENCE).unwrap()
+}
+
 #[tokio::test]
 async fn a_governance_step_passes_over_a_node_that_is_behind_the_last_step() {
     let (client, asked) = node(vec![at(20), at(17), at(20)]).await;
     let nodes = Nodes::new(vec![client], PATIENCE).unwrap();
-    assert_eq!(governance::view(&nodes).await.unwrap().height, 20);
+    for _ in 0..2 {
+        assert_eq!(governance::view(&nodes).await.unwrap().height, 20);
+    }
     assert_eq!(asked.lock().unwrap().len(), 3);
 }
 
 #[tokio::test]
-async fn a_motion_is_drafted_from_the_node_that_is_furthest() {
-    let (behind, asked) = node(vec![at(17)]).await;
-    let (ahead, _) = node(vec![at(20), refusal(Cause::Malformed)]).await;
-    let nodes = Nodes::new(vec![behind, ahead], PATIENCE).unwrap();
-    let failure = governance::decide(&nodes, Action::Pause, &[]).await.unwrap_err();
-    assert!(failure.to_string().contains("scripted"), "{failure}");
-    assert_eq!(asked.lock().unwrap().len(), 2);
+async fn the_view_is_the_furthest_that_has_its_witnesses() {
+    for (heights, witnessed) in [(&[17, 20][..], 20), (&[900, 17, 20], 20), (&[1, 20, 20, 900], 20)] {
+        let nodes = nodes_that_show(&Vec::from_iter(heights.iter().map(|height| at(*height)))).await;
+        assert_eq!(governance::view(&nodes).await.unwrap().height, witnessed);
+    }
 }
 
 #[tokio::test]
-async fn a_survey_passes_over_a_node_of_another_chain() {
+async fn a_view_passes_over_a_node_of_another_chain_unless_that_has_witnesses_too() {
     let (status, body) = at(900);
     let other = (status, body.replacen(&Hash::default().to_string(), &Hash([1; 32]).to_string(), 1));
-    let mut clients = vec![node(vec![other]).await.0];
-    for _ in 0..2 {
-        clients.push(node(vec![at(20), refusal(Cause::Malformed)]).await.0);
-    }
-    let failure =
-        governance::decide(&Nodes::new(clients, PATIENCE).unwrap(), Action::Pause, &[]).await.unwrap_err();
-    assert!(failure.to_string().contains("scripted"), "{failure}");
+    let view = governance::view(&nodes_that_show(&[other.clone(), at(20), at(20)]).await).await.unwrap();
+    assert_eq!((view.chain_id, view.height), (Hash::default(), 20));
+    let error = governance::view(&nodes_that_show(&[other, at(20)]).await).await.unwrap_err();
+    assert!(error.to_string().contains("different chains"), "{error}");
 }

@@ -38,16 +38,22 @@ pub(crate) fn caution(system: &System, message: &Message) -> Result<(), MessageE
     if system.rules().bounds_open_motions { Ok(()) } else { check_room(system, approval) }
 }
 
-/// A cancellation without a target must leave no doubt which change its signers meant. There is none if no later
-/// change was authorized, or if it expires at the deadline of the one that it would withdraw.
+/// A cancellation without a target must leave no doubt which change its signers meant. Nor may one that
+/// is too old for every pending change draw the approvals of operators who mean those.
 pub(crate) fn check_cancellation(system: &System, motion: &Motion) -> Result<(), MessageError> {
-    let Some((target, deadline)) = system.latest_authorization(motion.sequence) else { return Ok(()) };
+    let Some((target, deadline)) = system.latest_authorization(motion.sequence) else {
+        return system.authorizations().next().map_or(Ok(()), |(pending, _)| {
+            Err(Stale(format!(
+                "it is older than {pending}, and cannot cancel it; draft it again with this release"
+            )))
+        });
+    };
     let latest = [
         system.pending.as_ref().or(system.ended.as_ref().map(|ended| &ended.pending)).map(|it| it.sequence),
         system.protocols.change.as_ref().map(|it| it.sequence),
         system.v2.roster_change.as_ref().map(|it| it.sequence),
     ];
-    if latest.into_iter().flatten().any(|sequence| sequence > target.decision) && motion.expires != deadline {
+    if !motion.plainly_cancels(target, deadline, latest.into_iter().flatten().max().unwrap_or(0)) {
         return Err(Stale(format!(
             "it would cancel {target}, but may have been meant for a later change; draft it again with this release"
         )));

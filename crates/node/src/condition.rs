@@ -7,11 +7,8 @@ use std::{
 };
 use stepwise_consensus::{Committee, Voter, Wait};
 use stepwise_engine::State;
-use stepwise_types::{Height, PublicKey, limits::PROMISED_EXPIRY};
-
-/// A node refuses clients when it is behind by this many blocks, and by this long.
-pub const STALE_BLOCKS: u32 = 5;
-const STALE_AFTER: Duration = Duration::from_secs(15);
+pub use stepwise_types::lag::{STALE_BLOCKS, stale_after, tip_period};
+use stepwise_types::{Height, PublicKey, lag::tip_lifetime, limits::PROMISED_EXPIRY};
 
 /// The blocks whose [`Work`] is remembered.
 const WORK_BLOCKS: usize = 10_000;
@@ -149,20 +146,6 @@ impl Condition {
 pub fn may_be_in_reach(expires: Height, height: Height, block_time: Duration) -> bool {
     let unnoticed = stale_after(block_time).as_millis().div_ceil(block_time.as_millis().max(1)) as u64;
     expires.saturating_sub(height) <= PROMISED_EXPIRY + unnoticed
-}
-
-pub fn stale_after(block_time: Duration) -> Duration {
-    (block_time * STALE_BLOCKS).max(STALE_AFTER)
-}
-
-/// How often a validator asks for the tip.
-pub fn tip_period(block_time: Duration) -> Duration {
-    stale_after(block_time) / 3
-}
-
-/// A node that loses its peers just before it would ask again still serves until it is stale.
-fn tip_lifetime(block_time: Duration) -> Duration {
-    stale_after(block_time) + tip_period(block_time)
 }
 
 #[cfg(test)]

@@ -296,6 +296,12 @@ impl Motion {
         Hash::of_parts(&[b"stepwise-motion-v1", &encode(self)])
     }
 
+    /// Whether a cancellation without a target can only have meant `target`, which locks in at `deadline`. `latest` is
+    /// the last decision that authorized any change.
+    pub fn plainly_cancels(&self, target: Authorization, deadline: Height, latest: u64) -> bool {
+        latest == target.decision || self.sequence == target.decision + 1 || self.expires == deadline
+    }
+
     /// Approves the motion with an operator's key.
     pub fn approve(&self, key: &SecretKey) -> Approval {
         Approval { motion: self.clone(), operator: key.public(), signature: key.sign(&self.hash().0) }

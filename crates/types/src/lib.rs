@@ -14,6 +14,7 @@ mod genesis;
 pub mod governance;
 mod governance_words;
 mod keys;
+pub mod lag;
 pub mod limits;
 mod names;
 mod progress;

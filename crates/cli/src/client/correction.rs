@@ -64,7 +64,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Send { file, connection } => {
             let file = CorrectionFile::open(&file)?;
             let meter = Meter::new("correcting", file.terms.calls, "calls");
-            let finished = file.send(|| connection.for_writing(), |latest| meter.set(latest.done())).await?;
+            let finished = file.send(&connection.for_writing()?, |latest| meter.set(latest.done())).await?;
             drop(meter);
             output.print(&finished, format!("all {} calls of the correction have run", finished.done()))
         }

@@ -9,7 +9,7 @@ use crate::{
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use stepwise_client::{Client, Verifier, governance};
-use stepwise_types::{Hash, governance::Action};
+use stepwise_types::{Hash, api::Governance, governance::Action};
 use stepwise_vm::Runtime;
 
 /// Any query will do, since every proof holds the running code.
@@ -42,14 +42,14 @@ impl Hold {
             check_kind(&code, kind)?;
             check_nesting(&code)?;
         }
-        draft.run(output, |_| Ok(Action::Hold(kind))).await
+        draft.run(output, |_| Ok(Action::Hold(kind.clone()))).await
     }
 }
 
 async fn running_code(connection: &Connection) -> anyhow::Result<Runtime> {
     let nodes = connection.for_reading()?;
-    let (height, verifier) =
-        (governance::view(&nodes).await?.height, &Verifier::new(served_genesis(&nodes, None).await?)?);
+    let Governance { chain_id, height, .. } = governance::view(&nodes).await?;
+    let verifier = &Verifier::new(served_genesis(&nodes, Some(chain_id)).await?)?;
     let proven =
         nodes.retry(|client: Client| async move { client.proof(QUERY, height, verifier).await }).await?;
     verifier.runtimes().get(&proven.header.code_hash).context("the proof holds no code")

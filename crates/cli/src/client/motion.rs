@@ -48,7 +48,7 @@ impl Draft {
     pub async fn run(
         self,
         output: Output,
-        choose: impl FnOnce(&Governance) -> anyhow::Result<Action>,
+        choose: impl Fn(&Governance) -> anyhow::Result<Action>,
     ) -> anyhow::Result<()> {
         self.wish(output, |chain| choose(chain).map(Wish::Exactly)).await
     }
@@ -57,11 +57,19 @@ impl Draft {
     pub async fn wish(
         self,
         output: Output,
-        choose: impl FnOnce(&Governance) -> anyhow::Result<Wish>,
+        choose: impl Fn(&Governance) -> anyhow::Result<Wish>,
     ) -> anyhow::Result<()> {
-        let chain = governance::view(&self.connection.for_reading()?).await?;
-        let (wish, nodes) = (choose(&chain)?, self.connection.for_writing()?);
-        let motion = match governance::plan(&nodes, &chain, &wish, self.valid_for).await? {
+        let nodes = self.connection.for_writing()?;
+        let plan_on = async |chain: &Governance| {
+            anyhow::Ok(governance::plan(&nodes, chain, &choose(chain)?, self.valid_for).await?)
+        };
+        let mut chain = governance::view(&self.connection.for_reading()?).await?;
+        let mut plan = plan_on(&chain).await;
+        if !plan.as_ref().is_ok_and(Plan::is_safe_if_old) {
+            chain = governance::present(&nodes).await?;
+            plan = plan_on(&chain).await;
+        }
+        let motion = match plan? {
             Plan::Approve(motion) => motion,
             Plan::Done(tally) if self.key.is_none() => bail!("nothing is left to draft: {}", outcome(&tally)),
             Plan::Done(tally) => {

@@ -39,13 +39,13 @@ impl Roster {
             card.check().with_context(|| path.display().to_string())?;
             anyhow::Ok(Newcomer { validator: card.validator, address: card.address })
         };
-        let add_validators = self.add_validator.iter().map(newcomer).collect::<Result<_, _>>()?;
+        let add_validators: Vec<_> = self.add_validator.iter().map(newcomer).collect::<Result<_, _>>()?;
         let change = |height: Height| RosterChange {
             height,
-            remove_validators: self.remove_validator,
-            add_validators,
-            remove_operators: self.remove_operator,
-            add_operators: self.add_operator,
+            remove_validators: self.remove_validator.clone(),
+            add_validators: add_validators.clone(),
+            remove_operators: self.remove_operator.clone(),
+            add_operators: self.add_operator.clone(),
         };
         self.draft
             .wish(output, |chain| Ok(self.height.wish(chain, |height| Action::Roster(change(height)))))

@@ -125,7 +125,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             serde_json::from_str::<serde_json::Value>(&call).context("the call is not JSON")?;
             match again_after {
                 Some(number) => {
-                    return draft.wish(output, |_| Ok(Wish::Again(Action::Call(call), number))).await;
+                    return draft.wish(output, |_| Ok(Wish::Again(Action::Call(call.clone()), number))).await;
                 }
                 None => (draft, Action::Call(call)),
             }
@@ -148,16 +148,15 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             return Ok(());
         }
         Command::Status(connection) => {
-            let chain = read_chain(&connection).await?;
+            let chain = governance::view(&connection.for_reading()?).await?;
             return output.print(&chain, text::governance(&chain));
         }
         Command::Parked(connection) => {
-            let parked =
-                connection.for_reading()?.retry(|client| async move { client.parked().await }).await?;
+            let parked = governance::parked(&connection.for_reading()?).await?;
             return output.print(&parked, text::parked(&parked));
         }
     };
-    draft.run(output, |_| Ok(action)).await
+    draft.run(output, |_| Ok(action.clone())).await
 }
 
 #[derive(clap::Args)]
@@ -279,12 +278,15 @@ pub struct Ready {
 
 impl Ready {
     async fn run(self, output: Output) -> anyhow::Result<()> {
-        let mut chain = read_chain(&self.connection).await?;
-        if let Some(pending) = chain.pending.as_ref().filter(|_| self.wait) {
+        let mut nodes = self.connection.for_writing()?;
+        if self.wait
+            && let Some(pending) = governance::view(&self.connection.for_reading()?).await?.pending
+            && governance::await_ready(&nodes, pending.terms.code_hash).await.is_err()
+        {
             // Whatever ended the wait, the reports on chain say more than its error would.
-            let _ = governance::await_ready(&self.connection.for_writing()?, pending.terms.code_hash).await;
-            chain = read_chain(&self.connection).await?;
+            nodes = self.connection.for_writing()?;
         }
+        let chain = governance::present(&nodes).await?;
         let Some(pending) = &chain.pending else {
             bail!(Exit::CheckFailed(text::plain(&nothing_pending(&chain))))
         };
@@ -295,8 +297,4 @@ impl Ready {
         }
         Ok(())
     }
-}
-
-async fn read_chain(connection: &Connection) -> anyhow::Result<Governance> {
-    Ok(governance::view(&connection.for_reading()?).await?)
 }

@@ -63,21 +63,24 @@ pub(super) fn plan(chain: &Governance, kind: Option<ChangeKind>) -> Result<Plan,
             later.name, target.name
         )));
     }
-    // It is worth nothing after the lock height. By then only another cancellation can have ended its target.
-    let (chain_id, expires) = (chain.chain_id, target.lock_height);
-    if chain.rules.in_force().names_cancelled_change {
-        let action = Action::Withdraw(target.name);
-        let new = Motion { chain_id, sequence: chain.sequence, expires, action };
-        return Ok(Plan::Approve(joinable(chain, |open| open.action == new.action).unwrap_or(new)));
-    }
-    // This kind of motion withdraws the latest pending change that was authorized before its sequence number.
+    // A motion without a target withdraws the latest pending change that was authorized before its sequence number.
     let later = all.iter().filter(|it| it.ending.is_none() && it.name.decision > target.name.decision);
     let sequence = later.map(|it| it.name.decision).min().unwrap_or(chain.sequence);
-    let is_meant = |open: &Motion| {
-        (&open.action, open.expires) == (&Action::Cancel, expires)
-            && (target.name.decision + 1..=sequence).contains(&open.sequence)
+    let is_meant = |open: &Motion| match open.action {
+        Action::Withdraw(name) => name == target.name,
+        // An earlier release or protocol may have started it.
+        Action::Cancel => {
+            (target.name.decision + 1..=sequence).contains(&open.sequence)
+                && open.plainly_cancels(target.name, target.lock_height, all[0].name.decision)
+        }
+        _ => false,
     };
-    let new = Motion { chain_id, sequence, expires, action: Action::Cancel };
+    let (sequence, action) = match chain.rules.in_force().names_cancelled_change {
+        true => (chain.sequence, Action::Withdraw(target.name)),
+        false => (sequence, Action::Cancel),
+    };
+    // It is worth nothing after the lock height. By then only another cancellation can have ended its target.
+    let new = Motion { chain_id: chain.chain_id, sequence, expires: target.lock_height, action };
     Ok(Plan::Approve(joinable(chain, is_meant).unwrap_or(new)))
 }
 

@@ -3,8 +3,11 @@
 //! Operators who make the same request separately must get the same motion, or their approvals would never add up.
 //! One who comes after the decision, or repeats a request, must get none.
 
-use super::{Failure, Tally, cancelling, decision, view_after};
-use crate::{Client, Nodes};
+use super::{
+    Failure, Tally, cancelling,
+    views::{decision, recall},
+};
+use crate::Nodes;
 use stepwise_types::{
     Height,
     api::{Governance, PausedBy},
@@ -39,19 +42,46 @@ pub enum Plan {
     Done(Tally),
 }
 
+impl Plan {
+    /// Whether it does no harm if its view was old. Submitting shows what became of a motion since, but not that a
+    /// cancellation has missed a later change.
+    pub fn is_safe_if_old(&self) -> bool {
+        matches!(self, Self::Approve(motion) if !matches!(motion.action, Action::Cancel | Action::Withdraw(_)))
+    }
+}
+
 /// What comes of a wish on the nodes' view `chain`. A new motion is open for `blocks` blocks, as in [`draft`].
 pub async fn plan(nodes: &Nodes, chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure> {
+    let mut chain = chain.clone();
     match wish {
-        Wish::Exactly(call @ Action::Call(_)) => check_repeat(nodes, chain, call, 0, blocks).await?,
-        Wish::Again(call, after) => check_repeat(nodes, chain, call, after.saturating_add(1), blocks).await?,
+        Wish::Exactly(call @ Action::Call(_)) => check_repeat(nodes, &chain, call, 0, blocks).await?,
+        Wish::Again(call, after) => {
+            check_has_run(nodes, &chain, call, *after).await?;
+            check_repeat(nodes, &chain, call, after + 1, blocks).await?;
+        }
+        Wish::Exactly(removal @ Action::RemoveMembers(_)) => {
+            let same = chain.motions.iter().filter(|open| open.motion.action == *removal);
+            let oldest = same.map(|open| open.motion.sequence).min().unwrap_or(u64::MAX);
+            recall(nodes, &mut chain, oldest).await?;
+        }
         _ => {}
     }
-    let doubt = match plan_on(chain, wish, blocks) {
-        Ok(Plan::Done(_)) => "this is decided already".to_owned(),
-        Err(Failure::RuledOut(reason)) => reason,
-        other => return other,
-    };
-    plan_on(&view_after(nodes, chain.height, &doubt).await?, wish, blocks)
+    plan_on(&chain, wish, blocks)
+}
+
+/// Any other number would let the same command run the call each time.
+async fn check_has_run(nodes: &Nodes, chain: &Governance, call: &Action, number: u64) -> Result<(), Failure> {
+    if number < chain.sequence && has_run(&decision(nodes, chain, number).await?, call) {
+        return Ok(());
+    }
+    Err(Failure::Declined(format!(
+        "decision {number} has not run this call, so nothing was signed. Leave --again-after out: if the call has \
+         run, the refusal names its decision"
+    )))
+}
+
+fn has_run(decision: &Decision, call: &Action) -> bool {
+    decision.motion.action == *call && decision.refusal.is_none()
 }
 
 /// Nothing tells a repeated request from one for a second run, so only the operator can say which it is.
@@ -64,12 +94,12 @@ async fn check_repeat(
 ) -> Result<(), Failure> {
     let since = chain.height.saturating_sub(blocks.max(REPEAT_BLOCKS));
     for number in (from..chain.sequence).rev() {
-        let fetch = |client: Client| async move { decision(&client, chain, number).await };
-        let Decision { motion, height, refusal, .. } = nodes.retry(fetch).await?;
+        let decision = decision(nodes, chain, number).await?;
+        let height = decision.height;
         if height < since {
             break;
         }
-        if motion.action == *call && refusal.is_none() {
+        if has_run(&decision, call) {
             return Err(Failure::Declined(format!(
                 "this call was decided and ran at height {height}, so nothing more was signed. To run it once \
                  more, give --again-after {number}"
@@ -172,8 +202,8 @@ pub(super) fn joinable(chain: &Governance, is_meant: impl Fn(&Motion) -> bool) -
             Action::Pause | Action::Resume | Action::Pace(_) => !since.any(|it| {
                 matches!(it, Action::Upgrade(_)) && it.height() == chain.migration.enactment_height
             }),
-            // It stays open after an addition, though nodes refuse it.
-            Action::RemoveMembers(_) if !chain.rules.in_force().orders_members => {
+            // It stays open after an addition that an older protocol decided, though nodes refuse it.
+            Action::RemoveMembers(_) => {
                 unseen <= chain.decisions.len() && !since.any(|it| motion.action.undoes(it))
             }
             _ => true,

@@ -128,6 +128,18 @@ fn a_cancellation_never_withdraws_another_change_than_its_own() {
 }
 
 #[test]
+fn a_cancellation_that_is_older_than_every_pending_change_takes_no_approval() {
+    for version in [2, 3] {
+        let mut chain = Chain::on_protocol(version, &accounts(2, 0));
+        let late = chain.motion(Action::Cancel);
+        assert_eq!(chain.govern(approvals(&late, 0..1)), 1);
+        upgrade_at(&mut chain, 100);
+        assert!(matches!(refusal(&chain, &approvals(&late, 1..2)[0]), MessageError::Stale(_)));
+        assert_eq!(chain.decide(Action::Cancel), None);
+    }
+}
+
+#[test]
 fn an_upgrade_is_cancelled_at_its_lock_height_behind_a_change_that_is_locked_in() {
     let mut chain = Chain::new(&accounts(2, 0));
     let decision = upgrade_at(&mut chain, 21);
