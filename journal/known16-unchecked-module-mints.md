@@ -13,4 +13,4 @@ Found by a model that wrote none of the code. It was proposed, uploaded and enac
 
 **Cost.** Going back to a module of an older SDK needs a new build of it.
 
-A module that runs already stays unchecked. That includes `marrow-v1`, with which every new chain starts.
+A module that runs already stays unchecked. Protocol 3 makes [an exception for `marrow-v1`](first-module-unchecked.md).

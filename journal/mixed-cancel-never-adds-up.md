@@ -5,7 +5,7 @@ Found by a model that wrote none of the code, before the release. Two operators 
 **Cause.** [The fix of stale cancellations](stale-cancel.md) joined only a motion of the very form that it would draft: one that expires at the lock height, or under protocol 3 one that names its target.
 
 **Fix.** The command joins any open cancellation that would withdraw its target and that nodes take. Both use `Motion::plainly_cancels`. That now also holds for a motion that was drafted right after its target's decision, whatever was authorized later.
-0.5.0 also joins a leftover that is older than every pending change, and can cancel none. Nodes refuse its approvals, so that command fails and no longer reports them as counted.
+0.5.0 also joins a leftover that is older than every pending change, and can cancel none. Pools refuse its approvals, so that command fails and no longer reports them as counted.
 
 **Under protocol 2.** The same, except that a node of 0.5.0 takes the leftover's approvals. It would also let a joined motion withdraw an older change, once its target has lapsed.
 

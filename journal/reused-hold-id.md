@@ -12,6 +12,4 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Cost.** `prepare` needs the blocks since H, the time to replay them, and memory for each record written. `verify` replays a second time if there was a correction. A block pays one branch for each call.
 
-**What stays open.** A record that is rewritten with equal bytes *after* the snapshot is still taken for untouched. Under the hold that the runbook asks for, none is. Without it `prepare` warns, and `verify` names the record afterwards: `known_issue_a_hold_that_is_reused_after_preparing_is_left_alone`. Closing that needs a bit in every stored item, or tombstones from H on, and so a new item format. Demanding the hold was rejected because a correction can take days.
-
-`Versions::unless_set` also cannot see a call that set a field to exactly its wrong value, since the host knows no fields. No call of Marrow's sets such a field.
+This left open [a record that is rewritten after the snapshot](rewritten-after-prepare.md), and [a field that a call sets to its wrong value](field-set-to-its-wrong-value.md).

@@ -277,6 +277,7 @@ def test_a_correction_shows_until_its_last_call(devnet, page):
     devnet.run("snapshot", "save", "--out=before")
     devnet.run("devnet", "upgrade", "--dir=net", "--code", RUNTIMES / "faulty/marrow-v2-wrong.wasm")
     devnet.await_phase("finished")
+    devnet.run("upgrade", "hold", OPERATORS)
     devnet.run("snapshot", "save", "--out=now")
     code = RUNTIMES / "marrow-v2-correction.wasm"
     devnet.run("correction", "prepare", "--before=before", "--snapshot=now", "--code", code, "--out=calls")
@@ -288,6 +289,7 @@ def test_a_correction_shows_until_its_last_call(devnet, page):
     look(page, "Correction stopped", "the operators have stopped it")
     devnet.run("correction", "propose", "calls", OPERATORS)
     devnet.run("correction", "send", "calls")
+    devnet.run("upgrade", "lift", OPERATORS)
     look(page, "Serving")
 
 

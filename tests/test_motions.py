@@ -10,7 +10,18 @@ from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from harness import HANG_SECONDS, PROGRAM, ROOT, RUNTIMES, Devnet, attempt, fetch, own_ports, released, stepwise
+from harness import (
+    HANG_SECONDS,
+    PROGRAM,
+    ROOT,
+    RUNTIMES,
+    Devnet,
+    attempt,
+    fetch,
+    own_ports,
+    released,
+    stepwise,
+)
 
 ALL = "--key=net/operators"
 V2 = f"--code={RUNTIMES}/marrow-v2.wasm"
@@ -180,6 +191,19 @@ def test_a_node_that_is_catching_up_gives_no_verdict(net):
         with replaying(first + moments) as behind:
             ended = net.upgrade(*command, ALL, "--timeout=3s", nodes=behind)
         assert ended.returncode == 4, ended.stdout + ended.stderr
+
+
+def test_a_cancellation_waits_for_the_present_unless_it_names_its_change_or_would_be_too_late(net):
+    net.run("upgrade", "propose", V2, "--height=9000", ALL)
+    now = moment(net)
+    late = now | {"/v1/upgrade": now["/v1/upgrade"] | {"height": net.chain()["pending"]["lock_height"] - 1}}
+    for number, (shown, options, code) in enumerate(
+        [(now, [], 4), (now, ["--change=upgrade"], 0), (late, [], 0)]
+    ):
+        with replaying([shown]) as node:
+            ended = net.upgrade("cancel", *options, f"--out=cancel{number}.json", "--timeout=5s", nodes=node)
+        assert ended.returncode == code, ended.stderr
+    net.run("upgrade", "cancel", ALL)
 
 
 def test_a_chain_whose_stamps_differ_from_this_clock_still_gives_a_verdict(net):
@@ -363,6 +387,51 @@ def test_an_operator_with_eight_open_motions_keeps_no_other_approval_back(net):
     for weight in range(8):
         net.run("upgrade", "call", json.dumps({"open": weight}), "--key=net/operators/0.key")
     assert net.run("upgrade", "hold", ALL, "--timeout=60s")["decision"]
+
+
+@pytest.mark.parametrize("protocol", [3, 2])
+def test_a_correction_runs_only_under_the_hold_of_its_snapshot(tmp_path, protocol):
+    with Operators(tmp_path, PROGRAM if protocol == 3 else released("0.5.0")) as net:
+        right = f"--code={RUNTIMES}/marrow-v2-correction.wasm"
+
+        def correction(*arguments, nodes=net.apis[0]):
+            return attempt("correction", *arguments, "--node", nodes, cwd=tmp_path)
+
+        def prepare(name):
+            net.run("snapshot", "save", f"--out={name}-state")
+            net.run(
+                "correction", "prepare", "--before=genesis", f"--snapshot={name}-state", right, "--out", name
+            )
+
+        for code in (f"--code={RUNTIMES}/faulty/marrow-v2-wrong.wasm", right):
+            net.reach(net.run("devnet", "upgrade", "--dir=net", code)["height"])
+            net.await_phase("finished")
+        prepare("unheld")
+        net.run("upgrade", "hold", ALL)
+        prepare("lifted")
+        net.run("correction", "propose", "lifted", "--key=net/operators/0.key")
+        net.run("upgrade", "lift", ALL)
+        net.run("upgrade", "hold", ALL)
+        for name in ("unheld", "lifted"):
+            ended = correction("propose", name, ALL)
+            assert ended.returncode == 1 and "could overwrite" in ended.stderr, ended.stderr
+
+        prepare("held")
+        assert net.run("correction", "propose", "held", ALL)["decision"]
+        ended = net.upgrade("lift", ALL)
+        assert ended.returncode == 1 and "runs under the hold" in ended.stderr, ended.stderr
+        net.run("correction", "stop", ALL)
+        net.run("upgrade", "lift", ALL)
+        net.run("correction", "propose", "held", "--without-hold", ALL)
+        assert correction("send", "held").returncode == 3
+
+        def has_finished(view):
+            view["correction"]["next"] = view["correction"]["terms"]["calls"]
+
+        with lying(net, has_finished) as liar:
+            ended = correction("send", "held", "--without-hold", nodes=",".join([liar, *net.apis[:2]]))
+        progress = net.chain()["correction"]
+        assert ended.returncode == 0 and progress["next"] == progress["terms"]["calls"], ended.stderr
 
 
 @pytest.fixture

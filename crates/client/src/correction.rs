@@ -22,7 +22,7 @@ use stepwise_types::{
     Hash, Height,
     api::{Cause, Governance},
     correction::{CallTree, Correcting, Correction, Leaves, WINDOW},
-    governance::Message,
+    governance::{Decision, Message},
     limits::MAX_CALL_BYTES,
     reason::{Reason, in_words},
 };
@@ -39,6 +39,41 @@ struct Ending {
     terms: Correction,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     follows: Option<Hash>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    seen: Option<Seen>,
+}
+
+/// The snapshot up to which the calls know of every rewritten record. One that a later call leaves with its wrong bytes
+/// would be taken for untouched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seen {
+    /// Its height.
+    pub height: Height,
+    /// The number of its decisions.
+    pub decisions: u64,
+    /// Whether all calls were held in it.
+    pub is_held: bool,
+}
+
+impl Seen {
+    /// Fails unless the hold has kept every call out. `since` has the decisions after the snapshot, and may have others.
+    pub fn check_held(seen: Option<Self>, since: &[Decision]) -> Result<(), String> {
+        let cause = match seen {
+            None => "the file may miss records that calls have rewritten".to_owned(),
+            Some(Self { is_held: false, .. }) => "the file's snapshot did not hold all calls".to_owned(),
+            Some(Self { decisions, .. }) => {
+                let later = since.iter().filter(|it| it.number >= decisions && it.refusal.is_none());
+                let opening = later.filter(|it| it.motion.action.gets_past_hold()).map(|it| it.height).min();
+                let Some(height) = opening else { return Ok(()) };
+                format!("calls have been able to run since the file's snapshot, from height {height}")
+            }
+        };
+        Err(format!(
+            "{cause}, so the correction could overwrite what they wrote. Hold all calls, and run `correction prepare` \
+             on a new snapshot. --without-hold takes that risk"
+        ))
+    }
 }
 
 /// Writes the file. It appears only once it is finished.
@@ -62,9 +97,9 @@ impl CorrectionWriter {
         writeln!(self.file, "{call}")
     }
 
-    /// Ends the file with its terms, and the mark of the correction that it follows.
-    pub fn finish(mut self, terms: &Correction, follows: Option<Hash>) -> io::Result<()> {
-        self.push(&serde_json::to_string(&Ending { terms: *terms, follows })?)?;
+    /// Ends the file with its terms, the mark of the correction that it follows, and how far it has seen.
+    pub fn finish(mut self, terms: &Correction, follows: Option<Hash>, seen: Option<Seen>) -> io::Result<()> {
+        self.push(&serde_json::to_string(&Ending { terms: *terms, follows, seen })?)?;
         let file = self.file.into_inner()?;
         file.as_file().sync_all()?;
         Ok(file.persist_noclobber(&self.path).map(drop)?)
@@ -77,6 +112,8 @@ pub struct CorrectionFile {
     pub terms: Correction,
     /// The [mark](Correcting::mark) of the migration's previous correction, if it had one.
     pub follows: Option<Hash>,
+    /// Absent if a record needs a mark that the calls lack, and in a file of 0.5.0.
+    pub seen: Option<Seen>,
     tree: CallTree,
     path: PathBuf,
 }
@@ -89,13 +126,13 @@ impl CorrectionFile {
             for line in lines(path)? {
                 last.replace(line?).inspect(|call| leaves.push(call));
             }
-            let Ending { terms, follows } = serde_json::from_str(&last.unwrap_or_default())
+            let Ending { terms, follows, seen } = serde_json::from_str(&last.unwrap_or_default())
                 .map_err(|_| io::Error::other("it is no correction, or is cut short"))?;
             let tree = leaves.finish().following(follows);
             if (terms.root, terms.calls) != (tree.root(), tree.calls()) {
                 return Err(io::Error::other("its calls have changed since it was prepared"));
             }
-            Ok(Self { terms, follows, tree, path: path.to_owned() })
+            Ok(Self { terms, follows, seen, tree, path: path.to_owned() })
         };
         read().map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))
     }
@@ -129,13 +166,18 @@ impl CorrectionFile {
 
     /// Sends every call that has not run, and returns once all have. It is safe to repeat. The nodes' patience
     /// starts again whenever a call has run, so that it bounds only a standstill.
-    pub async fn send(&self, nodes: &Nodes, show: impl Fn(&Correcting)) -> Result<Correcting, Failure> {
+    pub async fn send(
+        &self,
+        nodes: &Nodes,
+        needs_hold: bool,
+        show: impl Fn(&Correcting),
+    ) -> Result<Correcting, Failure> {
         let unreadable = |error: io::Error| Failure::RuledOut(format!("cannot read the calls: {error}"));
         let mut rest = self.messages().map_err(unreadable)?.zip(0..);
         // The calls that the chain would accept now and that have not run, each with the height at which it was
         // last sent, and to which node.
         let mut window = BTreeMap::<u64, (Message, Option<(Height, String)>)>::new();
-        let first = |chain: &Governance| self.finding(chain, None);
+        let first = |chain: &Governance| self.finding(chain, None, needs_hold);
         let (mut read, mut correcting) = (0, pursue(nodes, u64::MAX, first, async |_, _| Ok(())).await?);
         loop {
             show(&correcting);
@@ -171,13 +213,21 @@ impl CorrectionFile {
                 Ok(())
             };
             correcting =
-                pursue(&nodes.renewed(), u64::MAX, |chain| self.finding(chain, Some(done)), send).await?;
+                pursue(&nodes.renewed(), u64::MAX, |chain| self.finding(chain, Some(done), needs_hold), send)
+                    .await?;
         }
     }
 
     /// Whether more calls than `done` have run.
-    fn finding(&self, chain: &Governance, done: Option<u64>) -> Finding<Correcting> {
+    fn finding(&self, chain: &Governance, done: Option<u64>, needs_hold: bool) -> Finding<Correcting> {
+        let is_exposed = needs_hold && !chain.held_calls.as_ref().is_some_and(|held| held.all);
         match self.standing(chain) {
+            // A leader of 0.5.0 lets the hold be lifted.
+            Ok(now) if is_exposed && !now.is_finished() => Finding::ForNow(Err(
+                "not all calls are held, so the correction could overwrite what they write. Stop it, hold all calls, and \
+                 run `correction prepare` on a new snapshot. --without-hold takes that risk"
+                    .to_owned(),
+            )),
             Ok(now) if Some(now.done()) > done => Finding::Lasting(now),
             Ok(_) => {
                 Finding::Open("no further call has run; one may need an account that is parked".to_owned())
@@ -225,9 +275,15 @@ mod tests {
         }
         let (code_hash, root) = (Hash([1; 32]), leaves.finish().root());
         let terms = Correction { enactment_height: 7, code_hash, root, calls: 2 };
-        writer.finish(&terms, None).unwrap();
-        let last = format!(r#"{{"enactment_height":7,"code_hash":"{code_hash}","root":"{root}","calls":2}}"#);
+        let seen = Some(Seen { height: 9, decisions: 3, is_held: true });
+        writer.finish(&terms, None, seen).unwrap();
+        let fields = format!(r#""enactment_height":7,"code_hash":"{code_hash}","root":"{root}","calls":2"#);
+        let last = format!(r#"{{{fields},"seen":{{"height":9,"decisions":3,"is_held":true}}}}"#);
         assert_eq!(std::fs::read_to_string(&path).unwrap(), format!("a\nb\n{last}\n"));
-        assert_eq!(CorrectionFile::open(&path).unwrap().terms, terms);
+        let opened = || CorrectionFile::open(&path).map(|file| (file.terms, file.seen)).unwrap();
+        assert_eq!(opened(), (terms, seen));
+
+        std::fs::write(&path, format!("a\nb\n{{{fields}}}\n")).unwrap();
+        assert_eq!(opened(), (terms, None), "as 0.5.0 wrote it");
     }
 }

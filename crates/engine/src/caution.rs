@@ -38,16 +38,9 @@ pub(crate) fn caution(system: &System, message: &Message) -> Result<(), MessageE
     if system.rules().bounds_open_motions { Ok(()) } else { check_room(system, approval) }
 }
 
-/// A cancellation without a target must leave no doubt which change its signers meant. Nor may one that
-/// is too old for every pending change draw the approvals of operators who mean those.
+/// A cancellation without a target must leave no doubt which change its signers meant.
 pub(crate) fn check_cancellation(system: &System, motion: &Motion) -> Result<(), MessageError> {
-    let Some((target, deadline)) = system.latest_authorization(motion.sequence) else {
-        return system.authorizations().next().map_or(Ok(()), |(pending, _)| {
-            Err(Stale(format!(
-                "it is older than {pending}, and cannot cancel it; draft it again with this release"
-            )))
-        });
-    };
+    let Some((target, deadline)) = system.latest_authorization(motion.sequence) else { return Ok(()) };
     let latest = [
         system.pending.as_ref().or(system.ended.as_ref().map(|ended| &ended.pending)).map(|it| it.sequence),
         system.protocols.change.as_ref().map(|it| it.sequence),
@@ -59,6 +52,16 @@ pub(crate) fn check_cancellation(system: &System, motion: &Motion) -> Result<(),
         )));
     }
     Ok(())
+}
+
+/// A cancellation that is older than every pending change must not draw the approvals of operators who mean those.
+fn check_leftover(system: &System, motion: &Motion) -> Result<(), MessageError> {
+    match (system.latest_authorization(motion.sequence), system.authorizations().next()) {
+        (None, Some((pending, _))) => Err(Stale(format!(
+            "it is older than {pending}, and cannot cancel it; draft it again with this release"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// A block that outgrows a record halts its leader.
@@ -81,14 +84,19 @@ fn check_room(system: &System, approval: &Approval) -> Result<(), MessageError> 
 }
 
 impl State {
-    /// An old removal must not undo a newer addition, and only the decisions tell of those that an older protocol made.
-    /// Nor may a mistyped key pass for removed.
-    pub(crate) fn check_removal(&self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
+    /// An old removal must not undo a newer addition, nor a correction follow calls that it does not know. Only the
+    /// decisions tell of those that an older protocol made. Nor may a mistyped key pass for removed.
+    pub(crate) fn check_admission(&self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
         let Message::Approval(Approval { motion, .. }) = message else { return Ok(Ok(())) };
-        let Action::RemoveMembers(keys) = &motion.action else { return Ok(Ok(())) };
+        let (keys, deed) = match &motion.action {
+            Action::RemoveMembers(keys) => (&keys[..], "added one of its members"),
+            Action::Correct(_) => (&[][..], "let calls run"),
+            Action::Cancel => return Ok(check_leftover(self.system(), motion)),
+            _ => return Ok(Ok(())),
+        };
         for number in motion.sequence..self.system().ballots.sequence {
-            if self.decision(number)?.is_some_and(|it| motion.action.undoes(&it.motion.action)) {
-                return Ok(Err(Stale(format!("decision {number} has added one of its members since"))));
+            if self.decision(number)?.is_some_and(|it| it.motion.action.outdates(&motion.action)) {
+                return Ok(Err(Stale(format!("decision {number} has {deed} since"))));
             }
         }
         let stranger = keys.iter().find(|key| self.members().binary_search(key).is_err());

@@ -34,8 +34,15 @@ impl System {
         self.latest_correction().filter(|latest| !latest.is_settled())
     }
 
-    /// Refuses an action after which some calls of a correction could never run.
+    /// Refuses an action after which some calls of a correction could never run, or could meet records that were
+    /// rewritten after the calls were computed.
     pub(crate) fn spares_correction(&self, action: &Action) -> Result<(), String> {
+        if action.gets_past_hold()
+            && self.v2.holds.all
+            && self.latest_correction().is_some_and(Correcting::is_running)
+        {
+            return Err(Reason::CorrectionHeld.into());
+        }
         let cut_short = match action {
             Action::Upgrade(upgrade) if upgrade.layout != self.layout => self.open_correction(),
             Action::Correct(terms) => {

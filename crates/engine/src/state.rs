@@ -302,7 +302,7 @@ impl State {
         let checked =
             self.next_governance().check(&self.system, &self.stored(conversion.as_ref()), message)?;
         match checked.and_then(|_| crate::caution::caution(&self.system, message)) {
-            Ok(()) => self.check_removal(message),
+            Ok(()) => self.check_admission(message),
             refusal => Ok(refusal),
         }
     }

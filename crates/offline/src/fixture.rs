@@ -299,11 +299,11 @@ impl Chain {
         self.get_ready(sequence, height)
     }
 
-    /// The same for the newest protocol.
-    pub fn change_protocol(&mut self) -> Height {
+    /// The same for a protocol.
+    pub fn change_protocol(&mut self, version: u32) -> Height {
         let (height, sequence) = (self.state.height() + 6, self.state.system().ballots.sequence);
         self.decide(Action::Protocol(ProtocolChange {
-            protocol: Protocol::newest(),
+            protocol: Protocol::numbered(version).unwrap(),
             height,
             leave_behind: false,
         }));

@@ -19,7 +19,10 @@ pub mod report;
 pub mod traffic;
 mod verify;
 
-pub use correct::{CorrectionOptions, Prepared, WrongRecords, prepare_correction, unfinished::Uncorrected};
+pub use correct::{
+    CorrectionOptions, Prepared, WrongRecords, prepare_correction,
+    unfinished::{Uncorrected, Unheld},
+};
 pub use error::Error;
 pub use export::{Format, export, export_to_file, sheet::rows_as_csv};
 pub use folder::discard_on_signals;

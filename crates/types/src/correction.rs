@@ -87,6 +87,11 @@ impl Correcting {
         self.next == self.terms.calls
     }
 
+    /// Whether more may run without a motion.
+    pub fn is_running(&self) -> bool {
+        !self.is_finished() && !self.is_stopped
+    }
+
     /// Whether another correction, or another layout, may follow: all calls have run, or none has and none will.
     pub fn is_settled(&self) -> bool {
         self.is_finished() || self.is_stopped && self.done() == 0

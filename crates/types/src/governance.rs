@@ -153,6 +153,8 @@ pub enum Subject {
     Withdrawal(ChangeKind),
     /// Adding this member. No motion is on this subject alone: see [`Action::subjects`].
     Addition(PublicKey),
+    /// Letting calls run, held or not. No motion is on this subject alone: see [`Action::subjects`].
+    Calls,
 }
 
 impl Subject {
@@ -188,6 +190,7 @@ impl Action {
         match self {
             Self::AddMembers(_) => subjects.push(Subject::Removals),
             Self::RemoveMembers(keys) => subjects.extend(keys.iter().copied().map(Subject::Addition)),
+            Self::Correct(_) => subjects.push(Subject::Calls),
             _ => {}
         }
         subjects
@@ -201,9 +204,24 @@ impl Action {
             Self::AddMembers(keys) if rules.orders_members => {
                 subjects.extend(keys.iter().copied().map(Subject::Addition))
             }
+            _ if rules.guards_corrections && self.gets_past_hold() => subjects.push(Subject::Calls),
             _ => {}
         }
         subjects
+    }
+
+    /// Whether records can change after it, although all calls were held before.
+    pub fn gets_past_hold(&self) -> bool {
+        matches!(self, Self::Lift(None) | Self::Call(_))
+    }
+
+    /// Whether its decision voids an open motion for `other`, though the older protocols leave that open.
+    pub fn outdates(&self, other: &Self) -> bool {
+        match other {
+            Self::RemoveMembers(_) => other.undoes(self),
+            Self::Correct(_) => self.gets_past_hold(),
+            _ => false,
+        }
     }
 
     /// Whether it takes back some of what an `earlier` action did. That leaves out cancellations.

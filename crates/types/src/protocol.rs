@@ -43,7 +43,7 @@ pub struct Rules {
     /// A large account's turn may weigh a whole step even in the middle of one, so it can be staged.
     pub turns_are_whole: bool,
     /// No correction replaces one that is part done or repeats an earlier one, and no layout changes over an
-    /// unfinished one.
+    /// unfinished one. No call gets past the hold under which one runs.
     pub guards_corrections: bool,
     /// A large account that a signed call waits for is converted before those that were only asked for.
     pub ranks_demands: bool,
@@ -61,6 +61,8 @@ pub struct Rules {
     pub dates_readiness: bool,
     /// In a migration only new code gets the short notice of a repair.
     pub keeps_full_notice: bool,
+    /// The totals of the released `marrow-v1` are checked too, though it does not describe its buckets.
+    pub checks_first_module: bool,
 }
 
 impl Rules {
@@ -101,6 +103,7 @@ const PROTOCOL_1: Rules = Rules {
     requires_buckets: false,
     dates_readiness: false,
     keeps_full_notice: false,
+    checks_first_module: false,
 };
 
 /// Released with 0.5.0.
@@ -127,7 +130,7 @@ const PROTOCOL_2: Rules = Rules {
 /// Released with 0.6.0.
 const PROTOCOL_3: Rules = Rules {
     version: 3,
-    fingerprint: "965231c1f3e5b5ccd8faa7a29abe7a70a66b0053056febe6f0a17a0c5d58ffb3",
+    fingerprint: "6af5e7cc04e7d01a39fa1b2633dc1cc85c8961dce7957a4417e11b859ed207b9",
     guards_corrections: true,
     ranks_demands: true,
     repairs_in_pause: true,
@@ -137,6 +140,7 @@ const PROTOCOL_3: Rules = Rules {
     requires_buckets: true,
     dates_readiness: true,
     keeps_full_notice: true,
+    checks_first_module: true,
     ..PROTOCOL_2
 };
 
@@ -237,9 +241,8 @@ mod tests {
     use super::*;
     use crate::encode;
 
-    #[test]
-    fn the_fingerprint_of_protocol_2_is_the_hash_of_its_pinned_rules() {
-        let rules = &TABLE[1];
+    /// Each version lists its fields, so that a later one leaves its hash alone.
+    fn rules_of_protocol_2(rules: &Rules) -> Vec<u8> {
         let switches = [
             rules.changes_roster,
             rules.coded_reasons,
@@ -258,16 +261,40 @@ mod tests {
             rules.allowance_quarters,
             rules.fold_allowance_quarters,
         );
-        let hash = Hash::of_parts(&[b"stepwise-rules-v1", &encode(&(rules.version, switches, amounts))]);
-        assert_eq!(hash.to_string(), rules.fingerprint);
+        encode(&(rules.version, switches, amounts))
+    }
+
+    #[test]
+    fn the_fingerprint_of_protocol_2_is_the_hash_of_its_pinned_rules() {
+        let hash = Hash::of_parts(&[b"stepwise-rules-v1", &rules_of_protocol_2(&TABLE[1])]);
+        assert_eq!(hash.to_string(), TABLE[1].fingerprint);
         assert_eq!(Protocol::known()[0], Protocol::FIRST);
     }
 
-    /// Until a row is released, a change of it takes the hash that this test prints. After that, list its fields
-    /// as the test above does, so that a later field leaves the hash alone.
     #[test]
-    fn the_fingerprint_of_protocol_3_is_the_hash_of_its_row() {
-        let hash = Hash::of_parts(&[b"stepwise-rules-v2", &encode(&PROTOCOL_3)]);
-        assert_eq!(hash.to_string(), PROTOCOL_3.fingerprint);
+    fn the_fingerprint_of_protocol_3_is_the_hash_of_its_pinned_rules() {
+        let hash = Hash::of_parts(&[b"stepwise-rules-v2", &rules_of_protocol_3(&TABLE[2])]);
+        assert_eq!(hash.to_string(), TABLE[2].fingerprint);
+    }
+
+    #[test]
+    fn the_newest_fingerprint_leaves_no_rule_out() {
+        assert_eq!(rules_of_protocol_3(&TABLE[2]).len(), encode(&TABLE[2]).len());
+    }
+
+    fn rules_of_protocol_3(rules: &Rules) -> Vec<u8> {
+        let switches = [
+            rules.guards_corrections,
+            rules.ranks_demands,
+            rules.repairs_in_pause,
+            rules.bounds_open_motions,
+            rules.names_cancelled_change,
+            rules.orders_members,
+            rules.requires_buckets,
+            rules.dates_readiness,
+            rules.keeps_full_notice,
+            rules.checks_first_module,
+        ];
+        [rules_of_protocol_2(rules), encode(&switches)].concat()
     }
 }

@@ -48,6 +48,7 @@ reasons! {
     NoCorrection = "no correction is under way",
     CorrectionOpen = "a correction is unfinished, with {} of {} calls run: finish it first, or stop it if none has run",
     LayoutPending = "a change of layout is pending for height {}, and would cut the correction short",
+    CorrectionHeld = "a correction runs under the hold, and must be finished or stopped before any call runs",
     NotHeld = "no such hold is in force",
     AllHeld = "all calls are held, so lift that hold instead",
     TooManyHolds = "at most {} kinds of call can be held, each named in up to {} bytes",

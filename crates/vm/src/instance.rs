@@ -96,7 +96,7 @@ impl Instance {
         Ok(Metered { gas, result: result.map(WriteSet::owned) })
     }
 
-    /// The same without copying the writes. If it `checks_totals` and the module describes its buckets, the call
+    /// The same without copying the writes. If it `checks_totals` and the module's buckets are known, the call
     /// also fails unless it keeps the total of each asset that it does not declare. The gas includes that check.
     pub fn execute_in_place(
         &mut self,
@@ -117,7 +117,7 @@ impl Instance {
             output[..output.len().min(MAX_DECLARED_BYTES)].clone_into(declared);
             Ok(())
         })?;
-        if checks_totals && ran.result.is_ok() && self.runtime.manifest().buckets.is_some() {
+        if checks_totals && ran.result.is_ok() && self.runtime.buckets().is_some() {
             let Metered { gas, result } = self.check_totals(&mut made, ledger)?;
             ran = Metered { gas: ran.gas + gas, result };
         }

@@ -3,10 +3,12 @@
 use crate::host::{self, Host};
 use crate::limits::NATIVE_STACK_BYTES;
 use crate::machine::Machine;
+use crate::totals::buckets_of;
 use crate::{Fault, Instance, Manifest, Refusal, check, instrument};
 use parking_lot::Mutex;
 use std::fmt;
 use std::sync::Arc;
+use stepwise_abi::Bucket;
 use stepwise_types::Hash;
 use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
 
@@ -31,6 +33,7 @@ pub struct Runtime(Arc<Compiled>);
 struct Compiled {
     hash: Hash,
     manifest: Manifest,
+    buckets: Option<Vec<Bucket>>,
     module: InstancePre<Host>,
     image: Arc<[u8]>,
     idle: Mutex<Vec<Machine>>,
@@ -44,7 +47,9 @@ impl Runtime {
         let module = link(&instrumented).map_err(Fault::of)?;
         let first = Machine::new(&module, None)?;
         let (image, idle) = (first.image(), Mutex::new(vec![first]));
-        Ok(Self(Arc::new(Compiled { hash: Hash::of(code), manifest, module, image, idle })))
+        let hash = Hash::of(code);
+        let buckets = buckets_of(&hash, &manifest);
+        Ok(Self(Arc::new(Compiled { hash, manifest, buckets, module, image, idle })))
     }
 
     /// The SHA-256 of the module as it was given.
@@ -55,6 +60,11 @@ impl Runtime {
     /// What the module says about itself.
     pub fn manifest(&self) -> &Manifest {
         &self.0.manifest
+    }
+
+    /// How its buckets add up, if the host can check its totals.
+    pub(crate) fn buckets(&self) -> Option<&[Bucket]> {
+        self.0.buckets.as_deref()
     }
 
     /// An instance from the pool, or a new one. Dropping it gives it back.

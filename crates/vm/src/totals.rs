@@ -4,9 +4,18 @@
 //! changed, so the check needs nothing from other calls.
 
 use crate::instance::Made;
-use crate::{Failure, Instance, Ledger, Metered, Signer, Stop, WriteSet, Writes, gas};
+use crate::{Failure, Instance, Ledger, Manifest, Metered, Signer, Stop, WriteSet, Writes, gas};
 use stepwise_abi::{self as abi, Imbalance};
-use stepwise_types::reason::Reason;
+use stepwise_types::{Hash, reason::Reason};
+
+/// The hash of the released `marrow-v1`. Every genesis names it, and it is older than the section of buckets.
+const FIRST_MODULE: &str = "a23698512b031569953ea8f3e0947d5a38d73b86d38ab71ca834ec7398734446";
+
+/// The buckets that a module describes, or that the first one would have.
+pub(crate) fn buckets_of(hash: &Hash, manifest: &Manifest) -> Option<Vec<abi::Bucket>> {
+    let first = || vec![abi::Bucket::sum("held"), abi::Bucket::detail("hold")];
+    manifest.buckets.clone().or((hash.to_string() == FIRST_MODULE).then(first))
+}
 
 impl Instance {
     /// [`Self::execute`] with the check of totals that [`Self::execute_in_place`] describes.
@@ -28,7 +37,7 @@ impl Instance {
         let Made { writes, declared, sides } = made;
         sides.iter_mut().for_each(Vec::clear);
         let Metered { gas, result } = self.audit(writes, ledger, sides)?;
-        let buckets = self.runtime().manifest().buckets.as_deref().unwrap_or_default();
+        let buckets = self.runtime().buckets().unwrap_or_default();
         let result = result.and_then(|()| {
             if only_moves([&sides[0], &sides[1]]) == Some(true) {
                 return Ok(());

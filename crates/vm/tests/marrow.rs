@@ -4,10 +4,12 @@ mod common;
 
 use common::{Items, shipped};
 use serde_json::{Value, json};
-use std::sync::LazyLock;
+use std::{borrow::Cow, collections::BTreeSet, sync::LazyLock};
 use stepwise_types::PublicKey;
 use stepwise_types::limits::MAX_CALL_BYTES;
-use stepwise_vm::{Failure, Holding, Instance, Place, Runtime, Signer, decode_holdings, gas};
+use stepwise_vm::{
+    Abort, Failure, Holding, Instance, Ledger, Place, PlaceRef, Runtime, Signer, decode_holdings, gas,
+};
 
 static V1: LazyLock<Runtime> = LazyLock::new(|| compile("marrow-v1"));
 static V2: LazyLock<Runtime> = LazyLock::new(|| compile("marrow-v2"));
@@ -252,6 +254,36 @@ fn a_call_that_changes_a_total_fails_unless_it_is_declared() {
     let refusal = "the call would create MRW, and does not declare it";
     assert_eq!(run(&mut mint, owner, transfer(4242)), Err(refusal.into()));
     assert_eq!(run(&mut variant("mint-declared"), owner, transfer(4242)), Ok(()));
+}
+
+/// Shows the module other items than the check, as if the module had miscounted.
+struct Forged {
+    for_module: Items,
+    for_check: Items,
+    read: BTreeSet<Place>,
+}
+
+impl Ledger for Forged {
+    fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
+        if self.read.insert(place.into()) { self.for_module.get(place) } else { self.for_check.get(place) }
+    }
+
+    fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, bytes::Bytes)>, Abort> {
+        self.for_module.next_entry(account, after)
+    }
+}
+
+#[test]
+fn the_first_module_is_checked_though_it_describes_no_buckets() {
+    let mut v1 = V1.instance().unwrap();
+    let mut richer = old_ledger();
+    richer.0.remove(&Place::header("b"));
+    richer
+        .import(&mut v1, "b", &json!({"account": "b", "owner": OWNER, "balance": 500_000}).to_string())
+        .unwrap();
+    let mut ledger = Forged { for_module: richer, for_check: old_ledger(), read: BTreeSet::new() };
+    let ran = v1.execute_balanced(Signer::Member(OWNER), &transfer(1).to_string(), &mut ledger).unwrap();
+    assert_eq!(ran.result.unwrap_err().to_string(), "the call would create MRW, and does not declare it");
 }
 
 #[test]

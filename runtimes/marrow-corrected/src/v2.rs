@@ -77,10 +77,10 @@ impl Upgrade for Rules {
 }
 
 impl Correct for Rules {
-    /// Payments have changed the balances, and those stand.
+    /// Payments have changed the balances, and those stand. No call sets an owner.
     fn correct_header(versions: Versions<Account>) -> Result<Account> {
         require(MERGES, "planted bug: the account has changed")?;
-        Ok(Account { owner: versions.unless_set(|account| account.owner), ..versions.now })
+        Ok(Account { owner: versions.right.owner, ..versions.now })
     }
 
     /// No call changes a hold. So this one was released, and whatever has its id now is another.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Deserializer, de};
 use stepwise_abi::SETTINGS_ACCOUNT;
 
 const CHANGED: &str = "calls have changed a wrong record, and the module does not say how to correct it";
+const DOUBTFUL: &str = "calls have changed a record, and may have set a wrong field to the value that it had";
 const MISSING: &str = "a record to correct is missing";
 
 /// One record, three times.
@@ -25,10 +26,11 @@ pub struct Versions<T> {
 }
 
 impl<T> Versions<T> {
-    /// The right value of a field, unless a call has set another. A call that set it to the very value that the
-    /// wrong conversion gave does not show, so return an `Err` instead where that would matter.
-    pub fn unless_set<F: PartialEq>(&self, field: impl Fn(&T) -> F) -> F {
-        field(if field(&self.now) == field(&self.wrong) { &self.right } else { &self.now })
+    /// The value of a field that calls set outright: theirs, if one has set another. It fails if the field still has its
+    /// wrong value, since a call may have set that very one. For a field that no call sets, take `right`'s.
+    pub fn unless_set<F: PartialEq>(&self, field: impl Fn(&T) -> F) -> Result<F> {
+        let (wrong, right, now) = (field(&self.wrong), field(&self.right), field(&self.now));
+        require(now != wrong || now == right, DOUBTFUL).map(|()| now)
     }
 }
 

@@ -8,8 +8,8 @@ use crate::{
 };
 use anyhow::ensure;
 use std::path::PathBuf;
-use stepwise_client::correction::CorrectionFile;
-use stepwise_offline::{CorrectionOptions, Meter};
+use stepwise_client::{correction::CorrectionFile, governance::Wish};
+use stepwise_offline::{CorrectionOptions, Meter, Unheld};
 use stepwise_types::{api::Governance, governance::Action};
 
 #[derive(clap::Subcommand)]
@@ -29,12 +29,16 @@ pub enum Command {
         /// The file from `correction prepare`
         file: PathBuf,
         #[command(flatten)]
+        unheld: Unheld,
+        #[command(flatten)]
         draft: Draft,
     },
     /// Send the authorized calls, and wait until each has run. It needs no key, and is safe to repeat
     Send {
         /// The file from `correction prepare`
         file: PathBuf,
+        #[command(flatten)]
+        unheld: Unheld,
         #[command(flatten)]
         connection: Connection,
     },
@@ -53,18 +57,21 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             ensure!(report.passed, Exit::CheckFailed(report.problems.join("; ")));
             Ok(())
         }
-        Command::Propose { file, draft } => {
+        Command::Propose { file, unheld, draft } => {
             let file = CorrectionFile::open(&file)?;
             let choose = |chain: &Governance| {
                 file.check_fit(chain.correction.as_ref(), chain.code_hash).map_err(anyhow::Error::msg)?;
-                Ok(Action::Correct(file.terms))
+                let action = Action::Correct(file.terms);
+                Ok(if unheld.without_hold { Wish::Exactly(action) } else { Wish::Held(action, file.seen) })
             };
-            draft.run(output, choose).await
+            draft.wish(output, choose).await
         }
-        Command::Send { file, connection } => {
+        Command::Send { file, unheld, connection } => {
             let file = CorrectionFile::open(&file)?;
             let meter = Meter::new("correcting", file.terms.calls, "calls");
-            let finished = file.send(&connection.for_writing()?, |latest| meter.set(latest.done())).await?;
+            let finished = file
+                .send(&connection.for_writing()?, !unheld.without_hold, |latest| meter.set(latest.done()))
+                .await?;
             drop(meter);
             output.print(&finished, format!("all {} calls of the correction have run", finished.done()))
         }

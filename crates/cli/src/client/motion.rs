@@ -65,7 +65,7 @@ impl Draft {
         };
         let mut chain = governance::view(&self.connection.for_reading()?).await?;
         let mut plan = plan_on(&chain).await;
-        if !plan.as_ref().is_ok_and(Plan::is_safe_if_old) {
+        if !(matches!(plan, Ok(Plan::Approve(_))) && choose(&chain)?.can_skip_present(&chain)) {
             chain = governance::present(&nodes).await?;
             plan = plan_on(&chain).await;
         }

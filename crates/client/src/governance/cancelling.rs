@@ -7,11 +7,20 @@ use stepwise_types::{
     governance::{Action, Authorization, ChangeKind, Motion},
 };
 
+/// Waiting for the present, and then for the approvals, can take this many blocks.
+const WAITING_BLOCKS: u64 = 5;
+
 /// An authorized change, pending or ended.
 struct Change {
     name: Authorization,
     lock_height: Height,
     ending: Option<Ending>,
+}
+
+impl Change {
+    fn can_be_cancelled(&self, chain: &Governance) -> bool {
+        self.ending.is_none() && chain.height < self.lock_height
+    }
 }
 
 /// The changes that the chain still shows, the latest first.
@@ -40,12 +49,18 @@ pub(super) fn ending_of(chain: &Governance, decision: u64) -> Option<Option<Endi
     changes(chain).into_iter().find(|change| change.name.decision == decision).map(|change| change.ending)
 }
 
+/// Whether the latest change that can be cancelled locks in too soon for any wait. If the view is older than that, the
+/// motion comes too late and does nothing.
+pub(super) fn is_last_chance(chain: &Governance) -> bool {
+    let latest = changes(chain).into_iter().find(|change| change.can_be_cancelled(chain));
+    latest.is_some_and(|change| change.lock_height - chain.height <= WAITING_BLOCKS)
+}
+
 /// Cancels the latest change of this kind, or of any.
 pub(super) fn plan(chain: &Governance, kind: Option<ChangeKind>) -> Result<Plan, Failure> {
     let all = changes(chain);
     let named = Vec::from_iter(all.iter().filter(|it| kind.is_none_or(|kind| it.name.change == kind)));
-    let can_cancel = |change: &Change| change.ending.is_none() && chain.height < change.lock_height;
-    let Some(index) = named.iter().position(|change| can_cancel(change)) else {
+    let Some(index) = named.iter().position(|change| change.can_be_cancelled(chain)) else {
         return too_late(chain, &named);
     };
     let (target, later) = (named[index], &named[..index]);

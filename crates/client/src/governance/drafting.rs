@@ -7,7 +7,7 @@ use super::{
     Failure, Tally, cancelling,
     views::{decision, recall},
 };
-use crate::Nodes;
+use crate::{Nodes, correction::Seen};
 use stepwise_types::{
     Height,
     api::{Governance, PausedBy},
@@ -29,6 +29,8 @@ pub enum Wish {
     Ahead(Action, u64),
     /// This call once more, after the decision with this number has run it.
     Again(Action, u64),
+    /// This correction, if no call can have run since what its file has seen.
+    Held(Action, Option<Seen>),
     /// To withdraw the pending change of this kind, or else the latest.
     Cancel(Option<ChangeKind>),
 }
@@ -42,11 +44,11 @@ pub enum Plan {
     Done(Tally),
 }
 
-impl Plan {
-    /// Whether it does no harm if its view was old. Submitting shows what became of a motion since, but not that a
-    /// cancellation has missed a later change.
-    pub fn is_safe_if_old(&self) -> bool {
-        matches!(self, Self::Approve(motion) if !matches!(motion.action, Action::Cancel | Action::Withdraw(_)))
+impl Wish {
+    /// Whether its motion may be signed although the view `chain` may be old. Submitting shows what became of a motion
+    /// since, but not that a cancellation has missed a later change.
+    pub fn can_skip_present(&self, chain: &Governance) -> bool {
+        !matches!(self, Self::Cancel(None)) || cancelling::is_last_chance(chain)
     }
 }
 
@@ -59,12 +61,18 @@ pub async fn plan(nodes: &Nodes, chain: &Governance, wish: &Wish, blocks: u64) -
             check_has_run(nodes, &chain, call, *after).await?;
             check_repeat(nodes, &chain, call, after + 1, blocks).await?;
         }
-        Wish::Exactly(removal @ Action::RemoveMembers(_)) => {
-            let same = chain.motions.iter().filter(|open| open.motion.action == *removal);
-            let oldest = same.map(|open| open.motion.sequence).min().unwrap_or(u64::MAX);
-            recall(nodes, &mut chain, oldest).await?;
+        Wish::Held(_, seen) => {
+            recall(nodes, &mut chain, seen.map_or(u64::MAX, |it| it.decisions)).await?;
+            Seen::check_held(*seen, &chain.decisions).map_err(Failure::Declined)?;
         }
         _ => {}
+    }
+    if let Wish::Exactly(action @ (Action::RemoveMembers(_) | Action::Correct(_))) | Wish::Held(action, _) =
+        wish
+    {
+        let same = chain.motions.iter().filter(|open| open.motion.action == *action);
+        let oldest = same.map(|open| open.motion.sequence).min().unwrap_or(u64::MAX);
+        recall(nodes, &mut chain, oldest).await?;
     }
     plan_on(&chain, wish, blocks)
 }
@@ -112,7 +120,7 @@ async fn check_repeat(
 fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure> {
     let (action, slack) = match wish {
         Wish::Cancel(kind) => return cancelling::plan(chain, *kind),
-        Wish::Exactly(action) | Wish::Again(action, _) => (action, 0),
+        Wish::Exactly(action) | Wish::Again(action, _) | Wish::Held(action, _) => (action, 0),
         Wish::Ahead(action, ahead) => (action, ahead / 2),
     };
     // Whoever gave the same number of blocks a little earlier got a lower height.
@@ -177,9 +185,9 @@ fn standing(chain: &Governance, is_meant: impl Fn(&Action) -> bool) -> Option<&D
         Action::Pause => migration.paused_by == Some(PausedBy::Operators),
         Action::Resume => migration.ceiling.is_some() && migration.paused_by.is_none(),
         Action::Pace(ceiling) => migration.ceiling == Some(*ceiling),
-        Action::Correct(terms) => correction.is_some_and(|it| {
-            it.terms == *terms && !it.is_stopped && !it.is_finished() && it.failure.is_none()
-        }),
+        Action::Correct(terms) => {
+            correction.is_some_and(|it| it.terms == *terms && it.is_running() && it.failure.is_none())
+        }
         Action::Call(_) | Action::Cancel | Action::Withdraw(_) => false,
         Action::BlockWeight(_)
         | Action::Hold(_)
@@ -202,9 +210,9 @@ pub(super) fn joinable(chain: &Governance, is_meant: impl Fn(&Motion) -> bool) -
             Action::Pause | Action::Resume | Action::Pace(_) => !since.any(|it| {
                 matches!(it, Action::Upgrade(_)) && it.height() == chain.migration.enactment_height
             }),
-            // It stays open after an addition that an older protocol decided, though nodes refuse it.
-            Action::RemoveMembers(_) => {
-                unseen <= chain.decisions.len() && !since.any(|it| motion.action.undoes(it))
+            // It stays open after what an older protocol decided, though nodes refuse it.
+            Action::RemoveMembers(_) | Action::Correct(_) => {
+                unseen <= chain.decisions.len() && !since.any(|it| it.outdates(&motion.action))
             }
             _ => true,
         }

@@ -245,7 +245,8 @@ impl Logic<'_> {
         call: &Prepared<'_>,
         ledger: &mut dyn stepwise_vm::Ledger,
     ) -> Result<Metered<&'i WriteSet>, Stop> {
-        instance.execute_in_place(call.signer, call.call, ledger, self.rules.checks_totals)
+        let may_check = self.rules.checks_first_module || instance.runtime().manifest().buckets.is_some();
+        instance.execute_in_place(call.signer, call.call, ledger, self.rules.checks_totals && may_check)
     }
 }
 

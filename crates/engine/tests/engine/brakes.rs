@@ -213,11 +213,3 @@ fn in_a_migration_only_new_code_gets_the_notice_of_a_repair() {
     let height = soon(&chain);
     upgrade_at(&mut chain, height);
 }
-
-#[test]
-#[should_panic(expected = "known issue: first-module-unchecked")]
-fn known_issue_the_module_of_a_new_chain_has_its_totals_checked() {
-    let chain = Chain::new(&accounts(2, 0));
-    let runtime = chain.state.compiled(&chain.state.system().code_hash).unwrap();
-    assert!(runtime.manifest().buckets.is_some(), "known issue: first-module-unchecked");
-}

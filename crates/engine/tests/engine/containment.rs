@@ -35,6 +35,19 @@ fn a_call_that_creates_money_fails_on_old_and_new_items_and_in_the_offline_refer
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
 }
 
+/// The check is metered, and the module's own calls keep the money, so only their weight shows it.
+#[test]
+fn the_module_of_a_new_chain_has_its_totals_checked() {
+    let open = json!({"open": {"account": "new"}});
+    for call in [transfer("a1", "a2", 1), place_hold("a1", 9, 4), release_hold("a2", 0), open] {
+        let [unchecked, checked] = [Chain::on_protocol(2, &rich()), Chain::new(&rich())].map(|mut chain| {
+            assert_eq!(chain.block(0, std::slice::from_ref(&call)), [Outcome::Succeeded]);
+            chain.state.header().weight
+        });
+        assert!(checked > unchecked, "{call}: {checked} and {unchecked}");
+    }
+}
+
 #[test]
 fn protocol_1_runs_a_checked_module_as_a_node_without_the_check_does() {
     let mut chain = Chain::on_first_protocol(&rich());

@@ -7,9 +7,10 @@ use crate::{
 };
 use serde_json::json;
 use stepwise_types::{
-    Hash, Params, Phase, Protocol, RosterChange,
-    correction::{Correction, Leaves},
-    governance::{Action, Authorization, Ceiling, ChangeKind, Message, Readiness},
+    Hash, Outcome, Params, Phase, Protocol, RosterChange,
+    correction::{Correcting, Correction, Leaves},
+    governance::{Action, Authorization, Ceiling, ChangeKind, Message, Readiness, Upgrade},
+    reason::Reason,
 };
 
 /// The amount on which the faulty runtimes misbehave.
@@ -172,32 +173,104 @@ fn protocol_2_is_pinned_with_its_fingerprint() {
     );
 }
 
-/// The fingerprint covers only the table, so this holds protocol 3 to what its rules do.
-#[test]
-fn the_motions_of_protocol_3_are_pinned() {
-    let mut chain = chain();
-    chain.prepare("../released/marrow-v2");
-    let height = schedule(&mut chain, Protocol::known()[2], 4);
-    chain.idle_until(height);
-    traffic(&mut chain, 1);
-    let roster = RosterChange {
-        height: height + 30,
-        add_operators: vec![validator(7).public()],
-        ..Default::default()
-    };
-    let decision = chain.state.system().ballots.sequence;
-    assert_eq!(chain.decide(Action::Roster(roster)), None);
+/// The motion and the messages of a correction whose calls add these currencies.
+fn correction(chain: &Chain, currencies: &[&str]) -> (Action, Vec<Message>) {
+    let call = |code| json!({"add_currency": {"currency": code, "decimals": 2, "issuer": member().public()}});
+    let (calls, mut leaves) =
+        (Vec::from_iter(currencies.iter().map(|it| call(it).to_string())), Leaves::default());
+    calls.iter().for_each(|call| leaves.push(call));
+    let system = chain.state.system();
+    let tree = leaves.finish().following(system.latest_correction().map(Correcting::mark));
+    let (enactment_height, code_hash) = (system.migration.as_ref().unwrap().enacted_at, system.code_hash);
+    let action =
+        Action::Correct(Correction { enactment_height, code_hash, root: tree.root(), calls: tree.calls() });
+    (action, (0..).zip(calls).map(|(index, call)| Message::Correction(tree.prove(index, call))).collect())
+}
+
+/// A new chain that checks totals, runs two corrections, withdraws a change of roster and makes another.
+fn founded_on_protocol_3() -> Chain {
+    let mut chain = chain_under(Protocol::known()[2]);
+    traffic(&mut chain, 0);
+    chain.prepare("../released/faulty/marrow-v2-mint");
+    let funded = ["a10", "a11", "a12", "a13", "a14"].map(|from| transfer(from, "a9", 1000));
+    chain.block(1, &funded);
+    assert_eq!(
+        chain.block(1, &[transfer("a9", "a2", 4242)]),
+        [Outcome::Failed(Reason::Creates.with(&[&"MRW"]))]
+    );
+
+    assert_eq!(chain.decide(Action::Hold(None)), None);
+    let (first, calls) = correction(&chain, &["AAA", "BBB"]);
+    assert_eq!(chain.decide(first.clone()), None);
+    assert_eq!(chain.govern(calls[1..].to_vec()), 1);
+    let (rival, _) = correction(&chain, &["CCC"]);
+    assert!([Action::Lift(None), rival].into_iter().all(|action| chain.decide(action).is_some()));
+    assert_eq!([Action::StopCorrection, first].map(|action| chain.decide(action)), [None, None]);
+    assert_eq!(chain.govern(calls), 1);
+    let (second, calls) = correction(&chain, &["CCC"]);
+    assert_eq!((chain.decide(second), chain.govern(calls)), (None, 1));
+    assert_eq!(chain.decide(Action::Lift(None)), None);
+
+    let (height, decision) = (chain.state.height() + 30, chain.state.system().ballots.sequence);
+    let roster = RosterChange { height, add_operators: vec![validator(7).public()], ..Default::default() };
+    assert_eq!(chain.decide(Action::Roster(roster.clone())), None);
     assert_eq!(chain.govern(chain.ready_for(decision, 0..4)), 4);
     assert_eq!(chain.decide(Action::AddMembers(vec![validator(8).public()])), None);
-    chain.idle_until(height + 10);
-    assert_eq!(chain.decide(Action::Withdraw(Authorization { change: ChangeKind::Roster, decision })), None);
-    assert_eq!(chain.govern(crate::chain::approvals(&chain.motion(Action::Pause), 0..2)), 2);
-    let system = chain.state.system();
-    let records = stepwise_types::encode(&(system, &system.ballots.subjects, &system.v2.roster_change));
-    let parts = chain.state.tree().get(stepwise_state::Range::System, b"motions/\0\0\0\0").unwrap().unwrap();
-    assert_eq!(parts, stepwise_types::encode(&system.ballots.open));
+    chain.idle_until(height - 10);
+    let confirming = Readiness::confirming(chain.state.chain_id());
     assert_eq!(
-        stepwise_types::Hash::of(&records).to_string(),
-        "094de6af5020ce9a774d364613672187850b94dfe41a37b20dd56dbaf51409d2"
+        chain.govern(vec![Message::Readiness(Readiness::sign(&confirming, &validator(0), decision, None))]),
+        1
+    );
+    assert_eq!(chain.decide(Action::Withdraw(Authorization { change: ChangeKind::Roster, decision })), None);
+    let soon = RosterChange { height: chain.state.height() + 4, ..roster };
+    assert!(chain.decide(Action::Roster(soon)).is_some());
+    assert_eq!(chain.govern(approvals(&chain.motion(Action::Pause), 0..2)), 2);
+    let parts = chain.state.tree().get(stepwise_state::Range::System, b"motions/\0\0\0\0").unwrap().unwrap();
+    assert_eq!(parts, stepwise_types::encode(&chain.state.system().ballots.open));
+
+    replace_the_first(&mut chain, &[1, 2, 3, 4]);
+    assert_eq!((chain.state.system().epoch.number, chain.sweep()), (1, Phase::Finished));
+    chain
+}
+
+/// A chain of protocol 2 that takes protocol 3 in a paused fold, where a payment urges an account to its repair.
+fn folding_into_protocol_3() -> Chain {
+    let mut chain = chain_under(Protocol::known()[1]);
+    chain.prepare("../released/marrow-v2");
+    chain.sweep();
+    chain.prepare("../released/faulty/marrow-v3-lose-cent");
+    let payment = [transfer("a1", "large", 5)];
+    chain.block(0, &payment);
+    assert_eq!(chain.decide(Action::Pause), None);
+    chain.block(u32::MAX, &[]);
+    assert!(chain.state.header().migration.parked > 0);
+
+    let repair = "../released/faulty/marrow-v3-repair";
+    let terms = Upgrade { height: chain.state.height() + 15, ..chain.terms(repair) };
+    assert_eq!(chain.decide(Action::Upgrade(terms)), None);
+    assert_eq!(chain.govern([vec![Message::Upload(code(repair))], chain.ready(0..3)].concat()), 4);
+    assert!(schedule(&mut chain, Protocol::known()[2], 4) < terms.height);
+    chain.idle_until(terms.height);
+    assert_eq!(chain.govern(vec![Message::Demand("a0".into())]), 1);
+    assert!((0..3).any(|_| chain.block(u32::MAX, &payment) == [Outcome::Succeeded]));
+    assert_eq!((chain.phase(), chain.decide(Action::Resume)), (Phase::Paused, None));
+    assert_eq!(chain.sweep(), Phase::Finished);
+    chain
+}
+
+/// The fingerprint covers only the table, so this holds protocol 3 to what its rules do.
+#[test]
+fn protocol_3_is_pinned_with_its_fingerprint() {
+    let [founded, folded] =
+        [founded_on_protocol_3(), folding_into_protocol_3()].map(|chain| chain.state.header().hash());
+    let pins = [Protocol::known()[2].fingerprint, founded, folded].map(|hash| hash.to_string());
+    assert_eq!(
+        pins,
+        [
+            "6af5e7cc04e7d01a39fa1b2633dc1cc85c8961dce7957a4417e11b859ed207b9",
+            "c5e87cbe0002fcedcb59d345d944f0754ec09274ad7e63a08c7e27949b71fa3e",
+            "8b421e3a6aaec593a98622670a6fed9416d009dc8c36a6f2ce3a7d7514f2fd59"
+        ]
     );
 }

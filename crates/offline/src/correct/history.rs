@@ -75,6 +75,18 @@ impl History {
         self.written.get(&name_of(record)) == Some(&body_of(&record.wrong))
     }
 
+    /// The rewritten records that a call does not mark, if that changes what it would write on `state`.
+    pub fn overlooked_by(&self, call: &str, state: &State) -> Result<Vec<Record>, Error> {
+        let is_missed = |record: &Record| !record.written && self.is_rewritten(record);
+        let missed = Vec::from_iter(Record::all_in(call).into_iter().filter(is_missed));
+        if missed.is_empty() {
+            return Ok(missed);
+        }
+        let mark = |record: Record| Record { written: record.written || is_missed(&record), ..record };
+        let marked = Vec::from_iter(Record::all_in(call).into_iter().map(mark));
+        Ok(if marks_change_nothing(state, call, &marked)? { Vec::new() } else { missed })
+    }
+
     /// The module of the last correction that finished.
     pub fn corrected_by(&self) -> Option<Hash> {
         let finished = self.corrections.iter().rfind(|it| it.progress.is_finished());
@@ -136,8 +148,7 @@ impl History {
     /// Holds a call that has run on `state` against what had become of its records.
     fn check(&mut self, state: &State, call: &str) -> Result<(), Error> {
         let Some(mut latest) = self.corrections.pop() else { return Ok(()) };
-        let (mut records, mut missed) = (Record::all_in(call), Vec::new());
-        for (index, record) in records.iter_mut().enumerate() {
+        for record in &Record::all_in(call) {
             let name = name_of(record);
             if self
                 .corrected
@@ -153,14 +164,12 @@ impl History {
                         .spoiled
                         .push(record.finding("it is marked as written, and no call had written it"));
                 }
-            } else if self.is_rewritten(record) {
-                record.written = true;
-                missed.push(index);
             }
         }
-        if !missed.is_empty() && !marks_change_nothing(state, call, &records)? {
+        let missed = self.overlooked_by(call, state)?;
+        if !missed.is_empty() {
             let is_judged = reads_marks(&state.runtime()?)?;
-            for record in missed.into_iter().map(|index| &records[index]) {
+            for record in &missed {
                 // No header is ever removed, so one with equal bytes is at least the same record.
                 let list = if is_judged || record.key.is_some() {
                     &mut latest.spoiled

@@ -22,7 +22,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use std::{fmt, path::PathBuf, sync::Arc};
 use stepwise_chain::{Snapshot, Source};
-use stepwise_client::correction::CorrectionWriter;
+use stepwise_client::correction::{CorrectionWriter, Seen};
 use stepwise_engine::{State, authorized_corrections};
 use stepwise_types::{
     Hash, Height,
@@ -118,7 +118,7 @@ pub fn prepare_correction(
     }
     let past = match options.assume_untouched {
         true => Past::assumed(now, open)?,
-        false => Past::read(now, open, (&earlier, &connect()?), &scratch()?)?,
+        false => Past::read(now, open, (&earlier, &connect()?), &scratch)?,
     };
     let rivals = Rivals::after(now, migration, past.corrected_by, &right)?.ok_or_else(other_layouts)?;
     let scratch = scratch()?;
@@ -129,8 +129,14 @@ pub fn prepare_correction(
 
     let enacting = now.rehearsal(code, Ceiling::default(), *now.params())?.map_err(Error::Refused)?;
     let enacted = enacting.draft()?.propose(0, now.header().time_ms, Vec::new(), Vec::new(), &|| true)?;
-    let mut trial =
-        Trial { state: enacted.applied.state, waiting: Vec::new(), failing: Findings::default(), untried: 0 };
+    let mut trial = Trial {
+        state: enacted.applied.state,
+        later: past.later,
+        waiting: Vec::new(),
+        failing: Findings::default(),
+        overlooked: Findings::default(),
+        untried: 0,
+    };
     let (mut index, is_marked) = (0, |record: &Record| past.history.is_rewritten(record));
     let (tree, wrong) = calls::compute(before.tree(), &rivals, &right, &is_marked, |call| {
         file.push(&call).map_err(failed())?;
@@ -168,18 +174,25 @@ pub fn prepare_correction(
         .into_iter()
         .flatten(),
     );
+    let overlooked =
+        trial.overlooked.problem("records that calls have rewritten since the correction was authorized");
     if problems.is_empty() {
-        file.finish(&terms, past.follows).map_err(failed())?;
+        let (height, decisions) = (now.height(), now.system().ballots.sequence);
+        let seen = overlooked.is_none().then_some(Seen { height, decisions, is_held: now.holds().all });
+        file.finish(&terms, past.follows, seen).map_err(failed())?;
     }
     let (failing_calls, untried_calls) = (trial.failing, trial.untried);
-    let unseen = match (options.assume_untouched, now.holds().all) {
-        (true, _) => Some("no block since H was read"),
-        (_, false) => Some("not all calls are held, and later blocks are not known"),
-        _ => None,
-    };
-    let warnings = Vec::from_iter(unseen.map(|cause| {
-        format!("{cause}: a record that calls rewrite there with its wrong bytes is taken for untouched")
-    }));
+    let warnings = [
+        overlooked.map(|found| {
+            format!("`correction propose` refuses this file, until a call has changed them again: {found}")
+        }),
+        options.assume_untouched.then(|| {
+            "no block since H was read: a record that calls rewrote with its wrong bytes is taken for untouched".into()
+        }),
+        (!now.holds().all)
+            .then(|| "not all calls are held in the snapshot, so `correction propose` refuses this file".into()),
+    ];
+    let warnings = Vec::from_iter(warnings.into_iter().flatten());
     Ok(Prepared {
         passed: problems.is_empty(),
         problems,
@@ -194,6 +207,8 @@ pub fn prepare_correction(
 /// What a correction has to take into account.
 struct Past {
     history: History,
+    /// The same up to the snapshot, if that one ends at the motion that fixed the calls.
+    later: Option<History>,
     /// The module of the last correction that finished.
     corrected_by: Option<Hash>,
     /// The mark of the last that was authorized.
@@ -206,26 +221,32 @@ impl Past {
         now: &State,
         open: Option<&Correcting>,
         origin: (&Snapshot, &Remote),
-        scratch: &Folder,
+        scratch: &dyn Fn() -> Result<Folder, Error>,
     ) -> Result<Self, Error> {
         let motions = authorized_corrections(now.tree())?;
         let motion = open.and_then(|open| motions.iter().find(|(_, terms)| terms.root == open.terms.root));
         let end = motion.map_or(now.height(), |(height, _)| height - 1);
-        let (history, state) = History::read(enactment_of(now), end, origin, scratch).map_err(|error| match error {
+        let unread = |error| match error {
             Unusable::Error(Error::Pruned(height)) if height >= enactment_of(now) => Error::Refused(format!(
                 "no node holds block {height}, so nothing shows which records calls have rewritten. Name a node that \
                  has every block since H, or give --assume-untouched"
             )),
             other => other.into_error(),
-        })?;
-        if end == now.height() && state.header() != now.header() {
-            return Err(Error::Refused("the two snapshots and the node are not all of one chain".into()));
-        }
+        };
+        let read = |end| {
+            let scratch = scratch()?;
+            let (history, state) = History::read(enactment_of(now), end, origin, &scratch).map_err(unread)?;
+            if end == now.height() && state.header() != now.header() {
+                return Err(Error::Refused("the two snapshots and the node are not all of one chain".into()));
+            }
+            Ok((history, state.system().latest_correction().map(Correcting::mark)))
+        };
+        let (history, follows) = read(end)?;
         if let Some(flaw) = history.flaw() {
             return Err(Error::Refused(format!("no exact correction can be computed: {flaw}")));
         }
-        let follows = state.system().latest_correction().map(Correcting::mark);
-        Ok(Self { corrected_by: history.corrected_by(), follows, history })
+        let later = motion.map(|_| read(now.height())).transpose()?.map(|(history, _)| history);
+        Ok(Self { corrected_by: history.corrected_by(), follows, history, later })
     }
 
     /// From the state alone, which knows the progress of the latest correction only.
@@ -241,7 +262,12 @@ impl Past {
         }
         let previous = latest.filter(|_| open.is_none());
         let corrected_by = previous.filter(|it| it.is_finished()).map(|it| it.terms.code_hash);
-        Ok(Self { history: History::default(), corrected_by, follows: previous.map(Correcting::mark) })
+        Ok(Self {
+            history: History::default(),
+            later: None,
+            corrected_by,
+            follows: previous.map(Correcting::mark),
+        })
     }
 }
 
@@ -263,8 +289,11 @@ fn reads_marks(runtime: &Runtime) -> Result<bool, Error> {
 /// Runs calls on the recent snapshot. No two touch one record, so each can run alone.
 struct Trial {
     state: State,
+    later: Option<History>,
     waiting: Vec<String>,
     failing: Findings,
+    /// The records that lack a mark for what `later` shows.
+    overlooked: Findings,
     untried: u64,
 }
 
@@ -274,6 +303,12 @@ impl Trial {
         for (outcome, call) in
             outcomes.collect::<Result<Vec<_>, _>>()?.into_iter().zip(self.waiting.drain(..))
         {
+            if let Some(later) = &self.later {
+                for record in later.overlooked_by(&call, &self.state)? {
+                    self.overlooked
+                        .push(record.finding("it has its wrong bytes, and would be taken for untouched"));
+                }
+            }
             match outcome {
                 Some(Ok(_)) => {}
                 Some(Err(reason)) => {

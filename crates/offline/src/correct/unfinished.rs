@@ -2,7 +2,7 @@
 
 use crate::{Error, meter::Meter};
 use std::path::Path;
-use stepwise_client::correction::CorrectionFile;
+use stepwise_client::correction::{CorrectionFile, Seen};
 use stepwise_engine::State;
 use stepwise_state::{Store, Tree};
 use stepwise_types::governance::Message;
@@ -17,6 +17,26 @@ pub struct Uncorrected {
     /// Go on though a correction is unfinished. The records that it has not reached stay wrong
     #[arg(long)]
     pub skip_correction: bool,
+}
+
+/// Whether a correction may follow calls that it does not know.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Unheld {
+    /// Go on though calls can have run since the correction's snapshot. A record that they rewrite with its wrong bytes is then overwritten
+    #[arg(long)]
+    pub without_hold: bool,
+}
+
+impl Unheld {
+    /// Refuses a file that may not know every call up to `state`.
+    pub(crate) fn check(self, file: &CorrectionFile, state: &State) -> Result<(), Error> {
+        if self.without_hold || file.seen.is_some_and(|seen| seen.height == state.height()) {
+            return Ok(());
+        }
+        let numbers = file.seen.map_or(u64::MAX, |seen| seen.decisions)..state.system().ballots.sequence;
+        let since = numbers.filter_map(|number| state.decision(number).transpose());
+        Seen::check_held(file.seen, &since.collect::<Result<Vec<_>, _>>()?).map_err(Error::Refused)
+    }
 }
 
 impl Uncorrected {
@@ -47,7 +67,7 @@ impl Uncorrected {
 /// Gives their number too.
 pub(crate) fn finish(
     state: &State,
-    file: &Path,
+    (file, unheld): (&Path, Unheld),
     runtime: &Runtime,
     (mut accounts, store): (Tree, &Store),
 ) -> Result<(Tree, u64), Error> {
@@ -59,6 +79,7 @@ pub(crate) fn finish(
     });
     let latest = latest
         .ok_or_else(|| Error::Refused("the file is not that of the snapshot's latest correction".into()))?;
+    unheld.check(&file, state)?;
     let (meter, mut ran) = (Meter::new("correcting", latest.terms.calls - latest.done(), "calls"), 0);
     for message in file.messages().map_err(unreadable)? {
         let Message::Correction(proven) = message.map_err(unreadable)? else {

@@ -26,6 +26,9 @@ pub struct SuccessorOptions {
     pub correction: Option<PathBuf>,
     #[command(flatten)]
     #[allow(missing_docs, reason = "clap would take it for the command's")]
+    pub unheld: unfinished::Unheld,
+    #[command(flatten)]
+    #[allow(missing_docs, reason = "clap would take it for the command's")]
     pub uncorrected: Uncorrected,
     /// Go on though the new chain starts without these
     #[arg(long, value_name = "KIND", value_delimiter = ',')]
@@ -103,7 +106,9 @@ pub fn from_snapshot(
         )));
     }
     let (tree, correction_calls) = match &options.correction {
-        Some(file) => unfinished::finish(state, file, &logic.current, (tree, writer.store()))?,
+        Some(file) => {
+            unfinished::finish(state, (file, options.unheld), &logic.current, (tree, writer.store()))?
+        }
         None => (tree, 0),
     };
     let report = Successor {

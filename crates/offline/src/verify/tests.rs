@@ -360,12 +360,35 @@ async fn a_migration_passes_across_a_change_of_protocol() {
     let mut chain = Chain::on_first_protocol();
     let enactment = chain.authorize(&faulty("trap-transfer"));
     chain.decide(Action::Pause);
-    let change = chain.change_protocol();
+    let change = chain.change_protocol(3);
     chain.decide(Action::Resume);
     let finish = chain.sweep();
     assert!(enactment < change && change < finish && chain.state.rules().coded_reasons);
     let audit = audit_from_genesis(&chain).await;
     assert!(audit.passed && audit.to_string().contains("protocol 3"), "{audit}");
+}
+
+/// The first module's calls run under each protocol in one chain, and a migration passes through all three in the other.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_replays_a_chain_through_protocols_1_2_and_3() {
+    for is_migrating in [false, true] {
+        let mut chain = Chain::on_first_protocol();
+        if is_migrating {
+            chain.authorize(&faulty("trap-transfer"));
+            chain.decide(Action::Pause);
+        }
+        let changes = [2, 3].map(|version| chain.change_protocol(version));
+        chain.block(Vec::new());
+        match is_migrating {
+            true => chain.decide(Action::Resume),
+            false => _ = chain.authorize(MARROW_V2),
+        }
+        let finish = chain.sweep();
+        let protocols = &chain.state.system().protocols;
+        assert_eq!([changes[0] - 1, changes[0], changes[1]].map(|at| protocols.at(at).version), [1, 2, 3]);
+        let audit = audit_from_genesis(&chain).await;
+        assert!(audit.passed && audit.offline_root_matches && audit.blocks_replayed == finish, "{audit}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -64,7 +64,7 @@ impl Chain<'_> {
                 .then("Enact a module that can run it, and send the calls again (docs/runbook.md)."),
             None if correction.is_stopped => Kind::CorrectionStopped
                 .because(format!("{count}, and the operators have stopped it."))
-                .then("`stepwise correction propose` with the same file lets it go on."),
+                .then("`stepwise correction propose` lets it go on. After a lift, prepare it again first."),
             None => Kind::Correcting
                 .because(format!("{count}. A record stays wrong until its call has."))
                 .then("If that count stands still, run `stepwise correction send`."),

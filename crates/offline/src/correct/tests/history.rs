@@ -1,7 +1,7 @@
 //! Records that calls or earlier corrections have changed.
 
 use super::*;
-use crate::fixture::older_module;
+use crate::{Unheld, fixture::older_module};
 use stepwise_chain::{Request, Response};
 
 /// Releases hold 2, whose memo the wrong conversion dropped, and places an equal one under its id.
@@ -23,7 +23,7 @@ async fn a_new_hold_with_the_bytes_of_a_wrong_one_is_left_alone() {
     assert!(audit(&chain).await.passed);
 }
 
-/// Reuses the hold after `prepare`, as calls can unless they are held.
+/// Reuses the hold after `prepare`, as calls can if the operators give `--without-hold`.
 async fn reused_after_preparing() -> Chain {
     let mut chain = quiet_after(V2_WRONG, 3);
     let messages = authorized(&mut chain, &module("marrow-v2-correction")).await;
@@ -32,10 +32,74 @@ async fn reused_after_preparing() -> Chain {
     chain
 }
 
+/// Why `correction propose` would refuse a file in the next block.
+fn objection(chain: &mut Chain, path: &std::path::Path) -> Option<String> {
+    chain.block(Vec::new());
+    let checked = Unheld::default().check(&CorrectionFile::open(path).unwrap(), &chain.state);
+    checked.err().map(|error| error.to_string())
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: rewritten-after-prepare")]
-async fn known_issue_a_hold_that_is_reused_after_preparing_is_left_alone() {
-    assert_eq!(memo(&reused_after_preparing().await, 2), "", "known issue: rewritten-after-prepare");
+async fn a_hold_that_is_reused_after_preparing_is_left_alone() {
+    let (mut chain, code) = (quiet_after(V2_WRONG, 3), module("marrow-v2-correction"));
+    let (_, unheld) = prepared(&chain, &code).await;
+    assert!(objection(&mut chain, &unheld).unwrap().contains("did not hold all calls"));
+
+    chain.decide(Action::Hold(None));
+    let (_, lifted) = prepared(&chain, &code).await;
+    assert_eq!(objection(&mut chain, &lifted), None);
+    chain.decide(Action::Lift(None));
+    reuse_a_hold(&mut chain);
+    chain.decide(Action::Hold(None));
+    assert!(objection(&mut chain, &lifted).unwrap().contains("have been able to run"));
+
+    let messages = authorized(&mut chain, &code).await;
+    chain.block(messages);
+    assert!(memo(&chain, 2) == "" && audit(&chain).await.passed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_call_gets_past_the_hold_under_which_a_correction_runs() {
+    for protocol in [2, 3] {
+        let (mut chain, code) = (quiet_after(V2_WRONG, protocol), module("marrow-v2-correction"));
+        chain.decide(Action::Hold(None));
+        let messages = authorized(&mut chain, &code).await;
+        chain.block(messages[..1].to_vec());
+        for action in [Action::Lift(None), Action::Call("{}".into())] {
+            assert!(is_kept_out(&chain, action.clone(), "runs under the hold"));
+            assert!(protocol == 2 || chain.refusal_of(action).unwrap().contains("runs under the hold"));
+        }
+
+        chain.decide(Action::StopCorrection);
+        let early = chain.approvals(Action::Correct(chain.state.system().latest_correction().unwrap().terms));
+        chain.decide(Action::Lift(None));
+        assert!(refusal(&chain, &early[0]).contains(["has let calls run", "voided"][protocol - 2]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_lift_a_correction_goes_on_only_if_it_would_overwrite_nothing() {
+    let (mut chain, code) = (quiet_after(V2_WRONG, 3), module("marrow-v2-correction"));
+    chain.decide(Action::Hold(None));
+    let mut messages = authorized(&mut chain, &code).await;
+    let terms = chain.state.system().latest_correction().unwrap().terms;
+    let has_the_hold =
+        |it: &Message| matches!(it, Message::Correction(it) if it.call.contains(r#""account":"a2","key""#));
+    let other = messages.iter().position(|it| !has_the_hold(it)).unwrap();
+    chain.block(vec![messages.remove(other)]);
+    chain.decide(Action::StopCorrection);
+
+    for (amount, is_refused) in [(5, true), (7, false)] {
+        chain.decide(Action::Lift(None));
+        assert!(succeeds(&mut chain, release("a2", 2)) && succeeds(&mut chain, place("a2", 2, amount)));
+        chain.decide(Action::Hold(None));
+        let (report, path) = prepared(&chain, &code).await;
+        assert_eq!((report.terms, objection(&mut chain, &path).is_some()), (terms, is_refused), "{report}");
+        assert_eq!(report.warnings.concat().contains("entry 0000000000000002"), is_refused, "{report}");
+    }
+    chain.decide(Action::Correct(terms));
+    chain.block(messages);
+    assert!([memo(&chain, 2), memo(&chain, 9)] == ["", "m9"] && audit(&chain).await.passed);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -41,6 +41,8 @@ async fn a_successor_finishes_the_correction_or_is_refused() {
     let (mut chain, code) = (after_a_wrong_conversion(), module("marrow-v2-correction"));
     chain.decide(Action::Pause);
     chain.is_quiet = true;
+    let (_, unheld) = prepared(&chain, &code).await;
+    chain.decide(Action::Hold(None));
     let (report, file) = prepared(&chain, &code).await;
     chain.authorize(&code);
     chain.decide(Action::Correct(report.terms));
@@ -56,12 +58,18 @@ async fn a_successor_finishes_the_correction_or_is_refused() {
     assert!(refusals.iter().all(|it| it.to_string().contains("is unfinished: 1 of")) && !out.exists());
     Uncorrected { skip_correction: true }.check(snapshot.state()).unwrap();
 
-    let options = SuccessorOptions {
+    let options = |file| SuccessorOptions {
         correction: Some(file),
-        drop: vec![Dropped::Pause],
+        drop: vec![Dropped::Pause, Dropped::Holds],
         ..SuccessorOptions::default()
     };
-    let successor = from_snapshot(&snapshot, None, &options, &out).unwrap();
+    assert!(
+        from_snapshot(&snapshot, None, &options(unheld), &out)
+            .unwrap_err()
+            .to_string()
+            .contains("--without-hold")
+    );
+    let successor = from_snapshot(&snapshot, None, &options(file), &out).unwrap();
     assert_eq!(successor.correction_calls, report.terms.calls - 1);
     chain.block([&messages[..1], &messages[2..]].concat());
     assert_eq!(exported(&open(&out), Format::JsonLines), exported(&chain.state, Format::JsonLines));
