@@ -50,7 +50,7 @@ Test: `consensus/tests/network/steady.rs`, `a_validator_whose_clock_was_years_of
 
 The library allows 512 at once, and expects the rate for an address to keep it below that (p2p, `authenticated/lookup/config.rs`).
 At 60 validators ours let one address hold over 1,400, and no validator got in. It now holds at most 448. Several addresses still
-can, so the manual says to close the port to strangers.
+could, until [a later fix](known33-handshakes-from-many-addresses.md).
 
 Test: `consensus/src/network/tests.rs`.
 
@@ -94,6 +94,3 @@ All come from reading.
 |---|---|
 | A journal ends at its first bad page, with no error (storage, `journal/segmented/variable.rs`) | That is an [old disk](../crates/consensus/src/comeback/argument.md#what-remains) |
 | The links share one queue to each peer (p2p, `authenticated/relay.rs`), so a slow peer can lose any link's messages | Votes have a queue of their own, and the rest is sent again |
-| Marshal keeps final blocks for as long as a running validator fetches a state | Disk, until the floor is raised |
-| After a panic in consensus, `voting` stays true through the pause before the restart | 2 s after the first panic |
-| The listener retries a failed `accept` without a pause (p2p, `lookup/actors/listener.rs`) | The API takes at most half the descriptors |

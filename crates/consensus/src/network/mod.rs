@@ -148,8 +148,11 @@ impl Network {
         let known = founders.members().iter().chain(peers.keys());
         let known: BTreeMap<_, _> = known.map(|peer| (*peer, peers.get(peer).cloned())).collect();
         let (timeouts, room) = (Timeouts::new(&founders), known.len() + SPARE_PEERS);
-        let p2p = context.child("p2p").with_silence(timeouts.silence);
-        let (network, oracle) = lookup::Network::new(p2p, config(keys, &founders, room, listen, &timeouts));
+        let config = config(keys, &founders, room, listen, &timeouts);
+        // The library turns everybody away once its places are taken.
+        let strangers = config.max_concurrent_handshakes.get() as usize / 2;
+        let p2p = context.child("p2p").with_silence(timeouts.silence).with_max_strangers(strangers);
+        let (network, oracle) = lookup::Network::new(p2p, config);
         let mut directory = Directory::new(oracle.clone(), keys.identity.public(), founders.clone(), room);
         directory.set(&known)?;
         // The library would panic on a port that is taken.

@@ -3,7 +3,11 @@ use crate::protocol::tests::founded;
 use stepwise_host::sim;
 
 #[test]
-fn one_address_that_never_finishes_its_handshakes_keeps_no_validator_out() {
+fn addresses_that_never_finish_their_handshakes_keep_no_validator_out() {
+    [1, 12].into_iter().for_each(validators_get_in_beside);
+}
+
+fn validators_get_in_beside(strangers: usize) {
     let (keys, genesis) = founded(60);
     sim::run(1, |sim| async move {
         let machines = Vec::from_iter(keys.iter().map(|_| sim.machine()));
@@ -15,15 +19,16 @@ fn one_address_that_never_finishes_its_handshakes_keeps_no_validator_out() {
         };
         let listener = start(0).await;
         // The simulation's addresses are in one subnet up to this number.
-        let stranger = std::iter::repeat_with(|| sim.machine()).nth(256).unwrap().boot();
-        let (host, target) = (stranger.clone(), machines[0].address());
-        stranger.spawn("dial", async move {
-            let mut silent = Vec::new();
-            loop {
-                silent.extend(host.context().unwrap().dial(target).await);
-                host.sleep(Duration::from_millis(1)).await;
-            }
-        });
+        for stranger in std::iter::repeat_with(|| sim.machine()).skip(256).step_by(256).take(strangers) {
+            let (host, target) = (stranger.boot(), machines[0].address());
+            host.clone().spawn("dial", async move {
+                let mut silent = Vec::new();
+                loop {
+                    silent.extend(host.context().unwrap().dial(target).await);
+                    host.sleep(Duration::from_millis(1)).await;
+                }
+            });
+        }
         sim.host().sleep(Duration::from_secs(2)).await;
         // These dial validator 0.
         for index in [2, 4, 6] {

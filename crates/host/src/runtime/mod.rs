@@ -50,6 +50,7 @@ enum Backend {
 #[derive(Clone)]
 struct Settings {
     silence: Duration,
+    max_strangers: usize,
     view_clock: Option<Arc<ViewClock>>,
     in_voter: bool,
     stopping: Arc<AtomicBool>,
@@ -85,6 +86,7 @@ impl Context {
     fn new(backend: Backend) -> Self {
         let settings = Settings {
             silence: Duration::from_secs(60),
+            max_strangers: usize::MAX,
             view_clock: None,
             in_voter: false,
             stopping: Arc::default(),
@@ -96,6 +98,12 @@ impl Context {
     /// Drops a connection that moves no data for this long.
     pub fn with_silence(mut self, silence: Duration) -> Self {
         self.settings.silence = silence;
+        self
+    }
+
+    /// Drops the oldest caller that has not been answered, when this many wait.
+    pub fn with_max_strangers(mut self, count: usize) -> Self {
+        self.settings.max_strangers = count;
         self
     }
 

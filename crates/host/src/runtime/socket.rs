@@ -2,18 +2,31 @@
 //!
 //! Data moves in pieces, each with its own timeout. So a large message on a slow link gets through,
 //! and a claimed length takes memory only as its bytes arrive.
+//!
+//! A caller is a stranger until it has been answered, which the library does once it has shown a peer's signature.
+//! When too many strangers wait, the oldest is dropped. So idle connections keep nobody out, however many there are.
 
 use super::{Backend, Context};
 use crate::sim::net;
 use commonware_runtime::{
-    self as runtime, Clock, Error, IoBufs, ListenerOf, SinkOf, StreamOf, Supervisor, tokio as real,
+    self as runtime, Clock, Error, IoBufs, ListenerOf, SinkOf, Stream as _, StreamOf, Supervisor,
+    tokio as real,
 };
 use std::{
+    collections::VecDeque,
     net::{IpAddr, SocketAddr},
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, Weak, atomic::Ordering},
+    time::Duration,
 };
+use tokio::sync::Notify;
 
 const PIECE_BYTES: usize = 256 << 10;
+
+/// The library calls `accept` again at once, though the cause, such as a lack of descriptors, has hardly passed.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Tells a stranger's stream to end. Its sink keeps it alive until the first answer.
+type Dismissal = Weak<Notify>;
 
 enum Either<R, S> {
     Real(R),
@@ -23,9 +36,9 @@ enum Either<R, S> {
 type Sending = Either<SinkOf<real::Context>, net::Sink>;
 type Receiving = Either<StreamOf<real::Context>, net::Stream>;
 
-pub struct Listener(Either<ListenerOf<real::Context>, net::Listener>, Arc<Context>);
-pub struct Sink(Sending, Arc<Context>);
-pub struct Stream(Receiving, Arc<Context>);
+pub struct Listener(Either<ListenerOf<real::Context>, net::Listener>, Arc<Context>, VecDeque<Dismissal>);
+pub struct Sink(Sending, Arc<Context>, Option<Arc<Notify>>);
+pub struct Stream(Receiving, Arc<Context>, Dismissal);
 
 async fn unless_silent<T>(
     context: &Context,
@@ -46,7 +59,7 @@ impl runtime::Network for Context {
             Backend::Real(context, _) => Either::Real(context.bind(address).await?),
             Backend::Simulated(context, boot) => Either::Simulated(net::bind(context, boot, address)),
         };
-        Ok(Listener(listener, Arc::new(self.child("socket"))))
+        Ok(Listener(listener, Arc::new(self.child("socket")), VecDeque::new()))
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
@@ -61,7 +74,7 @@ impl runtime::Network for Context {
             }
         };
         let context = Arc::new(self.child("socket"));
-        Ok((Sink(sink, context.clone()), Stream(stream, context)))
+        Ok((Sink(sink, context.clone(), None), Stream(stream, context, Weak::new())))
     }
 }
 
@@ -79,17 +92,27 @@ impl runtime::Listener for Listener {
     type Stream = Stream;
 
     async fn accept(&mut self) -> Result<(SocketAddr, Sink, Stream), Error> {
-        let (address, sink, stream) = match &mut self.0 {
-            Either::Real(listener) => {
-                let (address, sink, stream) = listener.accept().await?;
-                (address, Either::Real(sink), Either::Real(stream))
-            }
-            Either::Simulated(listener) => {
-                let (address, sink, stream) = listener.accept().await?;
-                (address, Either::Simulated(sink), Either::Simulated(stream))
-            }
+        let Self(listener, context, strangers) = self;
+        let accepted = match listener {
+            Either::Real(listener) => (listener.accept().await)
+                .map(|(address, sink, stream)| (address, Either::Real(sink), Either::Real(stream))),
+            Either::Simulated(listener) => (listener.accept().await)
+                .map(|(address, sink, stream)| (address, Either::Simulated(sink), Either::Simulated(stream))),
         };
-        Ok((address, Sink(sink, self.1.clone()), Stream(stream, self.1.clone())))
+        if accepted.is_err() {
+            context.sleep(ACCEPT_PAUSE).await;
+        }
+        let (address, sink, stream) = accepted?;
+        strangers.retain(|stranger| stranger.strong_count() > 0);
+        if strangers.len() >= context.settings.max_strangers
+            && let Some(oldest) = strangers.pop_front().and_then(|oldest| oldest.upgrade())
+        {
+            oldest.notify_one();
+        }
+        let dismissal = Arc::new(Notify::new());
+        strangers.push_back(Arc::downgrade(&dismissal));
+        let stream = Stream(stream, context.clone(), Arc::downgrade(&dismissal));
+        Ok((address, Sink(sink, context.clone(), Some(dismissal)), stream))
     }
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {
@@ -103,6 +126,7 @@ impl runtime::Listener for Listener {
 impl runtime::Sink for Sink {
     async fn send(&mut self, data: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let mut data = data.into();
+        self.2 = None;
         while !data.is_empty() {
             let piece = data.split_to(data.len().min(PIECE_BYTES));
             self.1.traffic().sent_bytes.fetch_add(piece.len() as u64, Ordering::Relaxed);
@@ -115,8 +139,8 @@ impl runtime::Sink for Sink {
     }
 }
 
-impl runtime::Stream for Stream {
-    async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+impl Stream {
+    async fn read(&mut self, length: usize) -> Result<IoBufs, Error> {
         let mut data = IoBufs::default();
         while data.len() < length {
             let wanted = (length - data.len()).min(PIECE_BYTES);
@@ -127,6 +151,17 @@ impl runtime::Stream for Stream {
             self.1.traffic().received_bytes.fetch_add(wanted as u64, Ordering::Relaxed);
         }
         Ok(data)
+    }
+}
+
+impl runtime::Stream for Stream {
+    async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+        let Some(dismissal) = self.2.upgrade() else { return self.read(length).await };
+        tokio::select! {
+            biased;
+            result = self.read(length) => result,
+            () = dismissal.notified() => Err(Error::Closed),
+        }
     }
 
     fn peek(&self, length: usize) -> &[u8] {
