@@ -10,7 +10,7 @@ use super::{
 };
 use crate::Node;
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     convert::Infallible,
     sync::Arc,
 };
@@ -24,10 +24,6 @@ const BATCH_BYTES: usize = 4 << 20;
 /// Past this size, batches are checked even while the node works on a block.
 const PATIENT_BYTES: usize = 32 << 20;
 
-/// A peer with more invalid transactions than this in a view is ignored for the rest of it. They take no room,
-/// so nothing else bounds their checks. An honest peer has some only if it is a block ahead or behind.
-const MAX_INVALID: usize = 64;
-
 /// The peer that sent a transaction, and the height since which it waits.
 type Origin = (PublicKey, Height);
 
@@ -38,9 +34,8 @@ pub struct Forwarded {
     bytes: usize,
     /// Peers that forwarded a bad signature. It spoils a batch, and an honest peer checks first.
     forgers: BTreeSet<PublicKey>,
-    /// The view for which the fields below count.
+    /// The view for which `full` counts.
     view: u64,
-    invalid: BTreeMap<PublicKey, usize>,
     /// Once a peer's transaction finds no room, its later ones for the same room are dropped. A gap would tell it
     /// that the earlier one was set aside, and it would let that one rest.
     full: BTreeSet<(PublicKey, [bool; 2])>,
@@ -62,7 +57,7 @@ impl Forwarded {
 
     fn next_batch(&mut self, view: u64) -> Vec<(Origin, Transaction)> {
         if self.view != view {
-            (self.view, self.invalid, self.full) = (view, BTreeMap::new(), BTreeSet::new());
+            (self.view, self.full) = (view, BTreeSet::new());
         }
         let batch = Vec::from_iter(self.unchecked.drain(..self.unchecked.len().min(BATCH_COUNT)));
         self.bytes -= batch.iter().map(|(_, transaction)| transaction.encoded_size()).sum::<usize>();
@@ -70,17 +65,14 @@ impl Forwarded {
     }
 
     fn wants(&self, origin: Origin, transaction: &Transaction) -> bool {
-        !self.forgers.contains(&origin.0)
-            && self.invalid.get(&origin.0) <= Some(&MAX_INVALID)
-            && !self.full.contains(&room(origin, transaction))
+        !self.forgers.contains(&origin.0) && !self.full.contains(&room(origin, transaction))
     }
 
+    /// Any other fault is found before the signature is checked, and so costs no more than a repeat. An honest peer
+    /// that is a block ahead or behind may send thousands of those.
     fn blame(&mut self, peer: PublicKey, rejection: &Rejection) {
-        match rejection {
-            Rejection::BadSignature if self.forgers.insert(peer) => {
-                tracing::warn!(%peer, "ignoring a validator that forwarded a bad signature");
-            }
-            _ => *self.invalid.entry(peer).or_default() += 1,
+        if *rejection == Rejection::BadSignature && self.forgers.insert(peer) {
+            tracing::warn!(%peer, "ignoring a validator that forwarded a bad signature");
         }
     }
 }

@@ -229,7 +229,7 @@ fn a_validator_that_back_dates_a_flood_cannot_keep_others_out() {
 }
 
 #[test]
-fn a_validator_that_forwards_many_invalid_transactions_is_ignored_for_the_view() {
+fn a_validator_that_forwards_a_former_members_transactions_is_heard_but_not_a_forger() {
     simulate(10, async |cluster| {
         cluster.crash(3).await;
         let (_network, links) = cluster.connect(&cluster.sites[3].machine.boot(), 3).await;
@@ -240,12 +240,12 @@ fn a_validator_that_forwards_many_invalid_transactions_is_ignored_for_the_view()
         };
         let flood = encode(&Vec::from_iter((0..4096).map(|nonce| (0u64, sign(nonce)))));
         cluster.reach(cluster.height(0).unwrap() + 3, &[0, 1, 2]).await;
-        for (is_flooding, has_run) in [(true, false), (false, true)] {
+        let mut forged = cluster.sign(90, transfer("a2", "a3", 1));
+        forged.signature.0[40] ^= 1;
+        for (flood, has_run) in [(flood, true), (encode(&vec![(0u64, forged); 4096]), false)] {
             cluster.reach(cluster.height(0).unwrap() + 1, &[0, 1, 2]).await;
             cluster.pass(BLOCK_TIME / 4).await;
-            if is_flooding {
-                links.transactions.broadcast(flood.clone().into());
-            }
+            links.transactions.broadcast(flood.into());
             let valid = cluster.sign(90, transfer("a2", "a3", 1));
             let id = valid.id(&chain_id);
             // A whole batch, so that it is checked in this view.
