@@ -10,8 +10,8 @@ use crate::{
     history::window_of,
     snapshot::Folder,
 };
-use futures::{FutureExt, StreamExt, future::try_join, stream};
-use std::path::Path;
+use futures::{FutureExt, StreamExt, channel::oneshot, future::try_join, stream};
+use std::{convert::Infallible, path::Path};
 use stepwise_engine::{Runtimes, State};
 use stepwise_state::{Importer, Range, Store};
 use stepwise_types::{Hash, Header, Height, encode, limits::EXPIRY_WINDOW};
@@ -114,7 +114,19 @@ impl Peers {
                 Err(retry @ Error::Retry(_)) => Ok(Err(retry)),
                 fetched => fetched.map(Ok),
             });
-            let (tree, blocks) = try_join(import.map(Ok), blocks).await?;
+            let (importing, imported) = oneshot::channel::<Infallible>();
+            let import = import.map(|tree| {
+                drop(importing);
+                Ok(tree)
+            });
+            let blocks = async {
+                let fetched = blocks.await?;
+                if let Depth::Gap = depth {
+                    self.prune_until(imported, &history).await?;
+                }
+                Ok::<_, Error>(fetched)
+            };
+            let (tree, blocks) = try_join(import, blocks).await?;
             let (tree, note) = (tree?, encode(&sealed.header));
             blocks?;
             return self.blocking(move |_| Ok(store.commit(&tree, &note)?)).await;

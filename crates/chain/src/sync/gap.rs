@@ -3,6 +3,7 @@
 use super::{Peers, Sealed, recall::Recalled};
 use crate::{Error, History, Result};
 use futures::{StreamExt, TryStreamExt};
+use std::time::Duration;
 use stepwise_types::Header;
 
 /// The blocks that are on their way at once. They share the link with the state's chunks.
@@ -10,6 +11,9 @@ const PARALLEL_BLOCKS: usize = 6;
 
 /// The blocks are synced, and old ones pruned, whenever this much has been added.
 const SYNCED_BYTES: u64 = 32 << 20;
+
+/// How often old blocks are pruned after that, while the state is still coming.
+const PRUNING_PAUSE: Duration = Duration::from_secs(1);
 
 impl Peers {
     /// Appends every block up to `target` to `history`, and says whether that then supports the state there.
@@ -41,6 +45,15 @@ impl Peers {
             }
             _ => Ok(history.supports_state_at(height)),
         }
+    }
+
+    /// The history's share of the disk shrinks as a state fills that, so blocks that came first must give way.
+    pub(super) async fn prune_until(&self, mut end: impl Future + Unpin, history: &History) -> Result<()> {
+        while self.host().timeout(PRUNING_PAUSE, &mut end).await.is_none() {
+            let history = history.clone();
+            self.blocking(move |_| history.prune()).await?;
+        }
+        Ok(())
     }
 
     async fn append_after(&self, last: Header, target: &Sealed, history: &History) -> Result<()> {

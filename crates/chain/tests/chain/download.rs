@@ -12,7 +12,9 @@ use std::{
     },
     time::{Duration, SystemTime},
 };
-use stepwise_chain::{Data, Error, Part, Peers, Request, Response, Server, Snapshot, Source, SourceError};
+use stepwise_chain::{
+    Data, Error, Options, Part, Peers, Request, Response, Retention, Server, Snapshot, Source, SourceError,
+};
 use stepwise_engine::{State, item};
 use stepwise_host::Host;
 use stepwise_state::{Disk, Range};
@@ -461,4 +463,43 @@ fn the_first_peer_to_connect_is_not_made_the_only_source() {
         assert_state(&sync(&all, &data).await.unwrap(), 4);
         assert!(sent.iter().all(|sent| sent.load(Relaxed) > 0));
     });
+}
+
+/// A peer that takes 4 s for each chunk.
+struct SlowChunks(Host, Arc<dyn Source>);
+
+impl Source for SlowChunks {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        Box::pin(async move {
+            self.0.sleep(Duration::from_secs(if request.is_bulk() { 4 } else { 0 })).await;
+            self.1.ask(request).await
+        })
+    }
+
+    fn name(&self) -> String {
+        self.1.name()
+    }
+}
+
+#[test]
+fn blocks_that_came_before_the_state_give_way_as_it_fills_the_disk() {
+    let source = Machine::at(100).open().unwrap();
+    for is_filling in [false, true] {
+        let machine = Machine::at(0);
+        let retention = Retention { max_bytes: 2 * source.history().disk_bytes(), ..Retention::default() };
+        let options = Options { retention, ..Options::default() };
+        let data = Data::open(machine.disks(), &CHAIN.genesis, RUNTIMES.clone(), options).unwrap();
+        simulate(0, async |host| {
+            let fill = async {
+                while data.history().last() < Some(100) {
+                    host.sleep(Duration::from_millis(100)).await;
+                }
+                host.sleep(Duration::from_millis(100)).await;
+                machine.history.set_capacity(is_filling.then(|| 2 * machine.history.used_bytes()));
+            };
+            let peers = peers(host, [Arc::new(SlowChunks(host.clone(), honest(host, &source))) as _]);
+            assert_state(&futures::join!(sync(&peers, &data), fill).0.unwrap(), 100);
+        });
+        assert_eq!(data.history().first() > Some(1), is_filling);
+    }
 }
