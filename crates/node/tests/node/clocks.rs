@@ -139,3 +139,13 @@ fn blocks_resume_whenever_the_clocks_are_corrected() {
     }
     assert!(waited, "no vote had to wait");
 }
+
+#[test]
+#[should_panic(expected = "known issue: wrong-quorum-of-clocks")]
+fn known_issue_stamps_stay_right_while_a_quorum_of_clocks_is_wrong() {
+    simulate(26, async |cluster| {
+        set_clocks(cluster, &[1, 2, 3], HOUR);
+        cluster.pass(5 * BLOCK_TIME).await;
+        assert!(error_ms(cluster) < BLOCK_MS, "known issue: wrong-quorum-of-clocks");
+    });
+}

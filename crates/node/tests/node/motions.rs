@@ -1,6 +1,7 @@
 //! What validators make of changes of protocol and roster.
 
 use crate::cluster::{Cluster, keys, operators, simulate_on};
+use stepwise_consensus::{Ancestors, App};
 use stepwise_types::{
     Hash, Protocol, RosterChange, SecretKey,
     governance::{Action, Message, Motion, ProtocolChange},
@@ -41,4 +42,25 @@ fn a_validator_that_failed_long_before_a_change_of_roster_does_not_count_as_read
             assert_eq!(system.epoch.number, 1);
         });
     }
+}
+
+/// A validator that is away stands in for one on 0.4.0: neither has said that it has the protocol.
+#[test]
+#[should_panic(expected = "known issue: lying-leader-stops-old-release")]
+fn known_issue_a_leader_cannot_put_in_an_approval_that_a_validator_could_not_read() {
+    simulate_on(Protocol::numbered(1).unwrap(), 4, 63, async |cluster| {
+        cluster.crash(3).await;
+        cluster.reach(8, &[0]).await;
+        let terms = ProtocolChange { protocol: Protocol::newest(), height: 50, leave_behind: false };
+        let (node, chain_id) = (cluster.node(0), cluster.genesis.chain_id());
+        let motion = Motion { chain_id, sequence: 0, expires: 40, action: Action::Protocol(terms) };
+        let approval = Message::Approval(motion.approve(&operators()[0]));
+        assert!(node.govern(approval.clone()).await.is_err());
+
+        let parent = node.serving().unwrap();
+        let time_ms = parent.header().time_ms + cluster.genesis.params.block_time_ms;
+        let proposal = parent.draft().unwrap().propose(0, time_ms, vec![approval], Vec::new(), &|| true);
+        let is_valid = node.verify(proposal.unwrap().block.into(), Ancestors::from_blocks(Vec::new())).await;
+        assert!(!is_valid, "known issue: lying-leader-stops-old-release");
+    });
 }

@@ -151,3 +151,26 @@ fn validators_that_have_left_cannot_halt_a_follower_that_knows_it() {
         });
     }
 }
+
+#[test]
+fn a_flipped_bit_in_the_stored_peers_keeps_no_validator_from_the_newcomer() {
+    simulate(30, async |cluster| {
+        let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
+        cluster.change(all, &new, &[]).await;
+        let home = cluster.sites[0].folders.home.clone();
+        // The count, a key, the mark of an address, its length and its text.
+        for (offset, is_damaged) in
+            [0, 3, 4, 35, 36, 37, 40, 41, 50].into_iter().zip([false, true].into_iter().cycle())
+        {
+            if is_damaged {
+                cluster.damage(0);
+            }
+            assert!(home.flip("peers", offset));
+            cluster.pass(BLOCK_TIME / 10).await;
+            cluster.crash(0).await;
+            cluster.start(0).await;
+            cluster.all_vote(all).await;
+            cluster.until("connected", || cluster.node(0).health().peers == 4).await;
+        }
+    });
+}
