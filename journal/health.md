@@ -39,7 +39,7 @@ The last line on stdout and the final error can block too, so a node that ends a
 
 ## What remains
 
-- `may-stop` reserves nothing. Two operators who ask at once can both get a yes.
+- `may-stop` reserved nothing, until [a later fix](may-stop-reserves-nothing.md).
 - A validator that hangs with its links up counts until its last vote is two views old, about 13 s at 6 s a block. Late blocks show after 10 s.
 - `load` knows nothing of holds, so it reports a held call that expires as never run.
 - The runtime's own report of a stack overflow or a failed allocation goes straight to stderr.

@@ -3,6 +3,7 @@
 import json
 from contextlib import ExitStack
 
+import urllib3
 from harness import PROGRAM, Devnet, attempt, eventually, fetch, frozen, plant_disagreement, running, stop
 
 
@@ -60,6 +61,19 @@ def test_a_frozen_validator_is_not_counted_until_it_wakes(devnet):
     with frozen(devnet.pids[2]):
         assert not await_absent(devnet, "node2")["voters"]["may_stop"]
     assert await_absent(devnet)["voters"]["may_stop"]
+
+
+def test_two_operators_cannot_both_get_leave_to_stop_and_a_stranger_cannot_ask(devnet):
+    forged = urllib3.request("POST", f"{devnet.apis[1]}/v1/node/leave", json={"signature": "00" * 64})
+    assert forged.status == 400 and "bad-signature" in forged.json()["type"]
+    eventually("leave to stop", lambda: ask(devnet.homes[0], "may-stop")[0] == 0)
+
+    def refusal():
+        code, said = ask(devnet.homes[1], "may-stop")
+        assert code == 3, said
+        return "leave to stop" in said and said
+
+    assert "node0" in eventually("a refusal that names the cause", refusal)
 
 
 def test_names_come_from_the_home_and_a_bad_one_is_refused(devnet):

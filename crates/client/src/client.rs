@@ -10,8 +10,8 @@ use stepwise_types::{
     Genesis, Hash, Height, Transaction,
     api::{
         Accepted, Answer, BlockResults, BlockSummary, CHAIN_HEADER, Cause, Cursor, FeedPage, Governance,
-        MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, NodeStatus, ParkedItems, Problem, ProvenAnswer, Status,
-        Submitted, TransactionStatus, Unsigned,
+        LeaveRequest, MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, NodeStatus, ParkedItems, Problem, ProvenAnswer,
+        Status, Submitted, TransactionStatus, Unsigned,
     },
     governance::{Decision, Message},
 };
@@ -110,6 +110,11 @@ impl Client {
     /// The node's condition, memory and disk, whether or not it is up to date.
     pub async fn node(&self) -> Result<NodeStatus, Error> {
         self.json(self.get("/v1/node")).await
+    }
+
+    /// Asks a validator for leave to stop it, which it has if the answer's `voters` say so.
+    pub async fn ask_leave(&self, request: &LeaveRequest) -> Result<NodeStatus, Error> {
+        self.json(self.post("/v1/node/leave", request)).await
     }
 
     /// The document that founded the chain.

@@ -14,6 +14,7 @@ mod condition;
 mod driver;
 mod gossip;
 mod health;
+mod leave;
 mod life;
 mod node;
 mod pool;

@@ -5,6 +5,7 @@ use crate::{
     clock::Clock,
     condition::Condition,
     driver::{Driver, Head},
+    leave::Leave,
     life::Recovering,
     pool::{Messages, Pool},
 };
@@ -14,6 +15,7 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Data, Epochs, History, Request, Response, Server, Storage};
+use stepwise_consensus::Voter;
 use stepwise_engine::{QueryError, State};
 use stepwise_host::Host;
 use stepwise_types::{Epoch, Genesis, Hash, Height, PublicKey, Transaction, governance::Message, quorum};
@@ -41,6 +43,7 @@ pub struct Shared {
     /// The block that the next one will probably extend.
     pub(crate) head: watch::Sender<Option<Head>>,
     pub(crate) recovering: Recovering,
+    pub(crate) leave: Leave,
     pub(crate) messages: Mutex<Messages>,
     pub(crate) condition: Mutex<Condition>,
 }
@@ -68,6 +71,7 @@ impl Node {
             heights: watch::Sender::new(0),
             head: watch::Sender::new(None),
             recovering: Recovering::default(),
+            leave: Leave::default(),
             messages: Mutex::default(),
             condition: Mutex::default(),
             host,
@@ -189,6 +193,9 @@ impl Node {
         if request.is_bulk() {
             self.between_blocks(self.short_patience()).await;
         }
+        if let Request::Stays = request {
+            return Response::Stays(self.blocking(Node::stays).await);
+        }
         if let Request::Proposal(part, index) = request {
             return self.blocking(move |node| node.proposal_piece(part, index)).await;
         }
@@ -216,6 +223,17 @@ impl Node {
             *damaged = !store.is_some_and(|store| store.has_lost_staged_file());
         }
         self.halt(halt)
+    }
+
+    /// Stops voting and serving, for a process that is about to start again. It leaves no record, and the run goes on.
+    pub fn stand_down(&self, reason: String) {
+        let mut condition = self.condition.lock();
+        condition.obstacle = Some(Halt::Fault { height: condition.height(), reason, damaged: false });
+        condition.voting = false;
+        let voter = condition.voter.clone();
+        drop(condition);
+        voter.iter().for_each(Voter::stop);
+        self.heights.send_modify(|_| ());
     }
 
     pub(crate) fn block_time(&self) -> Duration {

@@ -13,6 +13,7 @@ use stepwise_types::{
     api::{self, Condition},
     quorum,
 };
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// The open motions that the status lists, and the length of each one's text.
 const LISTED_MOTIONS: usize = 3;
@@ -57,6 +58,18 @@ pub fn node(app: &App) -> api::NodeStatus {
     api::NodeStatus { notices: notices(&node, &app.names, None), ..node }
 }
 
+/// The node as it stands if only those count as voters that have just said that they stay.
+pub async fn after_asking_leave(app: &App, dry_run: bool) -> api::NodeStatus {
+    let node = without_notices(app);
+    if node.voters.as_ref().is_none_or(|voters| !voters.may_stop) {
+        return node;
+    }
+    let voters = if dry_run { app.node.staying().await } else { app.node.ask_leave().await };
+    let health = Health { voters, ..app.node.health() };
+    // The answers are complete, so no later round of votes is waited for.
+    api::NodeStatus { voters: self::voters(app, &health, true), ..node }
+}
+
 fn without_notices(app: &App) -> api::NodeStatus {
     let health = app.node.health();
     let applied_height = health.header.as_ref().map_or(0, |header| header.height);
@@ -88,6 +101,7 @@ fn without_notices(app: &App) -> api::NodeStatus {
         connected_peers: health.peers,
         pool_transactions: health.pool_transactions,
         peak_rss_bytes: peak_rss_bytes(),
+        memory_room_bytes: None,
         disk_bytes: health.disk_bytes,
         free_bytes: health.free_bytes,
     }
@@ -149,4 +163,17 @@ fn peak_rss_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
     line.trim().strip_suffix(" kB")?.parse::<u64>().ok()?.checked_mul(1024)
+}
+
+/// The page cache counts against a control group's limit too, but gives way.
+pub fn memory_room_bytes() -> Option<u64> {
+    let (pid, mut system) = (sysinfo::get_current_pid().ok()?, System::new());
+    let nothing = ProcessRefreshKind::nothing().without_tasks();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, nothing);
+    // A container may see its own group as the root, under the host's name for it.
+    let limits = system.process(pid)?.cgroup_limits().or_else(|| {
+        system.refresh_memory();
+        system.cgroup_limits()
+    })?;
+    Some(limits.total_memory.saturating_sub(limits.rss))
 }

@@ -4,7 +4,7 @@ use crate::{Error, Handover, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::{Chunk, ChunkId, DiskFile, Marks, Roots};
 use stepwise_types::{
-    Genesis, Header, Height, Seal, encoded_body_hash, encoded_receipts_hash,
+    Genesis, Header, Height, PublicKey, Seal, encoded_body_hash, encoded_receipts_hash,
     limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_TRANSACTIONS_BYTES},
 };
 
@@ -117,6 +117,8 @@ pub enum Request {
     },
     /// A piece, from 0, of what came with the peer's latest recovery. A peer before 0.6.0 refuses it.
     Proposal(ProposalPart, u32),
+    /// Whether the peer votes, and has no leave to stop. A peer before 0.6.0 refuses it.
+    Stays,
 }
 
 /// What a validator needs of a recovery, besides its handover, until its term has sealed a block.
@@ -151,6 +153,9 @@ pub enum Response {
     Chunk(Chunk),
     /// Answers [`Request::Handovers`] with the oldest that fit. There are none if the peer knows no later term.
     Handovers(Vec<Handover>),
+    /// Answers [`Request::Stays`] with the validators that the peer has a link to, in order, or with none if it does
+    /// not stay.
+    Stays(Vec<PublicKey>),
 }
 
 impl Request {

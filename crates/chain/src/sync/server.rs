@@ -35,8 +35,8 @@ impl Server {
         };
         match *request {
             Request::Genesis | Request::Handovers { .. } => unreachable!("these need no state"),
-            // A node keeps that in its home, and answers by itself.
-            Request::Proposal(..) => Ok(Response::Unavailable),
+            // A node answers these by itself.
+            Request::Proposal(..) | Request::Stays => Ok(Response::Unavailable),
             Request::FirstCode => Ok(state
                 .code(&genesis.code_hash)?
                 .map_or(Response::Unavailable, |code| Response::Piece(code.into()))),

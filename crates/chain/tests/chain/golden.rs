@@ -66,6 +66,7 @@ fn requests() {
         (Request::Changes(7, id.clone(), Default::default()), "0807000000000000000000000000000000000000"),
         (Request::Handovers { epoch: 7, recoveries: 1 }, "09070000000000000001"),
         (Request::Proposal(stepwise_chain::ProposalPart::Blocks, 2), "0a0102000000"),
+        (Request::Stays, "0b"),
         (Request::Chunk(7, id), "07070000000000000000000000000000"),
     ];
     for (request, expected) in requests {
@@ -83,6 +84,7 @@ fn responses() {
         (Response::Unavailable, "00".to_owned()),
         (Response::Behind, "01".to_owned()),
         (Response::Pruned, "02".to_owned()),
+        (Response::Stays(vec![Default::default()]), format!("0a01000000{}", "00".repeat(32))),
         (Response::Tip(Some(sealed.into())), format!("0401{header_hex}0100000009")),
         (Response::Headers(vec![(header, None)]), format!("0501000000{header_hex}00")),
         (Response::Piece(vec![9]), "060100000009".to_owned()),

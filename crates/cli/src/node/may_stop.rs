@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use stepwise_client::Client;
 use stepwise_devnet::network::local_url;
 use stepwise_home::Home;
-use stepwise_types::api::{Condition, NodeStatus};
+use stepwise_types::api::{Cause, Condition, LEAVE_SECONDS, LeaveRequest, NodeStatus};
 
 /// These releases count only their links, which halted validators keep too.
 const UNCOUNTING: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
@@ -25,11 +25,43 @@ pub struct MayStop {
 impl MayStop {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let home = self.settings.open(&self.home)?;
-        let (may_stop, reason) = verdict(&own_node(&home, &Client::new(&local_url(&home))?).await?);
+        let client = Client::new(&local_url(&home))?;
+        let (may_stop, reason) = ask(&home, &client, &own_node(&home, &client).await?, false).await?;
         output.print(&json!({ "may_stop": may_stop, "reason": reason }), &reason)?;
         ensure!(may_stop, Exit::CheckFailed("the node may not stop now".to_owned()));
         Ok(())
     }
+}
+
+/// The node's [`verdict`], which its peers have to confirm if it is a yes. That is reserved, unless it is a `dry_run`.
+pub async fn ask(
+    home: &Home,
+    client: &Client,
+    node: &NodeStatus,
+    dry_run: bool,
+) -> anyhow::Result<(bool, String)> {
+    let (may_stop, reason) = verdict(node);
+    let Some(keys) = home.keys().filter(|_| may_stop && node.voters.is_some()) else {
+        return Ok((may_stop, reason));
+    };
+    let request = LeaveRequest::sign(&home.genesis().chain_id(), &keys.identity, dry_run);
+    let asked = match client.ask_leave(&request).await {
+        Err(error) if error.is(Cause::NotFound) => {
+            let caveat = "reserves nothing, so agree on turns with the other operators";
+            return Ok((true, format!("{reason}. It runs {}, which {caveat}", node.version)));
+        }
+        asked => asked?,
+    };
+    Ok(match (verdict(&asked), &asked.voters) {
+        ((true, reason), Some(_)) if !dry_run => {
+            (true, format!("{reason}. Stop it within {LEAVE_SECONDS} s, or ask again"))
+        }
+        ((false, reason), Some(_)) => {
+            let absent = "has leave to stop, gives no answer or lacks links to the others";
+            (false, format!("{reason}. One that {absent} counts as not voting"))
+        }
+        (verdict, _) => verdict,
+    })
 }
 
 /// Asks the node at the home's address about itself, and checks that it is the home's.

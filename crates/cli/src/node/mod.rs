@@ -32,7 +32,7 @@ pub struct Node {
 enum Task {
     /// Say whether this machine's node is ready, for a pending upgrade too, and why not
     Ready(ready::Ready),
-    /// Say whether the chain would go on without this machine's node. Exits 0 only if so
+    /// Say whether the chain would go on without this machine's node. Exits 0 only if so, and then reserves the stop
     MayStop(may_stop::MayStop),
     #[command(flatten)]
     Setup(homes::Command),

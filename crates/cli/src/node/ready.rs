@@ -83,7 +83,9 @@ impl Ready {
             node.condition == Condition::Serving,
             format!("version {}: {state}", node.version),
         ));
-        checks.extend(node.identity.into_iter().flat_map(|_| voting(&node)));
+        if node.identity.is_some() {
+            checks.extend(voting(&node, may_stop::ask(home, client, &node, true).await?));
+        }
         checks.extend([disk(&node), memory(&node)?]);
         if node.condition == Condition::Serving {
             let chain = client.governance().await?;
@@ -123,8 +125,7 @@ impl Ready {
 }
 
 /// A network that needs this validator has no failure to spare, which is no state to upgrade in.
-fn voting(node: &NodeStatus) -> [Check; 2] {
-    let (may_stop, reason) = may_stop::verdict(node);
+fn voting(node: &NodeStatus, (may_stop, reason): (bool, String)) -> [Check; 2] {
     let verb = if node.voting { "votes" } else { "does not vote" };
     let detail = format!("it {verb}, and sees {} others vote", node.peers);
     [check("voting", node.voting, detail), check("margin", may_stop, reason)]
@@ -143,6 +144,7 @@ fn memory(node: &NodeStatus) -> anyhow::Result<Check> {
     let line =
         figures.lines().find_map(|line| line.strip_prefix("MemAvailable:")?.trim().strip_suffix(" kB"));
     let available = line.context("/proc/meminfo has no MemAvailable")?.parse::<u64>()? << 10;
+    let available = available.min(node.memory_room_bytes.unwrap_or(u64::MAX));
     let peak = node.peak_rss_bytes.unwrap_or(0);
     let detail = format!("{} available; the node has held up to {}", HumanBytes(available), HumanBytes(peak));
     Ok(check("memory", available >= peak, detail))
@@ -156,7 +158,7 @@ fn budget(works: &[Work], budget_ms: u64) -> Check {
     let (count, worst) = (times.len(), times.into_iter().fold(0.0, f64::max));
     let detail =
         format!("{late} of the last {count} blocks took over {budget_ms} ms; the worst took {worst:.0} ms");
-    check("budget", late <= LATE_BLOCKS, detail)
+    check("budget", late <= LATE_BLOCKS && 2 * late <= count, detail)
 }
 
 /// The validator's own report on chain, which says that this version compiled the code and tried it.
@@ -212,7 +214,8 @@ mod tests {
             let voters =
                 Voters { validators: 60, quorum: 41, voting: 41, spare: 0, may_stop, not_voting: vec![] };
             let identity = Some(Default::default());
-            super::voting(&NodeStatus { identity, voting, voters: Some(voters), ..node() }).map(|it| it.holds)
+            let node = NodeStatus { identity, voting, voters: Some(voters), ..node() };
+            super::voting(&node, may_stop::verdict(&node)).map(|it| it.holds)
         };
         assert_eq!(
             [holds(true, true), holds(true, false), holds(false, true)],
@@ -220,6 +223,7 @@ mod tests {
         );
         assert!(disk(&node()).holds && memory(&node()).unwrap().holds);
         assert!(!disk(&NodeStatus { free_bytes: 500_000_000, ..node() }).holds);
+        assert!(!memory(&NodeStatus { memory_room_bytes: Some(0), ..node() }).unwrap().holds);
         assert!(!memory(&NodeStatus { peak_rss_bytes: Some(u64::MAX), ..node() }).unwrap().holds);
     }
 
@@ -231,7 +235,7 @@ mod tests {
     }
 
     #[test]
-    fn six_late_blocks_are_forgiven_however_few_were_timed() {
+    fn six_late_blocks_are_forgiven_unless_they_are_most_of_those_timed() {
         let holds = |late, catching_up| {
             let block = |height| {
                 let total_ms = if height < late { 2001.0 } else { 2000.0 };
@@ -240,5 +244,6 @@ mod tests {
             budget(&(0..20).map(block).collect::<Vec<_>>(), 2000).holds
         };
         assert_eq!([holds(6, false), holds(7, false), holds(20, true)], [true, false, true]);
+        assert!(!budget(&[Work { total_ms: 2001.0, ..Work::default() }; 6], 2000).holds);
     }
 }

@@ -10,7 +10,7 @@ use std::{
     path::Path,
     process::{self, Command},
     sync::{
-        Once,
+        Once, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
@@ -35,6 +35,9 @@ const PANICS_FOR_BLOCKS: u32 = 2;
 /// Whether this run has voted, which shows that its vote record can be read.
 static HAS_VOTED: AtomicBool = AtomicBool::new(false);
 
+/// The node that this run has started.
+static NODE: OnceLock<Node> = OnceLock::new();
+
 /// The pause before starting again grows by this with each panic in a row, up to a minute.
 const PAUSE: Duration = Duration::from_secs(2);
 const MAX_PAUSE: Duration = Duration::from_secs(60);
@@ -53,11 +56,10 @@ pub fn on_panic(home: &Home) {
         if is_consensus(file) {
             let is_full = OsDisk::new(&folder).free_bytes().is_ok_and(|free| free < MIN_FREE_BYTES);
             let cause = panic.payload_as_str().unwrap_or("no reason given");
-            if is_full {
-                // Several tasks may meet the full disk, and a backtrace would add nothing.
-                halted.call_once(|| tracing::error!("halted: its disk is full ({cause})"));
-            } else {
-                halted.call_once(|| tracing::error!("halted: consensus failed ({cause})"));
+            let what = if is_full { "its disk is full" } else { "consensus failed" };
+            // Several tasks may meet the same fault.
+            halted.call_once(|| stand_down(format!("{what} ({cause})")));
+            if !is_full {
                 report(panic);
             }
             let run = Run {
@@ -76,8 +78,17 @@ pub fn on_panic(home: &Home) {
     }));
 }
 
-/// Notes when the node first votes.
+/// The thread that panicked may hold one of the node's locks, so another tells the node.
+fn stand_down(reason: String) {
+    tracing::error!("halted: {reason}");
+    if let Some(node) = NODE.get() {
+        drop(thread::Builder::new().spawn(move || node.stand_down(reason)));
+    }
+}
+
+/// Notes the node, and when it first votes.
 pub async fn watch_votes(node: Node) {
+    NODE.get_or_init(|| node.clone());
     let mut heights = node.heights();
     while heights.changed().await.is_ok() {
         if node.health().voting {

@@ -76,7 +76,8 @@ impl Exchange {
     }
 
     /// Answers peers, and hands their answers to those who asked.
-    pub async fn serve(&self, node: &Node) -> Infallible {
+    pub async fn serve(self: &Arc<Self>, node: &Node) -> Infallible {
+        node.leave.exchange.get_or_init(|| self.clone());
         let mut lanes = Lanes::default();
         let mut answering = FuturesUnordered::new();
         loop {

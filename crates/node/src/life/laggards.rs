@@ -45,7 +45,12 @@ impl Node {
     }
 
     /// Its word is taken unchecked: a liar could as well vote now, and stop later.
-    async fn keeps_up(&self, exchange: &Arc<Exchange>, peer: PublicKey, patience: Duration) -> bool {
+    pub(crate) async fn keeps_up(
+        &self,
+        exchange: &Arc<Exchange>,
+        peer: PublicKey,
+        patience: Duration,
+    ) -> bool {
         let (ours, source) = (self.condition.lock().height(), exchange.source(peer));
         let answer = self.host.timeout(patience, source.ask(Request::Tip)).await;
         let Some(Ok(Response::Tip(tip))) = answer else { return false };

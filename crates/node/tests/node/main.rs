@@ -11,6 +11,7 @@ mod fold;
 mod followers;
 mod golden;
 mod home;
+mod leave;
 mod motions;
 mod moves;
 mod operators;

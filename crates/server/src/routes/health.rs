@@ -2,7 +2,7 @@
 
 use super::Shared;
 use crate::{
-    extract::{MinHeight, Parameters},
+    extract::{self, MinHeight, Parameters},
     metrics::CONTENT_TYPE,
     overview,
     refusal::Refusal,
@@ -13,9 +13,10 @@ use axum::{
     http::header,
     response::{Html, IntoResponse},
 };
+use bytes::Bytes;
 use stepwise_types::{
     Genesis,
-    api::{Cause, NodeStatus, Problem, Status},
+    api::{Cause, LeaveRequest, NodeStatus, Problem, Status},
 };
 
 const DASHBOARD: &str = concat!(
@@ -49,9 +50,25 @@ pub async fn status(
 /// Get this node's condition, notices, lag, memory and disk, and who votes, whether or not it serves
 #[utoipa::path(get, path = "/v1/node", responses((status = 200, description = "The node", body = NodeStatus)))]
 pub async fn node(State(app): Shared) -> Json<NodeStatus> {
-    Json(
-        app.node.serving().map_or_else(|_| overview::node(&app), |state| overview::status(&app, &state).node),
-    )
+    let node =
+        app.node.serving().map_or_else(|_| overview::node(&app), |state| overview::status(&app, &state).node);
+    Json(NodeStatus { memory_room_bytes: overview::memory_room_bytes(), ..node })
+}
+
+/// Ask for leave to stop this validator
+///
+/// It asks the others whether they vote and stay. If `voters.may_stop` is true, none of them counts on this one for the
+/// next two minutes, or until it has started again.
+#[utoipa::path(post, path = "/v1/node/leave", request_body = LeaveRequest,
+    responses((status = 200, description = "The node, with only those that stay as voters", body = NodeStatus)))]
+pub async fn leave(State(app): Shared, body: Bytes) -> Result<Json<NodeStatus>, Refusal> {
+    let request: LeaveRequest = extract::json(&body)?;
+    if !app.node.health().identity.is_some_and(|own| request.is_from(&app.node.chain_id(), &own)) {
+        return Err(
+            Problem::new(Cause::BadSignature, "only this validator's key may ask for its leave").into()
+        );
+    }
+    Ok(Json(overview::after_asking_leave(&app, request.dry_run).await))
 }
 
 /// Get the document that founded the chain

@@ -87,7 +87,7 @@ fn routes(requests_per_second: NonZeroU32) -> Routes {
         .merge(lane(FOLLOWING, following))
         .merge(lane(FEEDING, vec![routes!(feed::feed)]))
         .merge(lane(COPYING, vec![routes!(blocks::sync)]))
-        .merge(lane(GOVERNING, vec![routes!(governance::govern)]))
+        .merge(lane(GOVERNING, vec![routes!(governance::govern), routes!(health::leave)]))
         .merge(lane(RECOVERING, vec![routes!(recovery::testify, recovery::recover)]))
         .merge(lane(WATCHING, watching))
         // These take no memory and never wait, so nothing may refuse them.

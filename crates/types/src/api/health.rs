@@ -1,6 +1,6 @@
 //! What a node tells its operator: who votes, how payments fare, and what needs attention.
 
-use crate::{Hash, Height, PublicKey};
+use crate::{Hash, Height, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -46,6 +46,35 @@ pub struct Voters {
     pub may_stop: bool,
     /// The validators that do not vote, up to 100.
     pub not_voting: Vec<Named>,
+}
+
+/// For how long no other validator counts on one that has got leave to stop.
+pub const LEAVE_SECONDS: u64 = 120;
+
+/// Asks a validator for leave to stop it. Each leave keeps others from theirs, so it takes the validator's key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LeaveRequest {
+    /// By the validator's identity, over `stepwise-leave-v1` and the chain id.
+    pub signature: Signature,
+    /// Whether only to ask, and reserve nothing.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+impl LeaveRequest {
+    /// Signs one.
+    pub fn sign(chain_id: &Hash, identity: &SecretKey, dry_run: bool) -> Self {
+        Self { signature: identity.sign(&Self::signed_bytes(chain_id)), dry_run }
+    }
+
+    /// Whether this validator signed it.
+    pub fn is_from(&self, chain_id: &Hash, identity: &PublicKey) -> bool {
+        identity.signed(&Self::signed_bytes(chain_id), &self.signature)
+    }
+
+    fn signed_bytes(chain_id: &Hash) -> Vec<u8> {
+        [b"stepwise-leave-v1".as_slice(), &chain_id.0].concat()
+    }
 }
 
 /// A validator or an operator.

@@ -161,6 +161,8 @@ pub struct NodeStatus {
     pub pool_transactions: usize,
     /// The most memory that the process has held, where the system tells.
     pub peak_rss_bytes: Option<u64>,
+    /// How much more the limit of its container or service allows. Only `GET /v1/node` gives it, where the system tells.
+    pub memory_room_bytes: Option<u64>,
     /// The size of its state and history.
     pub disk_bytes: u64,
     /// The room left on its disk.
