@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst},
@@ -31,6 +32,9 @@ const BEING_WRITTEN: u64 = u64::MAX;
 /// Stands for the version of a segment that is known to be damaged.
 const SPOILED: u64 = u64::MAX - 1;
 
+/// A segment is read for its checksum in pieces of this size.
+const READ_BYTES: u32 = 256 << 10;
+
 /// The kernel may keep all pages of a store up to this size in memory.
 pub const CACHED_STORE_BYTES: u64 = 6 << 30;
 
@@ -44,8 +48,17 @@ struct Spooled {
     synced: AtomicU32,
     /// The file's version after the spool's last write.
     version: AtomicU64,
+    /// What the spool has written to it.
+    written: Mutex<Content>,
     /// Whether a check has found that something else changed or removed the file.
     was_changed: AtomicBool,
+}
+
+/// The first bytes of a file.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Content {
+    size: u32,
+    checksum: u32,
 }
 
 /// Writes excerpts to a store's folder. Dropping it, and all that it wrote, frees what no commit has used.
@@ -108,7 +121,8 @@ impl Spool {
         seal.0.iter().for_each(|spooled| spooled.set_version(BEING_WRITTEN));
         let written = self.open.write(&plan, &[], |_| (), |slot, buffer| slot.put(buffer, &Cache::off()));
         for spooled in &seal.0 {
-            spooled.set_version(spooled.file.version().unwrap_or(SPOILED));
+            spooled
+                .set_version(spooled.grow_to(self.open.all[&spooled.number].usage.size).unwrap_or(SPOILED));
         }
         written?;
         if store_bytes > CACHED_STORE_BYTES {
@@ -177,9 +191,17 @@ impl Spool {
         is_borrowed: bool,
     ) -> Arc<Spooled> {
         let (synced, version) = (AtomicU32::new(0), AtomicU64::new(0));
-        let was_changed = AtomicBool::new(false);
-        let spooled =
-            Arc::new(Spooled { number, file, has_only_branches, is_borrowed, synced, version, was_changed });
+        let (written, was_changed) = Default::default();
+        let spooled = Arc::new(Spooled {
+            number,
+            file,
+            has_only_branches,
+            is_borrowed,
+            synced,
+            version,
+            written,
+            was_changed,
+        });
         spooled.set_version(if is_borrowed { 0 } else { BEING_WRITTEN });
         self.made.push(Arc::downgrade(&spooled));
         self.store.shared.spooled.sender.send(spooled.clone()).expect("the store has the receiver");
@@ -188,8 +210,8 @@ impl Spool {
 }
 
 impl Seal {
-    /// Fails if anyone but the spool has written to one of the files, or cut or removed it. Damage that
-    /// the file system does not see is found as in any record: when it is read.
+    /// Fails if anyone but the spool has changed one of the files, or cut or removed it. A file with a new
+    /// version is read to tell. Damage that the file system does not see is found as in any record: when it is read.
     pub fn check(&self) -> Result<()> {
         self.0.iter().try_for_each(|spooled| spooled.check())
     }
@@ -214,17 +236,50 @@ impl Spooled {
         let _ = self.version.fetch_update(SeqCst, SeqCst, |old| (old != SPOILED).then_some(version));
     }
 
+    /// Takes in what the spool has just appended, and gives the file's version.
+    fn grow_to(&self, size: u32) -> io::Result<u64> {
+        let (mut written, version) = (self.written.lock(), self.file.version()?);
+        *written = written.up_to(size, &*self.file)?;
+        Ok(version)
+    }
+
     fn check(&self) -> Result<()> {
-        let before = self.version.load(SeqCst);
-        let is_same =
-            self.file.version().is_ok_and(|now| now == before || self.is_borrowed && before != SPOILED);
-        // The spool may have written meanwhile.
-        if is_same || before == BEING_WRITTEN || self.version.load(SeqCst) != before {
+        let (before, now) = (self.version.load(SeqCst), self.file.version().ok());
+        if before == BEING_WRITTEN
+            || now.is_some_and(|now| now == before || self.is_borrowed && before != SPOILED)
+        {
+            return Ok(());
+        }
+        // A backup or a scanner may have touched the file. Under the lock, it is read only once.
+        let written = self.written.lock();
+        if let Some(now) = now.filter(|_| before != SPOILED && self.version.load(SeqCst) == before)
+            && self.file.size().is_ok_and(|size| size == u64::from(written.size))
+            && Content::default().up_to(written.size, &*self.file).is_ok_and(|found| found == *written)
+            && self.version.compare_exchange(before, now, SeqCst, SeqCst).is_ok()
+        {
+            return Ok(());
+        }
+        // The spool may have written meanwhile, or another check has ended.
+        if ![before, SPOILED].contains(&self.version.load(SeqCst)) {
             return Ok(());
         }
         self.was_changed.fetch_or(before != SPOILED, SeqCst);
         self.set_version(SPOILED);
         Err(Fault::Unstaged(segment::file_name(self.number)))
+    }
+}
+
+impl Content {
+    /// The same with the bytes that follow in `file`, up to `size`.
+    fn up_to(self, size: u32, file: &dyn DiskFile) -> io::Result<Self> {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
+        let mut buffer = vec![0; (size - self.size).min(READ_BYTES) as usize];
+        for offset in (self.size..size).step_by(READ_BYTES as usize) {
+            let bytes = &mut buffer[..(size - offset).min(READ_BYTES) as usize];
+            file.read_at(offset.into(), bytes)?;
+            hasher.update(bytes);
+        }
+        Ok(Self { size, checksum: hasher.finalize() })
     }
 }
 

@@ -71,6 +71,29 @@ fn spooled_files_stay_while_they_are_held_and_go_afterwards() {
 }
 
 #[test]
+fn a_spooled_file_that_is_written_to_is_lost_only_if_its_bytes_change() {
+    for (flipped, appended, is_lost) in [(0, 0, false), (1, 0, true), (0, 1, true)] {
+        let (random, (disk, store)) = (&mut random(1), new_store());
+        let mut spool = store.spool().unwrap();
+        let mut write = || {
+            let fork = Version::filled(&store, random, 30);
+            let excerpt = fork.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
+            spool.write(&excerpt, 0).unwrap().1
+        };
+        // The second is appended to the files of the first.
+        let seals = [write(), write()];
+        for name in disk.list().unwrap().iter().filter(|name| name.ends_with(".segment")) {
+            let (file, mut last) = (disk.open(name).unwrap(), [0]);
+            let offset = file.size().unwrap() - 1;
+            file.read_at(offset, &mut last).unwrap();
+            file.write_at(offset + appended, &[last[0] ^ flipped]).unwrap();
+        }
+        assert!(seals.iter().all(|seal| seal.check().is_err() == is_lost));
+        assert_eq!((spool.check().is_err(), store.has_lost_staged_file()), (is_lost, is_lost));
+    }
+}
+
+#[test]
 fn differences_in_spans_are_those_of_the_models() {
     for seed in 0..100 {
         let (random, (_, store)) = (&mut random(seed), new_store());
