@@ -1,11 +1,21 @@
-# Seeds of the simulation pass the budget (open)
+# Seeds of the simulation passed the budget
 
 Found by the simulation, in about one seed in 400.
 
-**How it shows.** In a fold, a validator that no fault has hit spends up to 2.8 times its budget, nearly all in the sweep. Of 33 seeds that had failed on earlier commits, 24 still did early in the work on 0.6.0.
+**How it showed.** In a fold, a validator at half speed that no fault had hit spent up to 2.8 times its budget, nearly all in the sweep.
 
-**Cause, by reading.** The bound on liars raises a slow validator's report, so it sweeps unstaged steps while its stager works on large accounts. No seed was traced.
+**Cause.** The bound on liars raised its report to a quarter of what the others stage in a slot, in every block. That assumes that it has had a whole slot to stage those very steps.
+It has not while it works on large accounts or the census, when blocks follow each other closely, or while it replays. Unstaged, a quarter of a slot is 150% of its budget.
+[Earlier cures](bugs-found-by-simulation.md#a-slow-validator-in-a-fold) changed what the stager does first, and each left other ways to be short.
 
-**Not fixed.** No attempt was made in this change.
+**Fix.** A leader raises a report only as far as a machine at half speed can sweep with nothing staged. So no block counts on staging that a validator has not reported.
 
-**Test.** `known_issue_every_seed_keeps_the_budget` in `crates/sim/tests/overruns.rs`, expected to fail. Any change to a node shifts the seeds: two of ten stopped failing within one commit. So it runs twelve until one fails. If it ever passes, run some thousands of new seeds before believing it.
+**A first try failed.** It kept the quarter over many blocks: reports were raised to it again once the sweep was 32 blocks behind that pace. Seed 205523, with a liar and a long run of faults, then still took 347 ms of 333.
+No such count can work. Liars that fall silent in turn look just like honest validators that are paused in turn, and those need small blocks for as long as it lasts. So the budget and a quarter of the pace cannot both be promised, and the budget wins.
+
+**Cost.** Liars can slow a migration further than before. In the pace's model they leave 8 steps of 166 a block, where they left 41, and 2 in an overload, where they left 20. The cases' bounds were lowered to match.
+`migration.held_by` names such a validator, and the operators can remove it. In return a machine that stages at a sixth of the others' speed takes 33% of its budget, where it took 441%.
+
+**The judge.** `budget` excused everything from a fault until ten blocks after catching up. It now excuses only [two kinds of block](short-pause-in-fold.md), and the summary counts those overruns.
+
+**Tests.** `a_slow_validator_keeps_its_budget_while_it_stages_large_accounts` runs the seven known seeds that still failed just before the fix. Any change to a node shifts a seed, so the pace's cases pin the rule itself.

@@ -105,6 +105,11 @@ impl Draft {
         self.last().weight - self.last().adopted.weight
     }
 
+    /// The rest of their weight. For pacing only.
+    pub fn adopted_weight(&self) -> u64 {
+        self.last().adopted.weight
+    }
+
     /// Whether the next step would adopt nearly all that it passes. For pacing only.
     pub fn next_is_staged(&self) -> bool {
         let Stage { tree, system, .. } = self.last();

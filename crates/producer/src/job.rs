@@ -31,7 +31,7 @@ pub(crate) enum Task {
         ahead: Ahead,
         block: Arc<Block>,
         is_final: bool,
-        may_wait: bool,
+        longest_sweep: Option<Duration>,
     },
     Commit(Storing),
     Free(Vec<Fork>),
@@ -71,7 +71,7 @@ pub(crate) struct Ahead {
     has_adopted: bool,
     /// Whether all the steps that are wanted have run.
     pub is_ready: bool,
-    /// The time that starting the draft took.
+    /// The time that starting the draft took, and checking its staged files.
     opening: Duration,
 }
 
@@ -114,9 +114,8 @@ impl Job {
             Task::Build(ahead, offer, orders, pace) => ahead
                 .mend(orders.plan.steps, &pace, machine)
                 .and_then(|ahead| ahead.build(offer, orders, machine)),
-            Task::Run { ahead, block, may_wait: true, .. } if !ahead.covers(&block) => {
-                ahead.stager.set_awaited(true);
-                Ok(Outcome::Waits(ahead))
+            Task::Run { ahead, block, is_final, longest_sweep: Some(longest) } => {
+                ahead.run_or_wait(&block, is_final, longest, machine)
             }
             Task::Run { ahead, block, is_final, .. } => ahead.run(&block, is_final, machine),
             Task::Commit(storing) => Ok(storing.commit(machine)),
@@ -175,6 +174,34 @@ impl Ahead {
         Ok(Outcome::Prepared(self, staged))
     }
 
+    /// Waiting for the stager takes longer than sweeping, so a block waits only if its steps would pass the budget.
+    fn run_or_wait(
+        mut self,
+        block: &Arc<Block>,
+        is_final: bool,
+        longest: Duration,
+        machine: &dyn Machine,
+    ) -> Result<Outcome, Fault> {
+        self.drop_spoiled(machine);
+        while !self.covers(block) && self.draft.can_step() {
+            if self.time_of(block.header.sweep_steps) > longest {
+                self.stager.set_awaited(true);
+                return Ok(Outcome::Waits(self));
+            }
+            self.step(machine)?;
+        }
+        self.run(block, is_final, machine)
+    }
+
+    /// What so many steps would take, if the rest cost what the cheapest unstaged one has. It takes
+    /// two to tell, since the first starts the converters.
+    fn time_of(&self, wanted: u32) -> Duration {
+        let swept = Vec::from_iter(self.steps.iter().filter(|step| !step.is_adopted).map(|step| step.time));
+        let each = swept.iter().copied().min().filter(|_| swept.len() > 1).unwrap_or_default();
+        let spent: Duration = self.steps.iter().map(|step| step.time).sum();
+        spent + each * (wanted - self.draft.steps())
+    }
+
     /// Whether a block's steps have all run or are staged, or never will be.
     fn covers(&self, block: &Block) -> bool {
         let wanted = block.header.sweep_steps;
@@ -187,8 +214,8 @@ impl Ahead {
     /// Runs and times one more step.
     fn step(&mut self, machine: &dyn Machine) -> Result<(), Fault> {
         let (draft, start) = (&mut self.draft, machine.now());
-        let (is_awaited, written, unstaged) =
-            (draft.is_awaited(), draft.written_bytes(), draft.unstaged_weight());
+        let (is_awaited, written, unstaged, adopted) =
+            (draft.is_awaited(), draft.written_bytes(), draft.unstaged_weight(), draft.adopted_weight());
         draft.step()?;
         let unstaged_weight = draft.unstaged_weight().saturating_sub(unstaged);
         machine.charge(Effort::Step { unstaged_weight });
@@ -196,6 +223,7 @@ impl Ahead {
             time: machine.now().saturating_sub(start),
             bytes: draft.written_bytes().saturating_sub(written),
             is_adopted: unstaged_weight < draft.parent().params().step_weight / 2,
+            adopted_weight: draft.adopted_weight() - adopted,
             is_awaited,
             is_enactment: draft.enacts(),
         });
@@ -203,15 +231,15 @@ impl Ahead {
     }
 
     /// Drops the steps whose staged files were damaged after they ran.
-    fn drop_spoiled(&mut self) {
-        self.draft.drop_spoiled();
+    fn drop_spoiled(&mut self, machine: &dyn Machine) {
+        self.opening += timed(machine, || self.draft.drop_spoiled()).1;
         self.steps.truncate(self.draft.steps() as usize);
     }
 
     /// Drops spoiled steps, and runs the floor of the `planned` ones again.
     fn mend(mut self, planned: u32, pace: &Pace, machine: &dyn Machine) -> Result<Self, Fault> {
         let wanted = planned.min(self.draft.steps());
-        self.drop_spoiled();
+        self.drop_spoiled(machine);
         while self.draft.steps() < wanted && self.draft.can_step() && pace.floor_wants_step(&self.steps) {
             self.step(machine)?;
         }
@@ -263,7 +291,7 @@ impl Ahead {
         let unchecked = Arc::new(Signatures::new(*self.draft.parent().chain_id(), block.clone()));
         machine.foresee(&unchecked);
         // If the draft swept them again itself, the pace would learn that time as the cost of calls.
-        self.drop_spoiled();
+        self.drop_spoiled(machine);
         while self.draft.steps() < block.header.sweep_steps && self.draft.can_step() {
             self.step(machine)?;
         }

@@ -1,6 +1,9 @@
 //! When the stager works, and when a block waits for it.
 
-use crate::pace::{RECOVERY_BLOCKS, Rate};
+use crate::{
+    Work,
+    pace::{RECOVERY_BLOCKS, Rate, Step},
+};
 use std::{mem, time::Duration};
 use stepwise_engine::{Fault, Stager, State, Worked};
 use stepwise_types::Height;
@@ -16,6 +19,8 @@ pub struct Staging {
     rate: Rate,
     /// The processor time that it has taken since the last commit.
     spent: Duration,
+    /// What the last block took apart from its sweep.
+    beside_sweep: Option<Duration>,
     /// Up to this height the node is making up for a fault.
     recovering_to: Height,
     /// Up to this height, a block that it replays is one that it missed while it was down.
@@ -42,6 +47,7 @@ impl Staging {
             has_failed: false,
             rate: Rate::default(),
             spent: Duration::ZERO,
+            beside_sweep: None,
             recovering_to: 0,
             returning_to: state.height() + RECOVERY_BLOCKS,
         };
@@ -70,9 +76,10 @@ impl Staging {
         }
     }
 
-    /// Whether a block should wait until its steps are staged, in place of sweeping them itself.
-    pub fn goes_before(&self, height: Height) -> bool {
-        height <= self.recovering_to && !self.is_idle
+    /// How long a block may sweep by itself. If its steps would take longer, it waits until they are staged.
+    pub fn longest_sweep(&self, height: Height, budget: Duration) -> Option<Duration> {
+        let room = budget.saturating_sub(self.beside_sweep.unwrap_or(budget / 2));
+        (height <= self.recovering_to && !self.is_idle).then_some(room)
     }
 
     /// Notes that a block's draft has found nothing staged. An idle stager does not know that its files were damaged.
@@ -101,7 +108,8 @@ impl Staging {
     }
 
     /// Notes a commit, and gives the processor time that staging took in its slot.
-    pub fn committed(&mut self, state: &State) -> Duration {
+    pub fn committed(&mut self, state: &State, work: &Work) -> Duration {
+        self.beside_sweep = Some(work.total() - work.sweep);
         // After the last block of a migration, the stager has its files to free.
         let was_migrating = mem::replace(&mut self.was_migrating, is_migrating(state));
         self.is_idle &= !(was_migrating || self.was_migrating);
@@ -116,6 +124,18 @@ impl Staging {
     pub fn rate(&self, idle: Duration, step_weight: u64) -> u32 {
         let steps = self.rate.weight_in(idle).and_then(|weight| (weight / step_weight).try_into().ok());
         steps.unwrap_or(u32::MAX).max(1)
+    }
+
+    /// What these steps would have cost with nothing staged, going by the pieces of a `budget`'s time. If none shows
+    /// that, an adopted step fills the budget.
+    pub fn unstaged(&self, steps: &[Step], budget: Duration) -> Vec<Step> {
+        let weight = self.rate.weight_in(budget).unwrap_or(0);
+        let swept = |step: &Step| {
+            let nanos = budget.as_nanos() * u128::from(step.adopted_weight) / u128::from(weight.max(1));
+            let time = step.time + Duration::from_nanos(nanos.min(budget.as_nanos()) as u64);
+            Step { time, is_adopted: false, adopted_weight: 0, ..*step }
+        };
+        steps.iter().map(swept).collect()
     }
 
     /// The fewest steps that take this much time, if any piece shows it.

@@ -92,6 +92,14 @@ fn works(cluster: &Cluster, index: usize, heights: Range<Height>) -> impl Iterat
     heights.filter_map(move |height| cluster.node(index).work(height))
 }
 
+/// It must have run each of the blocks. Waiting for its stager counts.
+fn assert_within_budget(cluster: &Cluster, index: usize, heights: Range<Height>) {
+    for height in heights {
+        let work = cluster.node(index).work(height).unwrap();
+        assert!(work.total() + work.recovery <= cluster.genesis.params.budget(), "block {height}: {work:?}");
+    }
+}
+
 #[test]
 fn a_validator_at_half_speed_keeps_its_budget_is_named_and_costs_under_two_and_a_half_times() {
     let even = migrate([100; 4], async |cluster, _| {
@@ -147,12 +155,12 @@ fn a_returning_validator_is_level_within_its_downtime_and_ten_blocks_while_the_m
             level <= returned + 6 + 10 && cluster.phase(0) == Some(Phase::Migrating),
             "{level} after {returned}"
         );
-        assert!(works(cluster, 3, enactment..returned).any(|work| work.recovery > BLOCK_TIME / 2));
+        assert_within_budget(cluster, 3, enactment + 1..level);
     });
 }
 
 #[test]
-fn a_validator_that_was_down_across_h_stages_what_it_missed_outside_its_budget() {
+fn a_validator_that_was_down_across_h_replays_what_it_missed_within_its_budget() {
     simulate_from(
         genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
         Protocol::newest(),
@@ -167,25 +175,20 @@ fn a_validator_that_was_down_across_h_stages_what_it_missed_outside_its_budget()
             cluster.start(3).await;
             model(cluster, 3, 100);
             cluster.reach(enactment + 6, ALL).await;
-            let replayed = Vec::from_iter(works(cluster, 3, enactment..enactment + 6));
-            assert!(replayed.iter().any(|work| !work.recovery.is_zero()), "{replayed:?}");
-            assert!(
-                replayed.iter().all(|work| work.total() <= cluster.genesis.params.budget()),
-                "{replayed:?}"
-            );
+            assert_within_budget(cluster, 3, enactment..enactment + 6);
         },
     );
 }
 
 #[test]
-fn a_validator_that_was_cut_off_stages_what_it_missed_outside_its_budget() {
+fn a_validator_that_was_cut_off_replays_what_it_missed_within_its_budget() {
     migrate([100; 4], async |cluster, enactment| {
         let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
         cluster.sim.partition(&machines[..3], &machines[3..]);
         cluster.reach(enactment + 7, &[0, 1, 2]).await;
         cluster.sim.heal();
         cluster.reach(enactment + 8, ALL).await;
-        assert!(works(cluster, 3, enactment..enactment + 8).any(|work| !work.recovery.is_zero()));
+        assert_within_budget(cluster, 3, enactment..enactment + 8);
     });
 }
 

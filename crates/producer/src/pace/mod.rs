@@ -69,6 +69,8 @@ pub struct Pace {
     calls: [u64; 2],
     sweep_bytes: u64,
     call_weight: u64,
+    /// The last commit, if it wrote too little to show a cost. The next takes as long, whatever it adds.
+    bare_commit: Duration,
 }
 
 /// How a leader builds its block.
@@ -95,6 +97,7 @@ impl Pace {
             calls: [0; 2],
             sweep_bytes: 0,
             call_weight: TYPICAL_TRANSACTION,
+            bare_commit: Duration::ZERO,
         }
     }
 
@@ -121,6 +124,7 @@ impl Pace {
         let adopted = block.adopted_steps.min(calls / STEP_CALLS);
         let (units, least) = (calls + commit_units(adopted, block.sweep_bytes), u64::from(MIN_CALLS / 2));
         (self.calls, self.sweep_bytes) = ([calls, self.calls[0]], block.sweep_bytes);
+        self.bare_commit = if units < least { block.commit } else { Duration::ZERO };
         if block.is_enactment {
             // The disk is the same under new code.
             [&mut self.call, &mut self.running].into_iter().for_each(Cost::warm_again);
@@ -215,7 +219,8 @@ impl Pace {
     /// No block shows yet what calls cost under new code, so its first one leaves them all the room.
     fn beside_each<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> Vec<u32> {
         let is_safe = |sum: &Sweep| !sum.last.is_enactment && sum.bytes <= self.proven_bytes();
-        sums(steps).take_while(is_safe).map_while(self.room()).collect()
+        let leaves_commit = |sum: &Sweep| sum.time + self.bare_commit <= self.share(TARGET_PERCENT);
+        sums(steps).take_while(is_safe).take_while(leaves_commit).map_while(self.room()).collect()
     }
 
     /// Gives the calls that fit beside a sweep, if the sweep itself fits.

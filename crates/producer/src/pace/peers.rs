@@ -7,7 +7,7 @@ use stepwise_types::{Height, PublicKey, faults};
 /// Blocks are sized for a silent validator for this long. Then it counts as gone.
 pub const MEMORY_BLOCKS: Height = 32;
 
-/// A node is recovering for this long after a fault. After its start, it takes those that it has not heard for slow.
+/// A node is recovering for this long after a fault. After its start, it takes those that it has not heard for slow at calls.
 pub const RECOVERY_BLOCKS: Height = 10;
 
 /// A wait of more block times than this is a stall, and as many blocks after it take in its backlog.
@@ -20,7 +20,7 @@ const DOUBT_PERCENT: u64 = 80;
 const SILENT_PERCENT: u64 = 95;
 
 /// A slow validator and a liar look alike. So the lowest f reports are raised to at least the next lowest one's
-/// calls and steps, divided by these.
+/// calls and steps, divided by these. But an honest one may have nothing staged, so never to more steps than it could sweep.
 const CALLS_BOUND: u32 = 2;
 const STEPS_BOUND: u32 = 4;
 
@@ -37,6 +37,10 @@ pub struct Peers {
     own_staged: Staged,
     /// The steps that this node would convert in the floor's time, however few the rules and the migration leave.
     full_floor: u32,
+    /// What it could take with nothing staged.
+    unstaged: Capacity,
+    /// The steps of the block before, unless what was staged for that one is of no use in this one.
+    parent_steps: Option<u32>,
     others: BTreeMap<PublicKey, Peer>,
     /// The height of this node's first report.
     first: Option<Height>,
@@ -71,6 +75,8 @@ pub struct Limits<'a> {
     validators: Vec<Limit<'a>>,
     faults: usize,
     full_floor: u32,
+    /// What this node could take with nothing staged.
+    unstaged: &'a Capacity,
 }
 
 /// What one validator can take: a capacity, at some percent of its speed.
@@ -81,6 +87,18 @@ struct Limit<'a> {
     /// The steps that it stages in a slot.
     rate: u32,
     basis: Basis,
+    /// For one that has not said what it has staged for this block.
+    unheard: Option<Unheard<'a>>,
+}
+
+/// A silent validator may be paused, so it is not counted on to have staged anything since its last report.
+#[derive(Clone, Copy)]
+struct Unheard<'a> {
+    /// The steps that are left of those that it reported.
+    reserve: u32,
+    /// What this node could take with nothing staged, and the percent of that speed at which it converts.
+    unstaged: &'a Capacity,
+    percent: u64,
 }
 
 #[derive(PartialEq)]
@@ -101,6 +119,8 @@ impl Peers {
             own: Report { height: 0, time_ms: 0, capacity: Capacity::default() },
             own_staged: Staged { steps: 0, rate: u32::MAX },
             full_floor: 0,
+            unstaged: Capacity::default(),
+            parent_steps: None,
             others: validators
                 .filter(|key| Some(*key) != identity)
                 .map(|key| (key, Peer::default()))
@@ -126,6 +146,12 @@ impl Peers {
     /// Keeps how many steps this node converts in the floor's time.
     pub fn set_full_floor(&mut self, steps: u32) {
         self.full_floor = steps;
+    }
+
+    /// Keeps what this node could take with nothing staged. `parent_steps` are those of the block before, unless
+    /// what was staged for that one is of no use in this one.
+    pub fn set_unstaged(&mut self, unstaged: Capacity, parent_steps: Option<u32>) {
+        (self.unstaged, self.parent_steps) = (unstaged, parent_steps);
     }
 
     /// This node's last report.
@@ -161,8 +187,8 @@ impl Peers {
         self.current().map(|(key, staged)| (key, staged.steps)).collect()
     }
 
-    /// The steps that the bound on liars lets a leader take whatever this node reports, going by what the others
-    /// have staged. It is zero while they are within the floor, which needs no staging.
+    /// The steps that this node stages before all else, going by what the others have staged. It would hold the sweep
+    /// up with fewer, and a leader of 0.5.0 takes so many whatever it reports. It is zero while they are within the floor.
     pub fn owed(&self) -> u32 {
         let mut steps = Vec::from_iter(self.current().map(|(_, staged)| staged.steps.min(staged.rate)));
         steps.sort_unstable();
@@ -182,7 +208,8 @@ impl Peers {
     /// What each validator can take in the block that this node last reported for. `all_stage` says that none can be 0.4.0.
     pub fn limits(&self, all_stage: bool) -> Limits<'_> {
         let (height, own, own_rate) = (self.own.height, &self.own.capacity, self.own_staged.rate);
-        let is_new = self.identity.and(self.first).is_some_and(|first| height < first + RECOVERY_BLOCKS);
+        let started_within =
+            |blocks| self.identity.and(self.first).is_some_and(|first| height < first + blocks);
         let is_shaken = self.stalled.is_some_and(|stalled| height < stalled + Height::from(STALL_BLOCKS));
         let trust = if is_shaken { DOUBT_PERCENT } else { 100 };
         let mut validators = vec![Limit {
@@ -191,44 +218,58 @@ impl Peers {
             percent: 100,
             rate: own_rate,
             basis: Basis::Reported,
+            unheard: None,
         }];
         for (key, peer) in &self.others {
-            let mut add = |capacity, percent: u64, rate, basis| {
+            let mut add = |capacity, percent: u64, rate, basis, unheard| {
                 validators.push(Limit {
                     identity: Some(*key),
                     capacity,
                     percent: percent * trust / 100,
                     rate,
                     basis,
+                    unheard,
                 })
             };
             let rate = peer.staged.map_or(u32::MAX, |it| it.rate);
             let is_remembered = peer.heard.is_some_and(|heard| height <= heard + MEMORY_BLOCKS);
+            let unheard = Some(self.unheard(peer));
             match &peer.report {
                 Some(report) if is_remembered && !all_stage && peer.staged.is_none() => {
-                    add(&report.capacity, 100, rate, Basis::ReportedUnstaged)
+                    add(&report.capacity, 100, rate, Basis::ReportedUnstaged, None)
                 }
-                Some(report) if report.height == height => add(&report.capacity, 100, rate, Basis::Reported),
+                Some(report) if report.height == height => {
+                    add(&report.capacity, 100, rate, Basis::Reported, None)
+                }
                 // Its last report is about other data, but how it compared with this node still holds.
                 report if is_remembered && (peer.calls_percent.is_some() || rate == 0) => {
-                    let percent = peer.calls_percent.unwrap_or(100);
-                    let rate_percent = if rate == 0 { 0 } else { peer.rate_percent.unwrap_or(percent) };
-                    add(
-                        own,
-                        percent.min(100) * SILENT_PERCENT / 100,
-                        part(own_rate, rate_percent),
-                        Basis::Assumed,
-                    );
+                    let percent = peer.calls_percent.unwrap_or(100).min(100) * SILENT_PERCENT / 100;
+                    add(own, percent, rate, Basis::Assumed, unheard);
                     // One that has just slowed down is the one that reports late.
                     if let Some(late) = report.as_ref().filter(|it| it.height == height - 1) {
-                        add(&late.capacity, 100, rate, Basis::Assumed);
+                        add(&late.capacity, 100, rate, Basis::Assumed, None);
                     }
                 }
-                _ if is_new => add(&NOTHING, 100, 0, Basis::Assumed),
+                _ if started_within(RECOVERY_BLOCKS) => add(&NOTHING, 100, 0, Basis::Assumed, unheard),
+                _ if is_remembered || started_within(MEMORY_BLOCKS) => {
+                    add(own, 100, 0, Basis::Assumed, unheard)
+                }
                 _ => {}
             }
         }
-        Limits { validators, faults: faults(self.others.len() + 1), full_floor: self.full_floor }
+        let (full_floor, unstaged) = (self.full_floor, &self.unstaged);
+        Limits { validators, faults: faults(self.others.len() + 1), full_floor, unstaged }
+    }
+
+    fn unheard(&self, peer: &Peer) -> Unheard<'_> {
+        let is_recent = peer.report.as_ref().is_some_and(|report| report.height == self.own.height - 1);
+        let left = peer.staged.filter(|_| is_recent).zip(self.parent_steps);
+        let percents = [peer.calls_percent, peer.rate_percent].into_iter().flatten();
+        Unheard {
+            reserve: left.map_or(0, |(staged, taken)| staged.steps.saturating_sub(taken)),
+            unstaged: &self.unstaged,
+            percent: percents.min().unwrap_or(100 / u64::from(CALLS_BOUND)).min(100) * SILENT_PERCENT / 100,
+        }
     }
 }
 
@@ -245,8 +286,9 @@ impl Peer {
         if report.height >= own.height || self.heard == Some(own.height) {
             self.heard = Some(own.height);
             self.calls_percent = percent(report.capacity.transactions, own.capacity.transactions);
-            let rate = self.staged.map(|it| it.rate).filter(|&rate| rate.max(own_staged.rate) < u32::MAX);
-            self.rate_percent = rate.and_then(|rate| percent(rate, own_staged.rate));
+            let is_timed = |rate: &u32| *rate > 0 && own_staged.rate.max(*rate) < u32::MAX;
+            let rate = self.staged.map(|it| it.rate).filter(is_timed);
+            self.rate_percent = rate.and_then(|rate| percent(rate, own_staged.rate)).or(self.rate_percent);
         }
     }
 }
@@ -297,9 +339,17 @@ impl Limits<'_> {
         self.validators.iter().map(|it| it.calls(steps)).min().unwrap_or(0)
     }
 
+    /// The steps that the slowest validator within the bound sweeps in its budget, if it has staged none.
+    fn harmless_steps(&self, calls: u32) -> u32 {
+        let own = self.validators[0].capacity.transactions;
+        let trusted = self.trusted(|it| it.capacity.transactions).min(own);
+        let percent = (u64::from(trusted) * 100).checked_div(u64::from(own) * u64::from(CALLS_BOUND));
+        doubted_steps(self.unstaged, percent.unwrap_or(0), calls)
+    }
+
     /// Fast validators pile up staged steps, so the bound goes by what they stage in a slot.
     fn steps(&self, calls: u32, bound: u32) -> u32 {
-        let least = self.trusted(|it| it.steps(calls).min(it.rate)) / bound;
+        let least = (self.trusted(|it| it.steps(calls).min(it.rate)) / bound).min(self.harmless_steps(calls));
         // Under a ceiling or at the end, reports stop short of the floor. It is the floor that may be cut, and not they.
         let least = least.max(self.full_floor.div_ceil(bound));
         let heeded = |(index, it): (usize, &Limit<'_>)| {
@@ -322,17 +372,27 @@ impl Limit<'_> {
         part(self.capacity.beside(steps), self.percent)
     }
 
-    /// A slower machine takes longer over the calls too.
     fn steps(&self, calls: u32) -> u32 {
-        let calls = (u64::from(calls) * 100 / self.percent.max(1)).try_into().unwrap_or(u32::MAX);
-        let steps = part(self.capacity.steps(calls), self.percent);
         if self.basis != Basis::Assumed {
-            return steps;
+            return scaled_steps(self.capacity, self.percent, calls);
         }
-        // The floor is not discounted, since payments may be waiting for those steps.
-        let floor = part(self.capacity.floor, self.percent);
-        part(steps, DOUBT_PERCENT).max(floor).min(part(self.rate, DOUBT_PERCENT))
+        let steps = doubted_steps(self.capacity, self.percent, calls);
+        self.unheard.map_or(steps, |Unheard { reserve, unstaged, percent }| {
+            steps.min(part(reserve, DOUBT_PERCENT)).max(doubted_steps(unstaged, percent, calls))
+        })
     }
+}
+
+/// The steps of a capacity at some percent of its speed. A slower machine takes longer over the calls too.
+fn scaled_steps(capacity: &Capacity, percent: u64, calls: u32) -> u32 {
+    let calls = (u64::from(calls) * 100 / percent.max(1)).try_into().unwrap_or(u32::MAX);
+    part(capacity.steps(calls), percent)
+}
+
+/// The part of those that is trusted. The floor is not discounted, since payments may be waiting for those steps.
+fn doubted_steps(capacity: &Capacity, percent: u64, calls: u32) -> u32 {
+    let steps = u64::from(scaled_steps(capacity, percent, calls)) * DOUBT_PERCENT / 100;
+    part(capacity.floor, percent).max(steps as u32)
 }
 
 /// That percent of a value, rounded up.
@@ -345,7 +405,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_validator_that_has_staged_nothing_owes_what_a_leader_may_take() {
+    fn a_validator_that_has_staged_nothing_owes_a_quarter_and_is_given_only_what_it_could_sweep() {
         let keys = [0, 1, 2, 3].map(|index| PublicKey([index; 32]));
         let owed_and_taken = |me: usize, staged: [u32; 4]| {
             let mut peers = Peers::new(Some(keys[me]), keys.into_iter());
@@ -356,6 +416,7 @@ mod tests {
             };
             peers.set_own(report(staged[me]), Staged { steps: staged[me], rate: 100 });
             peers.set_full_floor(3);
+            peers.set_unstaged(report(20).capacity, None);
             for (key, steps) in keys.into_iter().zip(staged) {
                 peers.hear(key, report(steps));
                 peers.hear_staged(key, Staged { steps, rate: 100 });
@@ -363,7 +424,7 @@ mod tests {
             (peers.owed(), peers.limits(true).plan(0, 0).steps)
         };
         for (staged, steps) in [([0, 40, 60, 60], 10), ([0, 900, 900, 900], 25)] {
-            assert_eq!((owed_and_taken(0, staged).0, owed_and_taken(3, staged).1), (steps, steps));
+            assert_eq!((owed_and_taken(0, staged).0, owed_and_taken(3, staged).1), (steps, 8));
         }
         // Neither the floor nor one liar draws it away from the giants.
         assert_eq!(owed_and_taken(0, [0, 12, 12, 12]).0, 0);
@@ -380,6 +441,6 @@ mod tests {
             peers.set_full_floor(full_floor);
             peers.limits(true).plan(0, 0).steps
         };
-        assert_eq!([steps(2, 3), steps(2, 16), steps(8, 16), steps(40, 16)], [1, 2, 4, 10]);
+        assert_eq!([steps(2, 3), steps(2, 16), steps(8, 16), steps(40, 16)], [1, 2, 4, 4]);
     }
 }

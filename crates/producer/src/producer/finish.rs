@@ -1,6 +1,6 @@
 //! Keeps what jobs give back.
 
-use super::{Producer, Running};
+use super::{Held, Producer, Running};
 use crate::{
     Answer, Disagreement, Output, Request, Work,
     job::{Ahead, Executed, Outcome},
@@ -9,7 +9,7 @@ use crate::{
 };
 use std::sync::Arc;
 use stepwise_engine::{Fault, State};
-use stepwise_types::{Block, Height};
+use stepwise_types::{Block, Header};
 
 impl Producer {
     pub(super) fn finish(&mut self, result: Result<Outcome, Fault>) {
@@ -21,7 +21,7 @@ impl Producer {
             (_, Ok(Outcome::Probed(probe))) => self.pace.calibrate(probe, self.is_cold),
             (_, Ok(Outcome::Drafted(ahead))) => self.put_back(ahead),
             (_, Ok(Outcome::Prepared(ahead, staged))) => {
-                self.report(ahead.draft.parent().height() + 1, &ahead.steps, staged);
+                self.report(ahead.draft.parent().header(), &ahead.steps, staged);
                 self.staging.iter_mut().filter(|_| staged == 0).for_each(Staging::found_empty);
                 if self.preparing.is_some_and(|it| it.parent == ahead.parent) {
                     self.stop_preparing(Answer::Prepared);
@@ -30,7 +30,9 @@ impl Producer {
             }
             (_, Ok(Outcome::Waits(ahead))) => {
                 let is_working = self.staging.as_ref().is_some_and(|staging| !staging.is_idle);
-                self.held = Some((self.held.map_or(self.now, |(since, _)| since), !is_working));
+                let (ticket, _) = *self.waiting.front().expect("the request has kept its place");
+                let since = self.held.map_or(self.now, |held| held.since);
+                self.held = Some(Held { ticket, since, may_look: !is_working });
                 self.put_back(ahead);
             }
             (Running::Building(ticket), Ok(Outcome::Built(ahead, executed, built))) => {
@@ -58,7 +60,7 @@ impl Producer {
 
     fn staged_piece(&mut self, piece: Piece) {
         let was_interrupted = self.background.take().expect("a staging job was out");
-        self.held = self.held.map(|(since, _)| (since, true));
+        self.held = self.held.map(|held| Held { may_look: true, ..held });
         if let (Some(staging), Some(state)) = (&mut self.staging, self.forks.committed()) {
             let fault = staging.finish(piece, was_interrupted, state.height(), self.params.block_time());
             self.outputs.extend(fault.map(Output::StagingFailed));
@@ -104,7 +106,7 @@ impl Producer {
         self.pace.observe(measured);
         (self.last_commit, self.last_run) = (Some((self.now, work.total())), Some(self.now));
         let staging = self.staging.as_mut().expect("a state is kept during its commit");
-        work.staging = staging.committed(&state);
+        work.staging = staging.committed(&state, &work);
         if state.system().open_migration().is_none() {
             self.held_by = None;
         } else if work.catching_up || !work.recovery.is_zero() {
@@ -113,12 +115,12 @@ impl Producer {
         self.outputs.push(Output::Committed { state, transactions: measured.transactions as usize, work });
     }
 
-    /// Says what this node can take in the block at `height`, and keeps that to compare others with.
-    fn report(&mut self, height: Height, steps: &[Step], staged_steps: u32) {
+    /// Says what this node can take in the child of `parent`, and keeps that to compare others with.
+    fn report(&mut self, parent: &Header, steps: &[Step], staged_steps: u32) {
         let idle = self.params.block_time().saturating_sub(self.last_commit.unwrap_or_default().1);
         let rate = self.staging.as_ref().map_or(u32::MAX, |it| it.rate(idle, self.params.step_weight));
         let staged = Staged { steps: staged_steps, rate };
-        let report = Report { height, time_ms: 0, capacity: self.pace.capacity(steps) };
+        let report = Report { height: parent.height + 1, time_ms: 0, capacity: self.pace.capacity(steps) };
         if self.peers.own() != &report {
             self.outputs.extend([Update::Staged(staged), Update::Report(report.clone())].map(Output::Say));
         }
@@ -128,5 +130,10 @@ impl Producer {
             .as_ref()
             .and_then(|it| it.steps_to_fill(self.pace.floor_time(), self.params.step_weight));
         self.peers.set_full_floor(full_floor.unwrap_or(0));
+        let unstaged = self.staging.as_ref().map(|it| it.unstaged(steps, self.params.budget()));
+        // New code and demands put other work first.
+        let goes_on = steps.first().is_some_and(|step| !step.is_enactment && !step.is_awaited);
+        let unstaged = self.pace.capacity(&unstaged.unwrap_or_default());
+        self.peers.set_unstaged(unstaged, goes_on.then_some(parent.sweep_steps));
     }
 }

@@ -31,8 +31,7 @@ pub struct Producer {
     running: Option<Running>,
     /// If a staging job is out, whether another job has run beside it.
     background: Option<bool>,
-    /// Since when the first request has waited for staging, and whether it may look again.
-    held: Option<(Duration, bool)>,
+    held: Option<Held>,
     is_cold: bool,
     needs_probe: bool,
     is_stopped: bool,
@@ -49,6 +48,15 @@ pub struct Producer {
 struct Preparing {
     ticket: Ticket,
     parent: Hash,
+}
+
+/// The first request, while it waits for staging.
+#[derive(Clone, Copy)]
+struct Held {
+    ticket: Ticket,
+    since: Duration,
+    /// Whether the stager may have done more since it last looked.
+    may_look: bool,
 }
 
 /// Which request, if any, gets the result of the running job.
@@ -201,6 +209,8 @@ impl Producer {
     }
 
     fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        // Its block may never run, and the next must not be charged for the wait.
+        self.held.take_if(|held| held.ticket == ticket);
         self.outputs.push(Output::Answer(ticket, answer));
     }
 }

@@ -19,7 +19,7 @@ impl Producer {
         } else if let Some(state) = self.committed().filter(|_| self.needs_probe) {
             self.start(Running::Aside, Task::Probe(state.clone(), self.now.as_nanos() as u64));
             self.needs_probe = false;
-        } else if self.held.is_some_and(|(_, may_look)| !may_look) && !self.is_stopped {
+        } else if self.held.is_some_and(|held| !held.may_look) && !self.is_stopped {
             return false;
         } else if let Some((ticket, request)) = self.waiting.pop_front() {
             match request {
@@ -104,11 +104,15 @@ impl Producer {
         let (header, calls) = (&block.header, block.body.transactions.len() as u32);
         let limits = self.limits(ahead.draft.parent()).filter(|_| header.sweep_steps > 0);
         self.held_by = limits.and_then(|limits| limits.held_by(calls));
-        let may_wait = self.staging.as_ref().is_some_and(|it| it.goes_before(header.height));
+        let longest_sweep =
+            self.staging.as_ref().and_then(|it| it.longest_sweep(header.height, self.params.budget()));
         let is_final = matches!(request, Request::Commit { .. });
         self.waiting.push_front((ticket, request));
-        let waited = self.held.map_or(Duration::ZERO, |(since, _)| self.now.saturating_sub(since));
-        self.start(Running::Executing(block.clone(), waited), Task::Run { ahead, block, is_final, may_wait });
+        let waited = self.held.map_or(Duration::ZERO, |held| self.now.saturating_sub(held.since));
+        self.start(
+            Running::Executing(block.clone(), waited),
+            Task::Run { ahead, block, is_final, longest_sweep },
+        );
     }
 
     fn commit(&mut self, ticket: Ticket, block: Arc<Block>, seal: Option<Seal>, catching_up: bool) {

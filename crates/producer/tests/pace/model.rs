@@ -22,7 +22,7 @@ pub enum Role {
     Honest,
     /// Its report comes after the leader has chosen.
     Late,
-    /// It reports nothing, and runs each block later, a fifth more slowly and once it has staged it.
+    /// It reports nothing, and runs each block later, a fifth more slowly and with no time to stage more.
     Away,
     /// The same, and it says that it is replaying.
     Replaying,
@@ -75,6 +75,8 @@ pub struct Network {
     pub lag: u64,
     pub is_enactment: bool,
     pub is_awaited: bool,
+    /// Those of the last block.
+    steps: u32,
     draws: u64,
 }
 
@@ -140,7 +142,7 @@ impl Machine {
         let idle = SLOT.saturating_sub(self.busy);
         let (own, each) =
             (idle.saturating_sub(self.time(self.admission_us * self.calls)), self.time(1000 * self.step_ms));
-        if self.stages() {
+        if self.stages() && !self.is_absent() {
             let steps = (1000 * own.as_nanos() / each.as_nanos()) as u32;
             self.staged = (self.staged + steps).min(1000 * LOOKAHEAD);
             self.rate.observe(steps.into(), Some(idle));
@@ -152,7 +154,7 @@ impl Machine {
     fn step(&self, index: u32, kind: Step) -> Step {
         let hard = self.hard.filter(|(from, ..)| index >= *from);
         let (ms, mib) = hard.map_or((self.step_ms, self.step_mib), |(_, ms, mib)| (ms, mib));
-        let is_staged = self.stages() && (index < self.staged / 1000 || self.is_absent());
+        let is_staged = self.stages() && index < self.staged / 1000;
         let (micros, mib) = if is_staged { (self.adopt_us, 0) } else { (1000 * ms, mib) };
         Step { time: self.time(micros), bytes: u64::from(mib) << 20, is_adopted: is_staged, ..kind }
     }
@@ -161,7 +163,8 @@ impl Machine {
         matches!(self.role, Role::Away | Role::Replaying)
     }
 
-    fn capacity(&self, kind: Step) -> Capacity {
+    /// What it can take, and what it could with nothing staged.
+    fn capacities(&self, kind: Step) -> (Capacity, Capacity) {
         let mut done = Vec::new();
         while done.len() < ALLOWANCE {
             let is_waiting = self.stages() && done.len() as u32 >= self.staged / 1000;
@@ -170,7 +173,9 @@ impl Machine {
             }
             done.push(self.step(done.len() as u32, kind));
         }
-        self.pace.capacity(&done)
+        let bare = Self { adopt_us: 0, ..self.clone() };
+        let unstaged = Vec::from_iter((0..done.len() as u32).map(|index| bare.step(index, kind)));
+        (self.pace.capacity(&done), self.pace.capacity(&unstaged))
     }
 
     fn execution(&self, calls: u32) -> Duration {
@@ -223,6 +228,7 @@ impl Network {
             lag: 0,
             is_enactment: false,
             is_awaited: false,
+            steps: 0,
             draws: 0,
         }
     }
@@ -246,7 +252,8 @@ impl Network {
         for index in leader_first {
             let machine = &mut self.machines[index];
             let rate = machine.stage();
-            let (capacity, staged) = (machine.capacity(kind), Staged { steps: machine.staged / 1000, rate });
+            let (capacity, unstaged) = machine.capacities(kind);
+            let staged = Staged { steps: machine.staged / 1000, rate };
             let lie = |most: u32, steps| {
                 let capacity = Capacity { transactions: most, floor: most, beside_step: vec![most; steps] };
                 (Some(capacity), Some(Staged { steps: most, rate: most }))
@@ -255,6 +262,7 @@ impl Network {
             let (capacity, staged) = match machine.role {
                 _ if index == self.leader => {
                     self.peers.set_own(report(capacity), staged);
+                    self.peers.set_unstaged(unstaged, Some(self.steps));
                     continue;
                 }
                 Role::Late => {
@@ -282,6 +290,8 @@ impl Network {
             self.peers.hear_staged(key(index), staged);
             self.peers.hear(key(index), report);
         }
+
+        self.steps = plan.steps;
 
         let mut draw = || {
             self.draws += 1;

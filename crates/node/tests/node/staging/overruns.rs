@@ -1,4 +1,4 @@
-//! Faults and lies after which a block passes the budget. Each test is expected to fail.
+//! Faults and lies that could make a block pass the budget.
 
 use super::{ALL, migrate, works};
 use crate::cluster::{BLOCK_TIME, Cluster};
@@ -15,8 +15,7 @@ async fn longest_block(cluster: &Cluster, from: Height) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "known issue: short-pause-in-fold")]
-fn known_issue_a_validator_that_was_paused_for_under_three_blocks_keeps_its_budget() {
+fn a_validator_that_was_paused_for_under_three_blocks_keeps_its_budget() {
     migrate([100; 4], async |cluster, enactment| {
         let budget = cluster.genesis.params.budget();
         assert!(longest_block(cluster, enactment).await <= budget);
@@ -26,13 +25,12 @@ fn known_issue_a_validator_that_was_paused_for_under_three_blocks_keeps_its_budg
         cluster.pass(BLOCK_TIME * 8 / 3).await;
         cluster.sites[3].machine.set_paused(false);
         let longest = longest_block(cluster, enactment).await;
-        assert!(longest <= budget, "known issue: short-pause-in-fold: {longest:?} of {budget:?}");
+        assert!(longest <= budget, "{longest:?} of {budget:?}");
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: staged-damage")]
-fn known_issue_a_validator_whose_staged_files_are_touched_just_before_a_block_keeps_its_budget() {
+fn a_validator_whose_staged_files_are_touched_just_before_a_block_keeps_its_budget() {
     migrate([100; 4], async |cluster, enactment| {
         let (budget, disk) = (cluster.genesis.params.budget(), &cluster.sites[3].folders.state);
         assert!(longest_block(cluster, enactment).await <= budget);
@@ -49,7 +47,7 @@ fn known_issue_a_validator_whose_staged_files_are_touched_just_before_a_block_ke
             }
         }
         let longest = longest_block(cluster, enactment).await;
-        assert!(longest <= budget, "known issue: staged-damage: {longest:?} of {budget:?}");
+        assert!(longest <= budget, "{longest:?} of {budget:?}");
     });
 }
 
