@@ -86,13 +86,17 @@ impl Cluster {
     }
 
     /// A machine counts as hit from a fault until some blocks after it has caught up.
-    fn follow_hits(&self, number: usize) {
-        let (site, latest) = (&self.sites[number], self.world.latest.borrow().height());
+    fn follow_hits(&mut self, number: usize) {
+        let (is_hit, latest) = (self.is_hit(number), self.world.latest.borrow().height());
+        let site = &mut self.sites[number];
         let until = &mut self.world.hit_until.lock()[number];
-        if self.is_hit(number) || site.is_halted() {
+        if is_hit || site.is_halted() {
             *until = Height::MAX;
         } else if *until == Height::MAX && site.height >= latest && site.node(&self.world).is_some() {
             *until = latest + RECOVERY_BLOCKS;
+        }
+        if *until < Height::MAX {
+            site.last_level = latest;
         }
     }
 

@@ -26,6 +26,6 @@ mod world;
 
 pub use books::{Books, Call, Question};
 pub use clock::SimulatedTime;
-pub use record::{Answer, Counts, Final, Record, Said, Spent, Stop};
+pub use record::{Answer, Counts, Excuse, Final, Record, Said, Spent, Stop};
 pub use scenario::Scenario;
 pub use seeds::{Summary, run_seeds, simulate};

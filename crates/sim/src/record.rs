@@ -92,8 +92,34 @@ pub struct Spent {
     pub height: Height,
     /// The time, by its own report.
     pub work: Work,
-    /// Whether it was under a fault, or had caught up from one within the last ten blocks.
-    pub was_hit: bool,
+    /// Why the block may pass the budget, if it may.
+    pub excuse: Option<Excuse>,
+}
+
+/// Why no leader could have made a block fit a validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Excuse {
+    /// The block was sized for what it had staged, and it has lost that since.
+    LostStaging,
+    /// It had been away for so long that leaders counted it as gone.
+    LongAbsence,
+}
+
+impl Excuse {
+    /// The name under which a summary counts the overruns that it excused.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::LostStaging => "overruns excused by lost staging",
+            Self::LongAbsence => "overruns excused by a long absence",
+        }
+    }
+}
+
+impl Spent {
+    /// All of the time, with the wait for staging.
+    pub fn time(&self) -> Duration {
+        self.work.total() + self.work.recovery
+    }
 }
 
 /// A node's word to a client, other than a refusal to answer at all.

@@ -1,7 +1,7 @@
 //! One machine: its disks, and the process that runs on them.
 
 use crate::{
-    Spent, Stop,
+    Excuse, Spent, Stop,
     liars::{self, Forger},
     modules,
     scenario::Character,
@@ -24,6 +24,7 @@ use stepwise_host::{
     sim::{DiskImage, Machine},
 };
 use stepwise_node::{Halt, Health, Node, Role, Storage, Unavailable, Upstream, Validator};
+use stepwise_producer::pace::MEMORY_BLOCKS;
 use stepwise_state::MemDisk;
 use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
 use tracing::Instrument;
@@ -79,6 +80,10 @@ pub struct Site {
     pub has_voted: bool,
     /// What its home knows about itself. Any other disk that is put back passes for the original.
     pub provenance: Provenance,
+    /// The last block that may have been sized for staged work which it has lost.
+    lost_to: Height,
+    /// The chain's height when it last had no fault and was level.
+    pub last_level: Height,
     /// The last block whose time this process has reported.
     accounted: Height,
     halt: Option<Halt>,
@@ -110,6 +115,8 @@ impl Site {
             sealed: 0,
             has_voted: false,
             provenance: Provenance::Original,
+            lost_to: 0,
+            last_level: 0,
             accounted: 0,
             halt: None,
             has_ended: Arc::default(),
@@ -183,12 +190,19 @@ impl Site {
 
     /// Ends the process. What it wrote without syncing stays in the page cache.
     pub async fn kill(&mut self, world: &World) {
-        self.observe(world);
+        if self.observe(world).is_some() {
+            self.lose_staging(world);
+        }
         world.processes.lock()[self.number] = None;
         self.machine.crash().await;
         world.hit_until.lock()[self.number] = Height::MAX;
         (self.halt, self.panics, self.accounted) = (None, 0, 0);
         self.has_ended.store(false, Ordering::Relaxed);
+    }
+
+    /// It may have reported for the block after the highest, and leaders go by a report for one more.
+    pub fn lose_staging(&mut self, world: &World) {
+        self.lost_to = *world.proposed.lock() + 2;
     }
 
     /// Ends the process, and loses some of what it had not synced.
@@ -256,13 +270,23 @@ impl Site {
     fn account(&mut self, world: &World, node: &Node) {
         for height in self.accounted + 1..=self.height {
             let Some(work) = node.work(height) else { continue };
-            let was_hit = world.is_hit(self.number, height);
+            let spent = Spent { site: self.number, height, work, excuse: self.excuse(height) };
             self.accounted = height;
-            if !was_hit && !work.sweep.is_zero() {
-                world.count("sweeps timed on spared validators");
+            match spent.excuse {
+                Some(excuse) if spent.time() > world.scenario.params.budget() => world.count(excuse.name()),
+                None if !work.sweep.is_zero() => world.count(match world.is_hit(self.number, height) {
+                    true => "sweeps timed on validators after a fault",
+                    false => "sweeps timed on spared validators",
+                }),
+                _ => {}
             }
-            world.record.lock().spent.push(Spent { site: self.number, height, work, was_hit });
+            world.record.lock().spent.push(spent);
         }
+    }
+
+    fn excuse(&self, height: Height) -> Option<Excuse> {
+        let lost = (height <= self.lost_to).then_some(Excuse::LostStaging);
+        lost.or((height > self.last_level + MEMORY_BLOCKS).then_some(Excuse::LongAbsence))
     }
 }
 

@@ -32,6 +32,8 @@ impl App for Watched {
         let built = self.node.propose(ancestors, parent).inspect(move |block| {
             if let Some(Block { header, .. }) = block {
                 self.world.count("proposals");
+                let mut proposed = self.world.proposed.lock();
+                *proposed = header.height.max(*proposed);
                 self.world
                     .record
                     .lock()

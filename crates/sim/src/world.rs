@@ -31,6 +31,8 @@ pub struct World {
     pub slowness: Mutex<Vec<Duration>>,
     /// The last height at which each machine counts as hit by a fault. It is open until the machine has caught up.
     pub hit_until: Mutex<Vec<Height>>,
+    /// The highest block that any leader has built.
+    pub proposed: Mutex<Height>,
     pub record: Mutex<Record>,
     random: Mutex<ChaCha8Rng>,
     began: Duration,
@@ -43,6 +45,7 @@ impl World {
             processes: Mutex::new(vec![None; scenario.cast.len()]),
             slowness: Mutex::new(vec![Duration::ZERO; scenario.cast.len()]),
             hit_until: Mutex::new(vec![0; scenario.cast.len()]),
+            proposed: Mutex::new(0),
             record: Mutex::new(Record::new(scenario.clone(), founding.state.clone(), founding.books.clone())),
             random: Mutex::new(random),
             began: host.elapsed(),

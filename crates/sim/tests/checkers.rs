@@ -184,10 +184,10 @@ fn a_wrong_root_after_the_migration_that_comes_before_a_fold() {
 }
 
 #[test]
-fn a_spared_validator_that_passes_its_budget_or_claims_to_recover() {
+fn a_validator_with_no_excuse_that_passes_its_budget_or_claims_to_recover() {
     let budget = RECORD.first.params().budget();
     fn spared(record: &mut Record) -> &mut Work {
-        &mut record.spent.iter_mut().find(|spent| !spent.was_hit).unwrap().work
+        &mut record.spent.iter_mut().find(|spent| spent.excuse.is_none()).unwrap().work
     }
     catches("budget", |record| spared(record).sweep += budget);
     catches("budget", |record| spared(record).recovery += budget);

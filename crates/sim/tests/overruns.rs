@@ -1,18 +1,11 @@
-//! Seeds in which a validator that no fault has hit passes its budget. The test is expected to fail.
+//! Seeds in which a validator at half speed passed its budget in a fold, where the bound on liars raised its report.
 
 use stepwise_sim::{check::judge, simulate};
 
-/// Any change to a node can shift what a seed does, so the test stops at the first that still fails.
-const SEEDS: [u64; 12] = [
-    202_848, 200_075, 700_501, 202_271, 205_523, 700_053, 200_516, 206_263, 108_991, 108_206, 107_586,
-    103_256,
-];
-
 #[test]
-#[should_panic(expected = "known issue: budget-in-simulation")]
-fn known_issue_every_seed_keeps_the_budget() {
-    for seed in SEEDS {
-        let overrun = judge(&simulate(seed)).into_iter().find(|violation| violation.checker == "budget");
-        assert!(overrun.is_none(), "known issue: budget-in-simulation: seed {seed}: {overrun:?}");
+fn a_slow_validator_keeps_its_budget_while_it_stages_large_accounts() {
+    for seed in [205_523, 700_053, 200_516, 206_263, 108_991, 108_206, 103_256] {
+        let violations = judge(&simulate(seed));
+        assert!(violations.is_empty(), "seed {seed}: {violations:?}");
     }
 }

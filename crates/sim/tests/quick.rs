@@ -10,7 +10,11 @@ fn a_few_seeds_keep_every_promise() {
     // A lie that no longer fits the node's messages would otherwise vanish unseen.
     let lies = ["false sync answers", "false pace reports", "wrong roots"];
     let events = ["state syncs", "halts", "folds", "demands", "new epochs"];
-    let paced = ["sweeps timed on spared validators", "sweeps held by the pace"];
+    let paced = [
+        "sweeps timed on spared validators",
+        "sweeps timed on validators after a fault",
+        "sweeps held by the pace",
+    ];
     for event in lies.into_iter().chain(events).chain(paced) {
         assert!(summary.counts.get(event).is_some_and(|&count| count > 0), "no {event} in {summary}");
     }
