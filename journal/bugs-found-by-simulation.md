@@ -16,7 +16,7 @@ bug should also have a test that sets it up on purpose.
 | 944 of the same | A block took one step where two were left, and both fitted a quarter of the floor | The bound for an unheard validator was a quarter of what the migration had left | It is at least a quarter of the floor. `an_unheard_validator_cuts_the_last_steps_only_to_a_quarter_of_the_floor` |
 | 11, at 1c021ee | A returning validator waited 20 s for a block, and later swept unstaged steps past its budget | A fold's census went before all staging, in pieces that could weigh hundreds of steps | A piece weighs about a step, and after H it takes turns with staging. The seed is in the quick set |
 | 1313 of 300, at 410ed66 | A returning validator waited 38 s for one step | After a repair nothing counts as staged until the parked items are done, so the block waited until the stager had run out of work | Such a block does not wait. `no_block_waits_for_parked_items_to_be_staged` |
-| 1373 of the same. **Open** | A validator at half speed took 368 ms of 333, five blocks into a fold | It swept two steps unstaged, where a step is a sixth of the budget. Probably it was still staging a giant that the others had finished | [Partly fixed](#a-slow-validator-in-a-fold). This seed was not replayed |
+| 1373 of the same | A validator at half speed took 368 ms of 333, five blocks into a fold | It swept two steps unstaged, where a step is a sixth of the budget. Probably it was still staging a giant that the others had finished | [Partly fixed](#a-slow-validator-in-a-fold). This seed was not replayed |
 | 104468, 105509, 106494 and 107489 of 10,000, at 8b97e4d | A block took no step | Its leader's staged files were damaged after it had adopted them. It rightly dropped those steps, but ran none in their place | It runs the floor again. `a_leader_whose_staged_files_are_lost_after_it_adopted_them_still_takes_a_step` |
 | 105799 of the same | A block took one step, where two fitted a quarter of the floor | A floor of 4.9 steps was rounded down to 4 before it was quartered | It is rounded up. `a_quarter_of_the_floors_steps_takes_a_quarter_of_its_time` |
 | 102825 of the same | The chain stops for good, with every node at height 0 | The simulator's fault. It resets all validators but one that holds the last block, and spared one whose state sync had not ended. No whole state was left | It spares only a node with a whole state. No checker changed |
@@ -36,10 +36,10 @@ In seeds 102603 and 109508 the others had 30 or more steps staged, and the slow 
 its report to a quarter of their rate, and it swept those steps in the block. A stager does giants and the census first, and the slow one ends them last.
 
 Now each node works out that bound from its peers' reports, and stages so many steps before giants and the census. The tests are
-`owed_steps_go_before_a_giant_and_no_others` and `a_validator_that_has_staged_nothing_owes_what_a_leader_may_take`. With that change alone on 8b97e4d, 21 of the
+`owed_steps_go_before_a_giant_and_no_others` and `a_validator_that_has_staged_nothing_owes_a_quarter_and_is_given_only_what_it_could_sweep`. With that change alone on 8b97e4d, 21 of the
 35 pass. The change also shifts a run's timing, so some may pass by chance. Neither the rate on new seeds nor a fold's speed on a cluster was measured with it.
 
-These 14 still fail, and are **open**:
+These 14 still failed, until [the bound itself was changed](budget-in-simulation.md):
 
 | Seeds | What is known |
 |---|---|

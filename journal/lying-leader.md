@@ -1,9 +1,26 @@
-# A lying leader forces overruns in its turns (open)
+# A lying leader forced overruns in its turns (open in part)
 
 Found by the simulation, where blocks that claimed too many steps stopped the chain for 56 s.
 
-**Cause.** A block may take all the steps that the rules allow, whatever validators have reported, and none refuses it, since their verdicts would differ. One that claims more is run to that limit before it is refused.
+**Cause.** A block could take all the steps that the rules allow, whatever validators had reported. All voted to notarize it on a shard alone, and then had to run it, since verdicts on a notarized block must agree.
+One that claimed more was run to that limit before it was refused.
 
-**Not fixed.** No attempt was made in this change.
+**Fix.** The vote to notarize is the one vote that may differ between honest validators. In a migration it now waits for the rebuilt block. A validator casts it, and starts to run the block, only if the steps are within its report,
+or are staged but for as many as it can sweep in its budget. Otherwise it runs the block only once a quorum has notarized it. No block's validity changes, so this protects chains on every protocol.
 
-**Tests.** `known_issue_a_block_that_ignores_the_reports_is_judged_within_the_budget` and `known_issue_a_block_that_claims_too_many_steps_is_refused_within_the_budget` in `crates/node/tests/node/staging/overruns.rs`, expected to fail. On modelled costs the verdicts take about three and two times the budget.
+A validator that cannot tell, as just after a start, votes as before. So does one that has found the blocks of f + 1 leaders too heavy at one height: one of those was honest, and the chain may need its vote.
+
+| Other option | Verdict |
+|---|---|
+| Refuse the block after it is notarized | If some accept it and some refuse, the view can neither be finalized nor skipped |
+| A rule of protocol 3 that bounds steps by those of recent blocks | What is staged falls to nothing in one block, as at a demand or a repair. And a migration would take many blocks to reach its pace |
+| A rule that a block carries signed reports | With a quorum's reports it gives what the withheld vote gives. With everybody's, one dead validator holds a migration down for good |
+
+**Tests.** `a_block_that_ignores_the_reports_costs_no_validator_its_budget` and `a_block_that_claims_too_many_steps_costs_no_validator_its_budget`. They have a lying leader in real consensus, and count all that the others sweep, also for blocks that never become final.
+They replace two tests that handed the block straight to a node's verdict, which is the step after notarization.
+
+**Cost.** In a migration, the first vote comes one message later, plus the time to rebuild the block. That was not measured on a wide network. A liar's view ends by its timeout, as a silent leader's can.
+
+**What remains.** Faster validators pile up staged steps while they wait for a slow one. With the liar they make a quorum, and the slowest f then run a block that is too heavy for them.
+To the others this looks the same as an honest leader that counts those f as gone, which they must accept. `known_issue_a_lying_leaders_block_that_a_quorum_can_take_fits_the_slowest_validator` shows it, and is expected to fail.
+A liar's calls are bounded only by the block weight.

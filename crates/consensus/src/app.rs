@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
 use std::sync::Arc;
-use stepwise_types::{Block, Hash, Seal};
+use stepwise_types::{Block, Hash, Header, Seal};
 
 /// Builds, checks and applies blocks. Any of the futures may be dropped before it ends.
 ///
@@ -11,6 +11,18 @@ pub trait App: Send + Sync + 'static {
     /// Builds and executes a child of the header whose hash is `parent`, and returns it at its slot.
     /// `None` gives up the view at once. The leader is not asked to verify its own block.
     fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>>;
+
+    /// Whether the next proposal may be too heavy to run. The vote to notarize then waits for the whole block, and
+    /// for [`Self::can_take`]. It must not block.
+    fn screens(&self) -> bool {
+        false
+    }
+
+    /// Whether this node would run a proposal in its budget, as far as it can tell at once. Nodes may differ.
+    /// After `false` it is asked to verify the block only if the others notarize it.
+    fn can_take<'a>(&'a self, _header: &'a Header) -> BoxFuture<'a, bool> {
+        Box::pin(async { true })
+    }
 
     /// Executes a block, whose height and parent hash are already checked. The validator votes to
     /// finalize it only after `true`. `false` must mean invalid for ever and on every node, so stay

@@ -28,4 +28,5 @@ pub use event::{Answer, Built, Disagreement, Event, Late, Offer, Output, Request
 pub use job::{Done, Job};
 pub use machine::{Commit, Effort, GiveWay, Machine};
 pub use producer::Producer;
+pub use staging::is_migrating;
 pub use work::Work;

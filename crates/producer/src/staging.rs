@@ -78,8 +78,16 @@ impl Staging {
 
     /// How long a block may sweep by itself. If its steps would take longer, it waits until they are staged.
     pub fn longest_sweep(&self, height: Height, budget: Duration) -> Option<Duration> {
-        let room = budget.saturating_sub(self.beside_sweep.unwrap_or(budget / 2));
-        (height <= self.recovering_to && !self.is_idle).then_some(room)
+        (height <= self.recovering_to && !self.is_idle).then(|| self.room(budget))
+    }
+
+    /// The steps that a block could sweep by itself in the budget, if any piece shows it.
+    pub fn steps_within(&self, budget: Duration, step_weight: u64) -> Option<u64> {
+        Some(self.rate.weight_in(self.room(budget))? / step_weight)
+    }
+
+    fn room(&self, budget: Duration) -> Duration {
+        budget.saturating_sub(self.beside_sweep.unwrap_or(budget / 2))
     }
 
     /// Notes that a block's draft has found nothing staged. An idle stager does not know that its files were damaged.
@@ -150,7 +158,7 @@ fn steps_to_fill(rate: &Rate, time: Duration, step_weight: u64) -> Option<u32> {
 }
 
 /// Whether the next block may sweep.
-fn is_migrating(state: &State) -> bool {
+pub fn is_migrating(state: &State) -> bool {
     let system = state.system();
     system.open_migration().is_some()
         || system.pending.as_ref().is_some_and(|it| it.upgrade.height == state.height() + 1)

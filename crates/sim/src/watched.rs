@@ -4,7 +4,7 @@ use crate::world::World;
 use futures::{FutureExt, future::BoxFuture};
 use std::sync::Arc;
 use stepwise_consensus::{Ancestors, App};
-use stepwise_types::{Block, Hash, Seal};
+use stepwise_types::{Block, Hash, Header, Seal};
 
 pub struct Watched {
     pub world: Arc<World>,
@@ -42,6 +42,14 @@ impl App for Watched {
             }
         });
         self.late(built.boxed()).boxed()
+    }
+
+    fn screens(&self) -> bool {
+        self.node.screens()
+    }
+
+    fn can_take<'a>(&'a self, header: &'a Header) -> BoxFuture<'a, bool> {
+        self.node.can_take(header)
     }
 
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {

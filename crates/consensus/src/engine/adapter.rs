@@ -1,5 +1,6 @@
 //! Presents an [`App`] to the library.
 
+use super::screen::Screen;
 use crate::{
     Ancestors, App,
     protocol::{Envelope, Origin, Scheme},
@@ -16,6 +17,7 @@ use stepwise_types::{Block, Hash, Height};
 pub struct Adapter {
     pub app: Arc<dyn App>,
     pub shared: Arc<Shared>,
+    pub screen: Arc<Screen>,
     /// As in [`crate::Seat`].
     pub kept: Arc<[(Hash, Option<Arc<Block>>)]>,
 }
@@ -87,6 +89,7 @@ impl Application<Context> for Adapter {
             return false;
         }
         self.shared.pacer.stamped(origin.round.view().get(), block.header.time_ms);
+        self.screen.pass(&origin, envelope.inner(), self.kept_at(block.header.height).is_some()).await;
         self.app.verify(block, self.ancestors(parent, ancestry)).await
     }
 }

@@ -8,6 +8,7 @@ mod observer;
 mod outlet;
 mod relay;
 mod repair;
+mod screen;
 
 use crate::{
     App,
@@ -52,6 +53,7 @@ use observer::Observer;
 use outlet::{Inlet, Outlet};
 use relay::Relay;
 use repair::Repairs;
+use screen::{Screen, Screened};
 use std::{
     num::{NonZeroU64, NonZeroUsize},
     sync::Arc,
@@ -97,10 +99,12 @@ impl Parts {
         let (marshal_task, marshal) =
             self.start_marshal(&context, start, shards.clone(), channels.block_repair).await;
         let _ = ready.send(marshal.clone());
+        let screen = Arc::new(Screen::new(self.app.clone(), self.shared.clone()));
         let config = MarshaledConfig {
             application: Adapter {
                 app: self.app.clone(),
                 shared: self.shared.clone(),
+                screen: screen.clone(),
                 kept: self.kept.clone().into(),
             },
             marshal,
@@ -109,7 +113,7 @@ impl Parts {
             strategy: coder::coder(&context),
             epocher: Ending { base: self.shared.committee.base(), last_height: self.last_height.clone() },
         };
-        let automaton = Marshaled::new(context.child("app"), config);
+        let automaton = Screened { inner: Marshaled::new(context.child("app"), config), screen };
         let channels = [channels.votes, channels.certificates, channels.certificate_repair];
         let simplex_task =
             context.child("simplex").spawn(|context| self.run_simplex(context, automaton, floor, channels));
@@ -248,7 +252,7 @@ impl Parts {
     async fn run_simplex(
         self,
         context: Context,
-        automaton: Automaton,
+        automaton: Screened,
         floor: Floor<Scheme, Commitment>,
         [votes, certificates, repair]: [(Sender, Inbox); 3],
     ) {
@@ -264,8 +268,8 @@ impl Parts {
             elector: RoundRobin::<Sha256>::default(),
             blocker: self.oracle,
             automaton: automaton.clone(),
-            relay: automaton.clone(),
-            reporter: Reporters::from((automaton, observer)),
+            relay: automaton.inner.clone(),
+            reporter: Reporters::from((automaton.inner, observer)),
             track_historical_votes: false,
             strategy: Sequential,
             partition: journal_partition(&self.prefix),

@@ -11,11 +11,14 @@ pub use reports::Staging;
 
 use crate::Node;
 use futures::{FutureExt, future::BoxFuture};
-use std::{future::pending, sync::Arc};
+use std::{
+    future::{pending, ready},
+    sync::Arc,
+};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_engine::State;
-use stepwise_producer::{Answer, Request};
-use stepwise_types::{Block, Hash, Height, Seal};
+use stepwise_producer::{Answer, Request, is_migrating};
+use stepwise_types::{Block, Hash, Header, Height, Seal};
 
 /// The ancestors that a node fetches to reach one that it has run. Past this it waits to catch up.
 const MAX_MISSING: usize = 64;
@@ -43,6 +46,17 @@ enum NoResult {
 impl App for Node {
     fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
         self.propose_in(None, ancestors, parent).boxed()
+    }
+
+    fn screens(&self) -> bool {
+        self.head.borrow().as_ref().is_some_and(|head| is_migrating(&head.state))
+    }
+
+    fn can_take<'a>(&'a self, header: &'a Header) -> BoxFuture<'a, bool> {
+        match self.producer(|producer| producer.doubt(header)) {
+            Some(can_take) => self.blocking(|_| can_take()).boxed(),
+            None => ready(true).boxed(),
+        }
     }
 
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
@@ -96,6 +110,14 @@ impl InEpoch {
 impl App for InEpoch {
     fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
         self.node.propose_in(Some(self.epoch), ancestors, parent).boxed()
+    }
+
+    fn screens(&self) -> bool {
+        self.node.screens()
+    }
+
+    fn can_take<'a>(&'a self, header: &'a Header) -> BoxFuture<'a, bool> {
+        self.node.can_take(header)
     }
 
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {

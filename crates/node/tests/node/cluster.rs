@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Data, Disks, Options, Request, Response, Snapshot, Source, SourceError};
-use stepwise_consensus::{Keys, Links, Network, Provenance, hooks};
+use stepwise_consensus::{App, Keys, Links, Network, Provenance, hooks};
 use stepwise_engine::{Runtimes, State, item};
 use stepwise_host::{
     Host,
@@ -126,9 +126,13 @@ pub struct Site {
     /// Birthmarks, which take the place of `provenance`.
     pub marks: Option<Arc<Marks>>,
     pub settings: Settings,
+    /// What stands between its next process and consensus.
+    pub wrap: Option<Wrap>,
     running: Arc<Mutex<Option<Node>>>,
     has_ended: Arc<Mutex<bool>>,
 }
+
+type Wrap = Arc<dyn Fn(Node, Arc<dyn App>) -> Arc<dyn App> + Send + Sync>;
 
 pub struct Cluster {
     pub sim: Sim,
@@ -236,6 +240,7 @@ impl Cluster {
             settings: Settings { upstream: vec![0, 1], ..Settings::default() },
             running: Arc::default(),
             has_ended: Arc::default(),
+            wrap: None,
         };
         self.sites.push(site);
         self.sites.len() - 1
@@ -286,10 +291,13 @@ impl Cluster {
         let role = match keys {
             Some(keys) => {
                 let (network, mut links) = self.connect(&host, index).await;
-                let network = match &site.marks {
+                let mut network = match &site.marks {
                     Some(marks) => network.with_provenance(marks.provenance()).with_birthmarks(marks.clone()),
                     None => network.with_provenance(site.provenance),
                 };
+                if let Some((wrap, node)) = site.wrap.clone().zip(Some(node.clone())) {
+                    hooks::wrap_app(&mut network, move |app| wrap(node.clone(), app));
+                }
                 let lost = self.lost.clone();
                 hooks::rewrite_sent(&mut links.transactions, move |message| {
                     let mut batch: Vec<(Height, Transaction)> = borsh::from_slice(&message).unwrap();

@@ -1,5 +1,6 @@
 //! A migration that is staged in the background, and adopted by blocks.
 
+mod liars;
 mod overruns;
 
 use crate::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
@@ -43,19 +44,20 @@ const STEP_WEIGHT: u64 = 300_000;
 /// Gives a node's work modelled costs, in percent of the usual. A usual machine needs a whole slot for the heaviest
 /// chunk that the rules allow, and a quarter of its budget for all else in a block.
 fn model(cluster: &Cluster, index: usize, percent: u32) {
+    cluster.node(index).model_costs(move |effort| cost(effort, percent));
+}
+
+fn cost(effort: Effort, percent: u32) -> Duration {
     let sweeping = |weight: u64| BLOCK_TIME * weight as u32 / (60 * STEP_WEIGHT as u32);
-    cluster.node(index).model_costs(move |effort| {
-        let time = match effort {
-            Effort::Staging { weight, .. } => sweeping(weight),
-            Effort::Step { unstaged_weight } => sweeping(unstaged_weight + STEP_WEIGHT / 25),
-            Effort::Signatures(calls)
-            | Effort::Calls(calls)
-            | Effort::Roots(calls)
-            | Effort::Probe(calls) => Duration::from_micros(20 * calls),
-            Effort::Commit { .. } => BLOCK_TIME / 12,
-        };
-        time * percent / 100
-    });
+    let time = match effort {
+        Effort::Staging { weight, .. } => sweeping(weight),
+        Effort::Step { unstaged_weight } => sweeping(unstaged_weight + STEP_WEIGHT / 25),
+        Effort::Signatures(calls) | Effort::Calls(calls) | Effort::Roots(calls) | Effort::Probe(calls) => {
+            Duration::from_micros(20 * calls)
+        }
+        Effort::Commit { .. } => BLOCK_TIME / 12,
+    };
+    time * percent / 100
 }
 
 /// Runs `test` just after H, on machines with these costs, and then finishes the migration. Gives its blocks.
@@ -292,7 +294,7 @@ fn neither_a_stall_of_the_chain_nor_falling_behind_excuses_a_slow_validator() {
     );
 }
 
-/// That is the worst that lying leaders can do. No validator refuses it, since their verdicts would differ.
+/// That is the worst that lying leaders can do. Once it is notarized no validator refuses it, since their verdicts would differ.
 #[test]
 fn the_heaviest_chunk_is_accepted_with_nothing_staged_and_takes_about_a_slot() {
     migrate([100; 4], async |cluster, _| {

@@ -12,7 +12,7 @@ use crate::{
 };
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 use stepwise_engine::State;
-use stepwise_types::{Block, Genesis, Hash, Height, Params, PublicKey};
+use stepwise_types::{Block, Genesis, Hash, Header, Height, Params, PublicKey};
 
 /// One node's forks, drafts, staging and pace.
 pub struct Producer {
@@ -163,6 +163,20 @@ impl Producer {
     /// Whether a block is too large for this node until it has warmed its caches.
     pub fn needs_warmth(&self, calls: usize) -> bool {
         self.is_cold && calls > self.pace.capacity(&[]).transactions as usize
+    }
+
+    /// If a proposal has more steps than this node has reported, a check that says whether they would fit its budget.
+    /// The check may block. A node that cannot tell has no doubt.
+    pub fn doubt(&self, header: &Header) -> Option<impl FnOnce() -> bool + Send + use<>> {
+        let (own, staging) = (self.peers.own(), self.staging.as_ref()?);
+        let reported = if own.height == header.height { own.capacity.steps(0) } else { 0 };
+        let steps = Some(header.sweep_steps).filter(|&steps| steps > reported.max(1))?;
+        let unstaged = staging.steps_within(self.params.budget(), self.params.step_weight)?;
+        let (stager, parent) = (staging.stager.clone(), self.state(&header.parent)?.clone());
+        Some(move || {
+            let staged = stager.staged(&parent);
+            staged.is_all || u64::from(steps.saturating_sub(staged.steps)) <= unstaged
+        })
     }
 
     /// The validator that limited the last block's steps, if one did.

@@ -1,11 +1,10 @@
-//! Faults and lies that could make a block pass the budget.
+//! Faults that could make a block pass the budget.
 
 use super::{ALL, migrate, works};
 use crate::cluster::{BLOCK_TIME, Cluster};
-use std::{sync::Arc, time::Duration};
-use stepwise_consensus::{Ancestors, App};
+use std::time::Duration;
 use stepwise_state::Disk;
-use stepwise_types::{Block, Height};
+use stepwise_types::Height;
 
 /// The longest that node 3 has spent on one block, from this height on. Waiting for its stager counts.
 async fn longest_block(cluster: &Cluster, from: Height) -> Duration {
@@ -49,35 +48,4 @@ fn a_validator_whose_staged_files_are_touched_just_before_a_block_keeps_its_budg
         let longest = longest_block(cluster, enactment).await;
         assert!(longest <= budget, "{longest:?} of {budget:?}");
     });
-}
-
-/// Shows node 3 a block with all the steps that the rules allow, and checks how long its verdict takes.
-fn judge_a_lying_leaders_block(spoil: impl FnOnce(&mut Block)) {
-    migrate([100; 4], async |cluster, _| {
-        let (node, parent) = (cluster.node(3), cluster.node(3).serving().unwrap());
-        let mut draft = parent.draft().unwrap();
-        while draft.can_step() {
-            draft.step().unwrap();
-        }
-        let time_ms = parent.header().time_ms + BLOCK_TIME.as_millis() as u64;
-        let mut block =
-            draft.propose(draft.steps(), time_ms, Vec::new(), Vec::new(), &|| true).unwrap().block;
-        spoil(&mut block);
-        let (start, budget) = (cluster.host().elapsed(), cluster.genesis.params.budget());
-        node.verify(Arc::new(block), Ancestors::from_blocks(Vec::new())).await;
-        let time = cluster.host().elapsed() - start;
-        assert!(time <= budget, "known issue: lying-leader: {time:?} of {budget:?}");
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue: lying-leader")]
-fn known_issue_a_block_that_ignores_the_reports_is_judged_within_the_budget() {
-    judge_a_lying_leaders_block(|_| {});
-}
-
-#[test]
-#[should_panic(expected = "known issue: lying-leader")]
-fn known_issue_a_block_that_claims_too_many_steps_is_refused_within_the_budget() {
-    judge_a_lying_leaders_block(|block| block.header.sweep_steps += 1);
 }
