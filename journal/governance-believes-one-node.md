@@ -16,3 +16,5 @@ Comparing each node's verdict, as `tx send` does, was the other way. A drafted m
 That test and the next replace two that scripted a single node's word as final.
 
 **Cost.** A command, `upgrade status` too, exits with 4 unless more than a third of its nodes answer, and refuses two nodes of different chains. It asks every node in each round. A node that drops a correction's calls delays them by 4 blocks.
+
+If no more nodes answer than it takes, a liar among them can still lower the height, and with it one that was given as `+N`. The command shows that height before it signs.

@@ -198,10 +198,10 @@ def test_a_cancellation_waits_for_the_present_unless_it_names_its_change_or_woul
     now = moment(net)
     late = now | {"/v1/upgrade": now["/v1/upgrade"] | {"height": net.chain()["pending"]["lock_height"] - 1}}
     for number, (shown, options, code) in enumerate(
-        [(now, [], 4), (now, ["--change=upgrade"], 0), (late, [], 0)]
+        [(now, ["--timeout=3s"], 4), (now, ["--change=upgrade"], 0), (late, [], 0)]
     ):
         with replaying([shown]) as node:
-            ended = net.upgrade("cancel", *options, f"--out=cancel{number}.json", "--timeout=5s", nodes=node)
+            ended = net.upgrade("cancel", *options, f"--out=cancel{number}.json", nodes=node)
         assert ended.returncode == code, ended.stderr
     net.run("upgrade", "cancel", ALL)
 

@@ -202,7 +202,8 @@ fn undoing_of(chain: &Governance, decision: &Decision) -> Option<&'static str> {
         Action::Upgrade(terms) => chain.code_hash == terms.code_hash,
         Action::Protocol(terms) => chain.rules.protocol >= terms.protocol.version,
         Action::Roster(terms) => {
-            terms.add_operators.iter().all(|key| chain.operators.contains(key))
+            chain.epoch > 0
+                && terms.add_operators.iter().all(|key| chain.operators.contains(key))
                 && terms.add_validators.iter().all(|it| chain.validators.contains(&it.validator.identity))
                 && !terms.remove_operators.iter().any(|key| chain.operators.contains(key))
                 && !terms.remove_validators.iter().any(|key| chain.validators.contains(key))
