@@ -6,4 +6,5 @@ Found by a model that wrote none of the code.
 - **Cause.** A handover has only hashes.
 - **Fix.** Validators fetch the basis and the blocks, with the new sync request `Proposal`, before they take it.
 - **Test.** `a_recovery_spreads_with_its_kept_block`, in `node/tests/node/recoveries.rs`.
+- **The script** misses its race when the slow validator leads. It and that of the second recovery were given 0.15 s to see that.
 - **Cost.** Each fetches up to two full blocks from one peer.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code.
 - **Test.** `a_restore_refuses_a_higher_history_that_lacks_a_final_block_and_says_when_it_cannot_tell`, in `chain/tests/chain/epochs.rs`, and the last test of `cli/tests/devnet/restores.rs`.
 - **Cost.** Those blocks keep their room until the operator removes them.
 
-The script forks the chain by vouching for backups, which `node vouch` refuses on the machine that saw the later votes. It was run with the backups moved to new paths.
+The script forks the chain by vouching for backups, which `node vouch` refuses on the machine that saw the later votes. It was run with another folder for the machine's memory.

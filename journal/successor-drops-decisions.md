@@ -12,4 +12,4 @@ None is carried over. Motions are signed for the old chain id, and changes for i
 
 **Test.** `a_successor_drops_nothing_of_the_operators_unless_told_to_and_names_it`, in `offline/src/correct/tests/unfinished.rs`.
 
-**Cost.** A script that founds a successor of such a chain needs the option.
+**Cost.** A script that founds a successor of such a chain needs the option, as the finder's script for [an unfinished correction](from-snapshot-drops-correction.md) did.
