@@ -131,10 +131,14 @@ impl Home {
         seeded.map(drop).map_err(at(&self.dir))
     }
 
-    /// Whether a stopped node has a state or blocks, which a seed would erase.
+    /// Whether a stopped node has a state or blocks, which a seed would erase. It mends damaged ones by itself.
     pub fn has_begun(&self) -> Result<bool, HomeError> {
         let _lock = self.lock()?;
-        Ok(self.data()?.has_begun())
+        let Storage { disks, options, runtimes, .. } = self.storage()?;
+        match Data::open(disks, &self.genesis, runtimes, options) {
+            Err(stepwise_chain::Error::Damaged(_)) => Ok(true),
+            data => Ok(data.map_err(at(&self.dir))?.has_begun()),
+        }
     }
 
     fn data(&self) -> Result<Data, HomeError> {

@@ -40,6 +40,19 @@ fn a_founded_home_opens_and_is_never_overwritten() {
 }
 
 #[test]
+fn a_home_with_a_damaged_state_has_begun_and_needs_no_seed() {
+    let (dir, (_folder, snapshot)) = (TempDir::new().unwrap(), genesis_folder());
+    let home = found(dir.path(), snapshot.genesis()).unwrap().remove(0);
+    assert!(!home.has_begun().unwrap());
+    home.seed(&snapshot).unwrap();
+    for file in fs::read_dir(home.dir().join("state")).unwrap().map(|entry| entry.unwrap().path()) {
+        fs::write(&file, Vec::from_iter(fs::read(&file).unwrap().iter().map(|byte| !byte))).unwrap();
+    }
+    assert!(home.seed(&snapshot).unwrap_err().to_string().contains("damaged"));
+    assert!(home.has_begun().unwrap());
+}
+
+#[test]
 fn a_missing_home_or_an_unknown_setting_is_an_error() {
     let (dir, (_folder, snapshot)) = (TempDir::new().unwrap(), genesis_folder());
     assert!(Home::open(&dir.path().join("node0")).is_err());
