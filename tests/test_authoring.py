@@ -57,7 +57,7 @@ def test_the_guide_works_as_written(tmp_path, env):
     finally:
         attempt("devnet", "down", "--dir", tmp_path / "net")
     report = json.loads((tmp_path / "load.json").read_text())
-    assert {problem["check"] for problem in report["problems"]} <= {"budget"}
+    assert {problem["check"] for problem in report["problems"]} <= {"budget", "capacity"}
     assert report["finish_height"] and report["writes"]["final"]
     for test in ["a_frozen_account_cannot_pay", "holds_are_counted"]:
         assert f"test {test} ... ok" in printed

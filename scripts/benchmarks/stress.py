@@ -186,7 +186,10 @@ class Run(Network):
 
 
 def problems_of(name: str, report: Any, audit: Any) -> list[str]:
-    problems = failed_checks(report, audit)
+    # An overload is meant to be refused.
+    problems = [
+        it for it in failed_checks(report, audit) if name != "overload" or not it.startswith("capacity:")
+    ]
     blocks = {point["height"]: point for point in report["blocks"]}
     start, end = report["enactment_height"], report["finish_height"]
     if name == "surge":

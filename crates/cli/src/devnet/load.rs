@@ -18,8 +18,8 @@ pub struct Arguments {
     /// Send nothing, and judge this earlier record, or those of several machines as one
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["node", "dir", "script", "record"])]
     judge: Vec<PathBuf>,
-    /// You had this node paused, from block FIRST until it had caught up in LAST. That excuses its time on
-    /// those blocks, and nothing else. Repeat it, or use commas
+    /// You had this node paused, from block FIRST until it had caught up in LAST. That excuses the block
+    /// that it was at work on, and those that it replayed or skipped. Repeat it, or use commas
     #[arg(long, value_name = "URL=FIRST-LAST", value_delimiter = ',', value_parser = pause, requires = "judge")]
     paused: Vec<Pause>,
 }

@@ -107,17 +107,22 @@ impl Drop for Running {
 }
 
 impl Ended {
-    /// A report in which every check held but perhaps the budget, which a busy machine may miss.
+    /// A report in which every check held but perhaps those that a busy machine may miss.
     pub fn sound_report(self) -> Value {
         let Self { code, json, stderr } = self;
         let problems = json["problems"].as_array().unwrap_or_else(|| panic!("no report:\n{stderr}"));
-        assert!(problems.iter().all(|problem| problem["check"] == "budget"), "{problems:#?}\n{stderr}");
+        assert!(problems.iter().all(is_of_speed), "{problems:#?}\n{stderr}");
         assert_eq!(code, Some(if problems.is_empty() { 0 } else { 3 }));
         assert_eq!(json["roots_agree"], true);
         assert_eq!([&json["writes"]["lost"], &json["writes"]["wrong"], &json["reads"]["wrong"]], [0, 0, 0]);
         assert_eq!([&json["writes"]["unchecked"], &json["reads"]["unchecked"]], [0, 0]);
         json
     }
+}
+
+/// Whether a report's problem may be due to a slow machine.
+pub fn is_of_speed(problem: &Value) -> bool {
+    problem["check"] == "budget" || problem["check"] == "capacity"
 }
 
 pub fn signal(pid: u64, name: &str) -> bool {

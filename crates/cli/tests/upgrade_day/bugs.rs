@@ -1,6 +1,6 @@
 //! Runtimes with a planted bug: each is caught beforehand, enacted anyway, and repaired.
 
-use crate::harness::{Network, Running, count, eventually, run, signal, start};
+use crate::harness::{Network, Running, count, eventually, is_of_speed, run, signal, start};
 use serde_json::{Value, json};
 use std::{
     fs,
@@ -65,7 +65,7 @@ fn a_trap_in_every_transfer_moves_no_money_and_is_repaired_in_mid_migration() {
     let report = load.wait().json;
     for problem in report["problems"].as_array().unwrap() {
         let is_trap = problem["detail"].as_str().unwrap().contains("failed, against the books");
-        assert!(is_trap || problem["check"] == "budget", "{problem}");
+        assert!(is_trap || is_of_speed(problem), "{problem}");
     }
     assert!(count(&report["writes"]["wrong"]) > 0 && count(&report["reads"]["checked"]) > 0);
     assert_eq!([&report["reads"]["wrong"], &report["writes"]["lost"]], [0, 0]);

@@ -1,6 +1,6 @@
 //! Runs the commands of `docs/drill.md`, exactly as they are written.
 
-use crate::harness::{Network, count, signal};
+use crate::harness::{Network, count, is_of_speed, signal};
 use serde_json::Value;
 use std::{env, fs, path::Path, process::Command};
 
@@ -35,7 +35,7 @@ fn a_module_that_creates_money_is_stopped_and_replaced_under_checked_load() {
     assert_eq!([&report["reads"]["wrong"], &report["reads"]["unchecked"]], [0, 0]);
 
     // The books do not know of the bug, so they expect the planted call to succeed.
-    let problems = report["problems"].as_array().unwrap().iter().filter(|it| it["check"] != "budget");
+    let problems = report["problems"].as_array().unwrap().iter().filter(|it| !is_of_speed(it));
     let details = Vec::from_iter(problems.map(|problem| problem["detail"].as_str().unwrap()));
     assert!(
         !details.is_empty() && details.iter().all(|it| it.contains("a transfer of 4242 from")),

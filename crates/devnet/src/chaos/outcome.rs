@@ -111,7 +111,7 @@ impl Promise {
     /// The verdicts that follow from a report.
     pub fn all(report: &Report, is_void: bool) -> [Self; 5] {
         let failed = |checks: &[Check]| report.problems.iter().any(|problem| checks.contains(&problem.check));
-        let is_complete = !is_void && !failed(&[Check::Recovery, Check::Coverage]);
+        let is_complete = !is_void && !failed(&[Check::Recovery, Check::Capacity, Check::Coverage]);
         let unbroken = if is_complete { Verdict::Held } else { Verdict::Unproven };
         PROMISES.map(|(promise, checks)| Self {
             promise,
@@ -192,13 +192,13 @@ impl Findings {
     }
 
     /// The nodes that faults have hit since the last call, each with the first block that it may have been
-    /// at work on. Another node had shown that one already.
-    pub fn take_absences(&self) -> Vec<(usize, Height)> {
+    /// at work on, and the fault. Another node had shown that block already.
+    pub fn take_absences(&self) -> Vec<(usize, Height, Kind)> {
         let found = &mut *self.0.lock();
         let new = &found.faults[std::mem::replace(&mut found.recovered, found.faults.len())..];
         // A split leaves nobody behind.
         let new = new.iter().filter(|fault| fault.fault != Kind::Split);
-        new.flat_map(|fault| fault.nodes.iter().map(|&node| (node, fault.height - 1))).collect()
+        new.flat_map(|fault| fault.nodes.iter().map(|&node| (node, fault.height - 1, fault.fault))).collect()
     }
 
     pub fn conclude(self, mut report: Report, is_soak: bool) -> Outcome {

@@ -125,8 +125,9 @@ impl Cluster<'_> {
 
     /// Tells the judge which nodes the faults since the last recovery have kept away, and for how long.
     fn record_absences(&self, returns: &[Return]) {
-        for (node, first) in self.findings.take_absences() {
-            self.scene.recorder.add(Event::Away { node, first, last: returns[node].height });
+        for (node, first, kind) in self.findings.take_absences() {
+            let (last, was_paused) = (returns[node].height, kind == Kind::Pause);
+            self.scene.recorder.add(Event::Away { node, first, last, was_paused });
         }
     }
 }

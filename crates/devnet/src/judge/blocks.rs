@@ -1,12 +1,15 @@
 //! Checks on headers: agreement, permanence, enactment, the counters and the budget.
 
-use super::decisions::{Decisions, authorized};
+use super::{
+    budget::Budget,
+    decisions::{Decisions, authorized},
+};
 use crate::{
     record::{Micros, Shown, Start},
     report::{BlockPoint, Check, NodeCoverage, Report, Spread},
 };
-use std::{collections::BTreeMap, ops::RangeInclusive};
-use stepwise_types::{Header, Height, Phase, Progress, governance::Upgrade, quorum};
+use std::collections::BTreeMap;
+use stepwise_types::{Header, Height, Phase, Progress, governance::Upgrade};
 
 /// What the nodes showed, by height.
 #[derive(Default)]
@@ -14,8 +17,6 @@ pub struct Blocks {
     heights: BTreeMap<Height, Seen>,
     pub decisions: Decisions,
     pub locked_in: Vec<Upgrade>,
-    /// The blocks through which a fault had a node stopped or behind.
-    pub away: Vec<(usize, RangeInclusive<Height>)>,
     /// Whether several machines made the record. One URL may then be another node on each.
     pub is_merged: bool,
     /// Whether two headers were given for one height.
@@ -159,41 +160,20 @@ impl Blocks {
         }
     }
 
-    /// Every block over the budget is counted. It fails the run unless each slow node was away, and
-    /// a quorum could do without them.
-    fn check_budget(&self, height: Height, work_ms: &[Option<f64>], report: &mut Report) {
-        let is_away = |node| self.away.iter().any(|(away, blocks)| *away == node && blocks.contains(&height));
-        let timed = work_ms.iter().enumerate().filter_map(|(node, ms)| Some((node, (*ms)?)));
-        if timed.clone().next().is_none() && !(0..work_ms.len()).all(is_away) {
-            report.fail(Check::Coverage, format!("no node told its time on block {height}"));
-        }
-        let slow: Vec<_> = timed.filter(|(_, ms)| *ms > report.budget_ms as f64).collect();
-        report.over_budget_blocks += u64::from(!slow.is_empty());
-        let are_few = slow.len() <= (work_ms.len().saturating_sub(quorum(work_ms.len()))).max(1);
-        match slow.iter().filter(|(node, _)| !(are_few && is_away(*node))).max_by(|a, b| a.1.total_cmp(&b.1))
-        {
-            Some((node, ms)) => {
-                report.fail(Check::Budget, format!("node {node} spent {ms:.0} ms on block {height}"))
-            }
-            None => report.over_budget_explained += u64::from(!slow.is_empty()),
-        }
-    }
-
     /// Checks each node's time on each block of the run, and starts the series.
-    pub fn check_work(&self, start: &Start, end: Height, report: &mut Report) {
-        let mut samples = Vec::new();
+    pub fn check_work(&self, start: &Start, end: Height, budget: &Budget, report: &mut Report) {
+        let (mut samples, mut points) = (Vec::new(), Vec::new());
         for (&height, seen) in
             self.heights.range(start.height + 1..).take_while(|(height, _)| **height <= end)
         {
-            let work_ms: Vec<Option<f64>> =
-                (0..start.nodes.len()).map(|node| seen.by_node.get(&node)?.work_ms).collect();
+            let spent = |node| Some(budget.spent_ms(node, height, seen.by_node.get(&node)?.work_ms?));
+            let work_ms = Vec::from_iter((0..start.nodes.len()).map(spent));
             for (node, sighting) in &seen.by_node {
                 let coverage: &mut NodeCoverage = &mut report.nodes[*node];
                 coverage.checked_blocks += 1;
                 coverage.untimed_blocks += u64::from(sighting.work_ms.is_none());
             }
             samples.extend(work_ms.iter().flatten());
-            self.check_budget(height, &work_ms, report);
             let Header { time_ms, sweep_steps, weight, migration: items, .. } = seen.header;
             let point = BlockPoint {
                 height,
@@ -205,8 +185,19 @@ impl Blocks {
                 work_ms,
                 finality_ms: None,
             };
-            report.blocks.push(point);
+            points.push(point);
         }
+        budget.check_times(&points, report);
+        for node in 0..start.nodes.len() {
+            // A block that no node timed has failed the run already, unless all were away.
+            let is_skipped = |BlockPoint { height, work_ms, .. }: &&BlockPoint| {
+                work_ms[node].is_none()
+                    && (work_ms.iter().any(Option::is_some) || budget.is_away(node, *height))
+            };
+            let skipped = self.watched(node, &points).iter().filter(is_skipped);
+            budget.check_skipped(node, skipped.map(|it| it.height), |height| self.final_at(height), report);
+        }
+        report.blocks = points;
         report.block_ms = Spread::of(samples);
         for (node, coverage) in report.nodes.iter_mut().enumerate() {
             coverage.unchecked_blocks = end.saturating_sub(start.height) - coverage.checked_blocks;
@@ -216,6 +207,15 @@ impl Blocks {
                     "Node {node} ({url}) is not fully checked: {unchecked_blocks} blocks not shown, {untimed_blocks} not timed."
                 ));
             }
+        }
+    }
+
+    /// The blocks for which a node was asked. Machines that share a run begin and end at different ones.
+    fn watched<'p>(&self, node: usize, points: &'p [BlockPoint]) -> &'p [BlockPoint] {
+        let is_shown = |point: &BlockPoint| self.heights[&point.height].by_node.contains_key(&node);
+        match points.iter().position(is_shown).zip(points.iter().rposition(is_shown)) {
+            Some((first, last)) if self.is_merged => &points[first..=last],
+            _ => points,
         }
     }
 }

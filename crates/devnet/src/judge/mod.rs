@@ -3,6 +3,7 @@
 
 mod blocks;
 mod books;
+mod budget;
 mod calls;
 mod decisions;
 mod latency;
@@ -19,6 +20,7 @@ use crate::{
 use anyhow::Context;
 use blocks::Blocks;
 use books::Books;
+use budget::{Absence, Budget};
 use calls::Op;
 use reads::{Attempt, Reads};
 use rows::{Issuance, Item, Name, Names, Row};
@@ -40,8 +42,7 @@ pub struct Judge {
     parked: HashSet<Name>,
     /// The accounts that each block's calls of a correction wrote.
     corrected: BTreeMap<Height, Vec<Name>>,
-    /// By node and height, the waits that nodes left out of their time on a block.
-    recovery_ms: BTreeMap<(usize, Height), f64>,
+    budget: Budget,
     report: Report,
 }
 
@@ -72,7 +73,7 @@ impl Judge {
             reads: Reads::default(),
             parked: HashSet::new(),
             corrected: BTreeMap::new(),
-            recovery_ms: BTreeMap::new(),
+            budget: Budget::default(),
         }
     }
 
@@ -119,8 +120,11 @@ impl Judge {
                     self.report.fail(Check::Coverage, format!("the books cannot read the starting row {row}"))
                 }
             }
-            Event::Away { node, first, last } => blocks.away.push((node, first..=last)),
-            Event::Recovered { node, height, ms } => _ = self.recovery_ms.insert((node, height), ms),
+            Event::Away { node, first, last, was_paused } => {
+                self.budget.absences.push(Absence { node, blocks: first..=last, was_paused })
+            }
+            Event::Recovered { node, height, ms } => _ = self.budget.recovery_ms.insert((node, height), ms),
+            Event::Replayed { node, height } => _ = self.budget.replayed.insert((node, height)),
             Event::Corrected { height, accounts } => {
                 self.corrected.entry(height).or_default().extend(accounts.iter().map(|it| names.add(it)))
             }
@@ -155,21 +159,28 @@ impl Judge {
         self.report.notes.push(format!(
             "By the tester's word, node {node} ({url}) was paused or behind in blocks {first} to {last}."
         ));
-        self.observe(Event::Away { node, first, last });
+        self.observe(Event::Away { node, first, last, was_paused: true });
         Ok(())
     }
 
     /// Counts a node's silence. False if the event names no node of this run.
     fn count_answer(&mut self, event: &Event) -> bool {
-        let (node, silent) = match event {
-            Event::Submitted { node, answer, .. } => (node, matches!(answer, Answer::Silent(_))),
-            Event::Read { node, answer, .. } => (node, matches!(answer, Answer::Silent(_))),
-            Event::Status { node, answer, .. } => (node, matches!(answer, Answer::Silent(_))),
-            Event::Block { node, answer, .. } => (node, matches!(answer, Answer::Silent(_))),
-            Event::Order { node, .. } | Event::Recovered { node, .. } => (node, false),
+        let (node, silent_at) = match *event {
+            Event::Submitted { at, node, answer: Answer::Silent(_), .. }
+            | Event::Read { at, node, answer: Answer::Silent(_), .. }
+            | Event::Status { at, node, answer: Answer::Silent(_), .. }
+            | Event::Block { at, node, answer: Answer::Silent(_), .. } => (node, Some(at)),
+            Event::Submitted { node, .. }
+            | Event::Read { node, .. }
+            | Event::Status { node, .. }
+            | Event::Block { node, .. }
+            | Event::Order { node, .. }
+            | Event::Recovered { node, .. } => (node, None),
             _ => return true,
         };
-        self.report.nodes.get_mut(*node).map(|node| node.silent_requests += u64::from(silent)).is_some()
+        self.budget.silences.extend(silent_at.map(|at| (node, at)));
+        let count = |node: &mut NodeCoverage| node.silent_requests += u64::from(silent_at.is_some());
+        self.report.nodes.get_mut(node).map(count).is_some()
     }
 
     /// The queries whose answers at the opening block the books still lack. The books hold only what
@@ -192,8 +203,9 @@ impl Judge {
             self.writes.last_height().unwrap_or(self.start.height)
         });
         self.blocks.check_chain(&self.start, end, &mut self.report);
-        self.blocks.check_work(&self.start, end, &mut self.report);
-        for (&(node, _), ms) in self.recovery_ms.iter().filter(|((_, at), _)| *at > self.start.height) {
+        self.blocks.check_work(&self.start, end, &self.budget, &mut self.report);
+        for (&(node, _), ms) in self.budget.recovery_ms.iter().filter(|((_, at), _)| *at > self.start.height)
+        {
             self.report.nodes[node].recovery_ms += ms;
         }
         let reached = self.replay(end);
@@ -246,8 +258,7 @@ fn conclude(report: &mut Report) {
     for (node, NodeCoverage { url, recovery_ms, .. }) in report.nodes.iter().enumerate() {
         if *recovery_ms > 0.0 {
             report.notes.push(format!(
-                "Node {node} ({url}) left {recovery_ms:.0} ms of waiting for staging out of its blocks' times. \
-                 That is fair only if a fault hit it."
+                "Node {node} ({url}) waited {recovery_ms:.0} ms for staging, which counts in its blocks' times here."
             ));
         }
     }

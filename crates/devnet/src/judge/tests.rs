@@ -4,7 +4,7 @@ use super::Judge;
 use crate::{
     chaos::{Promise, Verdict},
     record::{Answer, Event, FORMAT, Reading, Shown, Start, Status},
-    report::{Check, Report},
+    report::{Check, Excused, Report},
 };
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -263,7 +263,7 @@ fn caught(report: Report, check: Check, words: &str) -> Report {
         Check::Enactment => Some(3),
         Check::Budget | Check::Answers => Some(4),
         Check::Migration => Some(5),
-        Check::Recovery | Check::Coverage => None,
+        Check::Recovery | Check::Capacity | Check::Coverage => None,
     };
     let verdict = |number| {
         broken.map_or(Verdict::Unproven, |it| if it == number { Verdict::Broken } else { Verdict::Held })
@@ -333,7 +333,10 @@ fn a_transaction_may_expire_only_under_a_hold_that_covers_it() {
     ] {
         let report = expired_under(held);
         assert!(report.passed, "{report}");
-        assert_eq!((report.writes.set_aside, report.writes.lost), (1, 0));
+        assert_eq!(
+            (report.writes.set_aside, report.excused.expired_under_hold, report.writes.lost),
+            (1, 1, 0)
+        );
     }
     for free in [
         &[(1, Action::Hold(kind("issue")))][..],
@@ -346,11 +349,66 @@ fn a_transaction_may_expire_only_under_a_hold_that_covers_it() {
 }
 
 #[test]
-fn a_wait_that_a_node_leaves_out_of_its_time_is_reported_once() {
+fn a_wait_that_a_node_leaves_out_of_its_time_counts_once() {
     let waits = [3, 3, 4].map(|height| Event::Recovered { node: 1, height, ms: 700.0 });
     let report = after(|run| run.extra.extend(waits));
     assert_eq!([report.nodes[0].recovery_ms, report.nodes[1].recovery_ms], [0.0, 1400.0]);
-    assert!(matches!(&report.notes[..], [note] if note.contains("left 1400 ms")), "{report}");
+    assert!(matches!(&report.notes[..], [note] if note.contains("waited 1400 ms")), "{report}");
+    assert_eq!((report.passed, report.block_ms.unwrap().max), (true, 704.0));
+}
+
+#[test]
+fn a_wait_for_staging_breaks_the_budget_unless_the_node_is_not_yet_back_from_a_fault() {
+    let waits = || (0..2).map(|node| Event::Recovered { node, height: 3, ms: 999.0 });
+    let away_until = |last| (0..2).map(move |node| Event::Away { node, first: 1, last, was_paused: false });
+    caught(after(|run| run.extra.extend(waits())), Check::Budget, "spent 1002 ms on block 3");
+    caught(after(|run| run.extra.extend(waits().chain(away_until(2)))), Check::Budget, "spent 1002 ms");
+    let report = after(|run| run.extra.extend(waits().chain(away_until(3))));
+    assert_eq!((report.passed, report.over_budget_blocks), (true, 1));
+    assert_eq!(report.excused, Excused { restaged_blocks: 2, ..Excused::default() });
+    assert!(report.to_string().contains("2 blocks that waited for staging"), "{report}");
+}
+
+#[test]
+fn a_fault_excuses_one_block_for_a_pause_and_those_that_are_replayed() {
+    let slow_in_3_and_4 = |was_paused, replayed: &[Height]| {
+        let replays = replayed.iter().map(|&height| Event::Replayed { node: 1, height });
+        let slow_down = |event: &mut Event| {
+            if let Event::Block {
+                node: 1, height, answer: Answer::Given(Shown::Final { work_ms, .. }), ..
+            } = event
+            {
+                *work_ms = Some([1.0, 1.0, 9000.0, 1500.0, 1.0][*height as usize - 1]);
+            }
+        };
+        judge(
+            |run| run.extra.extend(replays.chain([Event::Away { node: 1, first: 2, last: 5, was_paused }])),
+            |events| events.iter_mut().for_each(slow_down),
+        )
+    };
+    caught(slow_in_3_and_4(true, &[]), Check::Budget, "spent 1500 ms on block 4");
+    caught(slow_in_3_and_4(false, &[4]), Check::Budget, "spent 9000 ms on block 3");
+    let report = slow_in_3_and_4(true, &[4]);
+    assert!(report.passed, "{report}");
+    assert_eq!(report.excused, Excused { paused_blocks: 1, replayed_blocks: 1, ..Excused::default() });
+}
+
+#[test]
+fn a_transaction_that_no_node_accepts_fails_the_run_unless_the_operators_hold_it() {
+    let refused = |decisions: &[(Height, Action)]| {
+        let call = json!({"transfer": {"from": "a", "to": "b", "amount": 1}}).to_string();
+        let transaction = Transaction::sign(&CHAIN, &key(), 15, Nonce::default(), call);
+        let (ids, answer) = (vec![transaction.id(&CHAIN)], Answer::Refused("busy".into()));
+        after(|run| {
+            run.extra.push(Event::Signed { due: 0, transaction });
+            run.extra.push(Event::Submitted { at: 0, node: 0, ids, answer });
+            run.decisions.splice(1..1, decisions.iter().cloned());
+        })
+    };
+    caught(refused(&[]), Check::Capacity, "no node accepted 1 transactions");
+    caught(refused(&[(4, Action::Hold(Some("issue".into())))]), Check::Capacity, "no node accepted 1");
+    let report = refused(&[(4, Action::Hold(Some("transfer".into())))]);
+    assert_eq!((report.passed, report.excused.refused_under_hold), (true, 1), "{report}");
 }
 
 #[test]
@@ -506,7 +564,7 @@ fn a_slow_block_or_a_wrong_answer_breaks_the_fourth_promise() {
 #[test]
 fn no_fault_explains_a_block_that_is_slow_on_every_node() {
     let report = judge(
-        |run| run.extra.extend((0..4).map(|node| Event::Away { node, first: 2, last: 3 })),
+        |run| run.extra.extend((0..4).map(|node| Event::Away { node, first: 2, last: 3, was_paused: true })),
         |events| {
             for event in events {
                 if let Event::Block {
@@ -526,7 +584,7 @@ fn no_fault_explains_a_block_that_is_slow_on_every_node() {
 fn a_fault_explains_a_slow_block_only_on_its_own_node_and_in_its_own_blocks() {
     let slow_while_away = |node, first, last| {
         judge(
-            |run| run.extra.push(Event::Away { node, first, last }),
+            |run| run.extra.push(Event::Away { node, first, last, was_paused: true }),
             |events| {
                 for event in events {
                     if let Event::Block {
@@ -616,7 +674,9 @@ fn a_run_passes_only_if_at_least_half_of_it_was_checked() {
             Event::Submitted { at: 0, node: 0, ids, answer },
         ]
     });
-    caught(after(|run| run.extra.extend(never_accepted)), Check::Coverage, "only 9 of 19");
+    let mut report = after(|run| run.extra.extend(never_accepted));
+    assert_eq!(report.problems.remove(0).check, Check::Capacity);
+    caught(report, Check::Coverage, "only 9 of 19");
 }
 
 #[test]
@@ -642,10 +702,32 @@ fn a_batch_runs_in_order_and_whole_or_not_at_all() {
 fn what_could_not_be_checked_shows() {
     let without =
         |unwanted: fn(&Event) -> bool| judge(|_| {}, |events| events.retain(|event| !unwanted(event)));
-    let report = without(|event| matches!(event, Event::Block { node: 1, height: 4.., .. }));
-    assert!(report.passed && report.notes[0].contains("Node 1"));
-    assert_eq!(report.nodes[1].unchecked_blocks, 2);
-    assert_eq!(showing(2, |_, work_ms| *work_ms = None).nodes[1].untimed_blocks, 1);
+    let skips = |extra: Option<Event>| {
+        judge(
+            |_| {},
+            |events| {
+                events.retain(|event| !matches!(event, Event::Block { node: 1, height: 4.., .. }));
+                events.extend(extra);
+            },
+        )
+    };
+    let silence = |node| Event::Block {
+        at: 4 * SECOND,
+        node,
+        floor: 3,
+        height: 4,
+        answer: Answer::Silent("gone".into()),
+    };
+    for extra in [None, Some(silence(0))] {
+        let report = caught(skips(extra), Check::Budget, "node 1 told no time on 2 blocks from 4 on");
+        assert!(report.notes[0].contains("Node 1") && report.nodes[1].unchecked_blocks == 2);
+    }
+    let away = skips(Some(Event::Away { node: 1, first: 3, last: 5, was_paused: false }));
+    assert_eq!((away.passed, away.excused.skipped_in_fault), (true, 2));
+    let silent = skips(Some(silence(1)));
+    assert_eq!((silent.passed, silent.excused.skipped_in_silence), (true, 2));
+    let untimed = caught(showing(2, |_, work_ms| *work_ms = None), Check::Budget, "no time on 1 blocks");
+    assert_eq!(untimed.nodes[1].untimed_blocks, 1);
 
     caught(
         without(|event| matches!(event, Event::Block { height: 4, .. })),

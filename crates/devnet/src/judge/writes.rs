@@ -7,7 +7,7 @@ use super::{
     rows::{Item, Name, Names},
 };
 use crate::{
-    record::{Answer, Micros, Status},
+    record::{Answer, LAST_OFFER_BLOCKS, Micros, Status},
     report::{Check, Report},
 };
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -36,6 +36,8 @@ pub struct Write {
     attempts: u32,
     accepted: bool,
     refused: bool,
+    /// Whether a node refused it for good.
+    rejected: bool,
     /// Its block, and whether it succeeded.
     ran: Option<(Height, bool)>,
 }
@@ -69,6 +71,7 @@ impl Writes {
                 attempts: 0,
                 accepted: false,
                 refused: false,
+                rejected: false,
                 ran: None,
             });
             self.all.len() - 1
@@ -92,6 +95,7 @@ impl Writes {
             write.attempts += 1;
             write.accepted |= matches!(answer, Answer::Given(()));
             write.refused |= matches!(answer, Answer::Refused(_) | Answer::Rejected(_));
+            write.rejected |= matches!(answer, Answer::Rejected(_));
             if let Answer::Rejected(why) = answer
                 && write.op.is_valid_everywhere()
             {
@@ -218,26 +222,42 @@ impl Writes {
                 report.fail(Check::Answers, detail);
             }
         }
+        let mut shut_out = 0;
         for write in self.all.iter().filter(|write| write.due.is_some()) {
-            let counts = &mut report.writes;
+            let (counts, excused) = (&mut report.writes, &mut report.excused);
             counts.submitted += 1;
             counts.refused += u64::from(write.refused);
             counts.resent += u64::from(write.attempts > 1);
             if let Some((_, succeeded)) = write.ran {
                 counts.finalized += 1;
                 counts.failed += u64::from(!succeeded);
-            } else if write.op.items().any(|item| parked.contains(&item.account)) || was_removed(write) {
+            } else if write.op.items().any(|item| parked.contains(&item.account)) {
                 counts.set_aside += 1;
+                excused.on_parked_account += 1;
+            } else if was_removed(write) {
+                counts.set_aside += 1;
+                excused.of_removed_member += 1;
             } else if !write.accepted {
                 counts.never_accepted += 1;
+                let last_offer = write.expires.saturating_sub(LAST_OFFER_BLOCKS).min(end);
+                let was_held = kept_out(decisions, &write.op, last_offer + 1);
+                excused.refused_under_hold += u64::from(was_held);
+                shut_out += u64::from(!was_held && !write.rejected);
             } else if write.expires > end {
                 counts.unresolved += 1;
             } else if kept_out(decisions, &write.op, write.expires) {
                 counts.set_aside += 1;
+                excused.expired_under_hold += 1;
             } else {
                 counts.lost += 1;
                 report.fail(Check::Finality, format!("transaction {} was accepted and never ran", write.id));
             }
+        }
+        if shut_out > 0 {
+            report.fail(
+                Check::Capacity,
+                format!("no node accepted {shut_out} transactions before they were given up"),
+            );
         }
         for Claim { node, floor, write, status } in &self.statuses {
             let write = &self.all[*write];

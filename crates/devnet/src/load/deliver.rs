@@ -1,7 +1,7 @@
 //! Offers the same bytes to one node after another. What no node can answer for waits, and goes oldest first.
 
 use super::session::{Open, Session, Signed, failure};
-use crate::record::{Answer, Event};
+use crate::record::{Answer, Event, LAST_OFFER_BLOCKS};
 use futures::future::join_all;
 use std::{
     collections::BTreeMap,
@@ -17,10 +17,6 @@ use stepwise_types::{
 
 /// The calls in one request, in bytes. Escaping can at most double them.
 pub const BATCH_BYTES: usize = MAX_BODY_BYTES / 64;
-
-/// With fewer blocks left, a refused transaction is given up. The next blocks may be made already, so
-/// no node could answer for it.
-const LAST_OFFER_BLOCKS: u64 = 10;
 
 /// The serving nodes that a batch is offered to between two rests. In an overload all would refuse it.
 const TRIES: usize = 2;

@@ -124,6 +124,9 @@ async fn ask_block(session: &Session, node: usize, height: Height, wait: Duratio
             if let Some(ms) = block.work.map(|work| work.recovery_ms).filter(|ms| *ms > 0.0) {
                 session.recorder.add(Event::Recovered { node, height, ms });
             }
+            if block.work.is_some_and(|work| work.catching_up) {
+                session.recorder.add(Event::Replayed { node, height });
+            }
             target.floor.fetch_max(height, Relaxed);
             session.tip.send_if_modified(|tip| raise(tip, &block.header, work_ms));
             match block.state_root == block.header.state_root() {

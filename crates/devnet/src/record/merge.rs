@@ -67,7 +67,8 @@ impl Shift {
             Event::Order { node, .. }
             | Event::Usage { node, .. }
             | Event::Away { node, .. }
-            | Event::Recovered { node, .. } => (None, Some(node)),
+            | Event::Recovered { node, .. }
+            | Event::Replayed { node, .. } => (None, Some(node)),
             _ => (None, None),
         };
         if let Some(time) = time {

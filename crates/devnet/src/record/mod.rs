@@ -19,6 +19,10 @@ pub const FORMAT: u32 = 1;
 /// Microseconds since the run began.
 pub type Micros = u64;
 
+/// With fewer blocks left, a refused transaction is given up. The next blocks may be made already, so
+/// no node could answer for it.
+pub const LAST_OFFER_BLOCKS: u64 = 10;
+
 /// One line of a record. A `node` is an index into [`Start::nodes`]. A `floor` is the highest block
 /// that the node had shown before the request left.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,9 +61,17 @@ pub enum Event {
     Opening { request: String, row: Value },
     /// A fault of the run's own making had this node stopped or behind, from the latest final block
     /// when it landed to the block that was under way when the node had caught up.
-    Away { node: usize, first: Height, last: Height },
+    Away {
+        node: usize,
+        first: Height,
+        last: Height,
+        #[serde(default)]
+        was_paused: bool,
+    },
     /// A block waited this long for staging, which the node puts down to a fault and leaves out of its time.
     Recovered { node: usize, height: Height, ms: f64 },
+    /// The node ran this block while it was catching up.
+    Replayed { node: usize, height: Height },
     /// The accounts that this block's calls of a correction wrote.
     Corrected { height: Height, accounts: Vec<String> },
     /// Why the run did less than it was asked to.

@@ -24,14 +24,16 @@ pub struct Report {
     pub migration_seconds: Option<f64>,
     /// The migration's counters at the last block.
     pub items: Progress,
-    /// Wall time for a block, over every node and block.
+    /// Wall time for a block, with its wait for staging, over every node and block.
     pub block_ms: Option<Spread>,
     /// The most that a node may spend on a block.
     pub budget_ms: u64,
     /// Blocks on which some node passed the budget.
     pub over_budget_blocks: u64,
-    /// Those of them on which at most f nodes were slow, each stopped or behind through an injected fault.
+    /// Those of them on which each slow node has an excuse.
     pub over_budget_explained: u64,
+    /// What would have failed the run, but for a fault or the operators.
+    pub excused: Excused,
     /// From a transaction's scheduled send until a node showed its block as final.
     pub finality_ms: Finality,
     /// The run's own transactions.
@@ -62,6 +64,29 @@ pub struct Report {
     pub notes: Vec<String>,
     /// One point for each block, for plotting.
     pub blocks: Vec<BlockPoint>,
+}
+
+/// What a run let pass, by kind. A block counts once for each node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Excused {
+    /// Blocks over the budget in which the node's process was paused: one for each pause at most.
+    pub paused_blocks: u64,
+    /// Blocks over the budget that the node ran while it caught up after a fault.
+    pub replayed_blocks: u64,
+    /// Blocks over the budget only by their wait for staging, before the node was back from a fault.
+    pub restaged_blocks: u64,
+    /// Blocks that a node did not show or time while a known fault had it away.
+    pub skipped_in_fault: u64,
+    /// The same around a time when it gave no answer.
+    pub skipped_in_silence: u64,
+    /// Transactions that did not run, and touch an account with a parked item.
+    pub on_parked_account: u64,
+    /// Those whose signer was removed.
+    pub of_removed_member: u64,
+    /// Those that were accepted, and expired under the operators' hold.
+    pub expired_under_hold: u64,
+    /// Those that were never accepted, and given up under it.
+    pub refused_under_hold: u64,
 }
 
 /// The 99th percentile of the time to finality, by where the transaction's block fell.
@@ -137,7 +162,7 @@ pub struct NodeCoverage {
     pub untimed_blocks: u64,
     /// Requests that it did not answer at all.
     pub silent_requests: u64,
-    /// Its waits for staging after a fault, which are not in its times on blocks.
+    /// Its waits for staging after a fault. Its own figures leave them out, and this report's include them.
     pub recovery_ms: f64,
 }
 
@@ -180,6 +205,8 @@ pub enum Check {
     Answers,
     /// After a fault, the chain goes on and every node comes back by itself.
     Recovery,
+    /// The chain took every transaction that was offered.
+    Capacity,
     /// The run finished, and saw enough to judge.
     Coverage,
 }

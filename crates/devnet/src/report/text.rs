@@ -1,6 +1,6 @@
 //! The report as a person reads it.
 
-use super::{Problem, Reads, Report, Spread, Writes};
+use super::{Excused, Problem, Reads, Report, Spread, Writes};
 use indicatif::{HumanBytes, HumanCount};
 use std::fmt::{self, Display};
 use stepwise_offline::report::counters;
@@ -65,8 +65,7 @@ impl Report {
             let mut budget =
                 format!("{} blocks over the {} ms budget", self.over_budget_blocks, self.budget_ms);
             if self.over_budget_explained > 0 {
-                budget +=
-                    &format!(", {} of them only on a stopped or lagging node", self.over_budget_explained);
+                budget += &format!(", {} of them excused", self.over_budget_explained);
             }
             lines
                 .push(("Block time", format!("p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms; {budget}")));
@@ -97,6 +96,8 @@ impl Report {
         let Reads { checked, wrong, refused, unanswered, unchecked } = self.reads;
         let always = [(checked, "checked"), (wrong, "wrong"), (refused, "refused")];
         lines.push(("Reads", counts(&always, &[(unanswered, "unanswered"), (unchecked, "unchecked")])));
+        let excused = counts(&[], &self.excused.by_kind());
+        lines.extend((!excused.is_empty()).then_some(("Excused", excused)));
         if let (Some(memory), Some(disk)) = (self.peak_rss_bytes, self.peak_disk_bytes) {
             lines.push((
                 "Peak per node",
@@ -104,6 +105,22 @@ impl Report {
             ));
         }
         lines
+    }
+}
+
+impl Excused {
+    fn by_kind(&self) -> [(u64, &'static str); 9] {
+        [
+            (self.paused_blocks, "slow blocks in a pause"),
+            (self.replayed_blocks, "slow blocks in catching up"),
+            (self.restaged_blocks, "blocks that waited for staging"),
+            (self.skipped_in_fault, "blocks skipped in a fault"),
+            (self.skipped_in_silence, "blocks skipped by a silent node"),
+            (self.on_parked_account, "writes on a parked account"),
+            (self.of_removed_member, "writes of a removed member"),
+            (self.expired_under_hold, "writes that expired under a hold"),
+            (self.refused_under_hold, "writes refused under a hold"),
+        ]
     }
 }
 
