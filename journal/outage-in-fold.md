@@ -1,13 +1,23 @@
-# After an outage, blocks stay below the traffic that they carried (open)
+# After an outage, a quarter of the payments never got in
 
 Found by a model that wrote none of the code, on 0.5.0.
 
-**How it shows.** A chain in a fold, with one validator at half speed, carried 1,861 calls a block. After all were down for 30 blocks it carried 1,614. Of 189,277 payments 45,299 were never accepted, and in one run of three 1,269 were accepted and expired.
+**How it showed.** A chain in a fold, with one validator at half speed, carried 1,861 calls a block. After all were down for 30 blocks it carried 1,614. Of 189,277 payments 45,299 were never accepted, and in one run of three 1,269 were accepted and expired.
 
-**Cause.** A block takes up to an eighth more calls than fit in 75% of the budget, but only if that leaves none waiting. So a chain can carry traffic in that last eighth until anything leaves a backlog, and never after. The model shows this, and the two sizes above differ by about that much. It was not traced on the real chain.
+| Cause | Fix | Test |
+|---|---|---|
+| Room went to whoever asked next, so a quarter of the outage's payments never drew a place. Under 28 blocks from their expiry they also needed a shorter queue than new ones kept up | While most members are resending, the oldest get in first (`crates/node/src/pool/queue/seniority.rs`) | `every_payment_of_a_long_outage_gets_in_if_blocks_carry_the_traffic`. Without the fix 1,893 to 3,119 of 26,000 were given up |
+| A block took up to an eighth more calls than fit only if that left none waiting. So traffic in that eighth was never carried again after any backlog | Behind a backlog a block holds what such blocks held, within the same eighth. A restart takes that from the last stored block | `behind_a_backlog_blocks_hold_the_traffic_that_they_carried_before` |
+| A restarted node sized its pool by the block's weight, and then by a probe that runs no module. Four nodes took 14,000 payments where blocks held 500 to 1,100, and some waited 35 blocks. Those that the kill had dropped were refused when they came again, and expired | It goes by its pace from the start. Until a block has shown what calls cost, it counts on half of that, and on no more than the last stored block held | `a_node_that_has_seen_no_block_since_its_start_accepts_by_its_pace`, `until_a_block_shows_what_calls_cost_a_pool_counts_on_less` |
 
-**Not fixed.** Stretching under a backlog too would plan every full block for 84% of the budget, which blocks already overrun. Never stretching would only lower what the chain carries before. Either way, clearing 30 blocks of backlog needs room well above the traffic.
+An old payment that met a short queue in an overload was taken for a client's habit, got no head start, and was overtaken until it expired. The shorter queues showed this in two older tests. Only a node that is not overloaded now assumes a habit.
 
-**Test.** `known_issue_behind_a_backlog_blocks_hold_the_traffic_that_they_carried_before` in `crates/producer/tests/pace/main.rs`, expected to fail: 34,000 calls a block before, and 31,750 after. It does not show the expiry.
+**A case is looser by design.** In `calls.txt`, a backlog right after blocks of 64,000 calls was cut to 75% of the budget, which is the second cause itself. That block now takes 81%, like those before it, and may take 84%.
+The bound of 75% stays, after blocks that carried less.
 
-With [the smaller room before a backlog shows](sudden-overload-expires-accepted.md), one more run had no expiry, and 35,487 of 189,641 never accepted. Expiry was rare before too, so that shows no cure.
+**Cost.** In a lasting overload, clients that resend get in at their last tries, where some got in early and others never. A member that signs later expiries than most waits outside until its own are as near, unless it holds little.
+
+**Wrong guesses.** The flood of resends seemed to slow blocks. In a profile of the slow validator the API took a third of its time, but a block's wall time was close to its own processor time.
+Letting in only the very oldest left the spare room to any age, and lost as many as before. Measuring a small member by what it had accepted lately shut it out whenever the floods' own intake paused.
+
+**What remains.** Where the slowest validator cannot run the traffic within its budget, payments are refused: the budget comes first. A payment that a killed node had accepted can then be among them.

@@ -14,4 +14,15 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Cost.** With eight validators or more, an idle node takes a smaller burst at once: 0.44 of a block among 60. A block later it has its full room. A near expiry needs a shorter queue than it did.
 
-**Still open.** A node judges a call by its size. A sudden flood of calls that cost several times what others of their size do can still be accepted and expire, as can one that is spread over many followers, which no node can count. `known_issue_nothing_expires_in_a_sudden_flood_of_dear_calls` shows the first.
+## Dear calls
+
+A node still judged a call by its size, so a sudden flood of calls that cost several times what others of their size do was accepted and expired.
+
+**Fix.** A node tries about one new call in 32 on its own state, as well as the first two and the one after a surprise. The next calls take room in proportion to the last eight weights, without the highest.
+Trying every call would have run each once more on the pool's one task.
+
+**Tests.** `nothing_expires_in_a_sudden_flood_of_dear_calls`, which now tells the queue the weights, `nothing_expires_when_calls_suddenly_get_dear` and `dear_calls_that_blocks_carry_are_not_refused` in `crates/node/src/pool/queue/tests.rs`.
+`nothing_accepted_expires_in_a_sudden_flood_of_batches` runs on 16 simulated nodes.
+
+**Still open.** A flood that is spread over many followers, which no node can count, or one of calls that are slow for their weight, can be accepted in its first two blocks and expire.
+`known_issue_nothing_expires_in_a_sudden_flood_that_no_node_can_measure` shows a node whose share is a fifth of what it can know.

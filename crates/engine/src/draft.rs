@@ -37,6 +37,8 @@ pub struct Applied {
     pub receipts: Vec<Receipt>,
     /// The sweep's part of the header's weight.
     pub sweep_weight: u64,
+    /// About how many bytes its calls add to the roots and the commit. For pacing only.
+    pub written_bytes: u64,
     /// The calls that succeeded, in order, if the draft was [tracing](Draft::tracing).
     pub trace: Vec<Traced>,
 }
@@ -50,6 +52,25 @@ pub struct Proposal {
     /// The candidates that need an item that is parked or being converted, or are very heavy. They may
     /// run later.
     pub set_aside: Vec<Hash>,
+}
+
+/// How much a leader lets its block's calls write. No clock shows that while they run, and their weight hardly does.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteLimit {
+    /// The [`Applied::written_bytes`] at which it takes no further call.
+    pub bytes: u64,
+    /// The calls that it takes in any case.
+    pub least_calls: usize,
+}
+
+impl WriteLimit {
+    /// No limit.
+    pub const NONE: Self = Self { bytes: u64::MAX, least_calls: 0 };
+
+    /// Whether a block is full, once so many calls have written so much.
+    pub fn is_reached(&self, calls: usize, bytes: u64) -> bool {
+        calls >= self.least_calls && bytes >= self.bytes
+    }
 }
 
 impl Draft {
@@ -122,6 +143,11 @@ impl Draft {
         self.last().system.code_hash != self.parent.system().code_hash
     }
 
+    /// Whether that code begins a fold.
+    pub fn begins_fold(&self) -> bool {
+        self.enacts() && self.conversion.as_ref().is_some_and(Conversion::folds)
+    }
+
     /// Whether a call or a query waits for the next step, which goes to a large account.
     pub fn is_awaited(&self) -> bool {
         self.last().is_awaited()
@@ -156,10 +182,18 @@ impl Draft {
         candidates: Vec<Transaction>,
         in_time: &(dyn Fn() -> bool + Sync),
     ) -> Result<Proposal, Fault> {
-        self.propose_with_late(steps, time_ms, governance, candidates, iter::empty(), in_time)
+        self.propose_with_late(
+            steps,
+            time_ms,
+            governance,
+            candidates,
+            iter::empty(),
+            (in_time, WriteLimit::NONE),
+        )
     }
 
-    /// The same as [`Self::propose`]. Once the candidates have run it goes on to each `late` batch, while there is room and time.
+    /// The same as [`Self::propose`]. Once the candidates have run it goes on to each `late` batch, while there is
+    /// room and time. It also stops at a limit on writes.
     pub fn propose_with_late(
         &self,
         steps: u32,
@@ -167,14 +201,14 @@ impl Draft {
         mut governance: Vec<Message>,
         candidates: Vec<Transaction>,
         late: impl Iterator<Item = Vec<Transaction>>,
-        in_time: &(dyn Fn() -> bool + Sync),
+        (in_time, write_limit): (&(dyn Fn() -> bool + Sync), WriteLimit),
     ) -> Result<Proposal, Fault> {
         let block_weight = self.last().system.block_weight;
         let wanted =
             weight::of_typical_transaction(self.parent.rules()).saturating_mul(candidates.len() as u64);
         let steps = self.leaving_room(steps, wanted).min(self.intact_steps());
         let census = self.census();
-        let mut execution = self.execution(steps, time_ms, census.as_deref())?;
+        let mut execution = self.execution(steps, time_ms, census.as_deref())?.limited(write_limit);
         let (mut body, mut set_aside) = (Body::default(), Vec::new());
         self.stages[steps as usize].system.ration_demands(&mut governance);
         body.governance = execution.accepted(governance)?;

@@ -2,7 +2,7 @@
 //! drops what is left out here, and a follower refuses a block that holds any such thing.
 
 use crate::{
-    Applied, Fault, MessageError, Rejection, State, System,
+    Applied, Fault, MessageError, Rejection, State, System, WriteLimit,
     calls::{Batch, Calls, Deferred, Preparer, held},
     caution::caution,
     governance::Governance,
@@ -55,6 +55,7 @@ pub(crate) struct Execution<'a> {
     messages: usize,
     message_bytes: usize,
     transaction_bytes: usize,
+    write_limit: WriteLimit,
     ids: HashSet<Hash, RandomState>,
     receipts: Vec<Receipt>,
 }
@@ -127,6 +128,7 @@ impl<'a> Execution<'a> {
             messages: 0,
             message_bytes: 0,
             transaction_bytes: 0,
+            write_limit: WriteLimit::NONE,
             ids: HashSet::default(),
             receipts: Vec::new(),
         })
@@ -136,6 +138,15 @@ impl<'a> Execution<'a> {
     pub fn tracing(mut self, is_tracing: bool) -> Self {
         self.calls.trace = is_tracing.then(Vec::new);
         self
+    }
+
+    /// Has a leader's block take no transaction past this limit.
+    pub fn limited(self, write_limit: WriteLimit) -> Self {
+        Self { write_limit, ..self }
+    }
+
+    fn written_bytes(&self) -> u64 {
+        self.transaction_bytes as u64 + self.calls.written_bytes()
     }
 
     /// Adds a governance message, or says why it is left out.
@@ -227,7 +238,9 @@ impl<'a> Execution<'a> {
                 fate = if self.ids.contains(&id) {
                     self.calls.skip(&mut calls)?;
                     Err(LeftOut::Repeated)
-                } else if bytes > most_bytes {
+                } else if bytes > most_bytes
+                    || self.write_limit.is_reached(self.receipts.len(), self.written_bytes())
+                {
                     self.calls.skip(&mut calls)?;
                     Err(LeftOut::NoRoom)
                 } else {
@@ -250,6 +263,7 @@ impl<'a> Execution<'a> {
 
     /// Stores the block's writes and computes its header.
     pub fn finish(self, sweep_steps: u32, time_ms: u64, body: &Body) -> Result<Applied, Fault> {
+        let written_bytes = self.written_bytes();
         let Self { parent, governance, mut system, mut changes, mut calls, receipts, .. } = self;
         let (height, calls_weight, trace) = (governance.height, calls.weight, calls.trace.take());
         let (written, (body_hash, receipts_hash)) =
@@ -287,6 +301,12 @@ impl<'a> Execution<'a> {
             migration: system.progress(),
         };
         let state = parent.child(tree, header, system, &receipts)?;
-        Ok(Applied { state, receipts, sweep_weight: self.sweep_weight, trace: trace.unwrap_or_default() })
+        Ok(Applied {
+            state,
+            receipts,
+            sweep_weight: self.sweep_weight,
+            written_bytes,
+            trace: trace.unwrap_or_default(),
+        })
     }
 }

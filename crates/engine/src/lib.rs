@@ -49,7 +49,7 @@ pub use ballots::{Ballots, OpenMotion};
 pub use calls::{CALLS_PER_THREAD, RecordName, Traced};
 pub use conversion::{Conversion, Converted, Converter};
 pub use correction::authorized_corrections;
-pub use draft::{Applied, Draft, Proposal};
+pub use draft::{Applied, Draft, Proposal, WriteLimit};
 pub use error::{ApplyError, Fault, MessageError, QueryError, Rejection};
 pub use fold::{Folded, Job, Jobs, MAX_DEMANDED, Unfolded};
 pub use holds::Holds;

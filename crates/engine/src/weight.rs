@@ -3,6 +3,7 @@
 //! A unit is about a nanosecond of one current server core. Weight bounds what a leader may ask of
 //! the others; it is the leader's own deadline that keeps an honest block inside the budget.
 
+use stepwise_state::Range;
 use stepwise_types::Rules;
 
 /// Gas that weighs one unit.
@@ -50,7 +51,10 @@ pub const TYPICAL_ENTRY: u64 = 1_000;
 /// A plain transfer between two cold accounts, under the protocol that weighs it most.
 pub const TYPICAL_TRANSACTION: u64 = 55_000;
 
-/// The same under `rules`. A leader reserves this much for each candidate.
+/// What it writes: its own bytes, and two pages of headers. For pacing only.
+pub const TYPICAL_WRITTEN_BYTES: u64 = 512 + 2 * Range::Headers.page_bytes();
+
+/// The weight of such a transfer under `rules`. A leader reserves this much for each candidate.
 pub fn of_typical_transaction(rules: &Rules) -> u64 {
     rules.transaction_weight + 35_000
 }

@@ -12,6 +12,8 @@ pub type Ticket = u64;
 pub enum Event {
     /// The node continues from this durable state, and every fork is forgotten. The stager is of its store.
     Start(State, Stager),
+    /// The block of that state held so many calls. It is all that a restart leaves of the traffic before it.
+    Carried(u32),
     /// The node has read its state into memory. After the first time it measures itself again.
     Warmed,
     /// Another validator has said something on the pace link.

@@ -255,8 +255,14 @@ impl Ahead {
         let steps = self.draft.leaving_room(orders.plan.steps, orders.weight);
         let start = machine.now();
         let in_time = || machine.now() < start + orders.deadline;
-        let proposal =
-            self.draft.propose_with_late(steps, time_ms, governance, transactions, late, &in_time)?;
+        let proposal = self.draft.propose_with_late(
+            steps,
+            time_ms,
+            governance,
+            transactions,
+            late,
+            (&in_time, orders.write_limit),
+        )?;
         let calls = proposal.applied.receipts.len() as u64;
         machine.charge(Effort::Calls(calls));
         machine.charge(Effort::Roots(calls));
@@ -353,6 +359,7 @@ impl Storing {
             execution: work.execution,
             running,
             weight: block.header.weight - applied.sweep_weight,
+            written_bytes: applied.written_bytes,
             is_enactment,
             adopted_steps,
             sweep_bytes,

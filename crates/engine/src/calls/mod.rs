@@ -154,6 +154,11 @@ impl<'a> Calls<'a> {
         batch.advance(self).map(drop)
     }
 
+    /// About how many bytes the calls so far add to the roots and the commit.
+    pub fn written_bytes(&self) -> u64 {
+        self.ledger.written_bytes
+    }
+
     pub fn finish(self) -> Result<Written, Fault> {
         self.ledger.finish()
     }
@@ -259,19 +264,31 @@ impl State {
     /// Tries `transactions` on this state, which it leaves as it is, up to the first that has an outcome. For each
     /// before that, it says whether it needs a repair. The others wait for a large account.
     pub fn try_blocked(&self, transactions: &[&Transaction]) -> Result<Vec<bool>, Fault> {
+        self.trying(|calls| {
+            let mut blocked = Vec::new();
+            for transaction in transactions {
+                let Err(deferred) = calls.run_alone(Signer::Member(transaction.signer), &transaction.call)?
+                else {
+                    break;
+                };
+                blocked.push(matches!(deferred, Deferred::Parked(_)));
+            }
+            Ok(blocked)
+        })
+    }
+
+    /// What a transaction would weigh as the only one in a block on this state, unless it cannot run yet.
+    pub fn try_weight(&self, transaction: &Transaction) -> Result<Option<u64>, Fault> {
+        self.trying(|calls| {
+            let ran = calls.run_alone(Signer::Member(transaction.signer), &transaction.call)?;
+            Ok(ran.is_ok().then_some(calls.weight))
+        })
+    }
+
+    fn trying<T>(&self, work: impl FnOnce(&mut Calls<'_>) -> Result<T, Fault>) -> Result<T, Fault> {
         let (conversion, runtime) = (self.conversion()?, self.runtime()?);
         let block = Block { height: self.height(), time_ms: self.header().time_ms };
-        let mut calls =
-            Calls::new(&runtime, self.stored(conversion.as_ref()), self.rules(), block, u64::MAX)?;
-        let mut blocked = Vec::new();
-        for transaction in transactions {
-            let Err(deferred) = calls.run_alone(Signer::Member(transaction.signer), &transaction.call)?
-            else {
-                break;
-            };
-            blocked.push(matches!(deferred, Deferred::Parked(_)));
-        }
-        Ok(blocked)
+        work(&mut Calls::new(&runtime, self.stored(conversion.as_ref()), self.rules(), block, u64::MAX)?)
     }
 }
 

@@ -59,6 +59,8 @@ pub(crate) struct Ledger<'a> {
     first_touched: Vec<u32>,
     /// The current call's weight.
     weight: u64,
+    /// About how many bytes the writes so far add to the roots and the commit.
+    pub written_bytes: u64,
     halted: Option<Halted>,
 }
 
@@ -123,6 +125,7 @@ impl<'a> Ledger<'a> {
             version: 0,
             first_touched: Vec::new(),
             weight: 0,
+            written_bytes: 0,
             halted: None,
         }
     }
@@ -233,7 +236,8 @@ impl<'a> Ledger<'a> {
 
     /// Ends the current call, which goes into the block. Its writes get a `version` that no slot has had.
     pub fn keep(&mut self, writes: &[Write<'_>], version: Version) {
-        for Write { spot, sub_key, body } in writes {
+        for write @ Write { spot, sub_key, body } in writes {
+            self.written_bytes += self.bytes_added_by(write);
             let slot = &mut self.slots[spot.slot as usize];
             if let Some(sub_key) = sub_key.filter(|_| !slot.is_written()) {
                 let entries = self.accounts[spot.account as usize].entries.get_or_insert_default();
@@ -251,6 +255,19 @@ impl<'a> Ledger<'a> {
             self.slots[index as usize].is_charged = false;
         }
         self.weight = 0;
+    }
+
+    /// The first write to an item changes its page. In a fold, that to an old account stores all of its entries too.
+    fn bytes_added_by(&self, Write { spot, body, .. }: &Write<'_>) -> u64 {
+        if self.slot(spot.slot).is_written() {
+            return 0;
+        }
+        let account = self.account(spot.account);
+        let is_first = |it: &&Entries| it.written.is_empty() && !self.slot(account.header).is_written();
+        let folded =
+            account.entries.as_deref().filter(is_first).map_or(0, |it| it.restructured.written_bytes());
+        let range = if spot.is_entry { Range::Entries } else { Range::Headers };
+        range.page_bytes() + body.map_or(0, <[u8]>::len) as u64 + folded
     }
 
     fn touch_header(&mut self, id: &[u8]) -> Result<Spot, Fault> {

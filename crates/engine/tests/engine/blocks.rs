@@ -6,7 +6,7 @@ use std::{
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
-use stepwise_engine::{ApplyError, Rejection};
+use stepwise_engine::{ApplyError, Rejection, WriteLimit, weight::TYPICAL_WRITTEN_BYTES};
 use stepwise_types::{
     Block, Hash, Nonce, Outcome, Params, Phase, SecretKey, Transaction,
     governance::{Action, Ceiling},
@@ -175,6 +175,28 @@ fn a_leader_stops_for_good_once_it_was_out_of_time() {
 }
 
 #[test]
+fn a_leader_stops_once_its_calls_have_written_as_much_as_it_allows() {
+    let mut chain = Chain::with_params(&accounts(2000, 0), Params::for_devnet(Duration::from_secs(6), 1));
+    let pay = |index| transfer(&format!("a{index}"), &format!("a{}", 1000 + index), 1);
+    let transfers = Vec::from_iter((0..1000).map(|index| chain.sign(&pay(index))));
+    let holds = Vec::from_iter((0..1000).map(|index| chain.sign(&place_hold(&format!("a{index}"), 7, 1))));
+    let mut draft = chain.state.draft().unwrap();
+    let mut taken = |calls: &[Transaction], least_calls| {
+        let limit = WriteLimit { bytes: 1000 * TYPICAL_WRITTEN_BYTES, least_calls };
+        let late = [calls[500..].to_vec()].into_iter();
+        let led = draft
+            .propose_with_late(0, 0, Vec::new(), calls[..500].to_vec(), late, (&|| true, limit))
+            .unwrap();
+        assert_eq!(draft.apply(&led.block).unwrap().written_bytes, led.applied.written_bytes);
+        assert!(calls.starts_with(&led.block.body.transactions) && led.set_aside.is_empty());
+        led.block.body.transactions.len()
+    };
+    assert_eq!(taken(&transfers, 0), 1000);
+    assert!((125..150).contains(&taken(&holds, 0)));
+    assert_eq!(taken(&holds, 600), 600);
+}
+
+#[test]
 fn late_calls_join_a_block_as_if_they_had_been_offered_at_once() {
     let mut chain = Chain::with_params(&accounts(300, 0), Params::for_devnet(Duration::from_secs(6), 1));
     chain.prepare("marrow-v2");
@@ -184,7 +206,10 @@ fn late_calls_join_a_block_as_if_they_had_been_offered_at_once() {
     let in_parts = |in_time: &(dyn Fn() -> bool + Sync)| {
         // The batches overlap, and so repeat some calls.
         let late = [&calls[190..600], &calls[590..]].map(<[_]>::to_vec).into_iter();
-        draft.propose_with_late(0, 0, Vec::new(), calls[..200].to_vec(), late, in_time).unwrap().block
+        draft
+            .propose_with_late(0, 0, Vec::new(), calls[..200].to_vec(), late, (in_time, WriteLimit::NONE))
+            .unwrap()
+            .block
     };
     assert_eq!(in_parts(&|| false).body.transactions, calls[..200]);
     let block = in_parts(&|| true);

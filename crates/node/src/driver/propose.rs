@@ -41,7 +41,8 @@ impl Node {
         (!self.is_halted()).then_some(block)
     }
 
-    fn most_calls(&self) -> usize {
+    /// The calls that this node could take in a block.
+    pub(crate) fn most_calls(&self) -> usize {
         self.producer(|it| it.pace().capacity(&[]).transactions) as usize
     }
 

@@ -89,7 +89,7 @@ impl Node {
         let outcomes = self.read_outcomes(data, state.height())?;
         self.messages.lock().finalized(&state);
         self.head.send_replace(Some(Head::new(state.clone())));
-        self.pool.jump(state.clone(), outcomes);
+        self.pool.jump(state.clone(), outcomes, self.most_calls());
         let mut condition = self.condition.lock();
         // Without this, a cluster that starts with its clocks behind would wait for them to catch up.
         condition.anchor = Some(Anchor { time_ms: state.header().time_ms, seen: self.host.elapsed() });
@@ -97,6 +97,9 @@ impl Node {
         drop(condition);
         // The producer starts last, so that no commit can come before the condition has this state.
         self.tell(Event::Start(state.clone(), Stager::new(data.store().expect("it has a state"))));
+        if let Ok(Some(receipts)) = data.history().receipts(state.height()) {
+            self.tell(Event::Carried(receipts.len() as u32));
+        }
         self.heights.send_replace(state.height());
         Ok(())
     }

@@ -62,6 +62,8 @@ impl Owner {
             if is_barred {
                 return Err(Refused::Held);
             }
+            // The block that runs it meets any fault itself.
+            self.queue.sample(&checked, || state.try_weight(&checked).ok().flatten());
             let is_taken = self.queue.insert(Admitted { checked: Arc::new(checked), forwarded: None });
             accepted.extend(is_taken.then_some((id, expires)));
             is_taken.then_some(id).ok_or(Refused::Full)

@@ -84,9 +84,9 @@ impl Pool {
     }
 
     /// Moves to a state whose blocks were not seen one by one, before it is served.
-    pub fn jump(&self, state: State, outcomes: Outcomes) {
+    pub fn jump(&self, state: State, outcomes: Outcomes, calls_per_block: usize) {
         self.statuses.note(state.height(), Progress::Jump(outcomes));
-        self.tell(move |owner, node| owner.jump(&node.pool.statuses, state));
+        self.tell(move |owner, node| owner.jump(&node.pool.statuses, state, calls_per_block));
     }
 
     /// Passes those of a block's signatures that the pool has checked, and has idle cores start on the others.

@@ -14,9 +14,6 @@ use stepwise_types::{PublicKey, Receipt};
 /// The late transactions that are tried on one ledger, which keeps all the accounts that they touch.
 const TRIED_AT_ONCE: usize = 1024;
 
-/// About what a byte of a large call weighs at least, since the runtime also has to parse it.
-const LARGE_CALL_BYTE: u64 = weight::CALL_BYTE * 4 / 3;
-
 /// Work for the owner.
 pub type Job = Box<dyn FnOnce(&mut Owner, &Node) + Send>;
 
@@ -132,10 +129,10 @@ impl Owner {
 
     /// Moves to a state whose blocks were not seen one by one. What is past its expiry may have run in
     /// a block that this node never held, so it is forgotten and not called expired.
-    pub(super) fn jump(&mut self, statuses: &Statuses, state: State) {
+    pub(super) fn jump(&mut self, statuses: &Statuses, state: State, calls: usize) {
         let gone = self.queue.remove(state.height(), |checked| !can_follow(checked, &state));
         statuses.lock().settled(&gone, &[]);
-        self.follow(state, usize::MAX);
+        self.follow(state, calls);
     }
 
     /// Sizes the room for blocks of so many `calls`, holds back what the state keeps out, and lets go what it
@@ -144,11 +141,10 @@ impl Owner {
         if self.state.as_ref().is_none_or(|last| may_have_repaired(last, &state)) {
             self.queue.wake();
         }
-        let typical = weight::of_typical_transaction(state.rules());
-        let calls = calls.min((state.system().block_weight / typical) as usize);
-        let large_bytes = (calls as u64 * typical / LARGE_CALL_BYTE) as usize;
+        let call_weight = weight::of_typical_transaction(state.rules());
+        let calls = calls.min((state.system().block_weight / call_weight) as usize);
         let (max_bytes, validators) = (state.rules().max_transactions_bytes, state.epoch().validators.len());
-        self.queue.expect(BlockSize { calls, large_bytes, max_bytes, validators });
+        self.queue.expect(BlockSize { calls, call_weight, max_bytes, validators });
 
         // A block would leave these out anyway, and meet any fault itself.
         let _ = self.waits.follow(&state, &mut self.queue);

@@ -27,7 +27,7 @@ impl Shares {
         4 * bytes * largest < room * (4 * largest - held)
     }
 
-    fn held_by(&self, key: &PublicKey) -> usize {
+    pub fn held_by(&self, key: &PublicKey) -> usize {
         self.held.get(key).copied().unwrap_or(0)
     }
 

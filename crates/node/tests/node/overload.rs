@@ -3,11 +3,18 @@
 mod blocked;
 mod relay;
 
-use crate::cluster::{BLOCK_TIME, Cluster, simulate, simulate_with, transfer};
+use crate::cluster::{
+    ACCOUNTS, BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from, simulate_with, transfer,
+};
+use serde_json::json;
 use std::{mem, time::Duration};
 use stepwise_consensus::Committee;
 use stepwise_node::{Refused, TransactionStatus};
-use stepwise_types::{Hash, Height, Nonce, SecretKey, Transaction, encode, governance::Action};
+use stepwise_types::{
+    Hash, Height, Nonce, Phase, Protocol, SecretKey, Transaction, encode, governance::Action,
+};
+
+const BATCHES: &[u8] = include_bytes!("../../../../runtimes/dist/marrow-v2.1.wasm");
 
 const VALIDATORS: usize = 16;
 
@@ -85,6 +92,41 @@ fn nothing_accepted_expires_in_a_sudden_overload() {
         clients.offer(cluster, 80 * BLOCK, &Vec::from_iter(0..VALIDATORS)).await;
         clients.longest_wait(cluster).await;
         assert!(clients.taken.len() >= 10 * BLOCK, "only {} were taken", clients.taken.len());
+    });
+}
+
+/// A batch has the size of three transfers, and the weight of a dozen.
+#[test]
+fn nothing_accepted_expires_in_a_sudden_flood_of_batches() {
+    simulate_with(VALIDATORS, 11, async |cluster| {
+        cluster.upgrade_at_full_pace().await;
+        cluster.until("migrated", || cluster.phase(0) == Some(Phase::Finished)).await;
+        let height = cluster.authorize(BATCHES, false).await;
+        cluster.reach(height + 1, &Vec::from_iter(0..VALIDATORS)).await;
+        let (mut clients, mut names) = (Clients::default(), (0..ACCOUNTS).cycle().map(|it| format!("a{it}")));
+        for _ in 0..1600 {
+            let pay = |_| json!({"from": names.next(), "to": names.next(), "amount": 1});
+            let call = json!({"batch": {"transfers": Vec::from_iter((0..16).map(pay))}});
+            clients.refused.push(cluster.sign(height + 51, call));
+        }
+        clients.offer(cluster, 0, &Vec::from_iter(0..VALIDATORS)).await;
+        clients.longest_wait(cluster).await;
+        assert!(clients.taken.len() >= 200, "only {} were taken", clients.taken.len());
+    });
+}
+
+/// The block's weight would allow 20,000 calls, and the budget a quarter of that.
+#[test]
+fn a_node_that_has_seen_no_block_since_its_start_accepts_by_its_pace() {
+    simulate_from(genesis_of(ACCOUNTS, 750_000_000, 1_000_000), Protocol::newest(), 4, 12, async |cluster| {
+        cluster.traffic(2, &[0]).await;
+        cluster.crash(0).await;
+        cluster.start(0).await;
+        cluster.until("serving", || cluster.node(0).serving().is_ok()).await;
+        let expires = cluster.height(0).unwrap() + 50;
+        let flood = Vec::from_iter((0..40_000).map(|_| cluster.sign(expires, transfer("a0", "a1", 1))));
+        let taken = cluster.node(0).submit(flood).await.into_iter().flatten().count();
+        assert!((4000..20_000).contains(&taken), "{taken} were taken");
     });
 }
 

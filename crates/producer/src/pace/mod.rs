@@ -15,13 +15,19 @@ pub use rate::Rate;
 pub use update::{Capacity, MAX_STEPS, Report, Staged, Update};
 pub use work::{Measured, Probe, Step};
 
-use cost::Cost;
+use cost::{Cost, Filling};
 use std::time::Duration;
-use stepwise_engine::weight::TYPICAL_TRANSACTION;
+use stepwise_engine::{
+    WriteLimit,
+    weight::{TYPICAL_TRANSACTION, TYPICAL_WRITTEN_BYTES},
+};
 use stepwise_types::Params;
 
 /// The percent of the budget that a block is planned to take. The rest is for noise.
 const TARGET_PERCENT: u32 = 75;
+
+/// Calls that are dearer than planned may take it to this percent.
+const CUTOFF_PERCENT: u32 = 90;
 
 /// The percent that the sweep gets however busy a block is, so that a migration ends. It always gets one step.
 const FLOOR_PERCENT: u32 = 5;
@@ -63,6 +69,8 @@ pub struct Pace {
     running: Cost,
     /// The commit of a call, or of [`CALL_BYTES`] of a sweep.
     writing: Cost,
+    /// The bytes that a call wrote, in the blocks that those costs come from.
+    written: Cost,
     /// The last signature check, since a leader times none.
     signature_ns: u64,
     /// The calls of the last two blocks, what the last one's sweep wrote, and what one of its calls weighed.
@@ -82,6 +90,8 @@ pub struct Orders {
     pub weight: u64,
     /// How long it runs calls before it leaves the rest for the next block.
     pub deadline: Duration,
+    /// How much those may write, since the roots and the commit come after the deadline.
+    pub write_limit: WriteLimit,
 }
 
 impl Pace {
@@ -93,6 +103,7 @@ impl Pace {
             call: assumed.clone(),
             running: assumed.clone(),
             writing: assumed,
+            written: Cost::new(TYPICAL_WRITTEN_BYTES),
             signature_ns: 0,
             calls: [0; 2],
             sweep_bytes: 0,
@@ -117,8 +128,11 @@ impl Pace {
     pub fn observe(&mut self, block: Measured) {
         let (calls, spent) =
             (block.transactions, block.signatures.unwrap_or_default() + block.execution + block.commit);
-        let filling = nanos(self.share(SMALL_PERCENT).saturating_sub(spent))
-            / (self.call.assumed() + self.writing.assumed());
+        let filling = Filling {
+            units: nanos(self.share(SMALL_PERCENT).saturating_sub(spent))
+                / (self.call.assumed() + self.writing.assumed()),
+            percent: (100 * block.written_bytes / calls.max(1)).div_ceil(self.written.assumed()).max(100),
+        };
         // The commit's time is shared out over calls and adopted steps. Some steps cost it nothing, so their
         // count is capped: they can at most halve what a call seems to cost.
         let adopted = block.adopted_steps.min(calls / STEP_CALLS);
@@ -132,18 +146,36 @@ impl Pace {
         if units >= least {
             // A sweep's long commit is the disk's own speed.
             let is_bulk = units > 2 * calls && block.commit > self.share(FLOOR_PERCENT);
-            self.writing.observe(units, block.commit, if is_bulk { 0 } else { filling });
+            self.writing.observe(
+                units,
+                nanos(block.commit),
+                if is_bulk { Filling::default() } else { filling },
+            );
         }
         if calls >= least {
             self.signature_ns = block.signatures.map_or(self.signature_ns, |time| nanos(time) / calls);
-            self.call.observe(
-                calls,
-                block.execution + Duration::from_nanos(self.signature_ns * calls),
-                filling,
-            );
-            self.running.observe(calls, block.running.unwrap_or(block.execution * 3 / 4), filling);
+            self.call.observe(calls, nanos(block.execution) + self.signature_ns * calls, filling);
+            self.running.observe(calls, nanos(block.running.unwrap_or(block.execution * 3 / 4)), filling);
+            self.observe_writes(&block, filling);
             self.call_weight = block.weight / calls;
         }
+    }
+
+    /// Calls that write much more are of another kind, whose higher costs are no stall to be ignored.
+    fn observe_writes(&mut self, block: &Measured, filling: Filling) {
+        let usual = self.written.expected();
+        self.written.observe(block.transactions, block.written_bytes, filling);
+        if self.written.has_jumped_from(usual) {
+            let Self { call, running, writing, written, .. } = self;
+            [call, running, writing, written].into_iter().for_each(Cost::keep_last);
+        }
+    }
+
+    /// The calls that a pool may count on, where a block is planned for so many. The probe runs no module, so
+    /// until a block has shown what calls cost, that is half, and no more than a busy chain `carried` before.
+    pub fn assured(&self, calls: u32, carried: u32) -> u32 {
+        let before = if carried >= MIN_CALLS { carried } else { u32::MAX };
+        if self.call.is_measured() { calls } else { calls.div_ceil(2).min(before) }
     }
 
     /// The time that the sweep gets however busy a block is.
@@ -195,14 +227,23 @@ impl Pace {
     /// Turns a plan into a leader's orders.
     ///
     /// Calls that are dearer than expected here are as much dearer everywhere. So the slowest validator has spent its
-    /// room when this one has spent what so many should take, and its budget a third later. A leader stops only then,
-    /// since a slow moment of its own must not leave payments waiting.
-    pub fn orders(&self, plan: Plan) -> Orders {
-        let time = Duration::from_nanos(self.running.expected().saturating_mul(plan.room.into()));
+    /// room when this one has run for as long as so many usually take, or written as much. Each is a limit of its own,
+    /// since that validator may have a slow processor or a slow disk.
+    ///
+    /// A leader goes on to the cutoff, since a slow moment of its own must not leave payments waiting. But what the
+    /// first calls of a fold cost differs too much from one machine to the next.
+    pub fn orders(&self, plan: Plan, begins_fold: bool) -> Orders {
+        let spare =
+            u64::from(plan.full) * u64::from(CUTOFF_PERCENT - TARGET_PERCENT) / u64::from(TARGET_PERCENT);
+        let calls = u64::from(plan.room) + if begins_fold { 0 } else { spare };
         Orders {
             plan,
             weight: (self.call_weight + self.call_weight / 8).saturating_mul(plan.transactions.into()),
-            deadline: time * 100 / TARGET_PERCENT,
+            deadline: Duration::from_nanos(self.running.expected().saturating_mul(calls)),
+            write_limit: WriteLimit {
+                bytes: self.written.expected().saturating_mul(calls),
+                least_calls: MIN_CALLS as usize,
+            },
         }
     }
 

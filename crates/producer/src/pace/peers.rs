@@ -1,7 +1,7 @@
 //! What every validator can take, whether or not it has reported, and the block that fits them all.
 
 use super::{Capacity, Report, Staged};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use stepwise_types::{Height, PublicKey, faults};
 
 /// Blocks are sized for a silent validator for this long. Then it counts as gone.
@@ -24,8 +24,12 @@ const SILENT_PERCENT: u64 = 95;
 const CALLS_BOUND: u32 = 2;
 const STEPS_BOUND: u32 = 4;
 
-/// A block may hold one part in so many more calls than fit, if that leaves none waiting.
+/// A block may hold one part in so many more calls than fit, if that leaves none waiting. Behind a backlog it
+/// may hold as many as such a block did, so that the chain carries the traffic that it carried before.
 const STRETCH: u32 = 8;
+
+/// A leader remembers so many of its blocks that left no call waiting.
+const CARRIED_BLOCKS: usize = 4;
 
 /// With this many unfinalized ancestors, a block is left empty.
 const MAX_LAG: u64 = 8;
@@ -46,6 +50,8 @@ pub struct Peers {
     first: Option<Height>,
     /// The last block that came after a stall.
     stalled: Option<Height>,
+    /// The calls of this node's last blocks that left none waiting, newest first.
+    carried: VecDeque<u32>,
 }
 
 #[derive(Default)]
@@ -68,12 +74,15 @@ pub struct Plan {
     pub transactions: u32,
     /// The transactions that the slowest validator could take beside those steps.
     pub room: u32,
+    /// Those that it could take beside the floor.
+    pub full: u32,
 }
 
 /// What each validator can take in one block. The first is this node.
 pub struct Limits<'a> {
     validators: Vec<Limit<'a>>,
     faults: usize,
+    carried: u32,
     full_floor: u32,
     /// What this node could take with nothing staged.
     unstaged: &'a Capacity,
@@ -127,6 +136,7 @@ impl Peers {
                 .collect(),
             first: None,
             stalled: None,
+            carried: VecDeque::new(),
         }
     }
 
@@ -175,6 +185,17 @@ impl Peers {
             peer.heard = self.first.map(|_| self.own.height);
             peer.compare(&self.own, self.own_staged);
         }
+    }
+
+    /// Notes a block that took all of the `calls` that waited for it.
+    pub fn carry(&mut self, calls: u32) {
+        self.carried.push_front(calls);
+        self.carried.truncate(CARRIED_BLOCKS);
+    }
+
+    /// The most calls that one of the last such blocks took.
+    pub fn carried(&self) -> u32 {
+        self.carried.iter().copied().max().unwrap_or(0)
     }
 
     /// Notes that the block at `height` comes after a stall.
@@ -257,8 +278,10 @@ impl Peers {
                 _ => {}
             }
         }
+        // Costs are least known after a start or a stall.
+        let carried = if started_within(RECOVERY_BLOCKS) || is_shaken { 0 } else { self.carried() };
         let (full_floor, unstaged) = (self.full_floor, &self.unstaged);
-        Limits { validators, faults: faults(self.others.len() + 1), full_floor, unstaged }
+        Limits { validators, faults: faults(self.others.len() + 1), carried, full_floor, unstaged }
     }
 
     fn unheard(&self, peer: &Peer) -> Unheard<'_> {
@@ -297,16 +320,17 @@ impl Limits<'_> {
     /// Plans the block. `waiting` calls go first, and the sweep takes what is left. `lag` counts unfinalized ancestors.
     pub fn plan(&self, waiting: u32, lag: u64) -> Plan {
         if lag >= MAX_LAG {
-            return Plan { steps: 0, transactions: 0, room: 0 };
+            return Plan { steps: 0, transactions: 0, room: 0, full: 0 };
         }
         let (most, lowest) = (self.most_calls(), self.lowest_calls(self.floor()));
+        let stretched = lowest.saturating_add(lowest / STRETCH);
         let transactions =
-            if waiting <= lowest.saturating_add(lowest / STRETCH) { waiting } else { waiting.min(most) };
+            if waiting <= stretched { waiting } else { waiting.min(most.max(self.carried.min(stretched))) };
         // A full block leaves a slow machine little time to stage, so its bound is twice as wide.
         let steps = self.steps(transactions, if waiting > most { 2 * STEPS_BOUND } else { STEPS_BOUND });
         // One unfinalized ancestor is usual when blocks are short. Each further one halves the sweep.
         let steps = (steps >> lag.saturating_sub(1)).max(1);
-        Plan { steps, transactions, room: self.calls(steps).max(waiting.min(most)) }
+        Plan { steps, transactions, room: self.calls(steps).max(waiting.min(most)), full: most }
     }
 
     /// The calls that a full block holds.

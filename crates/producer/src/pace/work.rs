@@ -32,6 +32,8 @@ pub struct Measured {
     pub running: Option<Duration>,
     /// Their weight.
     pub weight: u64,
+    /// What they wrote.
+    pub written_bytes: u64,
     /// Whether it was the first to run new code.
     pub is_enactment: bool,
     /// The steps that it adopted.

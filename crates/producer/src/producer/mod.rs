@@ -104,6 +104,7 @@ impl Producer {
                 self.follow_epoch(&state);
                 self.forks.reset(state);
             }
+            Event::Carried(calls) => self.peers.carry(calls),
             Event::Warmed => self.needs_probe |= mem::take(&mut self.is_cold),
             Event::Heard(peer, Update::Report(report)) => self.peers.hear(peer, report),
             Event::Heard(peer, Update::Staged(staged)) => self.peers.hear_staged(peer, staged),

@@ -83,7 +83,10 @@ impl Producer {
         let expected = offer.late.as_ref().map_or(0, |late| late.expected);
         let plan = limits.plan(waiting + expected.min(limits.most_calls().saturating_sub(waiting)), lag);
         self.held_by = limits.held_by(plan.transactions).filter(|_| !ahead.steps.is_empty());
-        let orders = self.pace.orders(plan);
+        if waiting <= plan.transactions {
+            self.peers.carry(waiting);
+        }
+        let orders = self.pace.orders(plan, ahead.draft.begins_fold());
         self.start(Running::Building(ticket), Task::Build(ahead, offer, orders, self.pace.clone()));
     }
 
@@ -134,8 +137,9 @@ impl Producer {
             return self.execute(ticket, block.clone(), Request::Commit { block, seal, catching_up });
         };
         executed.work.catching_up = catching_up;
-        let calls_per_block =
+        let full =
             self.limits(&held).map_or_else(|| self.pace.capacity(&[]).transactions, |it| it.most_calls());
+        let calls_per_block = self.pace.assured(full, self.peers.carried());
         let storing = Storing { block, seal, executed, calls_per_block, spent: self.take_draft(&parent) };
         self.start(Running::Committing(ticket), Task::Commit(storing));
     }

@@ -32,7 +32,9 @@ fn play(script: &str) -> String {
                 .for_each(|index| network.machines[index].restart(command == "restart-cold")),
             ["leader", index] => network.lead(number(index) as usize),
             ["lag", blocks] => network.lag = number(blocks).into(),
-            ["enact"] => network.is_enactment = true,
+            [command @ ("enact" | "fold")] => {
+                (network.is_enactment, network.folds) = (true, command == "fold")
+            }
             ["await"] => network.is_awaited = true,
             ["stall"] => network.stall(),
             [command @ ("run" | "warm"), count, waiting] => {
@@ -192,26 +194,36 @@ fn a_validator_half_as_fast_stays_in_budget_at_every_load() {
     }
 }
 
-/// Checks that the first script holds, and then the second, which shows a bug that is still open.
-fn check_known_issue(name: &str, control: &str, script: &str) {
-    check(control);
-    let played = play(script);
-    assert!(!played.contains("BROKEN"), "known issue: {name}\n{played}");
-}
-
 /// The figures are those of 28,000 holds beside 18,000 transfers, whose commit took 830 ms.
 #[test]
-#[should_panic(expected = "known issue: burst-of-holds")]
-fn known_issue_a_burst_of_calls_that_write_more_keeps_the_budget() {
-    let burst =
-        |settings| format!("warm 12 18000 \n set all {settings} \n warm 1 46000 \n expect percent=..100");
-    check_known_issue("burst-of-holds", &burst("call_us=28"), &burst("call_us=28 call_bytes=7200"));
+fn a_burst_of_calls_that_write_more_keeps_the_budget() {
+    for settings in ["call_us=28", "call_us=28 call_bytes=7200"] {
+        check(&format!("warm 12 18000 \n set all {settings} \n warm 1 46000 \n expect percent=..100"));
+    }
+}
+
+/// No clock of the leader shows it. Blocks fill again once they have shown what such calls cost.
+#[test]
+fn calls_that_write_more_keep_the_budget_of_a_validator_with_a_slow_disk() {
+    for (call_bytes, waiting) in
+        [2000, 4000, 12_000, 30_000].into_iter().flat_map(|it| [(it, 18_000), (it, 90_000)])
+    {
+        check(&format!(
+            "set all disk_mib_s=200 \n set 3 disk_mib_s=100 \n warm 12 18000 \n set all call_bytes={call_bytes}
+            warm 4 {waiting} \n expect percent=..92 \n warm 2 90000 \n expect percent=65..92"
+        ));
+    }
+}
+
+/// So few show little of what many would cost.
+#[test]
+fn a_trickle_of_calls_that_write_more_does_not_let_a_burst_of_them_through() {
+    check("warm 12 18000 \n set all call_bytes=12000 \n warm 12 400 \n warm 3 90000 \n expect percent=..92");
 }
 
 /// The fold makes all of a call 1.7 times as dear, and each part of a block takes up to a tenth more or less.
 #[test]
-#[should_panic(expected = "known issue: half-speed-in-fold")]
-fn known_issue_a_validator_half_as_fast_keeps_the_budget_in_a_full_block_h() {
+fn a_validator_half_as_fast_keeps_the_budget_in_a_full_block_h() {
     let starts = |settings| {
         String::from_iter((12..32).map(|blocks| {
             format!(
@@ -220,29 +232,50 @@ fn known_issue_a_validator_half_as_fast_keeps_the_budget_in_a_full_block_h() {
             )
         }))
     };
-    check_known_issue("half-speed-in-fold", &starts(""), &starts("call_us=34 call_bytes=2550"));
+    check(&starts(""));
+    check(&starts("call_us=34 call_bytes=2550"));
 }
 
-/// Blocks stretch to take all that waits, but not under a backlog. So one that an outage leaves never shrinks.
+/// The slow validator's calls get a quarter dearer again than the leader's.
 #[test]
-#[should_panic(expected = "known issue: outage-in-fold")]
-fn known_issue_behind_a_backlog_blocks_hold_the_traffic_that_they_carried_before() {
+fn the_first_block_of_a_fold_allows_for_calls_that_get_dearer_on_some_machines() {
+    for call_us in (24..80).step_by(4) {
+        check(&format!(
+            "machines 100 100 100 200 \n set all step_ms=10 \n warm 12 48000 \n set all call_us={call_us}
+            set 3 slowness=250 \n fold \n warm 1 48000 \n expect percent=..95"
+        ));
+    }
+}
+
+/// That traffic fits only because blocks stretch to take all that waits.
+#[test]
+fn behind_a_backlog_blocks_hold_the_traffic_that_they_carried_before() {
     let blocks = |waiting| {
         format!(
             "machines 100 100 100 200 \n set all step_ms=10 \n warm 20 34000
             warm 20 {waiting} \n expect calls=34000.. percent=..100"
         )
     };
-    check_known_issue("outage-in-fold", &blocks(34_000), &blocks(30 * 34_000));
+    check(&blocks(34_000));
+    check(&blocks(30 * 34_000));
 }
 
 #[test]
 fn the_weight_kept_for_calls_follows_what_the_last_block_weighed() {
     let (mut pace, weight) = (Pace::new(&Params::for_devnet(3 * BUDGET, 2)), 18_000 * 300_000);
-    let plan = Plan { steps: 1, transactions: 18_000, room: 18_000 };
-    assert!(pace.orders(plan).weight < weight / 4);
+    let plan = Plan { steps: 1, transactions: 18_000, room: 18_000, full: 18_000 };
+    assert!(pace.orders(plan, false).weight < weight / 4);
     pace.observe(Measured { transactions: 18_000, weight, is_enactment: true, ..Measured::default() });
-    assert!(pace.orders(plan).weight > weight);
+    assert!(pace.orders(plan, false).weight > weight);
+}
+
+#[test]
+fn until_a_block_shows_what_calls_cost_a_pool_counts_on_less() {
+    let mut pace = Pace::new(&Params::for_devnet(3 * BUDGET, 2));
+    pace.observe(Measured { transactions: 20, ..Measured::default() });
+    assert_eq!([20, 18_000, 40_000].map(|carried| pace.assured(50_000, carried)), [25_000, 18_000, 25_000]);
+    pace.observe(Measured { transactions: 2000, ..Measured::default() });
+    assert_eq!(pace.assured(50_000, 18_000), 50_000);
 }
 
 #[test]

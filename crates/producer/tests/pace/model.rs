@@ -74,6 +74,8 @@ pub struct Network {
     pub height: Height,
     pub lag: u64,
     pub is_enactment: bool,
+    /// Whether new code begins a fold.
+    pub folds: bool,
     pub is_awaited: bool,
     /// Those of the last block.
     steps: u32,
@@ -187,6 +189,10 @@ impl Machine {
         self.execution(calls) * 6 / 10
     }
 
+    fn written_bytes(&self, calls: u32) -> u64 {
+        u64::from(self.call_bytes) * u64::from(calls)
+    }
+
     fn run(&mut self, plan: Plan, kind: Step, mut draw: impl FnMut() -> u32) -> Duration {
         let noise = self.noise;
         let mut noisy = |time: Duration| time * (100 - noise + (draw() + draw()) * noise / 255) / 100;
@@ -195,7 +201,7 @@ impl Machine {
             (u64::from(plan.transactions), steps.iter().map(|it| it.bytes).sum());
         let once = |ms: &mut u32| Duration::from_millis(std::mem::take(ms).into());
         let execution = noisy(self.execution(plan.transactions)) + once(&mut self.pause_ms);
-        let writing = (sweep_bytes + u64::from(self.call_bytes) * transactions) / u64::from(self.disk_mib_s);
+        let writing = (sweep_bytes + self.written_bytes(plan.transactions)) / u64::from(self.disk_mib_s);
         let commit =
             noisy(Duration::from_micros(1000 * u64::from(self.sync_ms) + writing)) + once(&mut self.stall_ms);
         let adopted_steps = steps.iter().filter(|step| step.is_adopted).count() as u64;
@@ -204,6 +210,7 @@ impl Machine {
             transactions,
             execution,
             running: Some(execution * 6 / 10),
+            written_bytes: self.written_bytes(plan.transactions),
             adopted_steps,
             sweep_bytes,
             commit,
@@ -227,6 +234,7 @@ impl Network {
             height: 0,
             lag: 0,
             is_enactment: false,
+            folds: false,
             is_awaited: false,
             steps: 0,
             draws: 0,
@@ -282,10 +290,16 @@ impl Network {
 
         let limits = self.peers.limits(self.machines.iter().all(|it| it.role != Role::Old));
         let (leader, plan) = (&self.machines[self.leader], limits.plan(waiting, self.lag));
-        let deadline = leader.pace.orders(plan).deadline;
-        let cut = (FIRST_BATCH..plan.transactions).step_by(16).find(|&run| leader.running(run) >= deadline);
+        let orders = leader.pace.orders(plan, is_enactment && self.folds);
+        let cut = (0..plan.transactions).step_by(16).find(|&run| {
+            run >= FIRST_BATCH && leader.running(run) >= orders.deadline
+                || orders.write_limit.is_reached(run as usize, leader.written_bytes(run))
+        });
         let plan = Plan { transactions: cut.unwrap_or(plan.transactions), ..plan };
         let held_by = limits.held_by(plan.transactions).and_then(|it| (0..).find(|&index| key(index) == it));
+        if waiting <= plan.transactions {
+            self.peers.carry(waiting);
+        }
         for (index, report, staged) in late {
             self.peers.hear_staged(key(index), staged);
             self.peers.hear(key(index), report);

@@ -5,6 +5,8 @@ use super::{
     outbox::Outbox,
     rest::Wait,
     room::{Drained, LATE_BLOCKS, Room},
+    samples::Samples,
+    seniority::Seniority,
     size,
 };
 use crate::pool::shares::{Shares, subtract};
@@ -19,7 +21,7 @@ use stepwise_types::{Hash, Height, PublicKey, Receipt, Transaction, limits::PROM
 pub const FRONT: Height = 0;
 
 /// The most blocks by which a near expiry moves a transaction forward. Clients choose their expiry.
-const MAX_HEAD_START: Height = 8;
+pub const MAX_HEAD_START: Height = 8;
 
 /// The blocks for which a peer's copy is kept.
 pub const COPY_BLOCKS: Height = 3;
@@ -32,6 +34,8 @@ pub type Turn = (Height, u64);
 
 pub struct Entry {
     pub checked: Arc<Checked>,
+    /// Its size, or more if calls of its time proved dear. Room is counted in this.
+    pub load: usize,
     pub turn: Turn,
     /// The height in its turn before any block left it out.
     pub since: Height,
@@ -60,6 +64,8 @@ pub struct Lane {
     /// The finalized height.
     pub height: Height,
     pub room: Room,
+    pub samples: Samples,
+    seniority: Seniority,
     /// The bound on clients' transactions in memory.
     pub max_bytes: usize,
     /// By recipient.
@@ -69,16 +75,16 @@ pub struct Lane {
     places: HashMap<Hash, (Shelf, Turn)>,
     /// How many entries are dropped at each height, unless they have run.
     lapses: BTreeMap<Height, usize>,
-    /// The bytes of fresh entries, by the height at which they arrived.
+    /// The load of fresh entries, by the height at which they arrived.
     fresh: BTreeMap<Height, usize>,
     /// Clients' transactions that are not fresh. They take memory, but delay nobody.
     pub held_back: usize,
-    /// Clients' transactions, and the fresh ones among them.
+    /// Clients' transactions, by their size, and the fresh ones among them by their load.
     pub members: Shares,
     queued: Shares,
     /// Peers' copies: ordinary ones, and those at the front.
     peers: [Shares; 2],
-    /// The bytes that went to the front since the last block.
+    /// The load that went to the front since the last block.
     moved_forward: usize,
 }
 
@@ -87,6 +93,8 @@ impl Lane {
         Self {
             height: 0,
             room: Room::new(),
+            samples: Samples::default(),
+            seniority: Seniority::default(),
             max_bytes: 0,
             outboxes: BTreeMap::new(),
             shelves: Default::default(),
@@ -138,7 +146,13 @@ impl Lane {
             blocks_left >= self.room.blocks_needed(backlog)
                 && self.queued.leaves(signer, self.room.size(self.age(transaction), blocks_left))
         };
-        self.members.leaves(signer, self.max_bytes) && (fits_behind() || self.goes_to_front(transaction))
+        let yields = self
+            .seniority
+            .lead(transaction, &self.queued)
+            .is_some_and(|lead| backlog >= self.room.for_lead(lead));
+        !yields
+            && self.members.leaves(signer, self.max_bytes)
+            && (fits_behind() || self.goes_to_front(transaction))
     }
 
     /// A modest member passes a backlog, however long, unless too many have done so already.
@@ -162,15 +176,20 @@ impl Lane {
         if self.get(&checked.id()).is_some_and(|held| held.peer.is_none() || forwarded.is_some()) {
             return true;
         }
+        let load = self.samples.load(size(&checked));
         let since = match forwarded {
             Some((peer, since)) if self.has_room_for_copy(&peer, since) => since,
-            None if self.has_room(&checked) => self.since(&checked),
+            None if self.has_room(&checked) => self.since(&checked, load),
             _ => return false,
         };
         self.take(&checked.id());
         let peer = forwarded.map(|(peer, _)| peer);
+        if peer.is_none() && self.room.is_overloaded() {
+            self.seniority.accept(&checked);
+        }
         self.put(Entry {
             checked,
+            load,
             turn: (since, number),
             since,
             peer,
@@ -182,16 +201,19 @@ impl Lane {
     }
 
     /// What was signed earlier goes before what only got in earlier, and behind a backlog modest members go first.
-    fn since(&mut self, transaction: &Transaction) -> Height {
+    fn since(&mut self, transaction: &Transaction, load: usize) -> Height {
         // On an idle node, an expiry this near is the client's habit and no sign of age.
-        if self.age(transaction) > MAX_HEAD_START && self.backlog() <= self.room.rate() {
+        let is_idle = self.backlog() <= self.room.rate() && !self.room.is_overloaded();
+        if self.age(transaction) > MAX_HEAD_START && is_idle {
             return self.now();
         }
         if self.goes_to_front(transaction) {
-            self.moved_forward += size(transaction);
+            self.moved_forward += load;
             return FRONT;
         }
-        self.height.saturating_sub(self.age(transaction).min(MAX_HEAD_START)).max(FRONT + 1)
+        // While the oldest get in first, all that came later would overtake a young one.
+        let age = if self.seniority.has_elders() { MAX_HEAD_START } else { self.age(transaction) };
+        self.height.saturating_sub(age.min(MAX_HEAD_START)).max(FRONT + 1)
     }
 
     /// The `since` of what starts to wait now.
@@ -210,14 +232,21 @@ impl Lane {
         let ran = Vec::from_iter(
             receipts.iter().filter_map(|receipt| self.take(&receipt.id)).filter(|entry| entry.peer.is_none()),
         );
-        let (turns, bytes) = (ran.iter().map(|it| it.turn), ran.iter().map(|it| size(&it.checked)).sum());
+        let (turns, load) = (ran.iter().map(|it| it.turn), ran.iter().map(|it| it.load).sum());
         self.notice_left_out(height, turns.collect(), has_parked_items);
         let mut gone = self.advance(height);
         let waited = self.fresh.keys().next().map_or(0, |arrived| height.saturating_sub(*arrived));
-        self.room.observe(Drained { own: bytes, calls: receipts.len(), waited });
+        // While the young yield, the queue is too short to show the backlog that waits outside.
+        let is_kept_short = self.seniority.has_elders() && self.backlog() >= load;
+        let waited = if is_kept_short { waited.max(LATE_BLOCKS) } else { waited };
+        self.room.observe(Drained { own: load, calls: receipts.len(), waited });
+        if self.backlog() == 0 {
+            self.samples.forget();
+        }
         if is_crowded && ran.is_empty() {
             self.room.suspect_overload(receipts.len() * COMMON_BYTES);
         }
+        self.seniority.advance(height, self.room.is_overloaded(), &self.queued);
         gone.extend(ran.into_iter().map(|entry| entry.checked));
         gone
     }
@@ -246,8 +275,8 @@ impl Lane {
         shares.take(key, bytes);
         match entry.is_fresh() {
             true => {
-                *self.fresh.entry(entry.arrived).or_default() += bytes;
-                self.queued.take(key, bytes);
+                *self.fresh.entry(entry.arrived).or_default() += entry.load;
+                self.queued.take(key, entry.load);
             }
             false => self.held_back += usize::from(entry.peer.is_none()),
         }
@@ -272,8 +301,8 @@ impl Lane {
         shares.release(key, bytes);
         match entry.is_fresh() {
             true => {
-                subtract(&mut self.fresh, entry.arrived, bytes);
-                self.queued.release(key, bytes);
+                subtract(&mut self.fresh, entry.arrived, entry.load);
+                self.queued.release(key, entry.load);
             }
             false => self.held_back -= usize::from(entry.peer.is_none()),
         }

@@ -8,6 +8,8 @@ mod order;
 mod outbox;
 mod rest;
 mod room;
+mod samples;
+mod seniority;
 
 pub use lane::FRONT;
 pub use outbox::{BATCH_COUNT, Batch, Recipient};
@@ -15,7 +17,7 @@ pub use outbox::{BATCH_COUNT, Batch, Recipient};
 use lane::{BLOCKS_IN_MEMORY, Entry, Lane};
 use rest::Wait;
 use std::sync::Arc;
-use stepwise_engine::Checked;
+use stepwise_engine::{Checked, weight};
 use stepwise_types::{Hash, Height, PublicKey, Receipt, Transaction, limits::PROMISED_EXPIRY};
 
 /// A transaction counts as at least this size, since blocks fill by count as well as by bytes.
@@ -23,6 +25,9 @@ const COMMON_BYTES: usize = 256;
 
 /// The largest transaction in the small lane.
 const SMALL_BYTES: usize = 1024;
+
+/// About what a byte of a large call weighs at least, since the runtime also has to parse it.
+const LARGE_BYTE_WEIGHT: u64 = weight::CALL_BYTE * 4 / 3;
 
 /// Blocks show an overload if most of what they run was signed over so many blocks before, to judge by the usual expiry.
 const OLD_BLOCKS: Height = 4;
@@ -39,8 +44,8 @@ pub struct Admitted {
 pub struct BlockSize {
     /// Common calls.
     pub calls: usize,
-    /// The bytes of large calls that weigh as much.
-    pub large_bytes: usize,
+    /// What one of them weighs.
+    pub call_weight: u64,
     /// The protocol's limit on transactions' bytes.
     pub max_bytes: usize,
     /// How many validators share them.
@@ -69,10 +74,13 @@ impl Queue {
     }
 
     /// Sizes the room for the coming blocks.
-    pub fn expect(&mut self, BlockSize { calls, large_bytes, max_bytes, validators }: BlockSize) {
-        let blocks = [calls.saturating_mul(COMMON_BYTES), large_bytes].map(|bytes| bytes.min(max_bytes));
-        for (lane, block) in self.lanes.iter_mut().zip(blocks) {
-            lane.room.expect(block, validators);
+    pub fn expect(&mut self, BlockSize { calls, call_weight, max_bytes, validators }: BlockSize) {
+        let small = (calls.saturating_mul(COMMON_BYTES), call_weight / COMMON_BYTES as u64);
+        let large =
+            (((calls as u64).saturating_mul(call_weight) / LARGE_BYTE_WEIGHT) as usize, LARGE_BYTE_WEIGHT);
+        for (lane, (block, byte_weight)) in self.lanes.iter_mut().zip([small, large]) {
+            lane.room.expect(block.min(max_bytes), validators);
+            lane.samples.expect(byte_weight);
             lane.max_bytes = BLOCKS_IN_MEMORY * max_bytes;
         }
     }
@@ -131,6 +139,19 @@ impl Queue {
         let lane = &self.lanes[usize::from(is_large(transaction))];
         forwarded
             .map_or_else(|| lane.has_room(transaction), |(peer, since)| lane.has_room_for_copy(&peer, since))
+    }
+
+    /// Has `weigh` try a few of the new transactions from clients that there is room for. The dearer those are, the
+    /// more room the next ones take.
+    pub fn sample(&mut self, checked: &Checked, weigh: impl FnOnce() -> Option<u64>) {
+        let lane = self.lane_mut(checked);
+        if lane.samples.picks(&checked.id())
+            && lane.get(&checked.id()).is_none()
+            && lane.has_room(checked)
+            && let Some(weight) = weigh()
+        {
+            lane.samples.observe(size(checked), weight);
+        }
     }
 
     /// Adds a transaction, and says whether it is now held.

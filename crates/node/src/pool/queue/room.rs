@@ -1,7 +1,7 @@
 //! How much of a lane's traffic a node accepts: a few blocks of what blocks take from it.
 //!
 //! A node sees only its own backlog. But the shares of all nodes add up to one block, so together they hold
-//! a few whole blocks, however many they are. Sizes are in bytes.
+//! a few whole blocks, however many they are. Sizes are loads: bytes, of which a dear call counts more than it has.
 
 use std::collections::VecDeque;
 use stepwise_types::{Height, limits::PROMISED_EXPIRY};
@@ -87,9 +87,18 @@ impl Room {
         self.overloaded == MEMORY_BLOCKS
     }
 
+    pub fn is_overloaded(&self) -> bool {
+        self.overloaded > 0
+    }
+
     /// What this node can count on in each block. Until blocks are full, it may have half of one.
     pub fn rate(&self) -> usize {
-        if self.overloaded == 0 { self.block.div_ceil(2) } else { self.share }
+        if self.overloaded == 0 { self.capacity().div_ceil(2) } else { self.share }
+    }
+
+    /// Once the pace has seen dear calls it expects few, and their load is then more than a block's.
+    fn capacity(&self) -> usize {
+        self.block.max(self.carried)
     }
 
     fn measure_share(&self) -> usize {
@@ -119,9 +128,15 @@ impl Room {
     /// The blocks that a transaction must have left, to be accepted behind a backlog.
     pub fn blocks_needed(&self, backlog: usize) -> Height {
         match self.overloaded {
-            0 => (backlog / self.block) as Height + 1,
+            0 => (backlog / self.capacity()) as Height + 1,
             _ => (MARGIN * backlog / self.rate()) as Height + LATE_BLOCKS + 1,
         }
+    }
+
+    /// The most that may wait before a transaction that is so many blocks older than others which wait to get in. The
+    /// youngest have just enough to keep this node's part of each block full, and each block adds a third of that part.
+    pub fn for_lead(&self, lead: Height) -> usize {
+        (3 * LATE_BLOCKS + lead) as usize * self.rate().max(self.carried * 3 / 4) / 3
     }
 
     /// What may go to the front between two blocks: half of this node's share, so that the rest still moves.

@@ -10,6 +10,9 @@ const VALIDATORS: usize = 20;
 const MEMO: usize = 16 << 10;
 const MAX_BYTES: usize = 28 << 20;
 
+/// So heavy that only `MAX_BYTES` limits a block of large calls.
+const CALL_WEIGHT: u64 = 8 << 20;
+
 /// Tests know a transaction by its number, which is its nonce.
 fn number(checked: &Checked) -> u64 {
     u128::from_be_bytes(checked.nonce.0) as u64
@@ -35,7 +38,7 @@ fn copy(peer: u8, since: Height, number: u64) -> Admitted {
 }
 
 fn blocks_of(calls: usize) -> BlockSize {
-    BlockSize { calls, large_bytes: MAX_BYTES, max_bytes: MAX_BYTES, validators: VALIDATORS }
+    BlockSize { calls, call_weight: CALL_WEIGHT, max_bytes: MAX_BYTES, validators: VALIDATORS }
 }
 
 fn queue() -> Queue {
@@ -61,7 +64,14 @@ impl Queue {
 
     /// A member's payment, signed now with the usual expiry.
     fn pay(&mut self, member: u8, number: u64) -> bool {
-        self.insert(admitted(member, number, self.height() + 50))
+        self.pay_dearly(member, number, 1)
+    }
+
+    /// The same for one that weighs so many times as much as a common one.
+    fn pay_dearly(&mut self, member: u8, number: u64, times: u64) -> bool {
+        let admitted = admitted(member, number, self.height() + 50);
+        self.sample(&admitted.checked, || Some(times * CALL_WEIGHT));
+        self.insert(admitted)
     }
 
     fn id(&self, wanted: u64) -> Hash {
@@ -142,6 +152,55 @@ fn a_flooding_member_leaves_room_for_others() {
     assert_eq!(others.count(), taken / 3);
 }
 
+/// Clients resend each refused payment every other block, in no order, until it has 10 blocks left. Blocks carry a
+/// twentieth more than the traffic.
+#[test]
+fn every_payment_of_a_long_outage_gets_in_if_blocks_carry_the_traffic() {
+    const TRAFFIC: usize = 200;
+    let draw = |seed: u64| u32::from_be_bytes(Hash::of(&seed.to_le_bytes()).0.as_chunks().0[0]);
+    // The members send alike, or the busiest hundreds of times as much as most.
+    let members: [fn(u32) -> u8; 3] = [|_| 0, |it| (it % 30) as u8, |it| (it >> 8) as u8 >> (it % 8)];
+    // What waited through the outage may come again in one lump.
+    for (member, lump) in members.into_iter().flat_map(|it| [(it, 0), (it, 30 * TRAFFIC as u64)]) {
+        let (mut queue, mut numbers) = (queue_among(4), 0u64..);
+        queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
+        let mut sign =
+            |count, height| Vec::from_iter(numbers.by_ref().take(count).map(|it| (it, height + 50)));
+        let mut unsent = sign(30 * TRAFFIC, queue.height());
+        for _ in 0..100 {
+            let height = queue.height();
+            unsent.extend(sign(TRAFFIC, height));
+            unsent.sort_by_cached_key(|(number, _)| draw(number << 8 | height));
+            unsent.retain(|&(number, expires)| {
+                assert!(
+                    expires >= height + 10,
+                    "one of member {} was given up in block {height}",
+                    member(draw(number))
+                );
+                (number.max(lump) + height) % 2 == 0
+                    || !queue.insert(admitted(member(draw(number)), number, expires))
+            });
+            queue.take(TRAFFIC * 21 / 20);
+        }
+    }
+}
+
+/// Most of the members that the node hears from are flooding it, and resend.
+#[test]
+fn old_floods_do_not_keep_out_a_member_that_sends_less() {
+    const TAKEN: usize = 200;
+    let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
+    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TAKEN) });
+    for _ in 0..100 {
+        let height = queue.height();
+        flood.retain(|(_, expires)| *expires >= height + 10);
+        flood.extend(numbers.by_ref().take(2 * TAKEN).map(|number| (number, height + 50)));
+        flood.retain(|&(number, expires)| !queue.insert(admitted(number as u8 % 3, number, expires)));
+        assert!(numbers.by_ref().take(15).all(|number| queue.pay(9, number)), "refused in block {height}");
+        queue.take(TAKEN);
+    }
+}
+
 /// The flooder comes first to the room that a block has freed, and quiet members keep the average holding low.
 /// Everybody resends what was refused, oldest first, until it has 10 blocks left.
 #[test]
@@ -182,17 +241,61 @@ fn nothing_that_is_accepted_before_an_overload_shows_expires() {
 
 /// Blocks hold a fifth of what their size suggests.
 #[test]
+fn nothing_expires_in_a_sudden_flood_of_dear_calls() {
+    let mut queue = queue_among(4);
+    (0..2000).for_each(|number| _ = queue.pay_dearly(0, number, 5));
+    while queue.count() > 0 {
+        let expired = queue.run_beside(queue.offered().into_iter().take(CAPACITY / 20), CAPACITY / 5, false);
+        assert!(expired.is_empty(), "{} expired", expired.len());
+    }
+}
+
+/// Its calls are slow for their weight, or many followers get it too. So the node's share is a fifth of an even one.
+#[test]
 #[should_panic(expected = "known issue: sudden-overload-expires-accepted")]
-fn known_issue_nothing_expires_in_a_sudden_flood_of_dear_calls() {
+fn known_issue_nothing_expires_in_a_sudden_flood_that_no_node_can_measure() {
     let mut queue = queue_among(4);
     (0..2000).for_each(|number| _ = queue.pay(0, number));
     while queue.count() > 0 {
-        let expired = queue.run_beside(queue.offered().into_iter().take(CAPACITY / 20), CAPACITY / 5, false);
-        assert!(
-            expired.is_empty(),
-            "known issue: sudden-overload-expires-accepted: {} expired",
-            expired.len()
-        );
+        let expired = queue.run(queue.offered().into_iter().take(CAPACITY / 20));
+        assert!(expired.is_empty(), "known issue: sudden-overload-expires-accepted: {expired:?}");
+    }
+}
+
+/// The flood follows common traffic that fills most of each block, or an overload of that. In one case only every
+/// other call is dear.
+#[test]
+fn nothing_expires_when_calls_suddenly_get_dear() {
+    const CALLS: usize = 8000;
+    for (validators, times, every, before) in [(4, 10, 1, 1), (4, 30, 2, 1), (20, 10, 1, 1), (4, 10, 1, 3)] {
+        let (mut queue, mut numbers, share) = (queue_among(validators), 0.., CALLS / validators);
+        queue.expect(BlockSize { validators, ..blocks_of(CALLS) });
+        for _ in 0..12 {
+            numbers.by_ref().take(before * share).for_each(|number| _ = queue.pay(0, number));
+            queue.take(share);
+        }
+        let first = numbers.start;
+        let cost = |number: u64| if number >= first && number.is_multiple_of(every) { times } else { 1 };
+        numbers.take(5 * CALLS).for_each(|number| _ = queue.pay_dearly(0, number, cost(number)));
+        let mut ran = 0;
+        while queue.count() > 0 {
+            let mut spent = 0;
+            let fits = |number: &u64| (spent += cost(*number), spent <= share as u64).1;
+            let count = queue.offered().into_iter().take_while(fits).count();
+            ran += queue.take(count).iter().filter(|number| **number >= first).count();
+        }
+        assert!(ran * times as usize >= share, "only {ran} were taken");
+    }
+}
+
+/// The pace has seen the calls by then, so it expects few of them.
+#[test]
+fn dear_calls_that_blocks_carry_are_not_refused() {
+    let (mut queue, mut numbers) = (queue_among(4), 0..);
+    for calls in [8000, 8000, 1000, 1000, 1000, 1000] {
+        queue.expect(BlockSize { validators: 4, ..blocks_of(calls) });
+        assert!(numbers.by_ref().take(900).all(|number| queue.pay_dearly(0, number, 8)));
+        queue.take(900);
     }
 }
 
