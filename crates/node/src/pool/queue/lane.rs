@@ -143,7 +143,7 @@ impl Lane {
         let (backlog, signer) = (self.backlog(), &transaction.signer);
         let fits_behind = || {
             let blocks_left = transaction.expires.saturating_sub(self.height);
-            blocks_left >= self.room.blocks_needed(backlog)
+            blocks_left >= self.room.blocks_needed(backlog, self.seniority.has_elders())
                 && self.queued.leaves(signer, self.room.size(self.age(transaction), blocks_left))
         };
         let yields = self
@@ -246,7 +246,11 @@ impl Lane {
         if is_crowded && ran.is_empty() {
             self.room.suspect_overload(receipts.len() * COMMON_BYTES);
         }
-        self.seniority.advance(height, self.room.is_overloaded(), &self.queued);
+        let queue = self.shelves[Shelf::Own as usize].values().filter(|entry| entry.is_fresh());
+        match self.room.is_overloaded() {
+            true => self.seniority.advance(height, queue.map(|entry| &**entry.checked), &self.queued),
+            false => self.seniority = Seniority::default(),
+        }
         gone.extend(ran.into_iter().map(|entry| entry.checked));
         gone
     }

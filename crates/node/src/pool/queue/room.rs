@@ -39,13 +39,23 @@ pub struct Room {
     overloaded: usize,
     /// What recent blocks take of this node's transactions.
     share: usize,
+    /// The same before long waits have scaled it down. It says how fast a queue moves, and not how long it should be.
+    flow: usize,
     /// What the last block took of them, or half of the figure before if that is more.
     carried: usize,
 }
 
 impl Room {
     pub fn new() -> Self {
-        Self { validators: 1, block: 1, recent: VecDeque::new(), overloaded: 0, share: 1, carried: 0 }
+        Self {
+            validators: 1,
+            block: 1,
+            recent: VecDeque::new(),
+            overloaded: 0,
+            share: 1,
+            flow: 1,
+            carried: 0,
+        }
     }
 
     /// Takes the size of the coming blocks, and how many validators share them.
@@ -63,7 +73,7 @@ impl Room {
             }
             self.recent.push_front(block);
             self.recent.truncate(MEMORY_BLOCKS);
-            self.share = self.measure_share();
+            self.measure_share();
         }
     }
 
@@ -74,6 +84,7 @@ impl Room {
     pub fn suspect_overload(&mut self, bytes: usize) {
         if self.overloaded <= 1 {
             (self.share, self.overloaded) = (bytes.div_ceil(self.validators), MEMORY_BLOCKS - 1);
+            self.flow = self.share;
             self.recent.clear();
         }
     }
@@ -101,13 +112,14 @@ impl Room {
         self.block.max(self.carried)
     }
 
-    fn measure_share(&self) -> usize {
+    fn measure_share(&mut self) {
         let sum = |part: fn(&Drained) -> usize| self.recent.iter().map(part).sum::<usize>();
         let latest = self.recent.iter().take(2).map(|block| block.calls).max().unwrap_or(0);
         // A wait of over `MEMORY_BLOCKS` shows that the share is too high, so it is scaled down. All nodes see
         // the same waits, and scale alike.
         let longest = self.recent.iter().map(|it| it.waited as usize).fold(MEMORY_BLOCKS, usize::max);
-        (sum(|block| block.own) * latest * MEMORY_BLOCKS).div_ceil(sum(|block| block.calls) * longest)
+        let (taken, calls) = (sum(|block| block.own) * latest, sum(|block| block.calls));
+        (self.flow, self.share) = (taken.div_ceil(calls), (taken * MEMORY_BLOCKS).div_ceil(calls * longest));
     }
 
     /// The most that may wait before a transaction that its client has tried to send for `age` blocks. Each block
@@ -125,11 +137,13 @@ impl Room {
         blocks as usize * self.carried.max(self.block.div_ceil(self.validators))
     }
 
-    /// The blocks that a transaction must have left, to be accepted behind a backlog.
-    pub fn blocks_needed(&self, backlog: usize) -> Height {
+    /// The blocks that a transaction must have left, to be accepted behind a backlog. A queue that is kept
+    /// short for the oldest is judged by its flow, or the waits of an earlier, longer one would shut those out.
+    pub fn blocks_needed(&self, backlog: usize, is_kept_short: bool) -> Height {
+        let rate = if is_kept_short { self.flow } else { self.share };
         match self.overloaded {
             0 => (backlog / self.capacity()) as Height + 1,
-            _ => (MARGIN * backlog / self.rate()) as Height + LATE_BLOCKS + 1,
+            _ => (MARGIN * backlog / rate) as Height + LATE_BLOCKS + 1,
         }
     }
 

@@ -45,17 +45,25 @@ pub struct Seniority {
 }
 
 impl Seniority {
-    pub fn accept(&mut self, &Transaction { signer, expires, .. }: &Transaction) {
-        self.accepted.entry(signer).or_default().add(Accepted { count: 1, expiries: expires });
+    pub fn accept(&mut self, transaction: &Transaction) {
+        count(&mut self.accepted, transaction);
     }
 
-    /// Moves to a height. Each member counts once, so one's flood of old transactions decides nothing.
-    pub fn advance(&mut self, height: Height, is_overloaded: bool, queued: &Shares) {
+    /// Moves to a height in an overload. Each member counts once, so one's flood of old transactions decides nothing.
+    ///
+    /// The `queue` counts too. Behind a long one, only modest members' new transactions are accepted.
+    pub fn advance<'a>(
+        &mut self,
+        height: Height,
+        queue: impl Iterator<Item = &'a Transaction>,
+        queued: &Shares,
+    ) {
         self.earlier.push_front(mem::take(&mut self.accepted));
         self.earlier.truncate(MEMORY_BLOCKS);
         let mut members = ByMember::new();
         self.earlier.iter().flatten().for_each(|(key, more)| members.entry(*key).or_default().add(*more));
-        let is_old = |expiry: &Height| is_overloaded && expiry + MAX_HEAD_START < height + PROMISED_EXPIRY;
+        queue.for_each(|transaction| count(&mut members, transaction));
+        let is_old = |expiry: &Height| expiry + MAX_HEAD_START < height + PROMISED_EXPIRY;
         self.elders = median(members.values().map(Accepted::expiry)).filter(is_old).map(|expiry| {
             members.retain(|_, it| is_old(&it.expiry()));
             let usual_load = median(members.keys().map(|key| queued.held_by(key))).unwrap_or(0);
@@ -87,6 +95,10 @@ impl Accepted {
     fn expiry(&self) -> Height {
         self.expiries / self.count
     }
+}
+
+fn count(members: &mut ByMember, &Transaction { signer, expires, .. }: &Transaction) {
+    members.entry(signer).or_default().add(Accepted { count: 1, expiries: expires });
 }
 
 /// Of two in the middle, it is the higher.

@@ -152,23 +152,37 @@ fn a_flooding_member_leaves_room_for_others() {
     assert_eq!(others.count(), taken / 3);
 }
 
-/// Clients resend each refused payment every other block, in no order, until it has 10 blocks left. Blocks carry a
-/// twentieth more than the traffic.
+/// A block's worth of the payments that reach one node of four.
+const TRAFFIC: usize = 200;
+
 #[test]
 fn every_payment_of_a_long_outage_gets_in_if_blocks_carry_the_traffic() {
-    const TRAFFIC: usize = 200;
+    all_get_in_after(30, |_| (100, 105));
+}
+
+/// The node accepts over 40 of its first blocks' worth at once, and those wait long.
+#[test]
+fn a_long_first_queue_after_an_outage_shuts_out_none_of_the_oldest() {
+    all_get_in_after(35, |height| (if height < 3 { 150 } else { 100 }, if height < 10 { 70 } else { 120 }));
+}
+
+/// Clients resend each refused payment every other block, in no order, until it has 10 blocks left. `percents` gives
+/// what the node expects of each block, and what that takes, in percent of the traffic.
+fn all_get_in_after(outage_blocks: usize, percents: fn(Height) -> (usize, usize)) {
     let draw = |seed: u64| u32::from_be_bytes(Hash::of(&seed.to_le_bytes()).0.as_chunks().0[0]);
     // The members send alike, or the busiest hundreds of times as much as most.
     let members: [fn(u32) -> u8; 3] = [|_| 0, |it| (it % 30) as u8, |it| (it >> 8) as u8 >> (it % 8)];
     // What waited through the outage may come again in one lump.
-    for (member, lump) in members.into_iter().flat_map(|it| [(it, 0), (it, 30 * TRAFFIC as u64)]) {
+    for (member, lump) in members.into_iter().flat_map(|it| [(it, 0), (it, (outage_blocks * TRAFFIC) as u64)])
+    {
         let (mut queue, mut numbers) = (queue_among(4), 0u64..);
-        queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
         let mut sign =
             |count, height| Vec::from_iter(numbers.by_ref().take(count).map(|it| (it, height + 50)));
-        let mut unsent = sign(30 * TRAFFIC, queue.height());
+        let mut unsent = sign(outage_blocks * TRAFFIC, queue.height());
         for _ in 0..100 {
             let height = queue.height();
+            let (expected, taken) = percents(height);
+            queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC * expected / 100) });
             unsent.extend(sign(TRAFFIC, height));
             unsent.sort_by_cached_key(|(number, _)| draw(number << 8 | height));
             unsent.retain(|&(number, expires)| {
@@ -180,7 +194,7 @@ fn every_payment_of_a_long_outage_gets_in_if_blocks_carry_the_traffic() {
                 (number.max(lump) + height) % 2 == 0
                     || !queue.insert(admitted(member(draw(number)), number, expires))
             });
-            queue.take(TRAFFIC * 21 / 20);
+            queue.take(TRAFFIC * taken / 100);
         }
     }
 }
