@@ -162,9 +162,14 @@ impl Piece<'_> {
     /// Fills the first gaps, as far as the bounds allow. Says whether it did nothing.
     fn stage(&mut self, state: &State, migration: &Migration) -> Result<bool, Fault> {
         let most_weight = PIECE_STEPS * self.units.step_weight;
-        let mut is_idle = true;
+        let (mut is_idle, mut is_urgent) = (true, false);
         while self.weight < most_weight / 2 && self.bytes < PIECE_BYTES / 2 {
             let outlook = Outlook::of(&self.work.table, state.tree(), migration, self.units, u32::MAX)?;
+            // The next block takes one step, staged or not. So that one is a piece of its own, and is published at once.
+            is_urgent |= is_idle && self.work.is_awaited && outlook.steps == 0;
+            if is_urgent && outlook.steps > 0 {
+                break;
+            }
             let has_room = self.has_room(state, migration, &outlook)?;
             let gap = match outlook.gap {
                 gap @ Some(Gap::Turn { .. }) => gap,
@@ -175,7 +180,7 @@ impl Piece<'_> {
                 None => break,
                 Some(Gap::Stretch(cursor)) => {
                     let (range, from) = cursor.position().expect("a gap lies before the end");
-                    self.stretch(range, from, most_weight)?;
+                    self.stretch(range, from, if is_urgent { self.units.step_weight } else { most_weight })?;
                 }
                 Some(Gap::Turn { key, staged, from }) => {
                     let shadow = self.work.shadows.remove(&key);
@@ -187,7 +192,7 @@ impl Piece<'_> {
             }
             is_idle = false;
         }
-        if is_idle {
+        if is_idle || is_urgent {
             self.flush()?;
         }
         Ok(is_idle)

@@ -376,6 +376,14 @@ fn owed_steps_go_before_a_giant_and_no_others() {
 }
 
 #[test]
+fn one_owed_step_counts_as_staged_after_the_first_piece() {
+    let follower = Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::newest());
+    follower.stager.set_owed(1);
+    follower.stage(&follower.chain.state, 1);
+    assert!(follower.stager.staged(&follower.chain.state).steps > 0);
+}
+
+#[test]
 fn what_a_later_state_shows_of_accounts_without_entries_is_not_used_for_an_earlier_one() {
     let ledger = Vec::from_iter((0..ACCOUNTS).map(|index| (format!("a{index}"), 100, vec![5; index % 2])));
     let mut follower = Follower::before("marrow-v3", &ledger, 1, Protocol::newest());

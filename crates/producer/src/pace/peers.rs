@@ -210,6 +210,8 @@ impl Peers {
 
     /// The steps that this node stages before all else, going by what the others have staged. It would hold the sweep
     /// up with fewer, and a leader of 0.5.0 takes so many whatever it reports. It is zero while they are within the floor.
+    ///
+    /// Every block takes one step, and that may weigh two. So where one fills the floor's time, it is always owed.
     pub fn owed(&self) -> u32 {
         let mut steps = Vec::from_iter(self.current().map(|(_, staged)| staged.steps.min(staged.rate)));
         steps.sort_unstable();
@@ -217,7 +219,7 @@ impl Peers {
         trusted
             .map(|steps| steps.div_ceil(STEPS_BOUND))
             .filter(|&owed| owed > self.full_floor.max(1))
-            .unwrap_or(0)
+            .unwrap_or(u32::from(self.full_floor <= 1))
     }
 
     fn current(&self) -> impl Iterator<Item = (PublicKey, Staged)> {
@@ -453,6 +455,16 @@ mod tests {
         // Neither the floor nor one liar draws it away from the giants.
         assert_eq!(owed_and_taken(0, [0, 12, 12, 12]).0, 0);
         assert_eq!(owed_and_taken(0, [0, 0, 0, 900]).0, 0);
+    }
+
+    #[test]
+    fn a_step_that_fills_the_floor_or_was_never_timed_is_always_owed() {
+        let owed = |full_floor| {
+            let mut peers = Peers::new(None, [].into_iter());
+            peers.set_full_floor(full_floor);
+            peers.owed()
+        };
+        assert_eq!([0, 1, 2].map(owed), [1, 1, 0]);
     }
 
     #[test]
