@@ -6,6 +6,7 @@ Found by the simulation, in about one seed in 400.
 
 **Cause.** The bound on liars raised its report to a quarter of what the others stage in a slot, in every block. That assumes that it has had a whole slot to stage those very steps.
 It has not while it works on large accounts or the census, when blocks follow each other closely, or while it replays. Unstaged, a quarter of a slot is 150% of its budget.
+In three of the seven seeds no piece had ended since the block before, and in the others the stager had been busy. Their reports were not traced one by one.
 [Earlier cures](bugs-found-by-simulation.md#a-slow-validator-in-a-fold) changed what the stager does first, and each left other ways to be short.
 
 **Fix.** A leader raises a report only as far as a machine at half speed can sweep with nothing staged. So no block counts on staging that a validator has not reported.
@@ -16,6 +17,16 @@ No such count can work. Liars that fall silent in turn look just like honest val
 **Cost.** Liars can slow a migration further than before. In the pace's model they leave 8 steps of 166 a block, where they left 41, and 2 in an overload, where they left 20. The cases' bounds were lowered to match.
 `migration.held_by` names such a validator, and the operators can remove it. In return a machine that stages at a sixth of the others' speed takes 33% of its budget, where it took 441%.
 
-**The judge.** `budget` excused everything from a fault until ten blocks after catching up. It now excuses only [two kinds of block](short-pause-in-fold.md), and the summary counts those overruns.
+**A second cause: one step.** A step weighs up to two, and some seeds make it 20 times as dear as usual. Unstaged, it can then take 87% of a half-speed machine's budget, beside a commit of 26%.
 
-**Tests.** `a_slow_validator_keeps_its_budget_while_it_stages_large_accounts` runs the seven known seeds that still failed just before the fix. Any change to a node shifts a seed, so the pace's cases pin the rule itself.
+| Seed | Trace | Fix |
+|---|---|---|
+| 300163 | Block H of a fold took one step, 350 ms of 333. Every stager had spent the slot on the census and large accounts | A step that fills the floor, or was never timed, goes before those |
+| 205523 | The same, 335 ms. That step was in a piece of four, which counted only once the next was written | It is a piece of its own, and is published at once |
+| 400206 | A validator replayed a block of one step, 338 ms | None is possible: every block takes a step, and a node that was off has staged none. The judge counts these |
+
+Such a step could also come unstaged on a validator that no fault has hit, after a demand or a repair. The judge does not excuse that.
+
+**The judge.** `budget` excused everything from a fault until ten blocks after catching up. It now excuses only missed blocks of one step and [two kinds that cannot fit](short-pause-in-fold.md), and the summary counts those overruns.
+
+**Tests.** `a_slow_validator_keeps_its_budget_in_a_fold` runs seven known seeds that still failed just before the fix, and two new ones. `one_owed_step_counts_as_staged_after_the_first_piece` shows the second cause. Any change to a node shifts a seed, so the pace's cases pin the rule itself.

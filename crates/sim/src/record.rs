@@ -103,6 +103,8 @@ pub enum Excuse {
     LostStaging,
     /// It had been away for so long that leaders counted it as gone.
     LongAbsence,
+    /// It missed the block, so it had staged nothing, and the block has only the step that each must take.
+    SingleStep,
 }
 
 impl Excuse {
@@ -111,6 +113,7 @@ impl Excuse {
         match self {
             Self::LostStaging => "overruns excused by lost staging",
             Self::LongAbsence => "overruns excused by a long absence",
+            Self::SingleStep => "overruns excused by a single missed step",
         }
     }
 }

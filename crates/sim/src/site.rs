@@ -23,7 +23,7 @@ use stepwise_host::{
     Host,
     sim::{DiskImage, Machine},
 };
-use stepwise_node::{Halt, Health, Node, Role, Storage, Unavailable, Upstream, Validator};
+use stepwise_node::{Halt, Health, Node, Role, Storage, Unavailable, Upstream, Validator, Work};
 use stepwise_producer::pace::MEMORY_BLOCKS;
 use stepwise_state::MemDisk;
 use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
@@ -270,7 +270,7 @@ impl Site {
     fn account(&mut self, world: &World, node: &Node) {
         for height in self.accounted + 1..=self.height {
             let Some(work) = node.work(height) else { continue };
-            let spent = Spent { site: self.number, height, work, excuse: self.excuse(height) };
+            let spent = Spent { site: self.number, height, work, excuse: self.excuse(world, height, &work) };
             self.accounted = height;
             match spent.excuse {
                 Some(excuse) if spent.time() > world.scenario.params.budget() => world.count(excuse.name()),
@@ -284,9 +284,16 @@ impl Site {
         }
     }
 
-    fn excuse(&self, height: Height) -> Option<Excuse> {
-        let lost = (height <= self.lost_to).then_some(Excuse::LostStaging);
-        lost.or((height > self.last_level + MEMORY_BLOCKS).then_some(Excuse::LongAbsence))
+    fn excuse(&self, world: &World, height: Height, work: &Work) -> Option<Excuse> {
+        let has_one_step = world.record.lock().header(height).is_some_and(|header| header.sweep_steps == 1);
+        if height <= self.lost_to {
+            Some(Excuse::LostStaging)
+        } else if height > self.last_level + MEMORY_BLOCKS {
+            Some(Excuse::LongAbsence)
+        } else {
+            (height > self.last_level && has_one_step && work.recovery.is_zero())
+                .then_some(Excuse::SingleStep)
+        }
     }
 }
 
