@@ -6,7 +6,7 @@ Found by the simulation, in about one seed in 400.
 
 **Cause.** The bound on liars raised its report to a quarter of what the others stage in a slot, in every block. That assumes that it has had a whole slot to stage those very steps.
 It has not while it works on large accounts or the census, when blocks follow each other closely, or while it replays. Unstaged, a quarter of a slot is 150% of its budget.
-In three of the seven seeds no piece had ended since the block before, and in the others the stager had been busy. Their reports were not traced one by one.
+In three of seven failing seeds no piece had ended since the block before, and in the others the stager had been busy. Their reports were not traced one by one.
 [Earlier cures](bugs-found-by-simulation.md#a-slow-validator-in-a-fold) changed what the stager does first, and each left other ways to be short.
 
 **Fix.** A leader raises a report only as far as a machine at half speed can sweep with nothing staged. So no block counts on staging that a validator has not reported.
@@ -29,4 +29,4 @@ Such a step could also come unstaged on a validator that no fault has hit, after
 
 **The judge.** `budget` excused everything from a fault until ten blocks after catching up. It now excuses only missed blocks of one step and [two kinds that cannot fit](short-pause-in-fold.md), and the summary counts those overruns.
 
-**Tests.** `a_slow_validator_keeps_its_budget_in_a_fold` runs seven known seeds that still failed just before the fix, and two new ones. `one_owed_step_counts_as_staged_after_the_first_piece` shows the second cause. Any change to a node shifts a seed, so the pace's cases pin the rule itself.
+**Tests.** `a_slow_validator_keeps_its_budget_in_a_fold` runs twelve known seeds, of which seven still failed just before the fix, and two new ones. `one_owed_step_counts_as_staged_after_the_first_piece` shows the second cause. Any change to a node shifts a seed, so the pace's cases pin the rule itself.
