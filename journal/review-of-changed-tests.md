@@ -5,7 +5,7 @@ It asked of each whether the test is as strict as before.
 
 ## Looser since 0.5.0, and tightened
 
-Every tightened test passed, so none of these hid a fault.
+Every tightened test passes with no change to the product.
 
 | Test | What it had lost | Now |
 |---|---|---|
@@ -27,6 +27,22 @@ Every tightened test passed, so none of these hid a fault.
 | Flipped bytes in the history | A flip in a file's first eight bytes may now be read past, but must give every block |
 | Rehearsals and audits | One runs without traffic, since no member has an account in it. Two stay on protocol 2, since 3 refuses their modules. Pruned headers now need `--until` |
 | Adverts, rolling upgrades, planted bugs of the Python client | Stricter |
+
+## Changed with the later fixes
+
+| Test | Verdict |
+|---|---|
+| Floors on steps in `silence.txt`, `staging.txt` and `pace/peers.rs` | **Looser by design.** With liars 40 became 8, and in full blocks 17 became 2. With a silent validator 120 became 25. The old floors overran the budget of an honest validator, and most of those cases now bound it. [The cost](budget-in-simulation.md) |
+| 70,000 calls behind blocks of 64,000 | **Looser by design:** 84% of the budget, not 75%. The old bound kept a backlog from shrinking, and still holds behind smaller blocks |
+| Late blocks in `node ready` | **Looser:** six of 20, not one, as the manual says. Six of six passed for a while, and fail again |
+| The simulation's `budget` | Stricter. It still excuses and counts three overruns: after lost staging, after 32 blocks of absence, and in a missed block of one step. No test that is expected to fail shows those |
+| The seeds that passed the budget | Five of twelve were dropped, and are back. They pass |
+| `a_governance_step_passes_over_a_node_that_is_behind_the_last_step` | It had shrunk to one step, and has its two again |
+| A validator that forwards invalid calls | The old demand, to ignore it, also hit honest ones. It is now ignored only for a bad signature, and as in 0.5.0 that outlasts the view |
+| Lying leaders; validators that were away | Stricter. They have a real leader, and count the wait for staging. The slowest validator's overrun stays as a known issue |
+| Tests on real nodes allow `capacity` | As strict, since that check is new. A run with under half checked still fails |
+| A damaged archive; founders made from copied keys; a field that may have been set to its wrong value | Each demands the safer result: going on without the archive, a wait, and a refusal |
+| A stale recovery's taker; corrections under a hold; views with witnesses; pins of protocol 3; saved proofs | As strict, or stricter |
 
 ## Changed before 0.5.0
 
