@@ -8,7 +8,7 @@ use super::{
 };
 use crate::Node;
 use std::{collections::BTreeSet, convert::Infallible};
-use stepwise_engine::{Checked, Fault, State, weight};
+use stepwise_engine::{Checked, Fault, Migration, State, weight};
 use stepwise_types::{PublicKey, Receipt};
 
 /// The late transactions that are tried on one ledger, which keeps all the accounts that they touch.
@@ -154,13 +154,37 @@ impl Owner {
 
 /// Whether an item that could not be converted in one state may be usable in a later one.
 fn may_have_repaired(last: &State, state: &State) -> bool {
-    let is_open = |state: &State| state.system().open_migration().is_some();
+    let [before, after] = [last, state].map(|state| state.system().open_migration());
     last.header().code_hash != state.header().code_hash
-        || last.header().migration.parked > state.header().migration.parked
-        || is_open(last) && !is_open(state)
+        || before.is_some_and(|before| after.is_none_or(|after| may_have_unparked(before, after)))
+}
+
+/// The block that ends a repair's retry goes on with the sweep, which may park as many items as the retry freed.
+fn may_have_unparked(before: &Migration, after: &Migration) -> bool {
+    before.progress.parked > after.progress.parked || before.retry.is_some() && after.retry.is_none()
 }
 
 /// Whether a transaction has neither run nor expired by this state.
 pub fn can_follow(checked: &Checked, state: &State) -> bool {
     checked.expires > state.height() && !state.has_run(&checked.id(), checked.expires)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_retry_wakes_calls_even_if_no_fewer_items_are_parked() {
+        let migration = |parked, is_retrying: bool| {
+            let mut migration: Migration =
+                borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+            (migration.progress.parked, migration.retry) = (parked, is_retrying.then(Vec::new));
+            migration
+        };
+        let wakes = |was_retrying, parked, is_retrying| {
+            may_have_unparked(&migration(5, was_retrying), &migration(parked, is_retrying))
+        };
+        assert!(wakes(true, 5, false) && wakes(true, 9, false) && wakes(true, 4, true));
+        assert!(!wakes(true, 5, true) && !wakes(false, 9, false));
+    }
 }
