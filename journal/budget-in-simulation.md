@@ -1,4 +1,4 @@
-# Seeds of the simulation passed the budget
+# Seeds of the simulation passed the budget (open in part)
 
 Found by the simulation, in about one seed in 400.
 
@@ -30,3 +30,11 @@ Such a step could also come unstaged on a validator that no fault has hit, after
 **The judge.** `budget` excused everything from a fault until ten blocks after catching up. It now excuses only missed blocks of one step and [two kinds that cannot fit](short-pause-in-fold.md), and the summary counts those overruns.
 
 **Tests.** `a_slow_validator_keeps_its_budget_in_a_fold` runs twelve known seeds, of which seven still failed just before the fix, and two new ones. `one_owed_step_counts_as_staged_after_the_first_piece` shows the second cause. Any change to a node shifts a seed, so the pace's cases pin the rule itself.
+
+**Runs.** Of 500000..501000, the 472 seeds with the dearest steps were run. They timed 9,717 sweeps on spared validators and 28,980 after a fault, which the old judge skipped. Lost staging excused 624 overruns, and nothing else excused any.
+Ten more known seeds keep the budget. Two seeds **still fail**, though any change to a node shifts them:
+
+| Seed | Trace |
+|---|---|
+| 500340, `budget` | Block H of a plain migration took one step, 738 ms of 666, on a half-speed validator that a partition had left no time to stage it |
+| 202046, `progress` | Two migrations with a repair, a liar and the dearest steps were not finished 300 s after healing. Most blocks took one step. How much of that is this fix's cost was not traced |

@@ -15,3 +15,6 @@ The producer drops spoiled steps before it times the calls, and that check and a
 **Cost.** The stager reads back what it writes, from the page cache. After a touch it reads all that is staged, which for a state over 6 GiB comes partly from the disk. That case was not measured.
 
 **What cannot fit.** If the bytes are really changed or removed after the validator has reported, the block is already sized for them. It must convert those files' steps again, and no leader could have known.
+
+**Runs.** On real nodes the script took at most 1,067 ms, and its control 948 ms. Two runs on an earlier build took 1,471 and 901 ms.
+One of their controls failed, with 2,493 ms and 68 of them in the sweep, on a validator whose cores were shared with compilers.
