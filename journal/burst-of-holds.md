@@ -12,6 +12,8 @@ A leader stops at the bytes, or the running time, that take the slowest validato
 **Tests.** `a_burst_of_calls_that_write_more_keeps_the_budget` in `crates/producer/tests/pace/main.rs`, where the modelled block took 122% before. Beside it are a slow disk on one validator, and a trickle of such calls before the burst.
 `a_leader_stops_once_its_calls_have_written_as_much_as_it_allows` and `a_call_counts_as_writing_the_entries_of_each_account_that_it_folds` test the count.
 
+**On real nodes.** The slowest block took 954 to 1,656 ms in three runs. The code before held too in one run on that disk, so only the model shows the cure.
+
 **Cost.** Where the disk is fast, such a burst now takes three blocks where it took one.
 
 **Wrong guesses.** At first a leader discounted the bytes of a block that was small for itself, and heeded a jump only by half each block. The slowest validator had learnt the true cost already, so

@@ -15,4 +15,6 @@ Halving the calls of H was not built. It is too little where calls get three tim
 **Tests.** `a_validator_half_as_fast_keeps_the_budget_in_a_full_block_h` in `crates/producer/tests/pace/main.rs`, where 4 of 20 modelled blocks took 101 to 105% before,
 and `the_first_block_of_a_fold_allows_for_calls_that_get_dearer_on_some_machines`.
 
-**Cost.** The first two or three blocks of a fold hold fewer calls.
+**Cost.** The first two or three blocks of a fold hold fewer calls. In two pairs of runs at 8,000 transfers a second on a busy machine, the fold went as fast as before. Its blocks held 27% fewer calls in one pair, and as many in the other.
+
+**On real nodes.** The slowest block took 1,771 to 1,882 ms in three runs, with homes in memory. The margin is thin, and comes from the slow validator's noise in full blocks after H.

@@ -18,6 +18,12 @@ impl Shares {
         self.held.get(key).is_none_or(|held| 4 * held * self.held.len() < self.bytes)
     }
 
+    /// Whether one key holds over a third of all, and eight times the average.
+    pub fn is_dominated(&self) -> bool {
+        let largest = self.holders.last_key_value().map_or(0, |(held, _)| *held);
+        3 * largest > self.bytes && largest * self.held.len() > 8 * self.bytes
+    }
+
     /// Whether some of `room` is left for a key. Anyone may fill three quarters. Of the rest, the largest holder gets
     /// nothing, one with half as much gets half, and so on. So the more a key holds, the sooner it is refused.
     pub fn leaves(&self, key: &PublicKey, room: usize) -> bool {

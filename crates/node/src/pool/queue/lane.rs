@@ -247,7 +247,9 @@ impl Lane {
             self.room.suspect_overload(receipts.len() * COMMON_BYTES);
         }
         let queue = self.shelves[Shelf::Own as usize].values().filter(|entry| entry.is_fresh());
-        match self.room.is_overloaded() {
+        // A flooder always has the oldest, so age must not override the shares.
+        let is_flooded = self.queued.is_dominated() && self.backlog() > self.room.for_lead(0);
+        match self.room.is_overloaded() && !is_flooded {
             true => self.seniority.advance(height, queue.map(|entry| &**entry.checked), &self.queued),
             false => self.seniority = Seniority::default(),
         }

@@ -199,6 +199,27 @@ fn all_get_in_after(outage_blocks: usize, percents: fn(Height) -> (usize, usize)
     }
 }
 
+/// The first queue is so long that the others' payments grow old in it. Those are three quarters of what blocks take.
+#[test]
+fn the_age_of_one_members_flood_does_not_put_it_before_the_others() {
+    let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
+    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
+    let (mut others, mut longest) = (Vec::new(), 0);
+    for _ in 0..100 {
+        let height = queue.height();
+        flood.retain(|(_, signed)| signed + 40 >= height);
+        flood.extend(numbers.by_ref().take(8 * TRAFFIC).map(|number| (number, height)));
+        others.extend(numbers.by_ref().take(TRAFFIC * 3 / 4).map(|number| (number, height)));
+        others.retain(|&(number, signed)| {
+            !queue.insert(admitted(1 + ((number * 7919 % 251) as u8 >> (number % 6)), number, signed + 50))
+        });
+        flood.retain(|&(number, signed)| !queue.insert(admitted(0, number, signed + 50)));
+        longest = others.iter().map(|(_, signed)| height + 1 - signed).fold(longest, Height::max);
+        queue.take(TRAFFIC);
+    }
+    assert!(longest <= 15, "a payment was refused for {longest} blocks");
+}
+
 /// Most of the members that the node hears from are flooding it, and resend.
 #[test]
 fn old_floods_do_not_keep_out_a_member_that_sends_less() {
