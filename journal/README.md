@@ -66,6 +66,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [fuzzing.md](fuzzing.md) | Fuzzing the parsers and the rewriter, and testing the fuzzer with planted bugs |
 | [review-findings.md](review-findings.md) | A model's reading of code that it had not written |
 | [review-of-0.5.md](review-of-0.5.md) | A model's review of the change from 0.4.0: how time is counted, and which tests changed |
+| [review-of-changed-tests.md](review-of-changed-tests.md) | A model's reading of the tests that fixes changed |
 | [contradictions.md](contradictions.md) | A model's list of places where the manual contradicted itself |
 | [dependencies-runtime.md](dependencies-runtime.md) | Reading the runtime, the signatures and the API beside their libraries' source |
 | [dependencies-consensus.md](dependencies-consensus.md) | A model's reading of consensus and the node against commonware's source |
@@ -78,6 +79,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | File | Bug |
 |---|---|
 | [accept-loss-cannot-pass-lost-blocks.md](accept-loss-cannot-pass-lost-blocks.md) | Accepting a loss did not get past blocks that were gone |
+| [again-after-any-number.md](again-after-any-number.md) | `--again-after` with a wrong number ran a call each time |
+| [aged-0.5-homes.md](aged-0.5-homes.md) | Original homes of 0.5.0 counted as old images |
 | [apply-to-follower-exits-0.md](apply-to-follower-exits-0.md) | A recovery applied to a follower reached no validator |
 | [archive-copies-damage.md](archive-copies-damage.md) | A follower archived a damaged state in silence |
 | [archive-damage-halts-follower.md](archive-damage-halts-follower.md) | A read of a damaged archive halted its follower |
@@ -88,14 +91,17 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [bad-sector-halts-for-good.md](bad-sector-halts-for-good.md) | One unreadable sector halted a validator for good |
 | [batch-loads-before-weighing.md](batch-loads-before-weighing.md) | A leader loaded all that its candidates name before it weighed any |
 | [batch-on-large-accounts-expires.md](batch-on-large-accounts-expires.md) | A call demanded its large accounts one at a time |
-| [budget-in-simulation.md](budget-in-simulation.md) | Seeds of the simulation pass the budget (open) |
+| [budget-in-simulation.md](budget-in-simulation.md) | Seeds of the simulation passed the budget (open in part) |
 | [build-hash-follows-cargo-config.md](build-hash-follows-cargo-config.md) | `runtime build` gave another hash under a folder with a Cargo profile |
-| [burst-of-holds.md](burst-of-holds.md) | A burst of holds passes the budget (open) |
+| [burst-of-holds.md](burst-of-holds.md) | A burst of holds passed the budget |
 | [burst-on-parked-item-shuts-out-others.md](burst-on-parked-item-shuts-out-others.md) | A burst of calls on a parked account made a node refuse everybody |
 | [busy-operator-blocks-submit.md](busy-operator-blocks-submit.md) | One operator's eight open motions kept a signed hold off the chain |
 | [calls-on-failing-item-shut-out-others.md](calls-on-failing-item-shut-out-others.md) | Calls on an item that fails to convert made a node refuse everybody |
+| [cancelled-change-reported-decided.md](cancelled-change-reported-decided.md) | A cancelled change was reported as decided |
+| [catching-up-node-false-success.md](catching-up-node-false-success.md) | A hold through a node that was catching up reported success and held nothing |
 | [cleaner-falls-behind.md](cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
 | [cut-in-short-cut-erases-history.md](cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
+| [damaged-home-stops-deploy.md](damaged-home-stops-deploy.md) | One damaged home stopped `deploy up --genesis` for its whole machine |
 | [dead-newcomer-counts-as-ready.md](dead-newcomer-counts-as-ready.md) | A newcomer that had died still counted as ready |
 | [deploy-starts-backups.md](deploy-starts-backups.md) | `deploy up` started backups in place of their homes |
 | [digest-stores-password.md](digest-stores-password.md) | A URL's password reached digests and messages |
@@ -105,6 +111,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [false-handover-crashes-follower.md](false-handover-crashes-follower.md) | A false handover aborted whoever checked it |
 | [feed-skips-after-accepted-loss.md](feed-skips-after-accepted-loss.md) | After an accepted loss, the feed skipped later payments |
 | [feed-skips-on-successor.md](feed-skips-on-successor.md) | The feed skipped a successor chain's first blocks |
+| [feed-two-losses.md](feed-two-losses.md) | After two accepted losses, the feed names the wrong height (open) |
+| [field-set-to-its-wrong-value.md](field-set-to-its-wrong-value.md) | A correction overwrote a field that a call had set to its wrong value |
+| [first-module-unchecked.md](first-module-unchecked.md) | Nothing checked the totals of `marrow-v1` |
 | [fold-runs-waiting-calls-out-of-order.md](fold-runs-waiting-calls-out-of-order.md) | With over 64 large accounts awaited, calls ran out of order |
 | [follower-pair-freezes.md](follower-pair-freezes.md) | Two followers that listed each other froze |
 | [follower-serves-far-behind.md](follower-serves-far-behind.md) | A follower served without bound behind an upstream node that said `syncing` |
@@ -113,13 +122,17 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [founding-on-damaged-genesis.md](founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |
 | [from-snapshot-drops-correction.md](from-snapshot-drops-correction.md) | A successor chain dropped an unfinished correction |
 | [from-snapshot-drops-voted-block.md](from-snapshot-drops-voted-block.md) | A successor chain dropped a block that a named node held |
-| [half-speed-in-fold.md](half-speed-in-fold.md) | A validator at half speed overruns block H (open) |
+| [gap-fills-disk.md](gap-fills-disk.md) | Blocks fetched beside a state could leave it no room |
+| [given-up-epoch.md](given-up-epoch.md) | An epoch that a recovery gave up can replace the chain (open) |
+| [governance-believes-one-node.md](governance-believes-one-node.md) | Governance commands believed one node |
+| [half-speed-in-fold.md](half-speed-in-fold.md) | A validator at half speed overran block H |
 | [hold-misses-batch.md](hold-misses-batch.md) | A hold on transfers missed batches under older modules |
 | [hot-backup-passes-as-original.md](hot-backup-passes-as-original.md) | A backup of a running home passed as an original |
 | [import-guesses-amounts.md](import-guesses-amounts.md) | `genesis import` read `1,000` as 1, and two stray quotes swallowed rows |
 | [import-padded-split-number.md](import-padded-split-number.md) | `genesis import` still read `1,000` as 1 after a space |
 | [join-twice-never-starts.md](join-twice-never-starts.md) | Joining twice kept a new chain from starting |
 | [judge-passes-failed-run.md](judge-passes-failed-run.md) | `load --judge` passed the record of a run that had failed |
+| [judges-excuse-overruns.md](judges-excuse-overruns.md) | `load` and `chaos` passed runs that broke the budget or shut payments out |
 | [kept-block-not-spread.md](kept-block-not-spread.md) | A recovery spread without its kept block |
 | [known10-disk-images-revert.md](known10-disk-images-revert.md) | A quorum of disk images reverted a payment |
 | [known11-cut-record-passes-as-intact.md](known11-cut-record-passes-as-intact.md) | A vote record that was cut short testified as intact |
@@ -132,11 +145,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [known22-python-a-third-suffices.md](known22-python-a-third-suffices.md) | Exactly a third of the Python client's URLs could fake an outcome |
 | [known22-tx-send-believes-expired.md](known22-tx-send-believes-expired.md) | `tx send` believed one node's impossible `expired` |
 | [known23-killed-export-imports.md](known23-killed-export-imports.md) | An interrupted `export` imported as a smaller ledger |
+| [known25-protocol-3-unpinned.md](known25-protocol-3-unpinned.md) | Little held protocol 3 to its behaviour |
 | [known26-testimony-memory.md](known26-testimony-memory.md) | A testimony took many times its blocks in memory |
 | [known27-demands-delay-payment.md](known27-demands-delay-payment.md) | Unsigned demands made a payment wait |
 | [known28-repair-waits-in-pause.md](known28-repair-waits-in-pause.md) | A repair did not reach a large parked account in a paused fold |
 | [known29-damaged-blocks-on-all.md](known29-damaged-blocks-on-all.md) | With recent blocks damaged on all validators, no recovery could start |
 | [known30-missed-founding.md](known30-missed-founding.md) | A validator that misses the founding cannot stand in for one that stops |
+| [known33-handshakes-from-many-addresses.md](known33-handshakes-from-many-addresses.md) | Several addresses could take every place for handshakes |
+| [known37-honest-peer-ignored.md](known37-honest-peer-ignored.md) | An honest validator was ignored for forwarding 65 invalid calls |
 | [known37-relay-starts-over.md](known37-relay-starts-over.md) | A follower's relay started over at any 429 |
 | [lacks-protocol-aborts-in-migration.md](lacks-protocol-aborts-in-migration.md) | In a migration, a node that lacked the next protocol aborted |
 | [lagging-node-false-exit-3.md](lagging-node-false-exit-3.md) | Uploads and corrections exited with 3 on a lagging node's word |
@@ -144,17 +160,23 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [lagging-validator-runs-out-of-files.md](lagging-validator-runs-out-of-files.md) | A validator that lagged kept every block of the lag in consensus's storage |
 | [last-block-without-seal.md](last-block-without-seal.md) | A crash of all at an epoch's last block left the chain stopped |
 | [leading-zeros-run-out-of-gas.md](leading-zeros-run-out-of-gas.md) | An amount with 100,000 leading zeros was admitted, and failed with an unlisted error |
+| [leads-on-nodes.md](leads-on-nodes.md) | Leads on nodes that led to no change |
 | [leavers-hold-last-block.md](leavers-hold-last-block.md) | The next roster hung up on the only holders of an epoch's last blocks |
+| [left-behind-homes.md](left-behind-homes.md) | Homes that were left behind reverted a payment |
 | [load-blames-cancelled-roster.md](load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |
 | [load-blames-correction.md](load-blames-correction.md) | `load` blamed the nodes for what a correction did |
 | [load-blames-removed-member.md](load-blames-removed-member.md) | `load` blamed the nodes when the operators removed a member |
 | [load-lacks-genesis-currencies.md](load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
 | [locked-change-blocks-cancel.md](locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
 | [long-polls-take-every-connection.md](long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
-| [lying-leader.md](lying-leader.md) | A lying leader forces overruns in its turns (open) |
+| [lying-leader-stops-old-release.md](lying-leader-stops-old-release.md) | A lying leader can stop validators on 0.4.0 |
+| [lying-leader.md](lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
 | [may-stop-counts-stuck-validator.md](may-stop-counts-stuck-validator.md) | `node may-stop` counted a validator that a change of protocol had left behind |
 | [may-stop-counts-syncing-validator.md](may-stop-counts-syncing-validator.md) | `node may-stop` counted a validator that was far behind |
+| [may-stop-misses-broken-link.md](may-stop-misses-broken-link.md) | `node may-stop` said yes while two other validators could not reach each other |
 | [may-stop-never-on-0.4.md](may-stop-never-on-0.4.md) | The documented roll from 0.4.0 never got its permission to stop |
+| [may-stop-reserves-nothing.md](may-stop-reserves-nothing.md) | Two operators could both get a yes from `node may-stop` |
+| [mixed-cancel-never-adds-up.md](mixed-cancel-never-adds-up.md) | Cancellations by two releases did not add up |
 | [move-with-slow-clock.md](move-with-slow-clock.md) | A second move, to a machine whose clock was behind, was ignored |
 | [moved-newcomer-unknown-to-latecomer.md](moved-newcomer-unknown-to-latecomer.md) | A move was dropped by a validator that did not know the mover yet |
 | [moved-validators-cannot-meet.md](moved-validators-cannot-meet.md) | Validators that had moved could not meet after a restart |
@@ -166,7 +188,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [one-slow-clock-holds-stamps-back.md](one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
 | [one-upstream-erases-follower.md](one-upstream-erases-follower.md) | One upstream's word made a follower erase its state and history |
 | [open-motions-halt.md](open-motions-halt.md) | Open motions outgrew the system record |
-| [outage-in-fold.md](outage-in-fold.md) | After an outage, blocks stay below the traffic that they carried (open) |
+| [outage-in-fold.md](outage-in-fold.md) | After an outage, a quarter of the payments never got in |
 | [pending-on-a-node-that-never-took-it.md](pending-on-a-node-that-never-took-it.md) | A node said `pending` of a call that it never took |
 | [program-needs-the-builders-processor.md](program-needs-the-builders-processor.md) | The program needed its builder's processor |
 | [protocol-approval-after-rollback.md](protocol-approval-after-rollback.md) | One approval stopped a validator that had just gone back to 0.4.0 |
@@ -177,7 +199,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [python-one-liar-fakes-rejected.md](python-one-liar-fakes-rejected.md) | One lying URL of four made the Python client say `Rejected` |
 | [python-reads-another-chain.md](python-reads-another-chain.md) | The Python client used a node of another chain |
 | [python-search-stuck-on-dead-url.md](python-search-stuck-on-dead-url.md) | One dead URL kept the Python client from finding an old payment |
+| [ready-ignores-memory-limit.md](ready-ignores-memory-limit.md) | `node ready` did not see a container's memory limit |
 | [ready-strict-after-restart.md](ready-strict-after-restart.md) | `node ready` failed a node for one late block after a restart |
+| [recovery-past-roster-change.md](recovery-past-roster-change.md) | A recovery dropped the next roster's blocks, and said that nothing was lost |
 | [refused-recovery-halts-all.md](refused-recovery-halts-all.md) | A refused recovery halted every validator |
 | [rehearse-counts-non-members.md](rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
 | [rehearse-ignores-error-text.md](rehearse-ignores-error-text.md) | `rehearse` passed a module that changes an error's text |
@@ -192,6 +216,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [remade-home-releases-backups.md](remade-home-releases-backups.md) | A home that was made again released a quorum of backups |
 | [remove-members-typo.md](remove-members-typo.md) | Removing a key that was no member exited with 0 |
 | [removed-founders-block-sync.md](removed-founders-block-sync.md) | Removed founders under `[peers]` kept a validator from fetching the state |
+| [repaired-call-not-woken.md](repaired-call-not-woken.md) | A call that waited for a repair could be left asleep |
 | [repeat-runs-twice.md](repeat-runs-twice.md) | A repeated `upgrade call` ran twice |
 | [replace-interrupted-orphans-node.md](replace-interrupted-orphans-node.md) | Ctrl-C in `devnet replace` orphaned a node |
 | [replaced-correction.md](replaced-correction.md) | Replacing a stopped correction corrupted the records that it had reached |
@@ -202,21 +227,27 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [restored-peers-make-holder-erase.md](restored-peers-make-holder-erase.md) | The only holder of some blocks erased them on its peers' word |
 | [resumed-save-keeps-damage.md](resumed-save-keeps-damage.md) | A resumed `snapshot save` kept damaged pages |
 | [reused-hold-id.md](reused-hold-id.md) | A correction rewrote a new hold that had a released one's id |
+| [rewritten-after-prepare.md](rewritten-after-prepare.md) | A correction overwrote a hold that was reused after `prepare` |
 | [rewritten-proof-called-false.md](rewritten-proof-called-false.md) | A true proof was called false once a JSON library had saved it |
+| [rollback-makes-copies.md](rollback-makes-copies.md) | Going back to 0.5.0 and forward again made copies of all homes |
 | [roster-needed-miscounts.md](roster-needed-miscounts.md) | A change of roster showed the wrong number of validators as needed |
+| [same-recovery-twice.md](same-recovery-twice.md) | Two recoveries from the same backups sign alike (open) |
 | [saved-proof-lacks-handovers.md](saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
 | [second-recovery-drops-kept-block.md](second-recovery-drops-kept-block.md) | A second recovery dropped the block that the first one kept |
 | [short-notice-in-migration.md](short-notice-in-migration.md) | Changes of roster and protocol got a repair's short notice |
-| [short-pause-in-fold.md](short-pause-in-fold.md) | A short pause in a migration makes later blocks overrun (open) |
+| [short-pause-in-fold.md](short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
 | [since-accepts-former-quorum.md](since-accepts-former-quorum.md) | `proof get --since` verified a balance from validators that it knew were removed |
 | [slow-disk-serves-far-behind.md](slow-disk-serves-far-behind.md) | A validator on a slow disk served ever older answers |
 | [smaller-roster-damage-never-heals.md](smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
 | [smaller-roster-strands-validator.md](smaller-roster-strands-validator.md) | A validator that missed a removal waited for a quorum of the old roster |
-| [staged-damage.md](staged-damage.md) | Touching staged files just before a block overruns the budget (open) |
+| [staged-damage.md](staged-damage.md) | Touching staged files just before a block overran the budget |
 | [staged-file-lost-wipes-node.md](staged-file-lost-wipes-node.md) | A lost staged file made a validator erase its state and history |
 | [stale-cancel.md](stale-cancel.md) | A late operator's cancellation spoiled the next one |
+| [stale-recovery-strands-its-taker.md](stale-recovery-strands-its-taker.md) | A validator that alone took a recovery stayed out for good |
+| [stale-removal-blocks-removal.md](stale-removal-blocks-removal.md) | An outdated removal kept a member from being removed |
 | [status-passes-gutted-archive.md](status-passes-gutted-archive.md) | `snapshot status` passed an archive that had lost its blocks |
 | [stored-moves-override-peers.md](stored-moves-override-peers.md) | A stored announcement overrode a corrected `[peers]` for ever |
+| [successor-drops-decisions.md](successor-drops-decisions.md) | A successor chain dropped the operators' holds without a word |
 | [sudden-overload-expires-accepted.md](sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [sync-keeps-old-state-open.md](sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
 | [transfer-between-large-accounts-is-overtaken.md](transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
@@ -227,3 +258,5 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [verify-forgets-unfinished-correction.md](verify-forgets-unfinished-correction.md) | A later migration's correction excused an unfinished one |
 | [verify-skips-pruned-correction.md](verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
 | [void-motion-says-try-again.md](void-motion-says-try-again.md) | A motion that was void for good got "try again" |
+| [voting-after-panic.md](voting-after-panic.md) | A validator said that it voted after consensus had panicked |
+| [wrong-quorum-of-clocks.md](wrong-quorum-of-clocks.md) | Timestamps follow a quorum of wrong clocks |
