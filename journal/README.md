@@ -111,7 +111,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [false-handover-crashes-follower.md](false-handover-crashes-follower.md) | A false handover aborted whoever checked it |
 | [feed-skips-after-accepted-loss.md](feed-skips-after-accepted-loss.md) | After an accepted loss, the feed skipped later payments |
 | [feed-skips-on-successor.md](feed-skips-on-successor.md) | The feed skipped a successor chain's first blocks |
-| [feed-two-losses.md](feed-two-losses.md) | After two accepted losses, the feed names the wrong height (open) |
+| [feed-two-losses.md](feed-two-losses.md) | After two accepted losses, the feed named the wrong height |
 | [field-set-to-its-wrong-value.md](field-set-to-its-wrong-value.md) | A correction overwrote a field that a call had set to its wrong value |
 | [first-module-unchecked.md](first-module-unchecked.md) | Nothing checked the totals of `marrow-v1` |
 | [fold-runs-waiting-calls-out-of-order.md](fold-runs-waiting-calls-out-of-order.md) | With over 64 large accounts awaited, calls ran out of order |
@@ -123,7 +123,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [from-snapshot-drops-correction.md](from-snapshot-drops-correction.md) | A successor chain dropped an unfinished correction |
 | [from-snapshot-drops-voted-block.md](from-snapshot-drops-voted-block.md) | A successor chain dropped a block that a named node held |
 | [gap-fills-disk.md](gap-fills-disk.md) | Blocks fetched beside a state could leave it no room |
-| [given-up-epoch.md](given-up-epoch.md) | An epoch that a recovery gave up can replace the chain (open) |
+| [given-up-epoch.md](given-up-epoch.md) | An epoch that a recovery gave up replaced the chain |
 | [governance-believes-one-node.md](governance-believes-one-node.md) | Governance commands believed one node |
 | [half-speed-in-fold.md](half-speed-in-fold.md) | A validator at half speed overran block H |
 | [hold-misses-batch.md](hold-misses-batch.md) | A hold on transfers missed batches under older modules |
@@ -231,7 +231,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [rewritten-proof-called-false.md](rewritten-proof-called-false.md) | A true proof was called false once a JSON library had saved it |
 | [rollback-makes-copies.md](rollback-makes-copies.md) | Going back to 0.5.0 and forward again made copies of all homes |
 | [roster-needed-miscounts.md](roster-needed-miscounts.md) | A change of roster showed the wrong number of validators as needed |
-| [same-recovery-twice.md](same-recovery-twice.md) | Two recoveries from the same backups sign alike (open) |
+| [same-recovery-twice.md](same-recovery-twice.md) | Two recoveries from the same backups signed alike |
 | [saved-proof-lacks-handovers.md](saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
 | [second-recovery-drops-kept-block.md](second-recovery-drops-kept-block.md) | A second recovery dropped the block that the first one kept |
 | [short-notice-in-migration.md](short-notice-in-migration.md) | Changes of roster and protocol got a repair's short notice |

@@ -31,8 +31,8 @@ pub use app::{Ancestors, App};
 pub use comeback::{Birthmarks, Discard, Provenance, Wait};
 pub use network::{Link, Links, Network};
 pub use protocol::{
-    Basis, Committee, Ending, Heard, Keys, Loss, NextRoster, Objection, Recovery, RecoveryFile,
-    SignedRecovery, Term, Testimony,
+    Basis, Committee, Cut, Ending, Heard, Keys, Loss, NextRoster, Objection, Occasion, Recovery,
+    RecoveryFile, SignedRecovery, Term, Testimony,
 };
 pub use voter::{Seat, StartingPoint, Status, Voter, Votes};
 

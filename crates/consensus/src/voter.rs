@@ -130,7 +130,7 @@ impl Network {
         let term = committee.term().number();
         if let Some(record) = self.open_record(term).await {
             record.mark(Some(comeback::MARGIN + 1)).await;
-            self.origin.renew(self.origin.last_vote());
+            self.origin.renew_in(committee);
             self.past.lock().unused_from = Some(term + 1);
         }
     }
@@ -178,6 +178,9 @@ impl Network {
         let mut witness = Witness::new(committee.members().len());
         witness.heard_of(committee.base());
         record.read(context.child("journal"), &prefix, &committee, &mut witness).await;
+        if is_named {
+            self.origin.forget_from(&committee);
+        }
         let last_vote = committee.own_view(self.origin.last_vote());
         record.compare(last_vote);
         let (height, anchor) = match start {

@@ -54,6 +54,16 @@ pub enum Halt {
 /// Every release's record of a halt over [`stepwise_chain::Error::Conflict`] has these words.
 const TWO_HISTORIES: &str = "the validators have sealed two histories";
 
+/// The same for one in which a recovery ends the other history below the node's block.
+pub(crate) const GIVEN_UP: &str = "A recovery gave up the branch that this home is on";
+
+impl Halt {
+    /// Whether the node's blocks and terms would only lead others astray.
+    pub(crate) fn is_given_up(&self) -> bool {
+        matches!(self, Self::Disagreement { reason, .. } if reason.contains(GIVEN_UP))
+    }
+}
+
 fn disagreement(height: Height, finalized_root: &Hash, reason: &str) -> String {
     match reason.contains(TWO_HISTORIES) {
         true => {

@@ -14,10 +14,10 @@ use crate::{
 };
 use borsh::BorshDeserialize;
 use std::sync::Arc;
-use stepwise_consensus::{Committee, Term};
+use stepwise_consensus::{Committee, Cut, Recovery, Term};
 use stepwise_engine::State;
 use stepwise_state::Disk;
-use stepwise_types::{Epoch, Genesis, Hash, Header, Height, Params, Seal, encode};
+use stepwise_types::{Epoch, Genesis, Hash, Header, Height, Seal, encode};
 
 /// The file in a history's folder that lists the handovers.
 pub(crate) const FILE: &str = "handovers";
@@ -33,6 +33,19 @@ pub struct Tenure {
 }
 
 impl Tenure {
+    /// The recovery that began it, if one did.
+    pub fn recovery(&self) -> Option<&Recovery> {
+        Some(&self.handover.as_ref()?.recovery()?.recovery)
+    }
+
+    /// Whether it began a branch whose last kept block is this one, and the seal is an earlier term's. Such a seal
+    /// cannot end the epoch: the next one signs under the branch, so its handover must show that a quorum took that.
+    pub(crate) fn must_seal_again(&self, Sealed { header, seal }: &Sealed) -> bool {
+        self.recovery().is_some_and(|it| it.begins_branch() && it.end() == header.height)
+            && header.height >= self.committee.first_height()
+            && !self.committee.verify(header, seal)
+    }
+
     /// Whether it is an epoch's first term, or has sealed the block `shown`.
     fn has_begun(&self, shown: Option<&Sealed>) -> bool {
         self.committee.term().recoveries == 0
@@ -46,15 +59,13 @@ impl Tenure {
 
     fn kept_at(&self, height: Height) -> Option<Hash> {
         let index = usize::try_from(height.checked_sub(self.committee.first_height())?).ok()?;
-        self.handover.as_ref()?.recovery()?.recovery.kept.get(index).copied()
+        self.recovery()?.kept.get(index).copied()
     }
 }
 
 /// The terms that are known, every one checked. It never changes, and clones are cheap.
 #[derive(Clone)]
 pub struct Epochs {
-    chain_id: Hash,
-    params: Params,
     tenures: Arc<[Arc<Tenure>]>,
 }
 
@@ -67,7 +78,12 @@ impl Epochs {
     /// The same, for a caller that has checked the first validators' keys.
     pub(crate) fn starting(genesis: &Genesis, committee: Committee) -> Self {
         let first = Tenure { committee, epoch: Epoch::first(genesis).into(), handover: None };
-        Self { chain_id: genesis.chain_id(), params: genesis.params, tenures: [first.into()].into() }
+        Self { tenures: [first.into()].into() }
+    }
+
+    /// The same chain, with no change known.
+    pub(crate) fn first(&self) -> Self {
+        Self { tenures: self.tenures[..1].into() }
     }
 
     /// The term that decides the block after `height`.
@@ -87,6 +103,15 @@ impl Epochs {
 
     fn up_to(&self, height: Height) -> &[Arc<Tenure>] {
         &self.tenures[..self.tenures.partition_point(|tenure| tenure.committee.first_height() <= height)]
+    }
+
+    /// Where recoveries may have given up blocks, oldest first. Of several such from one block, the last stands in for
+    /// the others.
+    pub fn cuts(&self) -> Vec<Cut> {
+        let recoveries = self.tenures.iter().filter_map(|tenure| tenure.recovery());
+        let losses = Vec::from_iter(recoveries.filter(|recovery| recovery.may_lose_payments));
+        let lasting = losses.chunk_by(|earlier, later| earlier.last == later.last).filter_map(<[_]>::last);
+        lasting.map(|recovery| Cut { end: recovery.end(), recovery: recovery.hash() }).collect()
     }
 
     /// All the evidence, oldest first.
@@ -138,7 +163,7 @@ impl Epochs {
             let term = handover.term();
             if term > known.term() {
                 let next = Arc::new(known.successor(handover)?);
-                return Ok(Self { tenures: known.tenures.iter().cloned().chain([next]).collect(), ..known });
+                return Ok(Self { tenures: known.tenures.iter().cloned().chain([next]).collect() });
             }
             let is_rival = |ours: &Handover| ours.term() == term && !ours.agrees_with(handover);
             if known.handovers().any(is_rival) && !known.is_superseded(handover) {
@@ -181,7 +206,7 @@ impl Epochs {
     pub(crate) fn until(&self, term: Term) -> Self {
         let stays = |it: &Arc<Tenure>| it.committee.term() <= term || it.committee.term().recoveries == 0;
         let last = self.tenures.iter().rposition(stays).expect("the first term is no recovery");
-        Self { tenures: self.tenures[..=last].into(), ..self.clone() }
+        Self { tenures: self.tenures[..=last].into() }
     }
 
     fn successor(&self, handover: &Handover) -> Result<Tenure> {
@@ -190,7 +215,7 @@ impl Epochs {
             Handover::Epoch { number, last, proof, ledger } => {
                 let is_next = *number == epoch.number + 1
                     && last.header.height.saturating_add(1) >= committee.first_height();
-                if !is_next || !self.verify(&last.header, &last.seal) {
+                if !is_next || !self.verify(&last.header, &last.seal) || self.latest().must_seal_again(last) {
                     return Err(refused(format!(
                         "epoch {} did not hand over to epoch {number}",
                         epoch.number
@@ -198,10 +223,7 @@ impl Epochs {
                 }
                 let next = handover::proven_epoch(*number, &last.header, proof, ledger)?;
                 let Epoch { first_height, validators, .. } = &next;
-                (
-                    Committee::of_epoch(self.chain_id, self.params, *number, *first_height, validators),
-                    next.into(),
-                )
+                (committee.of_epoch(*number, *first_height, validators), next.into())
             }
             Handover::Recovery(signed) => match signed.missing(&epoch.operators) {
                 0 => (committee.recovered(&signed.recovery), epoch.clone()),

@@ -112,7 +112,14 @@ impl Peers {
             let _turn = checking.lock().await;
             let (height, ours) = (after.height, after.hash());
             let (sealed, headers) = self.blocking(move |_| (seals_of_run(from, &headers), headers)).await;
-            self.check_seals(peer, sealed?, "one of its headers has a bad seal").await?;
+            let sealed = sealed?;
+            let last = sealed.last().cloned();
+            self.check_seals(peer, sealed, "one of its headers has a bad seal").await?;
+            let is_early =
+                move |peers: &Self| last.is_some_and(|it| peers.epochs().latest().must_seal_again(&it));
+            if self.blocking(is_early).await {
+                return Err(Miss::Behind);
+            }
             let headers = match end {
                 Some(last) => self.leading_to(last, headers)?,
                 None => headers,

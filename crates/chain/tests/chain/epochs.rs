@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Data, Epochs, Error, Handover, Options, Peers, Request, Response, Snapshot, Source};
-use stepwise_consensus::{Committee, Keys, Recovery, SignedRecovery};
+use stepwise_consensus::{Committee, Keys, Occasion, Recovery, SignedRecovery};
 use stepwise_engine::Proposal;
 use stepwise_host::Host;
 use stepwise_state::Disk;
@@ -126,6 +126,10 @@ pub fn recovery(data: &Data, kept: &[&Header]) -> SignedRecovery {
         last: state.header().clone(),
         kept: kept.iter().map(|header| header.hash()).collect(),
         may_lose_payments: false,
+        occasion: Some(Occasion {
+            runs: Default::default(),
+            follows: vec![data.epochs().latest().committee.id()],
+        }),
     };
     let mut signed = SignedRecovery { recovery, approvals: Vec::new() };
     operators().iter().for_each(|key| signed.approve(key));
@@ -329,6 +333,34 @@ fn a_recovery_fences_off_the_old_term_but_for_the_blocks_that_it_keeps() {
     blocks(&data, 2);
     let tip = simulate(0, async |host| peers(host, [honest(host, &data)]).tip(1).await.unwrap());
     assert_eq!(tip.sealed, data.sealed());
+}
+
+#[test]
+fn after_a_loss_only_the_recoverys_own_seal_ends_the_epoch() {
+    let machine = founded();
+    approach_a_change(&machine.run().unwrap());
+    let [old, live] = [machine.copy(), machine].map(|machine| machine.run().unwrap());
+    blocks(&old, 1);
+    let mut signed = recovery(&live, &[&old.sealed().unwrap().header]);
+    signed.recovery.may_lose_payments = true;
+    operators().iter().for_each(|key| signed.approve(key));
+    adopt(&live, signed).unwrap();
+    assert!(matches!(live.learn(&Vec::from_iter(old.epochs().handovers().cloned())), Err(Error::Refused(_))));
+    let fetch = async |host: &Host| {
+        let peers = peers(host, [honest(host, &old)]);
+        peers.attach(&live);
+        peers.headers(live.state().unwrap().header()).await
+    };
+    assert_eq!(simulate(0, fetch), Ok(Vec::new()));
+
+    // Both enter the epoch by one block, and the seals of neither hold for the other.
+    blocks(&live, 2);
+    blocks(&old, 1);
+    let [ours, theirs] = [&live, &old].map(|data| data.sealed().unwrap());
+    assert_eq!(ours.header, theirs.header);
+    assert!(
+        !live.epochs().verify(&theirs.header, &theirs.seal) && !old.epochs().verify(&ours.header, &ours.seal)
+    );
 }
 
 fn snapshot_of(data: &Data) -> (TempDir, Snapshot) {

@@ -145,7 +145,7 @@ fn foresee(word: &Testimony, file: &RecoveryFile) -> Result<Result<(), Objection
     Ok(match word.weigh(recovery, file.basis()?) {
         _ if word.recovery == Some(recovery.hash()) => word.identity.map(drop).ok_or(Objection::NoValidator),
         _ if theirs >= ours => Err(Objection::Ahead("it is in another or a later term".to_owned())),
-        Ok(()) if word.recoveries.saturating_add(1) < recovery.number => {
+        Ok(()) if !word.term.is_some_and(|term| recovery.follows(&term)) => {
             Err(Objection::Behind(recovery.last.height))
         }
         verdict => verdict,

@@ -212,10 +212,7 @@ impl RollCall {
     fn mark_if_earned(&mut self, permit: Permit) {
         let Shared { origin, committee, pacer, .. } = &*self.shared;
         if !self.has_marked && permit.from.is_some_and(|from| from <= pacer.view().0.max(MARGIN + 1)) {
-            // A recovery may have given up a later term.
-            let stands = |view: &u64| committee.term().recoveries == 0 || committee.own_view(*view).is_some();
-            let last_vote = Some(origin.last_vote()).filter(stands);
-            origin.renew(last_vote.unwrap_or(committee.chain_view(0)));
+            origin.renew_in(committee);
             self.has_marked = true;
         }
     }

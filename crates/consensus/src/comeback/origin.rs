@@ -1,6 +1,7 @@
 //! What a validator's home knows about itself, apart from the vote record.
 
-use crate::Network;
+use crate::{Committee, Network};
+use parking_lot::Mutex;
 use std::sync::Arc;
 
 /// Whether a home holds the validator's latest files.
@@ -34,11 +35,27 @@ pub trait Birthmarks: Send + Sync {
 pub struct Origin {
     pub provenance: Provenance,
     marks: Option<Arc<dyn Birthmarks>>,
+    /// Until the marks are renewed, a later vote that they name is of a branch that was given up.
+    limit: Arc<Mutex<Option<u64>>>,
 }
 
 impl Origin {
     pub fn last_vote(&self) -> u64 {
-        self.marks.as_ref().map_or(0, |marks| marks.last_vote())
+        let marked = self.marks.as_ref().map_or(0, |marks| marks.last_vote());
+        self.limit.lock().map_or(marked, |limit| limit.min(marked))
+    }
+
+    /// Notes that the key has cast no vote in this term, whatever the machine remembers of one with its number.
+    pub fn forget_from(&self, committee: &Committee) {
+        *self.limit.lock() = Some(committee.chain_view(0));
+    }
+
+    /// Renews the marks in a term that has not ended. A vote of a later one is forgotten, if a recovery may have given
+    /// that up.
+    pub fn renew_in(&self, committee: &Committee) {
+        let may_be_given_up = committee.term().recoveries > 0 || committee.branch().is_some();
+        let stands = |view: &u64| !may_be_given_up || committee.own_view(*view).is_some();
+        self.renew(Some(self.last_vote()).filter(stands).unwrap_or(committee.chain_view(0)));
     }
 
     /// Blocks until the marks are synced. A failure is a panic, as with the rest of the vote record.
@@ -46,6 +63,7 @@ impl Origin {
         if let Some(marks) = &self.marks {
             marks.renew(last_vote).expect("cannot write the birthmarks");
         }
+        self.limit.lock().take();
     }
 }
 

@@ -246,7 +246,7 @@ impl Network {
 
     /// A term's channels, and its link for the roll call.
     pub(crate) fn open(&self, committee: &Committee) -> (Channels, Link) {
-        let term = committee.term().number();
+        let term = terms::key(committee);
         let [votes, certificates, certificate_repair, shards, block_repair, roll_call] = &self.channels;
         let channels = Channels {
             votes: votes.open(term, SMALL),

@@ -1,10 +1,11 @@
 //! Keeps the messages of different terms apart on one channel.
 //!
 //! A message of a later term than the first starts with a tag. Those of the first term have none, and
-//! are as they were before chains had terms.
+//! are as they were before chains had terms. After a loss the tag names the branch too, so that an old home's term with
+//! the same number is not heard.
 
 use super::Inbox;
-use crate::protocol::Peer;
+use crate::{Committee, protocol::Peer};
 use bytes::Bytes;
 use commonware_p2p::{Receiver, authenticated::lookup};
 use commonware_runtime::IoBuf;
@@ -13,6 +14,12 @@ use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 
 const MARKER: &[u8; 8] = b"\xffterm\xff\x00\xff";
 const TAG_BYTES: usize = MARKER.len() + size_of::<u64>();
+
+/// What a term's tag holds: its number, below the first bytes of the hash of its branch's recovery.
+pub fn key(committee: &Committee) -> u64 {
+    let branch = committee.branch().and_then(|hash| hash.0.first_chunk().copied()).unwrap_or_default();
+    u64::from(u32::from_be_bytes(branch)) << u32::BITS | committee.term().number()
+}
 
 pub fn tag(term: u64) -> Option<IoBuf> {
     (term > 0).then(|| Bytes::from([*MARKER, term.to_be_bytes()].concat()).into())
@@ -50,7 +57,7 @@ impl Sorter {
     }
 
     pub fn close_below(&self, term: u64) {
-        self.inboxes.lock().retain(|open, _| *open >= term);
+        self.inboxes.lock().retain(|open, _| u64::from(*open as u32) >= term);
     }
 
     /// Moves messages here as they arrive, until the network stops.

@@ -64,6 +64,8 @@ struct Members {
     first_height: Height,
     /// What every vote's signature covers first.
     namespace: Vec<u8>,
+    /// The latest recovery that [began a branch](Recovery::begins_branch).
+    branch: Option<Hash>,
     /// Sorted, which is the order in which they lead.
     identities: Vec<PublicKey>,
     keys: BiMap<Peer, G2>,
@@ -100,49 +102,67 @@ fn admit(validator: &Validator) -> Result<(Peer, G2), Error> {
     Ok((peer, key))
 }
 
+fn admit_all(validators: &[Validator]) -> Result<BiMap<Peer, G2>, Error> {
+    let count = validators.len();
+    if !SIZES.contains(&count) {
+        return Err(Error(format!(
+            "a network needs {} to {} validators, not {count}",
+            SIZES.start(),
+            SIZES.end()
+        )));
+    }
+    let pairs: Vec<_> = validators.par_iter().map(admit).collect();
+    let pairs = pairs.into_iter().collect::<Result<Vec<_>, _>>()?;
+    BiMap::try_from(pairs).map_err(|_| Error("two validators share a key".to_owned()))
+}
+
 impl Committee {
     /// The validators that found a chain.
     pub fn new(genesis: &Genesis) -> Result<Self, Error> {
-        Self::of_epoch(genesis.chain_id(), genesis.params, 0, 0, &genesis.validators)
+        let (chain_id, keys) = (genesis.chain_id(), admit_all(&genesis.validators)?);
+        Ok(Self::assemble(
+            chain_id,
+            genesis.params,
+            Term::default(),
+            0,
+            chain_namespace(&chain_id),
+            None,
+            keys,
+        ))
     }
 
-    /// The validators of an epoch that begins at `first_height`. Checking their keys and proofs of possession
-    /// takes about 2 ms of a core each.
+    /// The validators of a later epoch on this term's branch, which begins at `first_height`. Checking their keys and
+    /// proofs of possession takes about 2 ms of a core each.
     pub fn of_epoch(
-        chain_id: Hash,
-        params: Params,
+        &self,
         epoch: u64,
         first_height: Height,
         validators: &[Validator],
     ) -> Result<Self, Error> {
-        let count = validators.len();
-        if !SIZES.contains(&count) {
-            return Err(Error(format!(
-                "a network needs {} to {} validators, not {count}",
-                SIZES.start(),
-                SIZES.end()
-            )));
-        }
-        let pairs: Vec<_> = validators.par_iter().map(admit).collect();
-        let pairs = pairs.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let keys = BiMap::try_from(pairs).map_err(|_| Error("two validators share a key".to_owned()))?;
-        let mut namespace = chain_namespace(&chain_id);
-        namespace.extend((epoch > 0).then_some(epoch.to_be_bytes()).into_iter().flatten());
-        Ok(Self::assemble(chain_id, params, Term { epoch, recoveries: 0 }, first_height, namespace, keys))
+        let Members { chain_id, params, branch, .. } = *self.0;
+        let mut namespace = [chain_namespace(&chain_id).as_slice(), &epoch.to_be_bytes()].concat();
+        namespace.extend(branch.iter().flat_map(|recovery| recovery.0));
+        let term = Term { epoch, recoveries: 0 };
+        Ok(Self::assemble(chain_id, params, term, first_height, namespace, branch, admit_all(validators)?))
     }
 
     /// The same validators in the term that `recovery` begins, if it is this term's successor.
     /// Its approvals are for the caller to check.
     pub fn recovered(&self, recovery: &Recovery) -> Result<Self, Error> {
-        let Members { chain_id, params, term, first_height, keys, .. } = &*self.0;
-        let next = term.recoveries.checked_add(1).map(|recoveries| Term { recoveries, ..*term });
+        let Members { chain_id, params, term, first_height, branch, keys, .. } = &*self.0;
         let named = Term { epoch: recovery.epoch, recoveries: recovery.number };
         let first = recovery.last.height.saturating_add(1);
-        if recovery.chain_id != *chain_id || next != Some(named) || first < *first_height {
+        let follows = match recovery.occasion {
+            Some(_) => named > *term && recovery.follows(&self.id()),
+            // 0.5.0 cannot read the recovery that began a branch, so it has drafted none on that branch.
+            None => branch.is_none() && term.recoveries.checked_add(1) == Some(named.recoveries),
+        };
+        if recovery.chain_id != *chain_id || named.epoch != term.epoch || !follows || first < *first_height {
             return Err(Error("the recovery does not follow this chain's present term".to_owned()));
         }
         let namespace = [chain_namespace(chain_id).as_slice(), &recovery.hash().0].concat();
-        Ok(Self::assemble(*chain_id, *params, named, first, namespace, keys.clone()))
+        let branch = recovery.begins_branch().then(|| recovery.hash()).or(*branch);
+        Ok(Self::assemble(*chain_id, *params, named, first, namespace, branch, keys.clone()))
     }
 
     fn assemble(
@@ -151,6 +171,7 @@ impl Committee {
         term: Term,
         first_height: Height,
         namespace: Vec<u8>,
+        branch: Option<Hash>,
         keys: BiMap<Peer, G2>,
     ) -> Self {
         let identities = keys.keys().iter().map(to_public).collect();
@@ -161,6 +182,7 @@ impl Committee {
             term,
             first_height,
             namespace,
+            branch,
             identities,
             keys,
             verifier,
@@ -170,6 +192,16 @@ impl Committee {
     /// The term in which they vote.
     pub fn term(&self) -> Term {
         self.0.term
+    }
+
+    /// Tells the term from any other, even from one with its number on another branch.
+    pub fn id(&self) -> Hash {
+        Hash::of(&self.0.namespace)
+    }
+
+    /// The hash of the latest recovery that [began a branch](Recovery::begins_branch), up to this term.
+    pub(crate) fn branch(&self) -> Option<Hash> {
+        self.0.branch
     }
 
     /// The first height that they may seal.

@@ -16,7 +16,8 @@ pub use envelope::{
 pub use gate::{Gate, Permit};
 pub use keys::Keys;
 pub use recovery::{
-    Basis, Ending, Heard, Loss, NextRoster, Objection, Recovery, RecoveryFile, SignedRecovery, Testimony,
+    Basis, Cut, Ending, Heard, Loss, NextRoster, Objection, Occasion, Recovery, RecoveryFile, SignedRecovery,
+    Testimony,
 };
 pub use scheme::{Peer, Scheme};
 pub use timeouts::Timeouts;

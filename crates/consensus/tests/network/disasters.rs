@@ -193,6 +193,7 @@ impl Disasters<'_> {
             last: members[0].ledger.lock().last()?.block.header.clone(),
             kept: kept.iter().map(|block| block.header.hash()).collect(),
             may_lose_payments,
+            occasion: None,
         };
         if may_lose_payments {
             self.finals.truncate(height as usize);

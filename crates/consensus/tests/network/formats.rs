@@ -6,7 +6,7 @@ use crate::{
 };
 use serde_json::json;
 use std::time::Duration;
-use stepwise_consensus::{Basis, Committee, Heard, Keys, Recovery, RecoveryFile, SignedRecovery};
+use stepwise_consensus::{Basis, Committee, Heard, Keys, Occasion, Recovery, RecoveryFile, SignedRecovery};
 use stepwise_host::sim::DiskImage;
 use stepwise_types::{Block, Genesis, Hash, Header, Seal, SecretKey, encode};
 
@@ -77,9 +77,16 @@ fn a_seal_holds_in_one_term_and_only_from_its_first_height() {
     let header = |height| Header { height, ..toy::first_header(&genesis) };
     let chain_id = genesis.chain_id();
     let first = Committee::new(&genesis).unwrap();
-    let second = Committee::of_epoch(chain_id, genesis.params, 1, 9, &genesis.validators).unwrap();
-    let recovery =
-        Recovery { chain_id, epoch: 1, number: 1, last: header(8), kept: vec![], may_lose_payments: false };
+    let second = first.of_epoch(1, 9, &genesis.validators).unwrap();
+    let recovery = Recovery {
+        chain_id,
+        epoch: 1,
+        number: 1,
+        last: header(8),
+        kept: vec![],
+        may_lose_payments: false,
+        occasion: None,
+    };
     assert!(first.recovered(&recovery).is_err());
     let rival = second.recovered(&Recovery { may_lose_payments: true, ..recovery.clone() }).unwrap();
     let terms = [first, second.recovered(&recovery).unwrap(), rival, second];
@@ -89,6 +96,60 @@ fn a_seal_holds_in_one_term_and_only_from_its_first_height() {
         assert_eq!(Vec::from_iter(accepting.map(|(other, _)| other)), [index]);
         assert_eq!(term.verify(&header(8), &seal(8)), index == 0);
     }
+}
+
+/// A recovery as 0.6.0 drafts it, at block 8 of `term`.
+fn drafted(genesis: &Genesis, term: &Committee, runs: u8, may_lose_payments: bool) -> Recovery {
+    Recovery {
+        chain_id: genesis.chain_id(),
+        epoch: term.term().epoch,
+        number: term.term().recoveries + 1,
+        last: Header { height: 8, ..toy::first_header(genesis) },
+        kept: Vec::new(),
+        may_lose_payments,
+        occasion: Some(Occasion { runs: Hash([runs; 32]), follows: vec![term.id()] }),
+    }
+}
+
+#[test]
+fn no_seal_and_no_recovery_of_one_branch_holds_on_another() {
+    let (keys, genesis) = chain();
+    let (first, header) =
+        (Committee::new(&genesis).unwrap(), Header { height: 9, ..toy::first_header(&genesis) });
+    let recover =
+        |term: &Committee, runs, may_lose| term.recovered(&drafted(&genesis, term, runs, may_lose)).unwrap();
+    let change = |term: &Committee| term.of_epoch(term.term().epoch + 1, 9, &genesis.validators).unwrap();
+    let branches = [first.clone(), recover(&first, 1, true), recover(&first, 2, true)];
+    let later = |term: Committee| [change(&term), change(&change(&recover(&term, 3, false))), term];
+    let terms = Vec::from_iter(branches.into_iter().flat_map(later));
+    for (index, term) in terms.iter().enumerate() {
+        let (seal, next) = (term.seal(&keys, &header).unwrap(), drafted(&genesis, term, 4, true));
+        for (other, of_other) in terms.iter().enumerate() {
+            assert_eq!(of_other.verify(&header, &seal), other == index);
+            assert_eq!(of_other.recovered(&next).is_ok(), other == index);
+        }
+        assert_eq!(term.recovered(&Recovery { occasion: None, ..next }).is_ok(), index < 3);
+    }
+    // A node may pass the end of an epoch without hearing of a recovery that lost nothing.
+    assert_eq!(change(&recover(&first, 1, false)).id(), change(&first).id());
+}
+
+#[test]
+fn a_recovery_with_an_occasion_and_the_epochs_after_it_are_pinned() {
+    let (_, genesis) = chain();
+    let (first, chain_id) = (Committee::new(&genesis).unwrap(), genesis.chain_id());
+    let namespace =
+        |rest: &[u8]| Hash::of(&[b"stepwise-consensus-v1".as_slice(), &chain_id.0, rest].concat());
+    let recovery = drafted(&genesis, &first, 7, true);
+    let bytes = |flags: u8| {
+        encode(&(chain_id, 0u64, 1u8, &recovery.last, 0u32, flags, [7u8; 32], 1u32, namespace(&[])))
+    };
+    assert_eq!(encode(&recovery), bytes(3));
+    assert_eq!(borsh::from_slice::<Recovery>(&bytes(2)).unwrap(), drafted(&genesis, &first, 7, false));
+    assert!([0, 1, 4, 7].iter().all(|&flags| borsh::from_slice::<Recovery>(&bytes(flags)).is_err()));
+    assert_eq!(json!(recovery)["occasion"], json!({"runs": "07".repeat(32), "follows": [first.id()]}));
+    let next = first.recovered(&recovery).unwrap().of_epoch(1, 9, &genesis.validators).unwrap();
+    assert_eq!(next.id(), namespace(&[&1u64.to_be_bytes()[..], &recovery.hash().0].concat()));
 }
 
 #[test]
@@ -122,8 +183,9 @@ fn a_recovery_and_the_seals_of_later_terms_are_pinned() {
         last,
         kept: vec![kept.header.hash()],
         may_lose_payments: true,
+        occasion: None,
     };
-    let epoch = Committee::of_epoch(chain_id, genesis.params, 1, 9, &genesis.validators).unwrap();
+    let epoch = Committee::new(&genesis).unwrap().of_epoch(1, 9, &genesis.validators).unwrap();
     let seals =
         [epoch.recovered(&recovery).unwrap(), epoch].map(|it| it.seal(&keys[..3], &kept.header).unwrap());
     let mut signed = SignedRecovery { recovery, approvals: Vec::new() };

@@ -24,8 +24,7 @@ pub fn schedule(cluster: &Cluster, first_height: Height, members: impl IntoItera
     let validators = Vec::from_iter(members.into_iter().map(|index| cluster.nodes[index].keys.validator()));
     let (genesis, mut terms) = (&cluster.genesis, cluster.terms.lock());
     let number = terms.last().map_or(0, |term| term.committee.term().epoch) + 1;
-    let committee =
-        Committee::of_epoch(genesis.chain_id(), genesis.params, number, first_height, &validators);
+    let committee = Committee::new(genesis).unwrap().of_epoch(number, first_height, &validators);
     terms.push(Term { committee: committee.unwrap(), kept: Vec::new() });
 }
 
@@ -210,6 +209,7 @@ fn a_recovery_keeps_a_block_that_only_the_lost_disks_knew_to_be_final() {
             last: cluster.nodes[3].ledger.lock().last().unwrap().block.header.clone(),
             kept: kept.iter().map(|block| block.header.hash()).collect(),
             may_lose_payments: true,
+            occasion: None,
         };
         let committee = Committee::new(&cluster.genesis).unwrap().recovered(&recovery).unwrap();
         cluster.terms.lock().push(Term { committee, kept });

@@ -138,18 +138,21 @@ impl Node {
         tokio::select! {
             biased;
             result = self.stay_level(data, peers, patience) => result,
-            result = self.watch_terms(peers) => result,
+            result = self.watch_terms(data, peers) => result,
         }
     }
 
     /// Asks for new terms while no block comes. A recovery is applied on one node, and spreads this way.
-    async fn watch_terms(&self, peers: &Peers) -> Result<Infallible> {
+    async fn watch_terms(&self, data: &Data, peers: &Peers) -> Result<Infallible> {
         loop {
             let before = self.condition.lock().height();
             self.host.sleep(2 * self.block_time()).await;
             if self.condition.lock().height() == before {
                 self.hear_of_terms(peers).await?;
                 self.check_not_stranded(peers).await?;
+                if let Some(last) = data.sealed() {
+                    peers.check_branch(last).await?;
+                }
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Stopping, and the record of why.
 
-use crate::{Halt, Node, Unavailable};
+use crate::{Halt, Node, Unavailable, health::GIVEN_UP};
 use serde::{Deserialize, Serialize};
 use std::{io, time::Duration};
 use stepwise_chain::{Differences, Error, Peers};
@@ -83,11 +83,16 @@ impl Node {
     /// again would not help.
     pub(super) fn stop_for(&self, error: Error) {
         match &error {
-            Error::Conflict { evidence, .. } => self.halt(Halt::Disagreement {
+            Error::Conflict { evidence, theirs, .. } => self.halt(Halt::Disagreement {
                 height: evidence.height,
                 finalized_root: evidence.state_root(),
                 our_root: None,
-                reason: format!("{error}. Stop all payments, and follow docs/disaster-recovery.md"),
+                reason: match theirs {
+                    Some(_) => format!("{error}. Stop all payments, and follow docs/disaster-recovery.md"),
+                    None => format!(
+                        "{error}. {GIVEN_UP}: keep it, make a new one, and see docs/disaster-recovery.md"
+                    ),
+                },
             }),
             _ => self.fault(error),
         };

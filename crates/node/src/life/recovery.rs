@@ -37,10 +37,6 @@ struct Branch {
     lacks_kept: bool,
 }
 
-fn recovery_of(tenure: &Tenure) -> Option<&Recovery> {
-    Some(&tenure.handover.as_ref()?.recovery()?.recovery)
-}
-
 fn rejected(reason: impl ToString) -> Refused {
     Refused::Rejected(reason.to_string())
 }
@@ -94,9 +90,9 @@ impl Node {
             run: Some(*self.recovering.run.get_or_init(|| Hash(self.host.random()))),
             epoch: epoch.number,
             recoveries: committee.term().recoveries,
-            recovery: recovery_of(&tenure).map(Recovery::hash),
-            may_have_lost: sealed_view.is_none()
-                && recovery_of(&tenure).is_some_and(|it| it.may_lose_payments),
+            recovery: tenure.recovery().map(Recovery::hash),
+            term: Some(committee.id()),
+            cuts: data.epochs().cuts(),
             validators: committee.members().len() as u32,
             operators: epoch.operators.clone(),
             next_roster: state.system().proposed_epoch().filter(|next| next.number > epoch.number).map(
@@ -142,7 +138,7 @@ impl Node {
                 (branch.held_view, branch.blocks) = (branch.view, blocks);
             }
         }
-        let Some(recovery) = recovery_of(tenure) else { return branch };
+        let Some(recovery) = tenure.recovery() else { return branch };
         let kept_view = self.basis(tenure).map(|basis| basis.view);
         if recovery.end() <= last.height + branch.blocks.len() as u64 {
             branch.held_view = branch.held_view.max(kept_view.unwrap_or(0));
@@ -242,7 +238,7 @@ impl Node {
     /// Stops waiting for the final blocks that the operators have given up.
     pub(super) fn forget_lost(&self, peers: &Peers) {
         let latest = peers.epochs().latest().clone();
-        let Some(recovery) = recovery_of(&latest).filter(|it| it.may_lose_payments) else { return };
+        let Some(recovery) = latest.recovery().filter(|it| it.may_lose_payments) else { return };
         let term = latest.committee.term();
         if std::mem::replace(&mut *self.recovering.forgotten.lock(), term) != term {
             let mut condition = self.condition.lock();
@@ -254,14 +250,14 @@ impl Node {
     /// The height up to which the latest recovery keeps or gives up blocks, if one began the term and that is known.
     pub(super) fn given_up_through(&self, data: &Data) -> Option<Height> {
         let latest = data.epochs().latest().clone();
-        let recovery = recovery_of(&latest)?;
+        let recovery = latest.recovery()?;
         let known = if recovery.may_lose_payments { self.basis(&latest)?.known_height } else { 0 };
         Some(recovery.end().max(known))
     }
 
     /// The basis of the recovery that begins a term, if this node took that as a proposal.
     fn basis(&self, tenure: &Tenure) -> Option<Basis> {
-        let recovery = recovery_of(tenure)?;
+        let recovery = tenure.recovery()?;
         let basis: Basis = borsh::from_slice(&self.storage.home.read(BASIS).ok()?).ok()?;
         (basis.missing(recovery, &tenure.epoch.operators) == 0).then_some(basis)
     }
@@ -273,7 +269,7 @@ impl Node {
 
     /// The hashes with which a term must begin, each with its block if this node was given that.
     pub(super) fn kept_blocks(&self, tenure: &Tenure) -> Vec<(Hash, Option<Arc<Block>>)> {
-        let Some(recovery) = recovery_of(tenure) else { return Vec::new() };
+        let Some(recovery) = tenure.recovery() else { return Vec::new() };
         let file = self.storage.home.read(BLOCKS).ok();
         let blocks: Vec<Block> = file.and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or_default();
         let intact = blocks.into_iter().filter(|block| block.body.hash() == block.header.body_hash);

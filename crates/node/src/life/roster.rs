@@ -4,7 +4,7 @@
 use crate::{Node, condition::stale_after, gossip::Exchange};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use stepwise_chain::{Epochs, Peers, Result};
-use stepwise_consensus::{Committee, Keys, Links, Network};
+use stepwise_consensus::{Keys, Links, Network};
 use stepwise_engine::{Scheduled, State};
 use stepwise_types::{
     Epoch, Height, PublicKey, encode,
@@ -97,7 +97,7 @@ impl Node {
             let (state, epochs) = (self.condition.lock().state.clone(), contacts.peers.epochs());
             let latest = &epochs.latest().epoch;
             if latest.number > state.as_ref().map_or(0, |state| state.epoch().number) {
-                if seen.replace((latest.number, None, None)) != seen {
+                if seen.replace((epochs.term(), None, None)) != seen {
                     self.connect_ahead(contacts, &epochs);
                 }
             } else if let Some(state) = state {
@@ -106,7 +106,7 @@ impl Node {
                     change.filter(|change| change.height > state.height() + 1).map(|change| change.sequence);
                 let is_parting = epoch.number > 0 && state.height() < epoch.first_height + PARTING_BLOCKS;
                 let next = change.and_then(|_| state.system().proposed_epoch());
-                if seen.replace((epoch.number, change, Some(is_parting))) != seen {
+                if seen.replace((epochs.term(), change, Some(is_parting))) != seen {
                     obstacle = self.prepare_roster(contacts, &state, next.clone(), is_parting).await?;
                     obstacle = obstacle.or_else(|| misnames(next.as_ref()?, keys));
                 }
@@ -140,16 +140,11 @@ impl Node {
         is_parting: bool,
     ) -> Result<Option<String>> {
         let (state, configured) = (state.clone(), contacts.network.addresses().clone());
+        let present = contacts.peers.epochs().latest().committee.clone();
         let (addresses, committee) = self
             .blocking(move |node| {
                 let committee = next.as_ref().map(|Epoch { number, first_height, validators, .. }| {
-                    Committee::of_epoch(
-                        node.chain_id,
-                        node.genesis.params,
-                        *number,
-                        *first_height,
-                        validators,
-                    )
+                    present.of_epoch(*number, *first_height, validators)
                 });
                 let addresses = addresses(&state, next, is_parting, &configured)?;
                 // A chain that has never changed needs no file.

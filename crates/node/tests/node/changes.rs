@@ -101,6 +101,13 @@ impl Cluster {
         self.all_vote(&founders).await;
     }
 
+    /// Makes about this many blocks, each with payments, on the founders.
+    pub async fn grow(&mut self, blocks: u64) {
+        for _ in 0..blocks.div_ceil(10) {
+            self.traffic(10, &[0, 1, 2, 3]).await;
+        }
+    }
+
     /// The last block that a node holds, whether or not it serves.
     pub fn held(&self, index: usize) -> Height {
         *self.node(index).heights().borrow()

@@ -1,19 +1,20 @@
 //! Seeded runs in which any number of homes are lost or put back, also at a change of roster, and operators
-//! recover the chain with slips. No final block may be replaced unless they signed for its loss.
+//! recover the chain with slips. No final block may be replaced unless they signed for its loss. In others
+//! they go back to the same backups more than once, and homes of the branches that they gave up are started.
 //!
 //! `STEPWISE_DISASTERS=FIRST..END` runs other seeds.
 
 use crate::{
-    cluster::{BLOCK_TIME, Cluster, Folders, seeds, simulate},
-    operators::Marks,
+    cluster::{BLOCK_TIME, Cluster, seeds, simulate},
+    operators::Backup,
 };
 use std::{collections::BTreeMap, ops::Range};
-use stepwise_consensus::{Birthmarks, Provenance, RecoveryFile};
-use stepwise_host::sim::DiskImage;
+use stepwise_consensus::{Provenance, RecoveryFile};
 use stepwise_node::{Halt, recorded_halt};
 use stepwise_types::{Hash, Height, faults};
 
 const SEEDS: Range<u64> = 0..12;
+const BRANCH_SEEDS: Range<u64> = 0..4;
 const DISASTERS: usize = 2;
 /// Operators slip in this many tries, and then take as many again with care.
 const SLIPS: usize = 3;
@@ -24,7 +25,7 @@ struct Story<'a> {
     rosters: Vec<Vec<usize>>,
     /// The nodes that are switched on between disasters.
     present: Vec<usize>,
-    backups: BTreeMap<usize, (Folders, DiskImage, u64)>,
+    backups: BTreeMap<usize, Backup>,
     /// Every block that a node has held, unless operators gave it up.
     books: BTreeMap<Height, Hash>,
     /// Every recovery that they have signed.
@@ -54,20 +55,9 @@ impl Story<'_> {
 
     async fn back_up(&mut self) {
         for index in self.some_of(&self.present) {
-            let site = &self.cluster.sites[index];
-            let last_vote = site.marks.as_ref().unwrap().last_vote();
-            self.backups.insert(index, (site.folders.copy(), site.machine.disk_image(), last_vote));
+            self.backups.insert(index, self.cluster.back_up(index));
         }
         self.cluster.pass(self.cluster.below(3) as u32 * BLOCK_TIME).await;
-    }
-
-    /// Gives birthmarks to nodes that have none yet.
-    async fn mark(&mut self, nodes: &[usize]) {
-        self.cluster.crash_all(nodes).await;
-        for &index in nodes {
-            self.cluster.sites[index].marks = Some(Marks::new(Provenance::Original, 0));
-        }
-        self.cluster.start_all(nodes).await;
     }
 
     /// Runs up to the last block before a change, and gives the old roster.
@@ -77,7 +67,7 @@ impl Story<'_> {
         let staying = cluster.pick(old.len().min(size - cluster.below(3)), &old);
         let leaving = Vec::from_iter(old.iter().copied().filter(|index| !staying.contains(index)));
         let new = cluster.newcomers((size - staying.len()).max(usize::from(leaving.is_empty())), &old).await;
-        self.mark(&new).await;
+        self.cluster.mark(&new).await;
         self.present.extend(&new);
         self.rosters.push([staying, new.clone()].concat());
         let last = self.cluster.schedule(old[0], &new, &leaving).await;
@@ -112,11 +102,7 @@ impl Story<'_> {
             self.cluster.remake(index, &self.present);
         }
         for index in restored {
-            let (site, (folders, image, last_vote)) = (&mut self.cluster.sites[index], &self.backups[&index]);
-            site.machine.restore_disk(image);
-            (site.folders, site.marks) = (folders.copy(), Some(Marks::new(Provenance::Copy, *last_vote)));
-            // A backup may repeat a vote that nobody saw.
-            self.cluster.has_twins = true;
+            self.cluster.put_back(index, &self.backups[&index], Provenance::Copy);
         }
         self.cluster.start_all(&self.present).await;
         let count = |roster: &[usize]| roster.iter().filter(|index| lost.contains(index)).count();
@@ -190,6 +176,11 @@ impl Story<'_> {
             _ => self.approach_a_change().await,
         };
         let is_slight = self.strike(&voters).await;
+        self.resume(is_slight).await;
+    }
+
+    /// Operators recover the chain unless it goes on by itself.
+    async fn resume(&mut self, is_slight: bool) {
         for tries in 0.. {
             if self.goes_on().await {
                 break;
@@ -218,21 +209,105 @@ impl Story<'_> {
         self.present.retain(|index| !roster.contains(index));
         self.cluster.crash_all(&std::mem::replace(&mut self.present, roster)).await;
     }
+
+    /// Every home is set aside, and the founders go on from their backups. It gives the old homes.
+    async fn go_back(&mut self) -> Vec<(usize, Backup)> {
+        self.check_books(&self.present.clone());
+        self.cluster.crash_all(&self.present).await;
+        let old = Vec::from_iter(self.present.iter().map(|&index| (index, self.cluster.back_up(index))));
+        self.rosters.truncate(1);
+        self.present = self.rosters[0].clone();
+        for &index in &self.present {
+            self.cluster.put_back(index, &self.backups[&index], Provenance::Copy);
+        }
+        println!("the founders go back");
+        self.cluster.start_all(&self.present).await;
+        self.resume(false).await;
+        old
+    }
+
+    /// The same newcomer joins on any branch.
+    async fn admit(&mut self, newcomer: usize) {
+        println!("{newcomer} joins");
+        self.cluster.remake(newcomer, &self.present);
+        self.cluster.start(newcomer).await;
+        self.present.push(newcomer);
+        self.rosters.push(self.present.clone());
+        self.cluster.change(&self.present, &[newcomer], &[]).await;
+        self.cluster.all_vote(&self.present).await;
+    }
+
+    /// An old home runs in a validator's place for a while, in which the chain pauses.
+    async fn visit(&mut self, index: usize, old: &Backup) {
+        println!("an old home of {index} is started");
+        let others = Vec::from_iter(self.present.iter().copied().filter(|other| *other != index));
+        self.cluster.crash(index).await;
+        let own = self.cluster.back_up(index);
+        self.cluster.put_back(index, old, Provenance::Original);
+        self.cluster.start(index).await;
+        let paused = self.cluster.pick(1, &others);
+        self.cluster.pass(self.cluster.below(6) as u32 * BLOCK_TIME).await;
+        self.cluster.crash_all(&paused).await;
+        self.cluster.pass(8 * BLOCK_TIME).await;
+        self.cluster.start_all(&paused).await;
+        self.cluster.pass(15 * BLOCK_TIME).await;
+        self.check_books(&others);
+        assert_eq!(self.cluster.height(index), None, "the old home serves");
+        self.cluster.crash(index).await;
+        self.cluster.put_back(index, &own, Provenance::Original);
+        self.cluster.start(index).await;
+        self.cluster.all_vote(&self.present).await;
+        self.check_books(&self.present.clone());
+    }
 }
 
-#[test]
-fn no_final_block_is_replaced_unless_operators_signed_for_its_loss() {
-    for seed in seeds("STEPWISE_DISASTERS", SEEDS) {
+fn tell(seeds: Range<u64>, plot: impl AsyncFn(&mut Story)) {
+    for seed in seeds {
         println!("seed {seed}");
         simulate(seed, async |cluster| {
             let (founders, (backups, books, files)) = (vec![0, 1, 2, 3], Default::default());
             let (rosters, present) = (vec![founders.clone()], founders.clone());
-            let mut story = Story { cluster, rosters, present, backups, books, files };
-            story.mark(&founders).await;
-            story.cluster.all_vote(&founders).await;
-            for _ in 0..DISASTERS {
-                story.live_through_a_disaster().await;
-            }
+            cluster.mark(&founders).await;
+            cluster.all_vote(&founders).await;
+            plot(&mut Story { cluster, rosters, present, backups, books, files }).await;
         });
     }
+}
+
+#[test]
+fn no_final_block_is_replaced_unless_operators_signed_for_its_loss() {
+    tell(seeds("STEPWISE_DISASTERS", SEEDS), async |story| {
+        for _ in 0..DISASTERS {
+            story.live_through_a_disaster().await;
+        }
+    });
+}
+
+#[test]
+fn no_home_of_a_branch_that_was_given_up_harms_the_chain() {
+    tell(seeds("STEPWISE_DISASTERS", BRANCH_SEEDS), async |story| {
+        let founders = story.present.clone();
+        if story.cluster.below(2) == 0 {
+            story.cluster.keep_little_history().await;
+        }
+        let newcomer = story.cluster.newcomers(1, &founders).await[0];
+        story.cluster.crash(newcomer).await;
+        story.backups.extend(founders.iter().map(|&index| (index, story.cluster.back_up(index))));
+        let mut old = Vec::new();
+        // Later branches are mostly shorter, so that old homes are ahead.
+        for branch in (0..=DISASTERS as u64).rev() {
+            if story.cluster.below(3) > 0 {
+                story.admit(newcomer).await;
+            }
+            story.cluster.grow(1 + 10 * branch * story.cluster.below(8) as u64).await;
+            let seated = Vec::from_iter(old.iter().filter(|(index, _)| story.present.contains(index)));
+            for _ in 0..seated.len().min(2) {
+                let (index, home) = seated[story.cluster.below(seated.len())];
+                story.visit(*index, home).await;
+            }
+            if branch > 0 {
+                old.extend(story.go_back().await);
+            }
+        }
+    });
 }

@@ -1,10 +1,10 @@
 //! Disasters that stop a cluster, and the operators' steps to recover it.
 
-use crate::cluster::{BLOCK_TIME, Cluster, keys_of, operators};
+use crate::cluster::{BLOCK_TIME, Cluster, Folders, keys_of, operators};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use stepwise_consensus::{Birthmarks, Ending, Provenance, RecoveryFile, Testimony};
-use stepwise_host::sim::{Choice, SignedVote};
+use stepwise_host::sim::{Choice, DiskImage, SignedVote};
 
 /// Birthmarks that make a home an original once consensus renews them, as real ones do.
 pub struct Marks(Mutex<(Provenance, u64)>);
@@ -30,7 +30,38 @@ impl Birthmarks for Marks {
     }
 }
 
+/// A copy of a validator's home.
+pub struct Backup {
+    folders: Folders,
+    image: DiskImage,
+    last_vote: u64,
+}
+
 impl Cluster {
+    pub fn back_up(&self, index: usize) -> Backup {
+        let site = &self.sites[index];
+        let last_vote = site.marks.as_ref().map_or(0, |marks| marks.last_vote());
+        Backup { folders: site.folders.copy(), image: site.machine.disk_image(), last_vote }
+    }
+
+    /// Puts a home in place of a stopped validator's.
+    pub fn put_back(&mut self, index: usize, backup: &Backup, provenance: Provenance) {
+        let site = &mut self.sites[index];
+        site.machine.restore_disk(&backup.image);
+        (site.folders, site.marks) = (backup.folders.copy(), Some(Marks::new(provenance, backup.last_vote)));
+        // It may repeat a vote that nobody saw.
+        self.has_twins = true;
+    }
+
+    /// Gives birthmarks to nodes that have none yet.
+    pub async fn mark(&mut self, nodes: &[usize]) {
+        self.crash_all(nodes).await;
+        for &index in nodes {
+            self.sites[index].marks = Some(Marks::new(Provenance::Original, 0));
+        }
+        self.start_all(nodes).await;
+    }
+
     /// Makes a stopped validator's home again from its keys, with birthmarks, and tells it where `peers` are.
     pub fn remake(&mut self, index: usize, peers: &[usize]) {
         self.wipe(index);

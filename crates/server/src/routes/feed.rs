@@ -7,7 +7,8 @@ use crate::{
 };
 use axum::{Json, extract::State};
 use serde::Deserialize;
-use stepwise_chain::{Epochs, Error, Handover, History};
+use stepwise_chain::{Error, History};
+use stepwise_node::Cut;
 use stepwise_types::{
     Block, Hash, Height, Outcome,
     api::{Cause, Cursor, FeedPage, FinalCall, Issuer, MAX_FEED_CALLS, Problem, TransactionStatus},
@@ -52,44 +53,64 @@ pub async fn feed(
         return Err(extract::malformed(format!("`limit` must be from 1 to {MAX_FEED_CALLS}")).into());
     }
     app.await_height(from.height.max(1), wait.deadline()).await?;
-    let (state, history, epochs) = (app.node.serving()?, app.node.history()?, app.node.epochs()?);
-    let issuer = |cursor| issuer(&state, &epochs, cursor);
-    if ![Issuer::Client, issuer(from)].contains(&from.issuer) {
-        let advice = match last_loss(&epochs, from) {
-            Some((end, _)) => format!(
+    let (state, history) = (app.node.serving()?, app.node.history()?);
+    let branches = Branches { first: first_issuer(&state), cuts: app.node.epochs()?.cuts() };
+    if ![Issuer::Client, branches.issuer(from)].contains(&from.issuer) {
+        let advice = match branches.last_shared(from) {
+            Some(end) => format!(
                 "a recovery gave up the blocks after {end}, so undo those and read on from {}",
                 end + 1
             ),
-            None => "after a change of chain, start from its export".to_owned(),
+            None => {
+                "after a change of chain, or if its recovery was given up, start from an export".to_owned()
+            }
         };
         return Err(extract::malformed(format!("no page of this chain ended at {from}: {advice}")).into());
     }
     // Block 0 ran nothing.
     let from = if from.height == 0 { Cursor { height: 1, index: 0, ..from } } else { from };
-    let read = state.clone();
-    let mut page = app.feed.read(&app.node, move || page(&read, &history, from, limit)).await??;
-    page.next.issuer = issuer(page.next);
+    let mut page = app.feed.read(&app.node, move || page(&state, &history, from, limit)).await??;
+    page.next.issuer = branches.issuer(page.next);
     Ok(Json(page))
 }
 
-/// What this chain's pages say at `cursor`. A successor that was founded before protocol 3 has given out no marks.
-fn issuer(state: &stepwise_engine::State, epochs: &Epochs, cursor: Cursor) -> Issuer {
+/// What a chain's pages say before any loss. A successor that was founded before protocol 3 has given out no marks.
+fn first_issuer(state: &stepwise_engine::State) -> Issuer {
     let params = &state.genesis_document().params;
-    let founding = (params.is_successor() && params.protocol.version >= 3).then_some(*state.chain_id());
-    let mark = |hash: Hash| u32::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
-    last_loss(epochs, cursor)
-        .map(|(_, hash)| hash)
-        .or(founding)
-        .map(mark)
-        .map_or(Issuer::Chain, Issuer::Marked)
+    if params.is_successor() && params.protocol.version >= 3 {
+        mark(*state.chain_id())
+    } else {
+        Issuer::Chain
+    }
 }
 
-/// The end and the hash of the latest recovery that may have given up a block at a height which a client at `cursor` has read.
-fn last_loss(epochs: &Epochs, cursor: Cursor) -> Option<(Height, Hash)> {
-    let read = cursor.height.saturating_sub(u64::from(cursor.index == 0));
-    let recoveries = epochs.handovers().filter_map(Handover::recovery).map(|signed| &signed.recovery);
-    let loss = recoveries.filter(|it| it.may_lose_payments && it.end() < read).last();
-    loss.map(|it| (it.end(), it.hash()))
+fn mark(hash: Hash) -> Issuer {
+    Issuer::Marked(u32::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")))
+}
+
+/// The last height of which a client at `cursor` has read anything.
+fn last_read(cursor: Cursor) -> Height {
+    cursor.height.saturating_sub(u64::from(cursor.index == 0))
+}
+
+/// The branches that lead to the chain's tip. A cursor has the mark of the one that it has read from last.
+struct Branches {
+    first: Issuer,
+    cuts: Vec<Cut>,
+}
+
+impl Branches {
+    /// What this chain's pages say at `cursor`.
+    fn issuer(&self, cursor: Cursor) -> Issuer {
+        Cut::last_below(&self.cuts, last_read(cursor)).map_or(self.first, |cut| mark(cut.recovery))
+    }
+
+    /// Where the chain left the branch of `cursor`, if that is known and the cursor has read further.
+    fn last_shared(&self, cursor: Cursor) -> Option<Height> {
+        let marks = [self.first].into_iter().chain(self.cuts.iter().map(|cut| mark(cut.recovery)));
+        let later = marks.zip(&self.cuts).skip_while(|(mark, _)| *mark != cursor.issuer);
+        later.map(|(_, cut)| cut.end).min().filter(|end| *end < last_read(cursor))
+    }
 }
 
 fn page(
@@ -155,4 +176,24 @@ fn pruned(history: &History, height: Height) -> Problem {
         format!("its unbroken history starts at block {first}")
     });
     Problem::new(Cause::Pruned, format!("block {height} is gone, and {held}; ask another node or an archive"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_is_sent_back_to_the_first_loss_after_its_own_branch() {
+        let cuts = [10, 20, 30].map(|end| Cut { end, recovery: Hash([end as u8; 32]) });
+        let branches = Branches { first: Issuer::Chain, cuts: cuts.into() };
+        let at = |height, issuer| Cursor { height, index: 0, issuer };
+        let [first, second, third] = cuts.map(|cut| mark(cut.recovery));
+        let issued = [11, 12, 21, 22, 40].map(|height| branches.issuer(at(height, Issuer::Client)));
+        assert_eq!(issued, [Issuer::Chain, first, first, second, third]);
+        let advised = [Issuer::Chain, first, second].map(|issuer| branches.last_shared(at(40, issuer)));
+        assert_eq!(advised, [Some(10), Some(20), Some(30)]);
+        // Nothing shows where a recovery that the chain does not have left it.
+        assert_eq!(branches.last_shared(at(40, mark(Hash([9; 32])))), None);
+        assert_eq!(branches.last_shared(at(15, second)), None);
+    }
 }

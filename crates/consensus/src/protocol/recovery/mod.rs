@@ -6,12 +6,12 @@ pub use testimony::{Ending, Loss, NextRoster, Objection, Testimony};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{io, sync::Arc};
 use stepwise_types::{Block, Hash, Header, Height, PublicKey, SecretKey, Signature, encode, quorum};
 
 /// Ends a term of consensus whose vote records are lost. The same validators begin a new one, in which
 /// nothing that they signed before counts. No state changes.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Recovery {
     /// The chain.
@@ -26,6 +26,63 @@ pub struct Recovery {
     pub kept: Vec<Hash>,
     /// Too few vote records were left to rule out that still later blocks were final.
     pub may_lose_payments: bool,
+    /// A recovery of 0.5.0 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub occasion: Option<Occasion>,
+}
+
+/// What tells a recovery from any other. After a loss, heights and the numbers of terms are used again, while old
+/// homes still hold the seals and recoveries of the branch that was given up.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Occasion {
+    /// The hash of the names of the processes that testified. It is new whenever homes are put back.
+    pub runs: Hash,
+    /// The terms that it may follow, each as [`crate::Committee::id`] names it. There are several if validators took
+    /// different drafts.
+    pub follows: Vec<Hash>,
+}
+
+/// The bits of the byte after `kept`. In 0.5.0 it held only the first.
+const MAY_LOSE: u8 = 1;
+const HAS_OCCASION: u8 = 2;
+
+impl BorshSerialize for Recovery {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { chain_id, epoch, number, last, kept, may_lose_payments, occasion } = self;
+        let flags = u8::from(*may_lose_payments) * MAY_LOSE + u8::from(occasion.is_some()) * HAS_OCCASION;
+        BorshSerialize::serialize(&(chain_id, epoch, number, last, kept, flags), writer)?;
+        occasion.iter().try_for_each(|occasion| BorshSerialize::serialize(occasion, writer))
+    }
+}
+
+impl BorshDeserialize for Recovery {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (chain_id, epoch, number, last, kept, flags): (_, _, _, _, _, u8) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        if flags > MAY_LOSE + HAS_OCCASION {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a recovery of an unknown format"));
+        }
+        let occasion =
+            (flags & HAS_OCCASION > 0).then(|| Occasion::deserialize_reader(reader)).transpose()?;
+        Ok(Self { chain_id, epoch, number, last, kept, may_lose_payments: flags & MAY_LOSE > 0, occasion })
+    }
+}
+
+/// Where a recovery may have given up blocks, and a new branch of the chain begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The last block that stayed.
+    pub end: Height,
+    /// The recovery's hash.
+    pub recovery: Hash,
+}
+
+impl Cut {
+    /// The last of a chain's `cuts` below `height`. Two nodes that give different ones are on different branches there.
+    pub fn last_below(cuts: &[Self], height: Height) -> Option<Self> {
+        cuts.iter().rfind(|cut| cut.end < height).copied()
+    }
 }
 
 impl Recovery {
@@ -37,6 +94,16 @@ impl Recovery {
     /// The height of the last block that it keeps.
     pub fn end(&self) -> Height {
         self.last.height.saturating_add(self.kept.len() as u64)
+    }
+
+    /// Whether it begins a branch, whose later epochs all sign under its hash.
+    pub fn begins_branch(&self) -> bool {
+        self.may_lose_payments && self.occasion.is_some()
+    }
+
+    /// Whether it names this term as one that it may follow.
+    pub fn follows(&self, term: &Hash) -> bool {
+        self.occasion.as_ref().is_some_and(|occasion| occasion.follows.contains(term))
     }
 
     /// Whether the chain that it goes on with may have this block. It names none below `last`.

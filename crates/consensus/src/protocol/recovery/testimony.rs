@@ -6,7 +6,7 @@
 //! That holds within one epoch. If the branch ends it, only the next roster's records can rule out later blocks.
 //! Views are those of [`crate::Committee::chain_view`], so they compare across terms.
 
-use super::{Basis, Heard, Recovery, RecoveryFile, SignedRecovery, blocks_in_hex};
+use super::{Basis, Cut, Heard, Occasion, Recovery, RecoveryFile, SignedRecovery, blocks_in_hex};
 use crate::Error;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -14,7 +14,7 @@ use std::{
     fmt,
     sync::Arc,
 };
-use stepwise_types::{Block, Hash, Header, Height, PublicKey, faults, quorum};
+use stepwise_types::{Block, Hash, Header, Height, PublicKey, encode, faults, quorum};
 
 /// What one node knows of the end of a stopped chain. A node of 0.5.0 leaves out the fields that have a default.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,9 +33,12 @@ pub struct Testimony {
     /// The hash of the latest of them.
     #[serde(default)]
     pub recovery: Option<Hash>,
-    /// Whether that one may lose payments, and has sealed no block yet.
+    /// The node's term, as [`crate::Committee::id`] names it.
     #[serde(default)]
-    pub may_have_lost: bool,
+    pub term: Option<Hash>,
+    /// Where the recoveries that it has taken may have given up blocks, oldest first.
+    #[serde(default)]
+    pub cuts: Vec<Cut>,
     /// How many validators the epoch has.
     pub validators: u32,
     /// Its operators.
@@ -101,6 +104,12 @@ pub enum Objection {
 impl Testimony {
     fn highest_view(&self) -> u64 {
         self.view.max(self.final_view)
+    }
+
+    /// Whether its last block is on the branch of `other`, as far as their recoveries show.
+    fn is_on_branch_of(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|it| Cut::last_below(&it.cuts, self.last.height));
+        self.term.is_none() || other.term.is_none() || ours == theirs
     }
 
     /// Why the next epoch may have final blocks, if the chain has `blocks` above `height`. An `intact` validator has
@@ -213,6 +222,16 @@ impl<'a> Ending<'a> {
         {
             return Err(Error(format!("the nodes hold different chains at height {height}")));
         }
+        let informed = testimonies.iter().filter(|it| it.term.is_some()).max_by_key(|it| it.last.height);
+        if let Some(furthest) = informed
+            && let Some(other) = testimonies.iter().find(|it| !it.is_on_branch_of(furthest))
+        {
+            return Err(Error(format!(
+                "the nodes that hold blocks {} and {} are on different branches, and a recovery gave up one of \
+                 those. Leave out its old homes",
+                other.last.height, furthest.last.height
+            )));
+        }
         let of_epoch = || testimonies.iter().filter(|it| it.epoch == *epoch);
         let validators: BTreeMap<_, _> = of_epoch().filter_map(|it| Some((it.identity?, it))).collect();
         let branches = of_epoch().filter_map(|it| {
@@ -242,7 +261,7 @@ impl<'a> Ending<'a> {
         }
         let witness = of_epoch().filter(|it| it.run.is_some()).max_by_key(|it| it.last.height);
         doubts.extend(witness.and_then(|it| it.doubt_of_next_epoch(height, &blocks, &intact)));
-        if of_epoch().any(|it| it.may_have_lost && it.last.height == height) {
+        if of_epoch().any(|it| it.last.height == height && it.cuts.iter().any(|cut| cut.end >= height)) {
             doubts.push("an earlier recovery could not rule out later blocks".to_owned());
         }
         Ok(Self { highest, blocks, known_height, doubts, view, validators })
@@ -271,6 +290,8 @@ impl<'a> Ending<'a> {
             heard: heard.collect::<Result<_, _>>()?,
             approvals: Vec::new(),
         };
+        let runs = encode(&Vec::from_iter(basis.heard.iter().map(|heard| heard.run)));
+        let follows = BTreeSet::from_iter(level.iter().filter_map(|(_, it)| it.term));
         let recovery = Recovery {
             chain_id: *chain_id,
             epoch: *epoch,
@@ -280,6 +301,7 @@ impl<'a> Ending<'a> {
             last: last.clone(),
             kept: self.blocks.iter().map(|block| block.header.hash()).collect(),
             may_lose_payments: !self.doubts.is_empty(),
+            occasion: Some(Occasion { runs: Hash::of(&runs), follows: follows.into_iter().collect() }),
         };
         Ok(RecoveryFile {
             signed: SignedRecovery { recovery, approvals: Vec::new() },

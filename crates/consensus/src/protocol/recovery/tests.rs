@@ -15,7 +15,8 @@ fn testimonies() -> Vec<Testimony> {
         epoch: 0,
         recoveries: 0,
         recovery: None,
-        may_have_lost: false,
+        term: Some(Hash::default()),
+        cuts: Vec::new(),
         validators: 7,
         operators: vec![operator().public()],
         next_roster: None,
@@ -84,12 +85,12 @@ fn any_sign_of_a_missing_final_block_is_a_loss_that_its_witness_accepts_once_it_
         spoil(&mut words[4]);
         let file = draft(&words);
         assert_eq!(weigh(&words[4], &file), Ok(()));
-        assert!(words[4].may_have_lost || matches!(weigh(&words[4], &unaware), Err(Objection::Ahead(_))));
+        assert!(!words[4].cuts.is_empty() || matches!(weigh(&words[4], &unaware), Err(Objection::Ahead(_))));
         file.loss().unwrap().to_string()
     };
     assert!(loss(|it| it.known_height = 7).starts_with("blocks 1 to 7 are lost"));
     assert!(loss(|it| it.final_view = 4).ends_with("from block 1 on"));
-    assert!(loss(|it| it.may_have_lost = true).ends_with("from block 1 on"));
+    assert!(loss(|it| it.cuts.push(Cut { end: 0, recovery: Hash::default() })).ends_with("from block 1 on"));
 }
 
 #[test]
@@ -149,10 +150,35 @@ fn signatures_of_one_draft_do_not_count_for_a_later_one_with_the_same_terms() {
     let mut words = testimonies();
     let mut old = draft(&words);
     old.approve(&operator());
-    words[4].run = Some(Hash([99; 32]));
+    words[4].view = 5;
     let mut new = draft(&words);
     assert!(new.signed.recovery == old.signed.recovery && !new.merge(old.clone()));
     new.signed = old.signed.clone();
     new.basis.as_mut().unwrap().approvals = old.basis().unwrap().approvals.clone();
     assert_eq!((old.missing(), new.missing()), (0, 1));
+}
+
+#[test]
+fn only_the_same_processes_draft_the_same_recovery() {
+    let mut words = testimonies();
+    let first = draft(&words).signed.recovery;
+    words.reverse();
+    assert_eq!(draft(&words).signed.recovery, first);
+    words[0].run = Some(Hash([9; 32]));
+    assert_ne!(draft(&words).signed.recovery.hash(), first.hash());
+}
+
+#[test]
+fn no_draft_hears_a_home_of_another_branch() {
+    let cut = |end, name| Cut { end, recovery: Hash([name; 32]) };
+    let agrees = |height, cuts: &[Cut]| {
+        let mut words = testimonies();
+        words.iter_mut().for_each(|word| (word.last.height, word.cuts) = (20, vec![cut(10, 1)]));
+        (words[0].last.height, words[0].cuts) = (height, cuts.to_vec());
+        Ending::of(&words).is_ok()
+    };
+    assert!(agrees(10, &[]) && agrees(10, &[cut(10, 2)]) && agrees(15, &[cut(10, 1)]));
+    for height in [11, 25] {
+        assert!(!agrees(height, &[]) && !agrees(height, &[cut(10, 2)]));
+    }
 }

@@ -1,0 +1,138 @@
+//! Operators accept a loss, and a home of the branch that they gave up is started later.
+
+use crate::{
+    cluster::{BLOCK_TIME, Cluster, Folders, simulate_on},
+    operators::{Backup, Marks},
+};
+use stepwise_consensus::{Birthmarks, Provenance};
+use stepwise_node::recorded_halt;
+use stepwise_types::{Protocol, limits::EXPIRY_WINDOW};
+
+const FOUNDERS: &[usize] = &[0, 1, 2, 3];
+
+/// Runs a story on the newest protocol, and on the second with a given-up branch whose older blocks are pruned.
+fn each_way(story: impl AsyncFn(&mut Cluster, &[Backup], u64)) {
+    let second = Protocol::numbered(2).unwrap();
+    for (protocol, length) in [(Protocol::newest(), 60), (second, 2 * EXPIRY_WINDOW)] {
+        simulate_on(protocol, 4, 1, async |cluster| {
+            if length > EXPIRY_WINDOW {
+                cluster.keep_little_history().await;
+            }
+            cluster.mark(FOUNDERS).await;
+            cluster.all_vote(FOUNDERS).await;
+            cluster.crash_all(FOUNDERS).await;
+            let backups = Vec::from_iter(FOUNDERS.iter().map(|&index| cluster.back_up(index)));
+            cluster.start_all(FOUNDERS).await;
+            cluster.all_vote(FOUNDERS).await;
+            story(cluster, &backups, length).await;
+        });
+    }
+}
+
+/// The homes of `running` are lost, and the founders go on from their backups. Each machine remembers its last vote.
+async fn go_back(cluster: &mut Cluster, running: &[usize], backups: &[Backup]) {
+    cluster.crash_all(running).await;
+    for &index in running {
+        let last_vote = cluster.sites[index].marks.as_ref().unwrap().last_vote();
+        match backups.get(index) {
+            Some(backup) => cluster.put_back(index, backup, Provenance::Copy),
+            None => cluster.wipe(index),
+        }
+        cluster.sites[index].marks = Some(Marks::new(Provenance::Copy, last_vote));
+    }
+    cluster.accepted.clear();
+    cluster.start_all(FOUNDERS).await;
+    recover(cluster).await;
+}
+
+async fn recover(cluster: &Cluster) {
+    let file = cluster.draft(FOUNDERS).await;
+    assert!(file.loss().is_some());
+    for &index in FOUNDERS {
+        cluster.node(index).recover(file.clone()).await.unwrap();
+    }
+    cluster.all_vote(FOUNDERS).await;
+}
+
+/// An old home takes a validator's place. The others pause, in which they ask it for blocks and terms, and go on.
+async fn outlive(cluster: &mut Cluster, (index, old): (usize, &Backup), others: &[usize]) {
+    cluster.traffic(2, others).await;
+    cluster.settle(others).await;
+    cluster.crash(index).await;
+    cluster.put_back(index, old, Provenance::Original);
+    let held = cluster.open(index).sealed().unwrap();
+    assert!(held.header.height > cluster.held(0));
+    cluster.start(index).await;
+    cluster.pass(10 * BLOCK_TIME).await;
+    cluster.crash(others[1]).await;
+    cluster.pass(10 * BLOCK_TIME).await;
+    cluster.start(others[1]).await;
+    cluster.pass(20 * BLOCK_TIME).await;
+    assert!(others.iter().all(|&index| recorded_halt(&cluster.sites[index].folders.home).is_none()));
+    cluster.settle(others).await;
+    assert_eq!((cluster.height(index), cluster.held(index)), (None, held.header.height));
+
+    // It halts, and then leads no new node astray.
+    let halt = || recorded_halt(&cluster.sites[index].folders.home);
+    cluster.until("the old home halted", || halt().is_some()).await;
+    assert!(halt().unwrap().to_string().contains("A recovery gave up"));
+    let follower = cluster.add(Folders::default());
+    cluster.sites[follower].settings.upstream = vec![index, 0];
+    cluster.sites[0].settings.distance = BLOCK_TIME / 10;
+    cluster.start(follower).await;
+    cluster.reach(cluster.held(0), &[follower]).await;
+    assert_eq!(cluster.balance(follower, "a1").await, cluster.balance(0, "a1").await);
+}
+
+#[test]
+fn an_epoch_that_was_given_up_does_not_replace_the_one_with_its_number() {
+    each_way(async |cluster, backups, length| {
+        let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
+        cluster.mark(&new).await;
+        cluster.change(all, &new, &[]).await;
+        cluster.grow(length).await;
+        cluster.crash(4).await;
+        let old = cluster.back_up(4);
+        cluster.start(4).await;
+        go_back(cluster, all, backups).await;
+        cluster.sites[4].marks = Some(Marks::new(Provenance::Replacement, 0));
+        cluster.start(4).await;
+        cluster.change(all, &new, &[]).await;
+        outlive(cluster, (4, &old), FOUNDERS).await;
+    });
+}
+
+#[test]
+fn the_same_backups_recovered_twice_give_two_branches() {
+    for recoveries in [1, 2] {
+        each_way(async |cluster, backups, length| {
+            go_back(cluster, FOUNDERS, backups).await;
+            cluster.grow(length).await;
+            if recoveries == 2 {
+                cluster.crash_all(FOUNDERS).await;
+                (0..3).for_each(|index| cluster.remake(index, FOUNDERS));
+                cluster.start_all(FOUNDERS).await;
+                recover(cluster).await;
+            }
+            cluster.crash(3).await;
+            let old = cluster.back_up(3);
+            cluster.start(3).await;
+            go_back(cluster, FOUNDERS, backups).await;
+            outlive(cluster, (3, &old), &[0, 1, 2]).await;
+        });
+    }
+}
+
+#[test]
+fn newcomers_whose_machines_remember_a_given_up_epoch_vote_in_the_new_one() {
+    each_way(async |cluster, backups, length| {
+        let (new, all) = (cluster.newcomers(3, FOUNDERS).await, &[0, 1, 2, 3, 4, 5, 6]);
+        cluster.mark(&new).await;
+        cluster.change(all, &new, &[]).await;
+        cluster.grow(length.min(60)).await;
+        go_back(cluster, all, backups).await;
+        cluster.start_all(&new).await;
+        cluster.change(all, &new, &[]).await;
+        cluster.all_vote(all).await;
+    });
+}
