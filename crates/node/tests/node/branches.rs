@@ -1,8 +1,8 @@
 //! Operators accept a loss, and a home of the branch that they gave up is started later.
 
 use crate::{
-    cluster::{BLOCK_TIME, Cluster, Folders, simulate_on},
-    operators::{Backup, Marks},
+    cluster::{BLOCK_TIME, Cluster, Folders, Marks, simulate_on},
+    operators::Backup,
 };
 use stepwise_consensus::{Birthmarks, Provenance};
 use stepwise_node::recorded_halt;

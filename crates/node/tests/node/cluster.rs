@@ -1,6 +1,5 @@
 //! Four validators, and a client that keeps its own books.
 
-use crate::operators::Marks;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -10,7 +9,7 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Data, Disks, Options, Request, Response, Snapshot, Source, SourceError};
-use stepwise_consensus::{App, Keys, Links, Network, Provenance, hooks};
+use stepwise_consensus::{App, Birthmarks, Keys, Links, Network, Provenance, hooks};
 use stepwise_engine::{Runtimes, State, item};
 use stepwise_host::{
     Host,
@@ -114,6 +113,30 @@ pub struct Settings {
     /// Where a validator says that it has moved to.
     pub address: Option<String>,
     pub options: Options,
+}
+
+/// Birthmarks that make a home an original once consensus renews them, as real ones do.
+pub struct Marks(Mutex<(Provenance, u64)>);
+
+impl Marks {
+    pub fn new(provenance: Provenance, last_vote: u64) -> Arc<Self> {
+        Arc::new(Self(Mutex::new((provenance, last_vote))))
+    }
+
+    pub fn provenance(&self) -> Provenance {
+        self.0.lock().0
+    }
+}
+
+impl Birthmarks for Marks {
+    fn last_vote(&self) -> u64 {
+        self.0.lock().1
+    }
+
+    fn renew(&self, last_vote: u64) -> Result<(), String> {
+        *self.0.lock() = (Provenance::Original, last_vote);
+        Ok(())
+    }
 }
 
 /// One machine. As in a real process, a run that ends is started again.

@@ -1,34 +1,9 @@
 //! Disasters that stop a cluster, and the operators' steps to recover it.
 
-use crate::cluster::{BLOCK_TIME, Cluster, Folders, keys_of, operators};
-use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use crate::cluster::{BLOCK_TIME, Cluster, Folders, Marks, keys_of, operators};
+use std::{collections::BTreeMap, time::Duration};
 use stepwise_consensus::{Birthmarks, Ending, Provenance, RecoveryFile, Testimony};
 use stepwise_host::sim::{Choice, DiskImage, SignedVote};
-
-/// Birthmarks that make a home an original once consensus renews them, as real ones do.
-pub struct Marks(Mutex<(Provenance, u64)>);
-
-impl Marks {
-    pub fn new(provenance: Provenance, last_vote: u64) -> Arc<Self> {
-        Arc::new(Self(Mutex::new((provenance, last_vote))))
-    }
-
-    pub fn provenance(&self) -> Provenance {
-        self.0.lock().0
-    }
-}
-
-impl Birthmarks for Marks {
-    fn last_vote(&self) -> u64 {
-        self.0.lock().1
-    }
-
-    fn renew(&self, last_vote: u64) -> Result<(), String> {
-        *self.0.lock() = (Provenance::Original, last_vote);
-        Ok(())
-    }
-}
 
 /// A copy of a validator's home.
 pub struct Backup {
