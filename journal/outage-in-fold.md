@@ -14,7 +14,7 @@ Found by a model that wrote none of the code, on 0.5.0.
 An old payment that met a short queue in an overload was taken for a client's habit, got no head start, and was overtaken until it expired. The shorter queues showed this in two older tests. Only a node that is not overloaded now assumes a habit.
 
 **The fix caused a bug.** Under one member's flood, the others' payments grew old in the queue, so age began to decide, and the flooder always has the oldest. In one run of two, 3,519 of the others' payments never ran.
-Age now decides nothing while one member dominates the queue. In `the_age_of_one_members_flood_does_not_put_it_before_the_others` a payment was refused for 40 blocks, and is for 13. With no rule on age it is 9. Several flooders of equal size can still bring that on.
+Age now decides nothing while one member dominates the queue. In `the_age_of_one_members_flood_does_not_put_it_before_the_others` a payment was refused for 40 blocks, and is for 13. With no rule on age it is 9. [Several flooders of equal size](several-flooders.md) could still bring that on.
 
 **On real nodes.** The script held in three runs of three, with blocks of 1,877 to 2,490 calls before and 2,624 to 2,800 after. Homes were in memory, and that was before the last change above. After it, in one run on busy cores, where blocks held 1,624 and 2,256, none expired and 1,405 of 188,242 were never accepted.
 The flood's script held in one run of one. With a first form of that change it failed twice beside a build, so the rule on age may not be its only cause.

@@ -7,12 +7,15 @@ use super::{
     waits::Waits,
 };
 use crate::Node;
-use std::{collections::BTreeSet, convert::Infallible};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 use stepwise_engine::{Checked, Fault, Migration, State, weight};
 use stepwise_types::{PublicKey, Receipt};
 
 /// The late transactions that are tried on one ledger, which keeps all the accounts that they touch.
 const TRIED_AT_ONCE: usize = 1024;
+
+/// A wait of more block times than this leaves a backlog in which payments grow old.
+const OUTAGE_BLOCKS: u32 = 8;
 
 /// Work for the owner.
 pub type Job = Box<dyn FnOnce(&mut Owner, &Node) + Send>;
@@ -141,6 +144,9 @@ impl Owner {
         if self.state.as_ref().is_none_or(|last| may_have_repaired(last, &state)) {
             self.queue.wake();
         }
+        if self.state.as_ref().is_none_or(|last| had_outage(last, &state)) {
+            self.queue.note_outage();
+        }
         let call_weight = weight::of_typical_transaction(state.rules());
         let calls = calls.min((state.system().block_weight / call_weight) as usize);
         let (max_bytes, validators) = (state.rules().max_transactions_bytes, state.epoch().validators.len());
@@ -150,6 +156,11 @@ impl Owner {
         let _ = self.waits.follow(&state, &mut self.queue);
         self.state = Some(state);
     }
+}
+
+fn had_outage(last: &State, state: &State) -> bool {
+    let gap = Duration::from_millis(state.header().time_ms.saturating_sub(last.header().time_ms));
+    gap > state.params().block_time() * OUTAGE_BLOCKS
 }
 
 /// Whether an item that could not be converted in one state may be usable in a later one.

@@ -23,6 +23,9 @@ pub const FRONT: Height = 0;
 /// The most blocks by which a near expiry moves a transaction forward. Clients choose their expiry.
 pub const MAX_HEAD_START: Height = 8;
 
+/// An overload is put down to an outage if it begins within so many blocks of that, or of another such overload.
+const AFTERMATH_BLOCKS: Height = 10;
+
 /// The blocks for which a peer's copy is kept.
 pub const COPY_BLOCKS: Height = 3;
 
@@ -66,6 +69,8 @@ pub struct Lane {
     pub room: Room,
     pub samples: Samples,
     seniority: Seniority,
+    /// The last height of an outage, or of the overload that followed it.
+    pub outage: Option<Height>,
     /// The bound on clients' transactions in memory.
     pub max_bytes: usize,
     /// By recipient.
@@ -95,6 +100,7 @@ impl Lane {
             room: Room::new(),
             samples: Samples::default(),
             seniority: Seniority::default(),
+            outage: None,
             max_bytes: 0,
             outboxes: BTreeMap::new(),
             shelves: Default::default(),
@@ -246,15 +252,22 @@ impl Lane {
         if is_crowded && ran.is_empty() {
             self.room.suspect_overload(receipts.len() * COMMON_BYTES);
         }
+        let outage = self.outage.filter(|last| height <= last + AFTERMATH_BLOCKS);
+        self.outage = outage.map(|last| if self.room.is_overloaded() { height } else { last });
         let queue = self.shelves[Shelf::Own as usize].values().filter(|entry| entry.is_fresh());
-        // A flooder always has the oldest, so age must not override the shares.
-        let is_flooded = self.queued.is_dominated() && self.backlog() > self.room.for_lead(0);
-        match self.room.is_overloaded() && !is_flooded {
+        match self.room.is_overloaded() && !self.is_flooded() {
             true => self.seniority.advance(height, queue.map(|entry| &**entry.checked), &self.queued),
             false => self.seniority = Seniority::default(),
         }
         gone.extend(ran.into_iter().map(|entry| entry.checked));
         gone
+    }
+
+    /// Flooders always have the oldest, so age must then not override the shares. After an outage, several that hold
+    /// much are taken for the busiest members, whose payments would expire if all others went first.
+    fn is_flooded(&self) -> bool {
+        let flooders = if self.outage.is_some() { 1 } else { usize::MAX };
+        self.queued.is_dominated_by(flooders) && self.backlog() > self.room.for_lead(0)
     }
 
     /// Moves to a height, and gives clients' transactions that expire by it. It looks only if something lapses.

@@ -85,6 +85,11 @@ impl Queue {
         }
     }
 
+    /// Notes that clients may have been unable to get anything in until now.
+    pub fn note_outage(&mut self) {
+        self.lanes.iter_mut().for_each(|lane| lane.outage = Some(lane.height));
+    }
+
     pub fn contains(&self, id: &Hash) -> bool {
         self.lanes.iter().any(|lane| lane.get(id).is_some())
     }

@@ -179,6 +179,7 @@ fn all_get_in_after(outage_blocks: usize, percents: fn(Height) -> (usize, usize)
         let mut sign =
             |count, height| Vec::from_iter(numbers.by_ref().take(count).map(|it| (it, height + 50)));
         let mut unsent = sign(outage_blocks * TRAFFIC, queue.height());
+        queue.note_outage();
         for _ in 0..100 {
             let height = queue.height();
             let (expected, taken) = percents(height);
@@ -199,10 +200,36 @@ fn all_get_in_after(outage_blocks: usize, percents: fn(Height) -> (usize, usize)
     }
 }
 
-/// The first queue is so long that the others' payments grow old in it. Those are three quarters of what blocks take.
 #[test]
 fn the_age_of_one_members_flood_does_not_put_it_before_the_others() {
+    for calm_blocks in [0, 11] {
+        let longest = longest_refusal_beside(1, calm_blocks);
+        assert!(longest <= 15, "a payment was refused for {longest} blocks");
+    }
+}
+
+/// With no rule on age at all, it is 10 blocks beside two, and 19 beside ten.
+#[test]
+fn the_age_of_several_equal_floods_does_not_put_them_before_the_others() {
+    for flooders in [2, 3, 4, 6, 10] {
+        let longest = longest_refusal_beside(flooders, 11);
+        assert!(longest <= 20, "beside {flooders}, a payment was refused for {longest} blocks");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: several-flooders")]
+fn known_issue_several_floods_right_after_an_outage_do_not_keep_the_others_out() {
+    let longest = longest_refusal_beside(3, 0);
+    assert!(longest <= 20, "known issue: several-flooders: a payment was refused for {longest} blocks");
+}
+
+/// From some blocks after an outage, so many members together send eight times what blocks take. The first queue is so
+/// long that the others' payments grow old in it. Those are three quarters of what blocks take.
+fn longest_refusal_beside(flooders: u64, calm_blocks: usize) -> Height {
     let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
+    queue.note_outage();
+    (0..calm_blocks).for_each(|_| drop(queue.run([])));
     queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
     let (mut others, mut longest) = (Vec::new(), 0);
     for _ in 0..100 {
@@ -213,11 +240,12 @@ fn the_age_of_one_members_flood_does_not_put_it_before_the_others() {
         others.retain(|&(number, signed)| {
             !queue.insert(admitted(1 + ((number * 7919 % 251) as u8 >> (number % 6)), number, signed + 50))
         });
-        flood.retain(|&(number, signed)| !queue.insert(admitted(0, number, signed + 50)));
+        let flooder = |number| ((number % flooders) as u8).wrapping_neg();
+        flood.retain(|&(number, signed)| !queue.insert(admitted(flooder(number), number, signed + 50)));
         longest = others.iter().map(|(_, signed)| height + 1 - signed).fold(longest, Height::max);
         queue.take(TRAFFIC);
     }
-    assert!(longest <= 15, "a payment was refused for {longest} blocks");
+    longest
 }
 
 /// Most of the members that the node hears from are flooding it, and resend.
