@@ -103,6 +103,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [cut-in-short-cut-erases-history.md](cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
 | [damaged-home-stops-deploy.md](damaged-home-stops-deploy.md) | One damaged home stopped `deploy up --genesis` for its whole machine |
 | [dead-newcomer-counts-as-ready.md](dead-newcomer-counts-as-ready.md) | A newcomer that had died still counted as ready |
+| [dear-step.md](dear-step.md) | One very dear step passes the budget if it is not staged (open in part) |
 | [deploy-starts-backups.md](deploy-starts-backups.md) | `deploy up` started backups in place of their homes |
 | [digest-stores-password.md](digest-stores-password.md) | A URL's password reached digests and messages |
 | [down-signals-other-namespace.md](down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
@@ -168,7 +169,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [load-blames-removed-member.md](load-blames-removed-member.md) | `load` blamed the nodes when the operators removed a member |
 | [load-lacks-genesis-currencies.md](load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
 | [locked-change-blocks-cancel.md](locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
+| [long-absence.md](long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget (open in part) |
 | [long-polls-take-every-connection.md](long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
+| [lost-staging.md](lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (open) |
 | [lying-leader-stops-old-release.md](lying-leader-stops-old-release.md) | A lying leader can stop validators on 0.4.0 |
 | [lying-leader.md](lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
 | [may-stop-counts-stuck-validator.md](may-stop-counts-stuck-validator.md) | `node may-stop` counted a validator that a change of protocol had left behind |
@@ -234,6 +237,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [same-recovery-twice.md](same-recovery-twice.md) | Two recoveries from the same backups signed alike |
 | [saved-proof-lacks-handovers.md](saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
 | [second-recovery-drops-kept-block.md](second-recovery-drops-kept-block.md) | A second recovery dropped the block that the first one kept |
+| [several-flooders.md](several-flooders.md) | Several floods kept the other members' payments out (open in part) |
 | [short-notice-in-migration.md](short-notice-in-migration.md) | Changes of roster and protocol got a repair's short notice |
 | [short-pause-in-fold.md](short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
 | [since-accepts-former-quorum.md](since-accepts-former-quorum.md) | `proof get --since` verified a balance from validators that it knew were removed |

@@ -28,6 +28,6 @@ Seven machines that are short of time take 4, where they took 30. Those cases' l
 **What cannot fit.**
 
 - A restart loses what was staged. Blocks that were sized on the validator's last report are final by then, and hold up to a slot of conversion. Only keeping staged work across restarts would cure that.
-- After 32 blocks a silent validator counts as gone, and blocks take the full pace. Otherwise one dead machine would slow a migration of days sixfold. If it returns, it replays those blocks over its budget, or fetches the state.
+- After 32 blocks a silent validator counted as gone, and blocks took the full pace. [That limit was dropped later](long-absence.md).
 
 **Runs.** On real nodes the script took at most 875 ms, and its control 711 ms. Two runs on an earlier build took 1,712 and 597 ms.

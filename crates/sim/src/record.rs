@@ -101,8 +101,6 @@ pub struct Spent {
 pub enum Excuse {
     /// The block was sized for what it had staged, and it has lost that since.
     LostStaging,
-    /// It had been away for so long that leaders counted it as gone.
-    LongAbsence,
     /// It missed the block, so it had staged nothing, and the block has only the step that each must take.
     SingleStep,
 }
@@ -112,7 +110,6 @@ impl Excuse {
     pub fn name(self) -> &'static str {
         match self {
             Self::LostStaging => "overruns excused by lost staging",
-            Self::LongAbsence => "overruns excused by a long absence",
             Self::SingleStep => "overruns excused by a single missed step",
         }
     }

@@ -24,7 +24,6 @@ use stepwise_host::{
     sim::{DiskImage, Machine},
 };
 use stepwise_node::{Halt, Health, Node, Role, Storage, Unavailable, Upstream, Validator, Work};
-use stepwise_producer::pace::MEMORY_BLOCKS;
 use stepwise_state::MemDisk;
 use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
 use tracing::Instrument;
@@ -288,8 +287,6 @@ impl Site {
         let has_one_step = world.record.lock().header(height).is_some_and(|header| header.sweep_steps == 1);
         if height <= self.lost_to {
             Some(Excuse::LostStaging)
-        } else if height > self.last_level + MEMORY_BLOCKS {
-            Some(Excuse::LongAbsence)
         } else {
             (height > self.last_level && has_one_step && work.recovery.is_zero())
                 .then_some(Excuse::SingleStep)

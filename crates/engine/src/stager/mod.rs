@@ -104,7 +104,7 @@ impl Stager {
         let (conversion, step_weight) = (&state.conversion_of(migration)?, state.params().step_weight);
         let (units, owed) = (Units { conversion, step_weight, give_way }, self.0.owed.load(Relaxed));
         let is_short = || self.ahead_of(state.tree(), &system, units, owed).unwrap_or_default().steps < owed;
-        let is_awaited = self.0.is_awaited.load(Relaxed) || conversion.folds() && owed > 0 && is_short();
+        let is_awaited = self.0.is_awaited.load(Relaxed) || owed > 0 && is_short();
         let count = || -> Result<Option<Worked>, Fault> {
             let cursor = migration.cursor.position().filter(|_| conversion.folds());
             let new = || Census::new(state, terms.clone(), cursor?.1).map(Arc::new);

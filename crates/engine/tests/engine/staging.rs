@@ -377,10 +377,12 @@ fn owed_steps_go_before_a_giant_and_no_others() {
 
 #[test]
 fn one_owed_step_counts_as_staged_after_the_first_piece() {
-    let follower = Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::newest());
-    follower.stager.set_owed(1);
-    follower.stage(&follower.chain.state, 1);
-    assert!(follower.stager.staged(&follower.chain.state).steps > 0);
+    for runtime in ["marrow-v2", "marrow-v3"] {
+        let follower = Follower::before(runtime, &accounts(20_000, 1500), 4, Protocol::newest());
+        follower.stager.set_owed(1);
+        follower.stage(&follower.chain.state, 1);
+        assert!(follower.stager.staged(&follower.chain.state).steps > 0, "{runtime}");
+    }
 }
 
 #[test]

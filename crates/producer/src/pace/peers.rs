@@ -4,7 +4,7 @@ use super::{Capacity, Report, Staged};
 use std::collections::{BTreeMap, VecDeque};
 use stepwise_types::{Height, PublicKey, faults};
 
-/// Blocks are sized for a silent validator for this long. Then it counts as gone.
+/// A silent validator limits the calls for this long. It limits the steps for as long as it is a validator.
 pub const MEMORY_BLOCKS: Height = 32;
 
 /// A node is recovering for this long after a fault. After its start, it takes those that it has not heard for slow at calls.
@@ -274,9 +274,8 @@ impl Peers {
                     }
                 }
                 _ if started_within(RECOVERY_BLOCKS) => add(&NOTHING, 100, 0, Basis::Assumed, unheard),
-                _ if is_remembered || started_within(MEMORY_BLOCKS) => {
-                    add(own, 100, 0, Basis::Assumed, unheard)
-                }
+                // However long it has been away, it may come back and replay this block.
+                _ if self.identity.is_some() => add(own, 100, 0, Basis::Assumed, unheard),
                 _ => {}
             }
         }

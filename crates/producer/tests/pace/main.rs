@@ -247,6 +247,16 @@ fn the_first_block_of_a_fold_allows_for_calls_that_get_dearer_on_some_machines()
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: long-absence")]
+fn known_issue_full_blocks_fit_a_slow_validator_that_has_been_away_for_long() {
+    let first =
+        "machines 100 100 100 200 \n warm 16 90000 \n set 3 away \n warm 32 90000 \n expect percent=..100";
+    check(first);
+    let played = play(&format!("{first} \n warm 1 90000 \n expect percent=..100"));
+    assert!(!played.contains("BROKEN"), "known issue: long-absence: {played}");
+}
+
 /// That traffic fits only because blocks stretch to take all that waits.
 #[test]
 fn behind_a_backlog_blocks_hold_the_traffic_that_they_carried_before() {

@@ -1,10 +1,11 @@
 //! Faults that could make a block pass the budget.
 
-use super::{ALL, migrate, works};
-use crate::cluster::{BLOCK_TIME, Cluster};
+use super::{ALL, STEP_WEIGHT, assert_within_budget, cost, migrate, model, works};
+use crate::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
 use std::time::Duration;
+use stepwise_producer::Effort;
 use stepwise_state::Disk;
-use stepwise_types::Height;
+use stepwise_types::{Height, Phase, Protocol};
 
 /// The longest that node 3 has spent on one block, from this height on. Waiting for its stager counts.
 async fn longest_block(cluster: &Cluster, from: Height) -> Duration {
@@ -47,5 +48,62 @@ fn a_validator_whose_staged_files_are_touched_just_before_a_block_keeps_its_budg
         }
         let longest = longest_block(cluster, enactment).await;
         assert!(longest <= budget, "{longest:?} of {budget:?}");
+    });
+}
+
+/// Cuts node 3 off for so many blocks.
+async fn isolate(cluster: &Cluster, blocks: Height) {
+    let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
+    cluster.sim.partition(&machines[..3], &machines[3..]);
+    cluster.reach(cluster.height(0).unwrap() + blocks, &[0, 1, 2]).await;
+    cluster.sim.heal();
+}
+
+#[test]
+fn a_validator_that_was_cut_off_for_forty_blocks_replays_them_within_its_budget() {
+    migrate([100; 4], async |cluster, enactment| {
+        isolate(cluster, 40).await;
+        cluster.reach(enactment + 41, ALL).await;
+        assert_within_budget(cluster, 3, enactment..enactment + 41);
+        assert_eq!(cluster.phase(0), Some(Phase::Migrating));
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost-staging")]
+fn known_issue_a_validator_that_restarts_after_its_report_keeps_its_budget() {
+    migrate([100; 4], async |cluster, enactment| {
+        let budget = cluster.genesis.params.budget();
+        assert!(longest_block(cluster, enactment).await <= budget);
+        // By now it has adopted and reported the next block's steps.
+        cluster.pass(BLOCK_TIME * 5 / 6).await;
+        cluster.crash(3).await;
+        cluster.start(3).await;
+        model(cluster, 3, 100);
+        let longest = longest_block(cluster, enactment).await;
+        assert!(longest <= budget, "known issue: lost-staging: {longest:?} of {budget:?}");
+    });
+}
+
+/// One step takes node 3 nine tenths of its budget, and its commit a quarter.
+#[test]
+#[should_panic(expected = "known issue: dear-step")]
+fn known_issue_a_very_dear_step_that_a_validator_could_not_stage_fits_its_budget() {
+    let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
+    simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
+        for &index in ALL {
+            cluster.node(index).model_costs(|effort| match effort {
+                Effort::Staging { .. } | Effort::Step { .. } => cost(effort, 1800),
+                _ => cost(effort, 100),
+            });
+        }
+        let (enactment, budget) = (cluster.upgrade_at_full_pace().await, cluster.genesis.params.budget());
+        cluster.reach(enactment - 2, ALL).await;
+        isolate(cluster, 4).await;
+        cluster.reach(enactment + 2, ALL).await;
+        let header = cluster.node(3).history().unwrap().header(enactment).unwrap();
+        assert_eq!(header.map(|it| it.sweep_steps), Some(1));
+        let work = cluster.node(3).work(enactment).unwrap();
+        assert!(work.total() + work.recovery <= budget, "known issue: dear-step: {work:?}");
     });
 }
