@@ -55,6 +55,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | File | Findings of |
 |---|---|
 | [first-version.md](first-version.md) | Timing the first version, which later ones are measured against |
+| [cost-of-0.6.md](cost-of-0.6.md) | Timing the fixes of 0.6.0 against 0.5.0 |
 | [earlier-runs.md](earlier-runs.md) | Benchmarks of earlier versions: Marrow's size, high rates, the Polkadot SDK, a fold's blocks, the store and the tools |
 | [upgrade-day.md](upgrade-day.md) | Playing through an upgrade on real processes, with timed scenarios |
 | [sixty-validators.md](sixty-validators.md) | Migrating 20 million accounts on 60 two-core machines |

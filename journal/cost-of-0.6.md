@@ -1,0 +1,17 @@
+# What the fixes of 0.6.0 cost in speed
+
+0.5.0 (`0786f35`) and `44ed517` ran alternately, three times each, on an idle 32-core AMD EPYC virtual machine. Four validators had two cores each, with 3,000 transfers a second. Every check held in every run.
+
+    scripts/bench upgrade --accounts 10000000 --cores 2
+    scripts/bench traffic --accounts 1000000 --cores 2
+
+| Part | Measure | 0.5.0 | With the fixes |
+|---|---|---|---|
+| `upgrade` | H to F | 24, 24, 24 s | 24, 24, 24 s |
+| | The slowest block | 738, 779, 797 ms | 809, 753, 741 ms |
+| | Finality p99 in the migration | 7.20, 7.07, 7.07 s | 7.25, 7.21, 6.88 s |
+| `traffic` | A validator's processor time for a call | 55.4, 56.6, 53.2 µs | 57.7, 59.8, 58.7 µs |
+| | The median block | 261, 269, 270 ms | 289, 313, 296 ms |
+
+A call costs 6% more, and a block of payments 10% more, by the medians. Protocol 3's check of `marrow-v1`'s totals is the likely cause, but no fix was timed by itself.
+The migration's time moves in steps of a 6 s block, so a smaller cost would not show. The fold was not timed this way.
