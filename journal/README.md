@@ -261,6 +261,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [tx-send-repeat-exits-1.md](tx-send-repeat-exits-1.md) | The documented repeat of `tx send` exited 1 for a call that succeeded |
 | [unprinted-nonce-pays-twice.md](unprinted-nonce-pays-twice.md) | `tx send` sent a payment whose nonce it could not print |
 | [verify-forgets-unfinished-correction.md](verify-forgets-unfinished-correction.md) | A later migration's correction excused an unfinished one |
+| [verify-never-asks-the-holder.md](verify-never-asks-the-holder.md) | `verify` called blocks gone that one of many named nodes held |
 | [verify-skips-pruned-correction.md](verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
 | [void-motion-says-try-again.md](void-motion-says-try-again.md) | A motion that was void for good got "try again" |
 | [voting-after-panic.md](voting-after-panic.md) | A validator said that it voted after consensus had panicked |

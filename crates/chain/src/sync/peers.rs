@@ -19,7 +19,8 @@ const HEDGED_PEERS: usize = 4;
 /// The peers that are asked at once for each that has said that it lacks the answer.
 const WIDENING: usize = 2;
 
-/// The most peers that are asked for a block that enough others have pruned, in case one is an archive.
+/// The most validators that are asked for a block that enough others have pruned, in case one is an archive.
+/// Nodes that were named are all asked.
 const ARCHIVE_SEARCH_PEERS: usize = 16;
 
 /// Peers that lack a block this far below a final one have lost it. Nearer, they may be about to store it.
@@ -274,12 +275,18 @@ impl Peers {
     /// How many peers must agree before a claim that has no proof is acted on: more than a third of the other
     /// validators of the latest term, or of the nodes that were named.
     pub(super) fn witnesses(&self) -> usize {
-        let first = self.0.standing.lock().current.first().copied();
-        let others = match first.and_then(|peer| self.identity(peer)) {
-            Some(_) => self.epochs().latest().committee.members().len() - 1,
-            None => self.count(),
+        let others = if self.are_named() {
+            self.count()
+        } else {
+            self.epochs().latest().committee.members().len() - 1
         };
         others / 3 + 1
+    }
+
+    /// Whether somebody chose these peers by their URLs. Otherwise they are validators.
+    fn are_named(&self) -> bool {
+        let first = self.0.standing.lock().current.first().copied();
+        first.and_then(|peer| self.identity(peer)).is_none()
     }
 
     /// Runs a check or a write off the async threads.
@@ -385,7 +392,7 @@ impl Peers {
         let mut reason = String::from("there is no peer to ask");
         // The witnesses among those that are behind, and among those that have pruned the block.
         let (mut lacking, mut claims, mut is_slow) = (0, 0, false);
-        let searched = self.witnesses().max(ARCHIVE_SEARCH_PEERS);
+        let searched = self.witnesses().max(if self.are_named() { count } else { ARCHIVE_SEARCH_PEERS });
         while lacking < enough_behind && claims < searched {
             let needed = (enough_behind - lacking).min(searched - claims);
             let width = (WIDENING * (behind.len() + pruned.len())).min(needed + needed / 2);

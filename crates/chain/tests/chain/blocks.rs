@@ -167,6 +167,21 @@ fn pruned_blocks_are_reported_as_such() {
 }
 
 #[test]
+fn the_one_archive_among_sixty_named_nodes_is_found() {
+    let options = Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive: None };
+    let pruning = Machine::at(0).open_with(options).unwrap();
+    advance(&pruning, 10).unwrap();
+    let whole = Machine::at(10).open().unwrap();
+    for seed in 0..8 {
+        simulate(seed, async |host| {
+            let all = peers(host, (0..60).map(|_| honest(host, &pruning)).chain([honest(host, &whole)]));
+            all.note_final(10);
+            assert_eq!(follow(&all, 0).await, Ok(10));
+        });
+    }
+}
+
+#[test]
 fn a_header_of_another_history_is_a_conflict() {
     let data = Machine::at(5).open().unwrap();
     let mut stranger = CHAIN.header(2).clone();
