@@ -177,7 +177,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [lying-leader.md](lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
 | [may-stop-counts-stuck-validator.md](may-stop-counts-stuck-validator.md) | `node may-stop` counted a validator that a change of protocol had left behind |
 | [may-stop-counts-syncing-validator.md](may-stop-counts-syncing-validator.md) | `node may-stop` counted a validator that was far behind |
+| [may-stop-ignores-roster-change.md](may-stop-ignores-roster-change.md) | `node may-stop` said yes across a change of roster, and the chain stopped |
 | [may-stop-misses-broken-link.md](may-stop-misses-broken-link.md) | `node may-stop` said yes while two other validators could not reach each other |
+| [may-stop-never-after-removal.md](may-stop-never-after-removal.md) | A removed validator never got a yes from `node may-stop` |
 | [may-stop-never-on-0.4.md](may-stop-never-on-0.4.md) | The documented roll from 0.4.0 never got its permission to stop |
 | [may-stop-reserves-nothing.md](may-stop-reserves-nothing.md) | Two operators could both get a yes from `node may-stop` |
 | [mixed-cancel-never-adds-up.md](mixed-cancel-never-adds-up.md) | Cancellations by two releases did not add up |
@@ -187,6 +189,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [no-birth-time-backup-forks.md](no-birth-time-backup-forks.md) | Without creation times, a backup passed as an original |
 | [no-failover-after-proxy-4xx.md](no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
 | [old-history-damage-wipes-node.md](old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
+| [old-newcomers.md](old-newcomers.md) | A change of protocol ignored the newcomers of a change of roster, and the chain stopped |
 | [old-recovery-releases-backups.md](old-recovery-releases-backups.md) | An old recovery let copied homes fork the chain |
 | [one-member-flood.md](one-member-flood.md) | One member's flood shut out the other busy members |
 | [one-slow-clock-holds-stamps-back.md](one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |

@@ -2,8 +2,11 @@
 //!
 //! A validator first says of itself that it is leaving, and only then asks the others whether they stay. So of those
 //! that get leave, the last to ask has counted a quorum that holds none of them. Two that ask at once may both be refused.
+//!
+//! The same goes for the roster and the protocol that a pending change would bring. A change that is authorized only after
+//! the leave cannot count on the validator either, since one that has leave reports ready for neither.
 
-use crate::{Health, Node, gossip::Exchange};
+use crate::{Health, Node, Unavailable, gossip::Exchange};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::{
@@ -12,7 +15,9 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Request, Response};
-use stepwise_types::{PublicKey, api::LEAVE_SECONDS, quorum};
+use stepwise_consensus::Wait;
+use stepwise_engine::State;
+use stepwise_types::{Epoch, PublicKey, api::LEAVE_SECONDS, quorum};
 
 /// The time that a peer has for each of two questions.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -27,38 +32,108 @@ pub struct Leave {
     until: Mutex<Duration>,
 }
 
+/// Whether the chain can spare a node.
+#[derive(Debug, Default)]
+pub struct Staying {
+    /// The other validators of the present epoch that vote, have no leave, and would still hear a quorum.
+    pub voters: BTreeSet<PublicKey>,
+    /// The answer.
+    pub may_stop: bool,
+    /// Why, unless it follows from `voters`.
+    pub reason: Option<String>,
+}
+
+/// The peers that stay, each with the validators that it has a link to.
+type Answers = BTreeMap<PublicKey, BTreeSet<PublicKey>>;
+
 impl Node {
-    /// Gives [`Node::staying`]. If those are a quorum, this validator has leave to stop for [`LEAVE_SECONDS`], in which
-    /// no other counts on it.
-    pub async fn ask_leave(&self) -> BTreeSet<PublicKey> {
+    /// Gives [`Node::staying`]. After a yes, this validator has leave to stop for [`LEAVE_SECONDS`], in which no other
+    /// counts on it.
+    pub async fn ask_leave(&self) -> Staying {
         let _asking = self.leave.asking.lock().await;
         let until = self.host.elapsed() + 2 * PATIENCE + Duration::from_secs(LEAVE_SECONDS);
         let earlier = std::mem::replace(&mut *self.leave.until.lock(), until);
         let staying = self.staying().await;
-        if staying.len() < quorum(self.validators()) {
+        if !staying.may_stop {
             *self.leave.until.lock() = earlier;
         }
         staying
     }
 
-    /// Asks which other validators vote now, have no leave, and would still hear a quorum.
-    pub async fn staying(&self) -> BTreeSet<PublicKey> {
-        let Some(exchange) = self.leave.exchange.get() else { return BTreeSet::new() };
-        let Health { mut voters, epoch, .. } = self.health();
-        voters.retain(|peer| epoch.has_validator(peer));
-        let ask = async |&peer| Some((peer, self.links_of(exchange, peer, &voters).await?));
-        let links = BTreeMap::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
-        let (mut staying, quorum) =
-            (BTreeSet::from_iter(links.keys().copied()), quorum(epoch.validators.len()));
-        loop {
-            let heard = |peer| links[peer].intersection(&staying).filter(|other| *other != peer).count();
-            let linked =
-                BTreeSet::from_iter(staying.iter().filter(|peer| heard(peer) + 1 >= quorum).copied());
-            if staying.len() < quorum || linked == staying {
-                return staying;
-            }
-            staying = linked;
+    /// Asks the other validators whether they stay.
+    pub async fn staying(&self) -> Staying {
+        let (Some(exchange), Some(own)) = (self.leave.exchange.get(), self.identity) else {
+            return Staying::default();
+        };
+        let state = self.condition.lock().state.clone();
+        let Some(state) = state.filter(|state| rosters(state).any(|epoch| epoch.has_validator(&own))) else {
+            return self.staying_without_seat();
+        };
+        let (present, heard) = (state.epoch(), self.health().voters);
+        let has_seat = present.has_validator(&own);
+        let needing = Vec::from_iter(rosters(&state).filter(|epoch| epoch.has_validator(&own)));
+        let mut peers =
+            BTreeSet::from_iter(needing.iter().flat_map(|it| &it.validators).map(|it| it.identity));
+        peers.retain(|peer| {
+            *peer != own && (!has_seat || !present.has_validator(peer) || heard.contains(peer))
+        });
+        let ask = async |&peer| Some((peer, self.links_of(exchange, peer, &peers).await?));
+        let answers = Answers::from_iter(join_all(peers.iter().map(ask)).await.into_iter().flatten());
+
+        let voters = linked(&answers, present);
+        if has_seat && voters.len() < quorum(present.validators.len()) {
+            return Staying { voters, may_stop: false, reason: None };
         }
+        let lack = needing.iter().find_map(|epoch| self.coming_lack(&state, epoch, &answers));
+        let spare = || "it has no seat yet, and a quorum of the next roster stays without it".to_owned();
+        Staying { voters, may_stop: lack.is_none(), reason: lack.or_else(|| (!has_seat).then(spare)) }
+    }
+
+    /// Why too few of `epoch` would be left once the pending changes have taken effect.
+    fn coming_lack(&self, state: &State, epoch: &Epoch, answers: &Answers) -> Option<String> {
+        let (all, needed) = (epoch.validators.len(), quorum(epoch.validators.len()));
+        let lack = |answers: &Answers, change: String| {
+            let staying = linked(answers, epoch).len();
+            (staying < needed).then(|| {
+                format!("{change}, and then {staying} of {all} validators would vote without it, but {needed} must")
+            })
+        };
+        lack(answers, format!("the roster changes at height {}", epoch.first_height)).or_else(|| {
+            // One that lacks the protocol is of no use under it, and has to stop to get it.
+            let change = state.system().protocols.pending().filter(|change| change.to.rules().is_ok())?;
+            let (lacking, mut able) = (self.lacking_among(epoch, change.to), answers.clone());
+            able.retain(|peer, _| !lacking.contains(peer));
+            lack(&able, format!("{} starts at height {}", change.to, change.height))
+        })
+    }
+
+    /// Those who have just left may be the only ones to hold their epoch's last blocks.
+    fn staying_without_seat(&self) -> Staying {
+        if !self.lacks_seat() {
+            return Staying::default();
+        }
+        let state = self.condition.lock().state.clone();
+        let is_handing_over =
+            state.is_some_and(|it| it.epoch().number > 0 && it.height() < it.epoch().first_height);
+        let reason = match is_handing_over {
+            true => "the new roster has made no block yet, and may need the last ones from this node",
+            false => "it has no seat, and does not vote",
+        };
+        Staying { voters: BTreeSet::new(), may_stop: !is_handing_over, reason: Some(reason.to_owned()) }
+    }
+
+    /// Whether its key is a validator's neither in its state's epoch, nor in the latest that it has heard of.
+    pub fn lacks_seat(&self) -> bool {
+        let (Some(own), Some((data, _))) = (self.identity, self.opened.get()) else { return false };
+        let state = self.condition.lock().state.clone();
+        // A state that is stored and not in use yet may give it a seat.
+        state.map_or_else(|| data.state().is_none(), |state| !state.epoch().has_validator(&own))
+            && !data.epochs().latest().epoch.has_validator(&own)
+    }
+
+    /// The obstacle to a change of roster or protocol, while this validator has leave.
+    pub(crate) fn leaving(&self) -> Option<String> {
+        (self.host.elapsed() < *self.leave.until.lock()).then(|| "it has leave to stop".to_owned())
     }
 
     /// The validators that a peer has a link to, if it stays.
@@ -66,19 +141,47 @@ impl Node {
         &self,
         exchange: &Arc<Exchange>,
         peer: PublicKey,
-        voters: &BTreeSet<PublicKey>,
+        asked: &BTreeSet<PublicKey>,
     ) -> Option<BTreeSet<PublicKey>> {
         match self.host.timeout(PATIENCE, exchange.source(peer).ask(Request::Stays)).await?.ok()? {
             Response::Stays(links) if !links.is_empty() => Some(BTreeSet::from_iter(links)),
             // A release that does not know the question gives no leave either.
-            Response::Unavailable => self.keeps_up(exchange, peer, PATIENCE).await.then(|| voters.clone()),
+            Response::Unavailable => self.keeps_up(exchange, peer, PATIENCE).await.then(|| asked.clone()),
             _ => None,
         }
     }
 
-    /// The answer to [`Request::Stays`].
+    /// The answer to [`Request::Stays`]. One that has no seat stays if it keeps up.
     pub(crate) fn stays(&self) -> Vec<PublicKey> {
-        let stays = self.health().voting && self.host.elapsed() >= *self.leave.until.lock();
-        self.condition.lock().connected.iter().copied().filter(|_| stays).collect()
+        let Health { voting, unavailable, epoch, .. } = self.health();
+        let stands_by = unavailable == Some(Unavailable::Waiting(Wait::NoSeat)) && self.level().is_ok();
+        if !(voting || stands_by) || self.leaving().is_some() {
+            return Vec::new();
+        }
+        // Consensus knows only of the links within its epoch.
+        let mut links = self.condition.lock().connected.clone();
+        let all = self.leave.exchange.get().into_iter().flat_map(|exchange| exchange.peers());
+        links.extend(all.filter(|peer| stands_by || !epoch.has_validator(peer)));
+        Vec::from_iter(links)
+    }
+}
+
+/// The epoch of the next block, and the one that a pending change would start.
+pub(crate) fn rosters(state: &State) -> impl Iterator<Item = Arc<Epoch>> {
+    let next = state.system().proposed_epoch().filter(|next| next.number > state.epoch().number);
+    [state.epoch().clone()].into_iter().chain(next.map(Arc::new))
+}
+
+/// The validators of `epoch` that stay, and would still hear a quorum of it.
+fn linked(answers: &Answers, epoch: &Epoch) -> BTreeSet<PublicKey> {
+    let mut staying = BTreeSet::from_iter(answers.keys().copied().filter(|peer| epoch.has_validator(peer)));
+    let quorum = quorum(epoch.validators.len());
+    loop {
+        let heard = |peer| answers[peer].intersection(&staying).filter(|other| *other != peer).count();
+        let linked = BTreeSet::from_iter(staying.iter().filter(|peer| heard(peer) + 1 >= quorum).copied());
+        if staying.len() < quorum || linked == staying {
+            return staying;
+        }
+        staying = linked;
     }
 }

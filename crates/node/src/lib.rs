@@ -24,6 +24,7 @@ mod readiness;
 pub use driver::Staging;
 pub use gossip::Upstream;
 pub use health::{Failure, Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable};
+pub use leave::Staying;
 pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences, recorded_halt, remove_record};
 pub use node::Node;
 pub use priority::give_way_to_blocks;

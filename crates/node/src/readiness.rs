@@ -1,12 +1,13 @@
 //! Prepares for an authorized upgrade or protocol, and tells the chain whether this validator is ready.
 
-use crate::{MIN_FREE_BYTES, Node, priority::in_background};
+use crate::{MIN_FREE_BYTES, Node, leave::rosters, priority::in_background};
 use std::convert::Infallible;
 use stepwise_engine::{Pending, Scheduled, State};
 use stepwise_state::Range;
 use stepwise_types::{
-    Protocol, SecretKey,
+    Epoch, Protocol, PublicKey, SecretKey,
     governance::{Action, Message, Readiness},
+    quorum,
 };
 
 impl Node {
@@ -19,7 +20,7 @@ impl Node {
             let _ = heights.changed().await;
             let Some(state) = self.condition.lock().state.clone() else { continue };
             if let (Some(identity), Some(change)) = (identity, state.system().protocols.pending()) {
-                let obstacle = self.protocol_obstacle(&state, change);
+                let obstacle = self.protocol_obstacle(&state, change).or_else(|| self.leaving());
                 let report = Readiness::sign(&self.chain_id, identity, change.sequence, obstacle);
                 let _ = self.admit_message(&state, Message::Readiness(report), true);
             }
@@ -48,10 +49,41 @@ impl Node {
         if let Err(lack) = change.to.rules() {
             return Some(lack.to_string());
         }
-        let first = *self.lacking(change.to)?.first()?;
+        let first = *self.lacking(state, change.to)?.first()?;
         let action = state.decision(change.sequence).ok().flatten().map(|decision| decision.motion.action);
-        let leaves_behind = matches!(action, Some(Action::Protocol(terms)) if terms.leave_behind);
-        (!leaves_behind).then(|| format!("validator {first} has not said that it has {}", change.to))
+        if !matches!(action, Some(Action::Protocol(terms)) if terms.leave_behind) {
+            return Some(has_not_said(first, change.to));
+        }
+        // The chain counts only the present validators' reports.
+        self.too_few_have(rosters(state).nth(1)?.as_ref(), change.to)
+    }
+
+    /// What keeps this node from a change of roster, for the sake of other changes. A newcomer has no say on an upgrade
+    /// yet, and would have to carry it out.
+    pub(crate) fn roster_obstacle(&self, state: &State, next: &Epoch, has_seat: bool) -> Option<String> {
+        self.leaving().or_else(|| match has_seat {
+            true => self.lack_of_protocol(state, next),
+            false => self.lack_of_room(state, state.system().pending.as_ref()?),
+        })
+    }
+
+    /// Why the `next` epoch might not run the pending protocol, or else the one that the chain has changed to. A ready
+    /// newcomer proves neither: it may have reported before that change.
+    fn lack_of_protocol(&self, state: &State, next: &Epoch) -> Option<String> {
+        let protocols = &state.system().protocols;
+        let changed = (!protocols.earlier.is_empty()).then_some(protocols.current);
+        let protocol = protocols.pending().map(|change| change.to).or(changed)?;
+        let newcomer =
+            self.lacking_among(next, protocol).into_iter().find(|key| !state.epoch().has_validator(key));
+        newcomer.map(|key| has_not_said(key, protocol)).or_else(|| self.too_few_have(next, protocol))
+    }
+
+    fn too_few_have(&self, next: &Epoch, protocol: Protocol) -> Option<String> {
+        let all = next.validators.len();
+        let (able, needed) = (all - self.lacking_among(next, protocol).len(), quorum(all));
+        (able < needed).then(|| {
+            format!("{able} of the next roster have said that they have {protocol}, and {needed} must")
+        })
     }
 
     /// A migration stores both forms of an item until the old one's space is reclaimed.
@@ -63,4 +95,8 @@ impl Node {
         (self.free_bytes() < needed)
             .then(|| format!("its disk has less than the {} MiB free that it needs", needed >> 20))
     }
+}
+
+fn has_not_said(validator: PublicKey, protocol: Protocol) -> String {
+    format!("validator {validator} has not said that it has {protocol}")
 }

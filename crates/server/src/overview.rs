@@ -7,7 +7,7 @@ use crate::{
 };
 use std::cmp::Reverse;
 use stepwise_engine::{OpenMotion, State};
-use stepwise_node::{Health, Unavailable};
+use stepwise_node::{Health, Staying, Unavailable};
 use stepwise_types::{
     PublicKey,
     api::{self, Condition},
@@ -61,13 +61,16 @@ pub fn node(app: &App) -> api::NodeStatus {
 /// The node as it stands if only those count as voters that have just said that they stay.
 pub async fn after_asking_leave(app: &App, dry_run: bool) -> api::NodeStatus {
     let node = without_notices(app);
-    if node.voters.as_ref().is_none_or(|voters| !voters.may_stop) {
+    if !node.voters.as_ref().map_or_else(|| app.node.lacks_seat(), |voters| voters.may_stop) {
         return node;
     }
-    let voters = if dry_run { app.node.staying().await } else { app.node.ask_leave().await };
+    let Staying { voters, may_stop, reason } =
+        if dry_run { app.node.staying().await } else { app.node.ask_leave().await };
     let health = Health { voters, ..app.node.health() };
     // The answers are complete, so no later round of votes is waited for.
-    api::NodeStatus { voters: self::voters(app, &health, true), ..node }
+    let voters =
+        self::voters(app, &health, true).map(|it| api::Voters { may_stop: it.may_stop && may_stop, ..it });
+    api::NodeStatus { voters, leave: reason.map(|reason| api::Leave { may_stop, reason }), ..node }
 }
 
 fn without_notices(app: &App) -> api::NodeStatus {
@@ -90,6 +93,7 @@ fn without_notices(app: &App) -> api::NodeStatus {
         name: health.identity.map(|identity| app.names.of(&identity)),
         voting: health.voting,
         voters: voters(app, &health, is_late),
+        leave: None,
         applied_height,
         lag_blocks: health.network_height.saturating_sub(applied_height),
         since_last_block_ms,

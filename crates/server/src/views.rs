@@ -104,7 +104,8 @@ pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Go
 
 pub fn rules(app: &App, state: &State) -> api::ProtocolStatus {
     let (protocols, newest) = (&state.system().protocols, Protocol::newest());
-    let lacking = app.node.lacking(newest).map(|keys| keys.into_iter().take(LISTED_IN_STATUS).collect());
+    let lacking =
+        app.node.lacking(state, newest).map(|keys| keys.into_iter().take(LISTED_IN_STATUS).collect());
     api::ProtocolStatus {
         protocol: protocols.current.version,
         newest_protocol: newest.version,

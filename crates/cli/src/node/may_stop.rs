@@ -33,7 +33,8 @@ impl MayStop {
     }
 }
 
-/// The node's [`verdict`], which its peers have to confirm if it is a yes. That is reserved, unless it is a `dry_run`.
+/// The node's [`verdict`], which its peers have to confirm if it is a yes. One that cannot tell who votes may have no seat,
+/// and is asked too. A yes is reserved, unless it is a `dry_run`.
 pub async fn ask(
     home: &Home,
     client: &Client,
@@ -41,26 +42,28 @@ pub async fn ask(
     dry_run: bool,
 ) -> anyhow::Result<(bool, String)> {
     let (may_stop, reason) = verdict(node);
-    let Some(keys) = home.keys().filter(|_| may_stop && node.voters.is_some()) else {
+    let is_open = if node.voters.is_some() { may_stop } else { !may_stop };
+    let Some(keys) = home.keys().filter(|_| is_open) else {
         return Ok((may_stop, reason));
     };
     let request = LeaveRequest::sign(&home.genesis().chain_id(), &keys.identity, dry_run);
     let asked = match client.ask_leave(&request).await {
+        Err(error) if error.is(Cause::NotFound) && !may_stop => return Ok((false, reason)),
         Err(error) if error.is(Cause::NotFound) => {
             let caveat = "reserves nothing, so agree on turns with the other operators";
             return Ok((true, format!("{reason}. It runs {}, which {caveat}", node.version)));
         }
         asked => asked?,
     };
-    Ok(match (verdict(&asked), &asked.voters) {
-        ((true, reason), Some(_)) if !dry_run => {
+    Ok(match (verdict(&asked), &asked.voters, &asked.leave) {
+        ((true, reason), Some(_), _) | ((true, reason), _, Some(_)) if !dry_run => {
             (true, format!("{reason}. Stop it within {LEAVE_SECONDS} s, or ask again"))
         }
-        ((false, reason), Some(_)) => {
+        ((false, reason), Some(_), None) => {
             let absent = "has leave to stop, gives no answer or lacks links to the others";
             (false, format!("{reason}. One that {absent} counts as not voting"))
         }
-        (verdict, _) => verdict,
+        (verdict, ..) => verdict,
     })
 }
 
@@ -77,6 +80,7 @@ pub fn verdict(node: &NodeStatus) -> (bool, String) {
     let (may_stop, reason) = match &node.voters {
         _ if node.identity.is_none() => (true, "a follower does not vote".to_owned()),
         _ if node.condition == Condition::Halted => (true, "it has halted, and does not vote".to_owned()),
+        _ if let Some(leave) = &node.leave => (leave.may_stop, leave.reason.clone()),
         Some(voters) => (voters.may_stop, status::voters(voters)),
         None if UNCOUNTING.contains(&node.version.as_str()) => {
             let advice = "stop it only while /readyz succeeds on every other validator";

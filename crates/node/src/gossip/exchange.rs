@@ -75,6 +75,11 @@ impl Exchange {
         Arc::new(Peer { exchange: self.clone(), identity })
     }
 
+    /// Those that it has a link to.
+    pub fn peers(&self) -> Vec<PublicKey> {
+        self.link.peers()
+    }
+
     /// Answers peers, and hands their answers to those who asked.
     pub async fn serve(self: &Arc<Self>, node: &Node) -> Infallible {
         node.leave.exchange.get_or_init(|| self.clone());

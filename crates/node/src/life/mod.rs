@@ -140,7 +140,7 @@ impl Node {
     }
 
     /// Whether the node keeps up with the peers that answer, even if it may not serve yet.
-    fn level(&self) -> std::result::Result<(), Unavailable> {
+    pub(crate) fn level(&self) -> std::result::Result<(), Unavailable> {
         self.condition.lock().level(self.host.elapsed(), self.block_time()).map(drop)
     }
 

@@ -115,6 +115,7 @@ impl Node {
                 let has_seat = epoch.has_validator(&keys.identity.public());
                 let may_report = level_since.is_some_and(|since| has_seat || since < state.height());
                 if let Some((sequence, next)) = change.zip(next).filter(|_| may_report) {
+                    let obstacle = obstacle.clone().or_else(|| self.roster_obstacle(&state, &next, has_seat));
                     self.report_on_roster(
                         contacts.network,
                         keys,

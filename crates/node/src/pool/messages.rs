@@ -2,17 +2,17 @@
 
 mod adverts;
 
-use crate::{Node, Refused};
+use crate::{Node, Refused, leave::rosters};
 use adverts::Adverts;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     mem::{Discriminant, discriminant},
 };
 use stepwise_consensus::Link;
 use stepwise_engine::{MessageError, State};
 use stepwise_types::{
-    Hash, Protocol, PublicKey,
+    Epoch, Hash, Protocol, PublicKey,
     correction::WINDOW,
     governance::{Action, Message},
     limits::MAX_OPEN_APPROVALS,
@@ -142,7 +142,7 @@ impl Node {
         if terms.leave_behind && (is_on_chain || system.protocols != Default::default()) {
             return Ok(1);
         }
-        let Some(lacking) = self.lacking(terms.protocol) else {
+        let Some(lacking) = self.lacking(state, terms.protocol) else {
             return Err(Refused::Rejected(
                 "a follower cannot tell who has the protocol; send this to a validator".into(),
             ));
@@ -159,14 +159,23 @@ impl Node {
         }
     }
 
-    /// The validators that have not said that they have `protocol`. A follower cannot tell.
-    pub fn lacking(&self, protocol: Protocol) -> Option<Vec<PublicKey>> {
-        let committee = self.committee()?;
-        let (own, messages) = (self.identity?, self.messages.lock());
+    /// The validators, and the newcomers of a pending change, that have not said that they have `protocol`. A follower
+    /// cannot tell.
+    pub fn lacking(&self, state: &State, protocol: Protocol) -> Option<BTreeSet<PublicKey>> {
+        self.identity.map(|_| rosters(state).flat_map(|epoch| self.lacking_among(&epoch, protocol)).collect())
+    }
+
+    /// The validators of `epoch` that have not said that they have `protocol`.
+    pub(crate) fn lacking_among(&self, epoch: &Epoch, protocol: Protocol) -> BTreeSet<PublicKey> {
+        let messages = self.messages.lock();
         let has = |key: &PublicKey| {
-            if *key == own { protocol.rules().is_ok() } else { messages.adverts.has(key, protocol) }
+            if Some(*key) == self.identity {
+                protocol.rules().is_ok()
+            } else {
+                messages.adverts.has(key, protocol)
+            }
         };
-        Some(committee.members().iter().copied().filter(|key| !has(key)).collect())
+        epoch.validators.iter().map(|it| it.identity).filter(|key| !has(key)).collect()
     }
 
     /// Takes a message from the governance link if it is an advert.

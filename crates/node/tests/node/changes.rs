@@ -2,7 +2,10 @@
 
 use crate::cluster::{Cluster, Folders, Settings, keys_of};
 use stepwise_chain::{Error, Retention};
-use stepwise_types::{Height, Newcomer, RosterChange, governance::Action};
+use stepwise_types::{
+    Height, Newcomer, Protocol, RosterChange,
+    governance::{Action, ProtocolChange},
+};
 
 /// The blocks between a motion and its change, in which newcomers catch up.
 const NOTICE: Height = 16;
@@ -37,6 +40,19 @@ impl Cluster {
         };
         self.decide_on([via; 2], Action::Roster(change)).await;
         height - 1
+    }
+
+    /// Restarts these validators as ones that do not advertise the newest protocol.
+    pub async fn seem_older(&mut self, nodes: &[usize]) {
+        self.crash_all(nodes).await;
+        nodes.iter().for_each(|&index| self.sites[index].settings.seems_older = true);
+        self.start_all(nodes).await;
+    }
+
+    /// Passes a motion for the newest protocol.
+    pub async fn schedule_protocol(&self, height: Height, leave_behind: bool) {
+        let terms = ProtocolChange { protocol: Protocol::newest(), height, leave_behind };
+        self.decide_on([0; 2], Action::Protocol(terms)).await;
     }
 
     /// Waits until the change after block `last` can no longer lapse.

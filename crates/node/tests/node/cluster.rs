@@ -113,6 +113,8 @@ pub struct Settings {
     /// Where a validator says that it has moved to.
     pub address: Option<String>,
     pub options: Options,
+    /// Whether it advertises the protocols of the release before this one.
+    pub seems_older: bool,
 }
 
 /// Birthmarks that make a home an original once consensus renews them, as real ones do.
@@ -327,6 +329,16 @@ impl Cluster {
                     batch.retain(|(_, transaction)| Some(transaction) != lost.lock().as_ref());
                     encode(&batch).into()
                 });
+                if site.settings.seems_older {
+                    let (tag, known) = ([0xff_u8; 4], Protocol::known());
+                    hooks::rewrite_sent(&mut links.governance, move |message| {
+                        if message.starts_with(&tag) {
+                            encode(&(tag, &known[..known.len() - 1])).into()
+                        } else {
+                            message
+                        }
+                    });
+                }
                 Role::Validator(Box::new(Validator { keys, network, links, failed_runs: site.failed_runs }))
             }
             None => {

@@ -1,12 +1,12 @@
 //! No more validators get leave to stop than the chain can spare.
 
-use crate::cluster::{BLOCK_TIME, Cluster, simulate, simulate_with};
+use crate::cluster::{BLOCK_TIME, Cluster, simulate, simulate_on, simulate_with};
 use futures::future::join_all;
 use std::time::Duration;
-use stepwise_types::{api::LEAVE_SECONDS, quorum};
+use stepwise_types::{Protocol, api::LEAVE_SECONDS};
 
 async fn may_stop(cluster: &Cluster, index: usize) -> bool {
-    cluster.node(index).ask_leave().await.len() >= quorum(cluster.sites.len())
+    cluster.node(index).ask_leave().await.may_stop
 }
 
 async fn all_are_heard(cluster: &Cluster) {
@@ -76,11 +76,90 @@ fn a_validator_that_stands_down_says_so_at_once_and_its_peers_stop_counting_it()
 fn two_validators_that_cannot_reach_each_other_leave_no_margin() {
     simulate(8, async |cluster| {
         all_are_heard(cluster).await;
-        assert_eq!(cluster.node(0).staying().await.len(), 3);
+        assert_eq!(cluster.node(0).staying().await.voters.len(), 3);
         let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
         cluster.sim.partition(&machines[1..2], &machines[2..3]);
         cluster.until("cut", || [1, 2].iter().all(|&index| cluster.node(index).health().peers == 2)).await;
         cluster.until("heard all", || cluster.node(0).health().voters.len() == 3).await;
         assert!(!may_stop(cluster, 0).await);
+    });
+}
+
+#[test]
+fn leave_before_a_change_of_roster_spares_a_quorum_of_the_next_one() {
+    simulate_with(7, 9, async |cluster| {
+        all_are_heard(cluster).await;
+        let last = cluster.schedule(0, &[], &[6]).await;
+        cluster.reach(last - 6, &[0, 1, 2]).await;
+        assert!(may_stop(cluster, 1).await);
+        let refusal = cluster.node(2).ask_leave().await;
+        assert!(!refusal.may_stop && refusal.reason.unwrap().contains("4 of 6"));
+        assert!(may_stop(cluster, 6).await);
+        cluster.crash_all(&[1, 6]).await;
+        cluster.all_vote(&[0, 2, 3, 4, 5]).await;
+        cluster.reach(last + 2, &[0]).await;
+        assert_eq!(cluster.node(0).health().epoch.number, 1);
+    });
+}
+
+#[test]
+fn a_newcomer_counts_in_the_next_roster_and_takes_its_turn() {
+    for (first, second) in [(4, 1), (1, 4)] {
+        simulate(10, async |cluster| {
+            let new = cluster.newcomers(1, &[0, 1, 2, 3]).await;
+            let last = cluster.schedule(0, &new, &[3]).await;
+            cluster.reach(last - 5, &[0, 1]).await;
+            assert!(may_stop(cluster, first).await && !may_stop(cluster, second).await);
+        });
+    }
+}
+
+#[test]
+fn a_change_of_roster_does_not_count_on_those_who_got_leave_before_its_motion() {
+    simulate_with(7, 11, async |cluster| {
+        all_are_heard(cluster).await;
+        assert!(may_stop(cluster, 1).await && may_stop(cluster, 2).await);
+        let last = cluster.schedule(0, &[], &[6]).await;
+        cluster.reach(last - 1, &[0]).await;
+        cluster.crash_all(&[1, 2]).await;
+        cluster.reach(last + 3, &[0]).await;
+    });
+}
+
+#[test]
+fn a_validator_that_a_protocol_leaves_behind_is_not_counted_on() {
+    for is_asked_first in [false, true] {
+        simulate_on(Protocol::numbered(2).unwrap(), 4, 12, async |cluster| {
+            cluster.seem_older(&[3]).await;
+            cluster.all_vote(&[0, 1, 2, 3]).await;
+            all_are_heard(cluster).await;
+            assert!(!is_asked_first || may_stop(cluster, 1).await);
+            cluster.schedule_protocol(cluster.held(0) + 12, true).await;
+            cluster.reach(cluster.held(0) + 3, &[0, 1]).await;
+            let change = cluster.node(0).serving().unwrap().system().protocols.change.clone().unwrap();
+            assert_eq!(change.reports.is_ready(&cluster.node(1).health().identity.unwrap()), !is_asked_first);
+            assert!(!may_stop(cluster, 1).await && may_stop(cluster, 3).await != is_asked_first);
+        });
+    }
+}
+
+#[test]
+fn one_that_has_left_may_stop_once_the_new_roster_has_made_a_block() {
+    simulate(13, async |cluster| {
+        let new = cluster.newcomers(2, &[0, 1, 2, 3]).await;
+        cluster.pass(2 * BLOCK_TIME).await;
+        assert!(may_stop(cluster, 5).await, "it never had a seat");
+        cluster.crash(5).await;
+        let last = cluster.schedule(0, &new[..1], &[3]).await;
+        cluster.lock_in(0, last).await;
+        cluster.crash_all(&[0, 4]).await;
+        cluster.until("ended", || cluster.held(3) == last).await;
+        cluster.pass(3 * BLOCK_TIME).await;
+        assert!(cluster.node(3).lacks_seat() && !may_stop(cluster, 3).await);
+        cluster.start_all(&[0, 4]).await;
+        for later in [3, 30] {
+            cluster.reach(last + later, &[0]).await;
+            assert!(may_stop(cluster, 3).await && !cluster.node(4).lacks_seat());
+        }
     });
 }

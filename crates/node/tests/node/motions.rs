@@ -1,10 +1,11 @@
 //! What validators make of changes of protocol and roster.
 
-use crate::cluster::{Cluster, keys, operators, simulate_on};
+use crate::cluster::{BLOCK_TIME, Cluster, keys, operators, simulate, simulate_on};
 use stepwise_consensus::{Ancestors, App};
+use stepwise_node::MIN_FREE_BYTES;
 use stepwise_types::{
-    Hash, Protocol, RosterChange, SecretKey,
-    governance::{Action, Message, Motion, ProtocolChange},
+    Hash, Height, Protocol, RosterChange, SecretKey,
+    governance::{Action, Ceiling, Message, Motion, ProtocolChange, Upgrade},
     limits::ROLL_CALL_BLOCKS,
 };
 
@@ -42,6 +43,81 @@ fn a_validator_that_failed_long_before_a_change_of_roster_does_not_count_as_read
             assert_eq!(system.epoch.number, 1);
         });
     }
+}
+
+/// Four validators on protocol 2, and two newcomers that lack the newest.
+fn with_older_newcomers(seed: u64, test: impl AsyncFnOnce(&mut Cluster, &[usize])) {
+    simulate_on(Protocol::numbered(2).unwrap(), 4, seed, async |cluster| {
+        let new = cluster.newcomers(2, &[0, 1, 2, 3]).await;
+        cluster.seem_older(&new).await;
+        test(cluster, &new).await;
+    });
+}
+
+/// The epoch and the protocol at this height.
+async fn outcome(cluster: &Cluster, height: Height) -> (u64, Protocol) {
+    cluster.reach(height, &[0]).await;
+    let state = cluster.node(0).serving().unwrap();
+    (state.epoch().number, state.system().protocols.current)
+}
+
+#[test]
+fn a_protocol_does_not_start_while_the_newcomers_of_a_pending_roster_lack_it() {
+    with_older_newcomers(64, async |cluster, new| {
+        let last = cluster.schedule(0, new, &[]).await;
+        cluster.until("all were ready", || ready_for_roster(cluster) == 6).await;
+        let terms = ProtocolChange { protocol: Protocol::newest(), height: last + 4, leave_behind: false };
+        let (chain_id, action) = (cluster.genesis.chain_id(), Action::Protocol(terms));
+        let motion = Motion { chain_id, sequence: 1, expires: last, action };
+        let refusal = cluster.node(0).govern(Message::Approval(motion.approve(&operators()[0]))).await;
+        assert!(refusal.unwrap_err().to_string().contains("2 of the validators"));
+
+        // Leaving them behind would leave no quorum.
+        cluster.schedule_protocol(last + 1, true).await;
+        assert_eq!(outcome(cluster, last + 2).await, (1, Protocol::numbered(2).unwrap()));
+    });
+}
+
+#[test]
+fn a_roster_lapses_if_its_newcomers_lack_a_protocol_that_starts_before_or_after_it() {
+    for ahead in [9, 24] {
+        with_older_newcomers(65, async |cluster, new| {
+            cluster.reach(5, &[0]).await;
+            let height = cluster.held(0) + ahead;
+            cluster.schedule_protocol(height, false).await;
+            cluster.reach(cluster.held(0) + 2, &[0]).await;
+            let last = cluster.schedule(0, new, &[]).await;
+            assert_eq!(outcome(cluster, height.max(last) + 2).await, (0, Protocol::newest()));
+        });
+    }
+}
+
+#[test]
+fn a_roster_and_a_protocol_start_together_if_the_newcomers_have_it() {
+    simulate_on(Protocol::numbered(2).unwrap(), 4, 66, async |cluster| {
+        let new = cluster.newcomers(2, &[0, 1, 2, 3]).await;
+        let last = cluster.schedule(0, &new, &[]).await;
+        cluster.until("all were ready", || ready_for_roster(cluster) == 6).await;
+        cluster.schedule_protocol(last + 1, false).await;
+        assert_eq!(outcome(cluster, last + 2).await, (1, Protocol::newest()));
+    });
+}
+
+#[test]
+fn a_newcomer_that_has_no_room_for_a_pending_upgrade_is_not_ready() {
+    simulate(67, async |cluster| {
+        let new = cluster.newcomers(1, &[0, 1, 2, 3]).await;
+        cluster.pass(BLOCK_TIME).await;
+        cluster.sites[4].folders.state.set_capacity(Some(MIN_FREE_BYTES));
+        let (code_hash, ceiling) = (Hash([7; 32]), Ceiling::default());
+        cluster
+            .decide(Action::Upgrade(Upgrade { code_hash, height: 50, layout: 2, ceiling, skip_trial: false }))
+            .await;
+        let last = cluster.schedule(0, &new, &[]).await;
+        assert_eq!(outcome(cluster, last + 2).await.0, 0);
+        let change = cluster.node(0).serving().unwrap().system().v2.roster_change.clone().unwrap();
+        assert_eq!(change.reports.values().flatten().filter(|it| it.contains("its disk")).count(), 1);
+    });
 }
 
 /// A validator that is away stands in for one on 0.4.0: neither has said that it has the protocol.

@@ -57,8 +57,8 @@ pub async fn node(State(app): Shared) -> Json<NodeStatus> {
 
 /// Ask for leave to stop this validator
 ///
-/// It asks the others whether they vote and stay. If `voters.may_stop` is true, none of them counts on this one for the
-/// next two minutes, or until it has started again.
+/// It asks the others whether they vote and stay. If `voters.may_stop` or `leave.may_stop` is true, none of them counts on
+/// this one for the next two minutes, or until it has started again.
 #[utoipa::path(post, path = "/v1/node/leave", request_body = LeaveRequest,
     responses((status = 200, description = "The node, with only those that stay as voters", body = NodeStatus)))]
 pub async fn leave(State(app): Shared, body: Bytes) -> Result<Json<NodeStatus>, Refusal> {

@@ -48,6 +48,15 @@ pub struct Voters {
     pub not_voting: Vec<Named>,
 }
 
+/// Whether a node may stop that has no seat, or that a pending change of roster or protocol needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Leave {
+    /// The answer.
+    pub may_stop: bool,
+    /// Why.
+    pub reason: String,
+}
+
 /// For how long no other validator counts on one that has got leave to stop.
 pub const LEAVE_SECONDS: u64 = 120;
 

@@ -1,8 +1,8 @@
 //! Answers about the chain's head and the node itself.
 
 use super::{
-    HeldCalls, Lapse, MotionSummary, Notice, Payments, PendingUpgrade, ProtocolStatus, Scheduled, Staged,
-    Voters,
+    HeldCalls, Lapse, Leave, MotionSummary, Notice, Payments, PendingUpgrade, ProtocolStatus, Scheduled,
+    Staged, Voters,
 };
 use crate::{
     Hash, Height, Layout, Progress, PublicKey, RosterChange, correction::Correcting, governance::Ceiling,
@@ -136,6 +136,8 @@ pub struct NodeStatus {
     pub voting: bool,
     /// Who votes. Null on a follower, and on a validator that has halted or is still starting.
     pub voters: Option<Voters>,
+    /// Only `POST /v1/node/leave` gives it, where the answer does not follow from `voters`.
+    pub leave: Option<Leave>,
     /// The last block on its disk, which may be old.
     pub applied_height: Height,
     /// The finalized blocks that it has heard of and not applied.
