@@ -147,8 +147,8 @@ impl Lane {
     /// Whether a client's transaction would be taken now.
     pub fn has_room(&self, transaction: &Transaction) -> bool {
         let (backlog, signer) = (self.backlog(), &transaction.signer);
+        let blocks_left = transaction.expires.saturating_sub(self.height);
         let fits_behind = || {
-            let blocks_left = transaction.expires.saturating_sub(self.height);
             blocks_left >= self.room.blocks_needed(backlog, self.seniority.has_elders())
                 && self.queued.leaves(signer, self.room.size(self.age(transaction), blocks_left))
         };
@@ -157,6 +157,7 @@ impl Lane {
             .lead(transaction, &self.queued)
             .is_some_and(|lead| backlog >= self.room.for_lead(lead));
         !yields
+            && !self.room.is_too_late(blocks_left)
             && self.members.leaves(signer, self.max_bytes)
             && (fits_behind() || self.goes_to_front(transaction))
     }

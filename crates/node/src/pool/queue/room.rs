@@ -19,6 +19,10 @@ pub const LATE_BLOCKS: Height = 2;
 /// In an overload, a transaction must outlive its expected wait this many times, since blocks may shrink.
 const MARGIN: usize = 3;
 
+/// Under a backlog, a transaction needs this many blocks wherever it is in the queue. Full blocks take each node's
+/// transactions in lumps, and leaders drop copies that they have no room for.
+const LEAST_BLOCKS: Height = 8;
+
 /// What a finalized block did for this node's clients.
 pub struct Drained {
     /// The size of their transactions in it.
@@ -145,6 +149,11 @@ impl Room {
             0 => (backlog / self.capacity()) as Height + 1,
             _ => (MARGIN * backlog / rate) as Height + LATE_BLOCKS + 1,
         }
+    }
+
+    /// Whether a transaction with so many blocks left is refused even at the front of the queue.
+    pub fn is_too_late(&self, blocks_left: Height) -> bool {
+        self.is_backlogged() && blocks_left < LEAST_BLOCKS
     }
 
     /// The most that may wait before a transaction that is so many blocks older than others which wait to get in. The

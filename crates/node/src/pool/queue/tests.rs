@@ -549,6 +549,19 @@ fn refuses_what_would_expire_in_the_queue() {
     assert!(queue.insert(admitted(1, 1000, queue.height() + 3)));
 }
 
+/// Members with nothing waiting go to the front. The next four blocks take one of this node's transactions each.
+#[test]
+fn under_a_backlog_what_could_not_outlive_a_few_lean_blocks_is_refused() {
+    let (mut queue, mut numbers) = (queue_among(4), 0..);
+    for _ in 0..10 {
+        numbers.by_ref().take(CAPACITY).for_each(|number| _ = queue.pay(0, number));
+        queue.take(CAPACITY / 4);
+    }
+    let offer = |left: &Height| queue.insert(admitted(*left as u8, 5000 + left, queue.height() + left));
+    assert_eq!(Vec::from_iter((1..=10).rev().filter(offer)), [10, 9, 8]);
+    [1, 1, 1, 1, CAPACITY / 4].into_iter().for_each(|count| drop(queue.take(count)));
+}
+
 #[test]
 fn a_retry_near_its_expiry_is_refused_when_other_nodes_fill_the_blocks() {
     let (mut queue, mut numbers, mut accepted) = (queue(), 1.., 0);

@@ -1,6 +1,6 @@
 //! A follower whose upstream node answers 429 to some of its transactions.
 
-use crate::cluster::{BLOCK_TIME, Folders, genesis_of, simulate_from, transfer};
+use crate::cluster::{BLOCK_TIME, Cluster, Folders, genesis_of, simulate, simulate_from, transfer};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -40,15 +40,21 @@ impl Upstream for Refusing {
     }
 }
 
+/// Starts a follower of node 0.
+async fn follow(cluster: &Cluster) -> (Node, Arc<Refusing>) {
+    let upstream = Arc::new(Refusing { node: cluster.node(0), refused: Mutex::default() });
+    let host = cluster.sim.machine().boot();
+    let follower = Node::new(host.clone(), cluster.genesis.clone(), None, Folders::default().storage());
+    let (running, role) = (follower.clone(), Role::Follower(vec![upstream.clone()]));
+    host.spawn("node", async move { drop(running.run(role).await) });
+    cluster.until("served", || follower.serving().is_ok_and(|state| state.height() >= 4)).await;
+    (follower, upstream)
+}
+
 #[test]
 fn refused_transactions_hold_up_no_later_ones_and_are_offered_again() {
     simulate_from(genesis_of(400, 600_000_000, 1_000_000), Protocol::newest(), 4, 1, async |cluster| {
-        let upstream = Arc::new(Refusing { node: cluster.node(0), refused: Mutex::default() });
-        let host = cluster.sim.machine().boot();
-        let follower = Node::new(host.clone(), cluster.genesis.clone(), None, Folders::default().storage());
-        let (running, role) = (follower.clone(), Role::Follower(vec![upstream.clone()]));
-        host.spawn("node", async move { drop(running.run(role).await) });
-        cluster.until("served", || follower.serving().is_ok_and(|state| state.height() >= 4)).await;
+        let (follower, upstream) = follow(cluster).await;
 
         // They fill several of the relay's batches, and all of the first are refused.
         let (expires, call) = (cluster.height(0).unwrap() + 50, transfer("a0", "a1", 1).to_string());
@@ -61,5 +67,24 @@ fn refused_transactions_hold_up_no_later_ones_and_are_offered_again() {
         assert_eq!(ids.iter().filter(|id| has_run(id)).count(), 80);
         upstream.refused.lock().clear();
         cluster.until("all have run", || ids.iter().all(has_run)).await;
+    });
+}
+
+/// In a lasting overload, the upstream node never has room for it.
+#[test]
+#[should_panic(expected = "known issue: lasting-overload-expires-accepted")]
+fn known_issue_a_follower_accepts_nothing_that_its_upstream_node_keeps_refusing() {
+    simulate(1, async |cluster| {
+        let (follower, upstream) = follow(cluster).await;
+        let expires = cluster.height(0).unwrap() + 30;
+        let sent = vec![cluster.sign(expires, transfer("a0", "a1", 1))];
+        *upstream.refused.lock() = sent.clone();
+        let verdict = follower.submit(sent).await.remove(0);
+        cluster.reach(expires + 3, &[0]).await;
+        let status = verdict.map(|id| follower.transaction(&id));
+        assert!(
+            status != Ok(Ok(TransactionStatus::Expired)),
+            "known issue: lasting-overload-expires-accepted"
+        );
     });
 }
