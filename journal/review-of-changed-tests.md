@@ -43,6 +43,7 @@ Every tightened test passes with no change to the product.
 | Tests on real nodes allow `capacity` | As strict, since that check is new. A run with under half checked still fails |
 | A damaged archive; founders made from copied keys; a field that may have been set to its wrong value | Each demands the safer result: going on without the archive, a wait, and a refusal |
 | A stale recovery's taker; corrections under a hold; views with witnesses; pins of protocol 3; saved proofs | As strict, or stricter |
+| Two cases in `silence.txt` demanded the full pace after 32 silent blocks | They pinned blocks of 11 to 16 times the budget. They now demand the budget, and one the full pace after the return: [long-absence](long-absence.md) |
 
 ## Changed before 0.5.0
 
