@@ -101,6 +101,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [cancelled-change-reported-decided.md](cancelled-change-reported-decided.md) | A cancelled change was reported as decided |
 | [catching-up-node-false-success.md](catching-up-node-false-success.md) | A hold through a node that was catching up reported success and held nothing |
 | [cleaner-falls-behind.md](cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
+| [correction-behind-a-lift.md](correction-behind-a-lift.md) | A correction was authorized just behind a lift, and overwrote a record |
 | [cut-in-short-cut-erases-history.md](cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
 | [damaged-home-stops-deploy.md](damaged-home-stops-deploy.md) | One damaged home stopped `deploy up --genesis` for its whole machine |
 | [dead-newcomer-counts-as-ready.md](dead-newcomer-counts-as-ready.md) | A newcomer that had died still counted as ready |
@@ -210,6 +211,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [ready-ignores-memory-limit.md](ready-ignores-memory-limit.md) | `node ready` did not see a container's memory limit |
 | [ready-strict-after-restart.md](ready-strict-after-restart.md) | `node ready` failed a node for one late block after a restart |
 | [recovery-past-roster-change.md](recovery-past-roster-change.md) | A recovery dropped the next roster's blocks, and said that nothing was lost |
+| [refused-call-runs.md](refused-call-runs.md) | An operators' call ran, and was recorded as refused |
 | [refused-recovery-halts-all.md](refused-recovery-halts-all.md) | A refused recovery halted every validator |
 | [rehearse-counts-non-members.md](rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
 | [rehearse-ignores-error-text.md](rehearse-ignores-error-text.md) | `rehearse` passed a module that changes an error's text |

@@ -424,6 +424,10 @@ def test_a_correction_runs_only_under_the_hold_of_its_snapshot(tmp_path, protoco
         net.run("upgrade", "lift", ALL)
         net.run("correction", "propose", "held", "--without-hold", ALL)
         assert correction("send", "held").returncode == 3
+        net.run("upgrade", "hold", ALL)
+        ended = correction("send", "held")
+        assert ended.returncode == 3 and "have been able to run" in ended.stderr, ended.stderr
+        assert net.chain()["correction"]["next"] == 0
 
         def has_finished(view):
             view["correction"]["next"] = view["correction"]["terms"]["calls"]

@@ -177,8 +177,9 @@ impl CorrectionFile {
         // The calls that the chain would accept now and that have not run, each with the height at which it was
         // last sent, and to which node.
         let mut window = BTreeMap::<u64, (Message, Option<(Height, String)>)>::new();
+        let since = self.seen.filter(|_| needs_hold).map_or(u64::MAX, |seen| seen.decisions);
         let first = |chain: &Governance| self.finding(chain, None, needs_hold);
-        let (mut read, mut correcting) = (0, pursue(nodes, u64::MAX, first, async |_, _| Ok(())).await?);
+        let (mut read, mut correcting) = (0, pursue(nodes, since, first, async |_, _| Ok(())).await?);
         loop {
             show(&correcting);
             if correcting.is_finished() {
@@ -213,27 +214,37 @@ impl CorrectionFile {
                 Ok(())
             };
             correcting =
-                pursue(&nodes.renewed(), u64::MAX, |chain| self.finding(chain, Some(done), needs_hold), send)
+                pursue(&nodes.renewed(), since, |chain| self.finding(chain, Some(done), needs_hold), send)
                     .await?;
         }
     }
 
     /// Whether more calls than `done` have run.
     fn finding(&self, chain: &Governance, done: Option<u64>, needs_hold: bool) -> Finding<Correcting> {
-        let is_exposed = needs_hold && !chain.held_calls.as_ref().is_some_and(|held| held.all);
-        match self.standing(chain) {
-            // A leader of 0.5.0 lets the hold be lifted.
-            Ok(now) if is_exposed && !now.is_finished() => Finding::ForNow(Err(
-                "not all calls are held, so the correction could overwrite what they write. Stop it, hold all calls, and \
-                 run `correction prepare` on a new snapshot. --without-hold takes that risk"
-                    .to_owned(),
-            )),
+        let is_safe = |now: &Correcting| match needs_hold && !now.is_finished() {
+            true => self.check_hold(chain),
+            false => Ok(()),
+        };
+        match self.standing(chain).and_then(|now| is_safe(&now).map(|()| now)) {
             Ok(now) if Some(now.done()) > done => Finding::Lasting(now),
             Ok(_) => {
                 Finding::Open("no further call has run; one may need an account that is parked".to_owned())
             }
             ruled_out => Finding::ForNow(ruled_out),
         }
+    }
+
+    /// Fails unless the hold of the file's snapshot still stands. The operators may have signed another file with this
+    /// root, or with `--without-hold`, and a leader of 0.5.0 lets the hold be lifted.
+    fn check_hold(&self, chain: &Governance) -> Result<(), String> {
+        if !chain.held_calls.as_ref().is_some_and(|held| held.all) {
+            return Err(
+                "not all calls are held, so the correction could overwrite what they write. Stop it, hold all calls, and \
+                 run `correction prepare` on a new snapshot. --without-hold takes that risk"
+                    .to_owned(),
+            );
+        }
+        Seen::check_held(self.seen, &chain.decisions)
     }
 
     /// How far this correction has come, or why it cannot go on.

@@ -11,7 +11,7 @@ use crate::{
 use stepwise_state::MAX_VALUE_BYTES;
 use stepwise_types::{
     encode,
-    governance::{Action, Approval, Message, Motion},
+    governance::{Action, Approval, Decision, Message, Motion},
     limits::MAX_ERROR_BYTES,
     reason::in_words,
 };
@@ -26,9 +26,20 @@ const REPORT_BYTES: usize = 40 + MAX_ERROR_BYTES;
 const SMALL_MOTION_BYTES: usize = 256;
 const SMALL_MOTIONS_ROOM: usize = 128 << 10;
 
-/// Whether a valid message is also harmless.
-pub(crate) fn caution(system: &System, message: &Message) -> Result<(), MessageError> {
-    let Message::Approval(approval) = message else { return Ok(()) };
+/// Whether a valid message is also harmless. `decision` gives each decision that `system` has counted.
+pub(crate) fn caution(
+    system: &System,
+    decision: impl Fn(u64) -> Result<Option<Decision>, Fault>,
+    message: &Message,
+) -> Result<Result<(), MessageError>, Fault> {
+    let Message::Approval(approval) = message else { return Ok(Ok(())) };
+    match check_harm(system, approval) {
+        Ok(()) => check_outdated(system, decision, &approval.motion),
+        refusal => Ok(refusal),
+    }
+}
+
+fn check_harm(system: &System, approval: &Approval) -> Result<(), MessageError> {
     if approval.motion.action == Action::Cancel {
         check_cancellation(system, &approval.motion)?;
     }
@@ -36,6 +47,26 @@ pub(crate) fn caution(system: &System, message: &Message) -> Result<(), MessageE
         system.spares_correction(&approval.motion.action).map_err(|reason| Invalid(in_words(reason)))?;
     }
     if system.rules().bounds_open_motions { Ok(()) } else { check_room(system, approval) }
+}
+
+/// An old removal must not undo a newer addition, nor a correction follow calls that it does not know. Only the
+/// decisions tell of those that an older protocol made.
+fn check_outdated(
+    system: &System,
+    decision: impl Fn(u64) -> Result<Option<Decision>, Fault>,
+    motion: &Motion,
+) -> Result<Result<(), MessageError>, Fault> {
+    let deed = match motion.action {
+        Action::RemoveMembers(_) => "added one of its members",
+        Action::Correct(_) => "let calls run",
+        _ => return Ok(Ok(())),
+    };
+    for number in motion.sequence..system.ballots.sequence {
+        if decision(number)?.is_some_and(|it| it.motion.action.outdates(&motion.action)) {
+            return Ok(Err(Stale(format!("decision {number} has {deed} since"))));
+        }
+    }
+    Ok(Ok(()))
 }
 
 /// A cancellation without a target must leave no doubt which change its signers meant.
@@ -84,22 +115,17 @@ fn check_room(system: &System, approval: &Approval) -> Result<(), MessageError> 
 }
 
 impl State {
-    /// An old removal must not undo a newer addition, nor a correction follow calls that it does not know. Only the
-    /// decisions tell of those that an older protocol made. Nor may a mistyped key pass for removed.
-    pub(crate) fn check_admission(&self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
-        let Message::Approval(Approval { motion, .. }) = message else { return Ok(Ok(())) };
-        let (keys, deed) = match &motion.action {
-            Action::RemoveMembers(keys) => (&keys[..], "added one of its members"),
-            Action::Correct(_) => (&[][..], "let calls run"),
-            Action::Cancel => return Ok(check_leftover(self.system(), motion)),
-            _ => return Ok(Ok(())),
-        };
-        for number in motion.sequence..self.system().ballots.sequence {
-            if self.decision(number)?.is_some_and(|it| it.motion.action.outdates(&motion.action)) {
-                return Ok(Err(Stale(format!("decision {number} has {deed} since"))));
+    /// What only a pool refuses, since deciding it would change nothing: a leftover cancellation, and a mistyped key
+    /// that would pass for removed.
+    pub(crate) fn check_admission(&self, message: &Message) -> Result<(), MessageError> {
+        let Message::Approval(Approval { motion, .. }) = message else { return Ok(()) };
+        match &motion.action {
+            Action::Cancel => check_leftover(self.system(), motion),
+            Action::RemoveMembers(keys) => {
+                let stranger = keys.iter().find(|key| self.members().binary_search(key).is_err());
+                stranger.map_or(Ok(()), |key| Err(Invalid(format!("{key} is not a member"))))
             }
+            _ => Ok(()),
         }
-        let stranger = keys.iter().find(|key| self.members().binary_search(key).is_err());
-        Ok(stranger.map_or(Ok(()), |key| Err(Invalid(format!("{key} is not a member")))))
     }
 }

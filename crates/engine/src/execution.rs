@@ -177,7 +177,8 @@ impl<'a> Execution<'a> {
     pub fn accepted(&mut self, messages: impl IntoIterator<Item = Message>) -> Result<Vec<Message>, Fault> {
         let mut accepted = Vec::new();
         for message in messages {
-            if caution(&self.system, &message).is_ok() && self.message(&message)?.is_ok() {
+            let decision = |number| self.changes.decision_over(self.parent.tree(), number);
+            if caution(&self.system, decision, &message)?.is_ok() && self.message(&message)?.is_ok() {
                 accepted.push(message);
             }
         }

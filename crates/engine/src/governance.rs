@@ -68,14 +68,16 @@ impl Governance<'_> {
         })
     }
 
-    /// The operators' call that `message` would pass. The caller runs it before [`Self::apply`].
+    /// The operators' call that `message` would pass, unless its decision would refuse it. The caller runs it before
+    /// [`Self::apply`], which cannot take it back.
     pub fn call<'m>(&self, system: &System, message: &'m Message) -> Option<&'m str> {
         if let Message::Correction(proven) = message {
             return Some(&proven.call);
         }
         let Message::Approval(approval) = message else { return None };
         let Action::Call(call) = &approval.motion.action else { return None };
-        system.ballots.would_decide(approval, system.epoch.operators.len()).then_some(call)
+        let decides = system.ballots.would_decide(approval, system.epoch.operators.len());
+        (decides && guard(system, &approval.motion.action).is_ok()).then_some(call)
     }
 
     /// Applies a message. `call_failure` says why its call failed, if it had one that did.
@@ -157,9 +159,7 @@ impl Governance<'_> {
         motion: &Motion,
         number: u64,
     ) -> Result<(), String> {
-        if system.rules().guards_corrections {
-            system.spares_correction(&motion.action)?;
-        }
+        guard(system, &motion.action)?;
         match &motion.action {
             Action::Upgrade(upgrade) => system.pending = Some(self.authorize(system, upgrade, number)?),
             Action::Protocol(ProtocolChange { protocol, height, .. }) => {
@@ -206,6 +206,7 @@ impl Governance<'_> {
                 keys.iter().for_each(|key| changes.member(key, true));
             }
             Action::RemoveMembers(keys) => keys.iter().for_each(|key| changes.member(key, false)),
+            // It has run already, so only `guard` may refuse it.
             Action::Call(_) => {}
         }
         Ok(())
@@ -267,6 +268,11 @@ impl Governance<'_> {
         }
         Ok(())
     }
+}
+
+/// The refusals that come before any effect of a decided action.
+fn guard(system: &System, action: &Action) -> Result<(), String> {
+    if system.rules().guards_corrections { system.spares_correction(action) } else { Ok(()) }
 }
 
 fn can_be_member(system: &System, key: &PublicKey) -> bool {

@@ -92,7 +92,15 @@ impl Changes {
     }
 
     pub fn decision(&mut self, decision: &Decision) {
-        self.0.insert([DECISION, &decision.number.to_be_bytes()].concat(), Some(encode(decision)));
+        self.0.insert(decision_key(decision.number), Some(encode(decision)));
+    }
+
+    /// A decision, as `tree` will have it after these changes.
+    pub fn decision_over(&self, tree: &Tree, number: u64) -> Result<Option<Decision>, Fault> {
+        match self.0.get(&decision_key(number)) {
+            Some(Some(bytes)) => Ok(Some(readable(decode(bytes)?, number))),
+            _ => decision(tree, number),
+        }
     }
 
     /// Lists the ledger item with this key as parked, or takes it off the list.
@@ -172,8 +180,15 @@ pub(crate) fn members(tree: &Tree) -> Result<Arc<[PublicKey]>, Fault> {
 
 /// A decision, with its refusal in words.
 pub(crate) fn decision(tree: &Tree, number: u64) -> Result<Option<Decision>, Fault> {
-    let stored: Option<Decision> = record(tree, &[DECISION, &number.to_be_bytes()].concat())?;
-    Ok(stored.map(|decision| Decision { number, refusal: decision.refusal.map(in_words), ..decision }))
+    Ok(record(tree, &decision_key(number))?.map(|stored| readable(stored, number)))
+}
+
+fn decision_key(number: u64) -> Vec<u8> {
+    [DECISION, &number.to_be_bytes()].concat()
+}
+
+fn readable(stored: Decision, number: u64) -> Decision {
+    Decision { number, refusal: stored.refusal.map(in_words), ..stored }
 }
 
 /// Every decision in order, without its number.

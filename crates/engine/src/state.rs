@@ -301,10 +301,11 @@ impl State {
         let conversion = self.conversion()?;
         let checked =
             self.next_governance().check(&self.system, &self.stored(conversion.as_ref()), message)?;
-        match checked.and_then(|_| crate::caution::caution(&self.system, message)) {
-            Ok(()) => self.check_admission(message),
-            refusal => Ok(refusal),
+        if let Err(refusal) = checked {
+            return Ok(Err(refusal));
         }
+        let harmless = crate::caution::caution(&self.system, |number| self.decision(number), message)?;
+        Ok(harmless.and_then(|()| self.check_admission(message)))
     }
 
     /// Has the runtime answer a request, from the fully converted state.

@@ -161,9 +161,7 @@ fn an_old_removal_never_undoes_a_newer_addition_of_its_member() {
         authorize(&mut chain, Action::AddMembers(one));
         assert!(matches!(refusal(&chain, &approvals(&old, 0..1)[0]), MessageError::Stale(_)));
         assert_eq!(chain.state.check_message(&approvals(&unrelated, 0..1)[0]).unwrap(), Ok(()));
-        if version == 3 {
-            assert_eq!(chain.govern(approvals(&old, 0..4)), 0);
-        }
+        assert_eq!(chain.govern(approvals(&old, 0..4)), 0);
     }
 }
 

@@ -11,6 +11,7 @@ mod migration;
 mod motions;
 mod parallel;
 mod proof;
+mod races;
 mod repair;
 mod staging;
 mod upgrade;
