@@ -197,7 +197,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [one-slow-clock-holds-stamps-back.md](one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
 | [one-upstream-erases-follower.md](one-upstream-erases-follower.md) | One upstream's word made a follower erase its state and history |
 | [open-motions-halt.md](open-motions-halt.md) | Open motions outgrew the system record |
-| [outage-in-fold.md](outage-in-fold.md) | After an outage, a quarter of the payments never got in |
+| [outage-in-fold.md](outage-in-fold.md) | After an outage, a quarter of the payments never got in (open in part) |
 | [pending-on-a-node-that-never-took-it.md](pending-on-a-node-that-never-took-it.md) | A node said `pending` of a call that it never took |
 | [program-needs-the-builders-processor.md](program-needs-the-builders-processor.md) | The program needed its builder's processor |
 | [protocol-approval-after-rollback.md](protocol-approval-after-rollback.md) | One approval stopped a validator that had just gone back to 0.4.0 |

@@ -38,3 +38,8 @@ Ten more known seeds keep the budget. Two seeds **still fail**, though any chang
 |---|---|
 | 500340, `budget` | Block H of a plain migration took one step, 738 ms of 666, on a half-speed validator that a partition had left no time to stage it |
 | 202046, `progress` | Two migrations with a repair, a liar and the dearest steps were not finished 300 s after healing. Most blocks took one step. How much of that is this fix's cost was not traced |
+
+Both were traced later. 500340 is [one very dear step](dear-step.md), and passes now only because it has shifted.
+
+202046 still fails. From healing to the limit, every block of its two migrations took one step. Its liar is behind or reports nothing that fits, so it looks like an honest validator at half speed with nothing staged.
+Two of that seed's steps can take such a machine 87% of its budget at their usual weight, and a step may weigh two. So the pace allows one, and the 150 blocks of the limit are too few. The `pace` checker passes. No way was found to meet both `budget` and `progress` there, and the limit was left as it is.

@@ -270,6 +270,18 @@ fn behind_a_backlog_blocks_hold_the_traffic_that_they_carried_before() {
     check(&blocks(30 * 34_000));
 }
 
+/// What those blocks lack adds to the outage, and the oldest payments then run out of time.
+#[test]
+#[should_panic(expected = "known issue: outage-in-fold")]
+fn known_issue_soon_after_an_outage_blocks_hold_the_traffic_that_they_carried_before() {
+    let before = "machines 100 100 100 200 \n set all step_ms=10 \n warm 20 34000 \n warm 4 34000 \n expect calls=34000..";
+    check(before);
+    let after =
+        "restart-cold all \n leader 0 \n stall \n warm 3 1000000 \n run 6 1000000 \n expect calls=34000..";
+    let played = play(&format!("{before} \n {after}"));
+    assert!(!played.contains("BROKEN"), "known issue: outage-in-fold: {played}");
+}
+
 #[test]
 fn the_weight_kept_for_calls_follows_what_the_last_block_weighed() {
     let (mut pace, weight) = (Pace::new(&Params::for_devnet(3 * BUDGET, 2)), 18_000 * 300_000);
