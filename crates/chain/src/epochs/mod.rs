@@ -114,6 +114,15 @@ impl Epochs {
         lasting.map(|recovery| Cut { end: recovery.end(), recovery: recovery.hash() }).collect()
     }
 
+    /// The latest loss, if 0.5.0 signed it and an epoch has begun between it and `height`. That epoch's seals do not
+    /// tell it from one that was given up.
+    pub(crate) fn branchless_loss_below(&self, height: Height) -> Option<&Recovery> {
+        let loss =
+            self.tenures.iter().filter_map(|tenure| tenure.recovery()).rfind(|it| it.may_lose_payments)?;
+        let tenure = self.up_to(height).last()?;
+        (!loss.begins_branch() && tenure.epoch.number > loss.epoch && height > loss.end()).then_some(loss)
+    }
+
     /// All the evidence, oldest first.
     pub fn handovers(&self) -> impl Iterator<Item = &Handover> {
         self.tenures.iter().filter_map(|tenure| tenure.handover.as_ref())

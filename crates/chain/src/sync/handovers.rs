@@ -123,6 +123,7 @@ impl Peers {
                 Response::Handovers(handovers) => handovers,
                 other => return Err(Miss::of(other, 0)),
             };
+            self.check_shares_loss(peer, Height::MAX).await?;
             if shown.is_none()
                 && handovers.iter().any(|handover| handover.recovery().is_some())
                 && let Ok(Response::Tip(tip)) = self.ask(peer, Request::Tip).await
@@ -154,7 +155,7 @@ impl Peers {
         blocks: Vec<Sealed>,
         lie: &'static str,
     ) -> Attempt<()> {
-        let blocks = Arc::new(blocks);
+        let (blocks, known) = (Arc::new(blocks), self.epochs().term());
         let check = || {
             let blocks = blocks.clone();
             self.blocking(move |peers| {
@@ -162,7 +163,7 @@ impl Peers {
                 blocks.iter().all(|sealed| epochs.verify(&sealed.header, &sealed.seal))
             })
         };
-        let known = self.epochs().term();
+        self.check_shares_loss(peer, blocks.last().map_or(0, |sealed| sealed.header.height)).await?;
         if check().await {
             return Ok(());
         }

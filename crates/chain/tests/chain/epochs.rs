@@ -363,6 +363,30 @@ fn after_a_loss_only_the_recoverys_own_seal_ends_the_epoch() {
     );
 }
 
+#[test]
+fn after_a_loss_that_0_5_0_signed_nothing_is_fetched_from_a_peer_that_lacks_it() {
+    let ((_, old), live) = (after_changes(1), founded().run().unwrap());
+    blocks(&old, 10);
+    let mut signed = recovery(&live, &[]);
+    (signed.recovery.may_lose_payments, signed.recovery.occasion) = (true, None);
+    operators().iter().for_each(|key| signed.approve(key));
+    adopt(&live, signed).unwrap();
+    blocks(&live, 1);
+    approach_a_change(&live);
+    blocks(&live, 2);
+    let (ours, theirs) = (live.sealed().unwrap(), old.sealed().unwrap());
+    assert!(live.epochs().verify(&theirs.header, &theirs.seal));
+    simulate(0, async |host| {
+        let peers = peers(host, [honest(host, &old)]);
+        peers.attach(&live);
+        assert!(matches!(peers.tip(1).await, Err(Error::Retry(_))));
+        assert!(matches!(peers.headers(&ours.header).await, Err(Error::Retry(_))));
+        assert!(matches!(peers.sync(&live, &|_| {}).await, Err(Error::Retry(_))));
+        peers.set_sources(vec![honest(host, &live)]);
+        assert_eq!(peers.tip(1).await.unwrap().sealed, Some(ours));
+    });
+}
+
 fn snapshot_of(data: &Data) -> (TempDir, Snapshot) {
     let dir = TempDir::new().unwrap();
     let save = async |host: &Host| {

@@ -158,7 +158,11 @@ impl RollCall {
     /// A home that may be old signs nothing in a term that may be over. It would pass for one that has cast no vote in
     /// the next, while these validators cannot know how far that has got.
     fn permit(&mut self) -> Permit {
-        let permit = self.rules.permit(&self.situation());
+        let (situation, Shared { committee, origin, .. }) = (self.situation(), &*self.shared);
+        if committee.branch().is_some() && self.rules.drop_foreign_vote(situation.certified) {
+            origin.forget_from(committee);
+        }
+        let permit = self.rules.permit(&situation);
         let is_first = permit.from.is_some() && self.permit.from.is_none();
         if is_first && !self.rules.is_original() && self.may_have_ended() {
             Permit::default()

@@ -45,7 +45,7 @@ impl Origin {
         self.limit.lock().map_or(marked, |limit| limit.min(marked))
     }
 
-    /// Notes that the key has cast no vote in this term, whatever the machine remembers of one with its number.
+    /// Notes that a vote which the marks name, in a term with this number or a later one, is of another branch.
     pub fn forget_from(&self, committee: &Committee) {
         *self.limit.lock() = Some(committee.chain_view(0));
     }

@@ -96,8 +96,8 @@ pub struct Rules {
     muster: Muster,
     memory: Memory,
     replies: BTreeMap<usize, Reply>,
-    /// The highest view in which we are known to have voted for a block.
-    voted: u64,
+    /// The highest view in which the journal or a peer shows a vote of ours for a block.
+    shown: u64,
     /// The last view in which an earlier run may have voted, once that is known.
     through: Option<u64>,
     /// Whether the chain has stalled without us, so that the record has to be trusted.
@@ -120,7 +120,7 @@ impl Rules {
         provenance: Provenance,
         memory: Memory,
     ) -> Self {
-        let voted = memory.ballots.last().map_or(0, |ballot| ballot.view).max(memory.last_vote);
+        let shown = memory.ballots.last().map_or(0, |ballot| ballot.view);
         let provenance = match provenance {
             // A home of 0.4.0, whose backups look the same.
             Provenance::Unmarked if memory.complete_from.is_some() => Provenance::Aged,
@@ -135,7 +135,7 @@ impl Rules {
             may_be_founder: is_first_term && memory.complete_from.is_none(),
             memory,
             replies: BTreeMap::new(),
-            voted,
+            shown,
             through: None,
             resumed: false,
             given_up: None,
@@ -153,6 +153,23 @@ impl Rules {
         quorum(self.validators)
     }
 
+    /// The highest view in which we are known to have voted for a block.
+    fn voted(&self) -> u64 {
+        self.shown.max(self.memory.last_vote)
+    }
+
+    /// Forgets the vote that only the birthmarks name, if it cannot be of this term, and says whether it did. That takes
+    /// a quorum of others who are checked, and so could go on whether or not we hold back.
+    pub fn drop_foreign_vote(&mut self, certified: u64) -> bool {
+        let is_sure = |reply: &&Reply| reply.informed && reply.standing == Standing::Checked;
+        let is_foreign = self.memory.last_vote > self.shown.max(certified + MARGIN)
+            && self.replies.values().filter(is_sure).count() >= self.quorum();
+        if is_foreign {
+            self.memory.last_vote = 0;
+        }
+        is_foreign
+    }
+
     /// What the disk must say before the next permit is used.
     pub fn complete_from(&self) -> Option<u64> {
         self.memory.complete_from
@@ -164,7 +181,7 @@ impl Rules {
 
     /// Whether the chain has begun, and this validator cannot help it past its present view.
     pub fn has_lost_record(&self, certified: u64) -> bool {
-        (certified > 0 || self.voted > 0 || self.provenance == Provenance::Replacement)
+        (certified > 0 || self.voted() > 0 || self.provenance == Provenance::Replacement)
             && !self.has_record_of(certified + 1)
     }
 
@@ -212,7 +229,7 @@ impl Rules {
 
     /// Whether proof that we cast `ballot` would change anything.
     pub fn is_news(&self, ballot: &Ballot) -> bool {
-        ballot.view > self.voted || self.contradicts(ballot)
+        ballot.view > self.voted() || self.contradicts(ballot)
     }
 
     fn contradicts(&self, ballot: &Ballot) -> bool {
@@ -235,13 +252,13 @@ impl Rules {
                 self.through = None;
             }
         }
-        self.voted = self.voted.max(ballot.view);
+        self.shown = self.shown.max(ballot.view);
     }
 
     /// What may be signed now.
     pub fn permit(&mut self, situation: &Situation) -> Permit {
         let informed = self.replies.values().filter(|reply| reply.informed).count();
-        let bound = (situation.certified + MARGIN).max(self.voted);
+        let bound = (situation.certified + MARGIN).max(self.voted());
         let is_new = bound == MARGIN;
         let limit = if is_new && self.may_be_founder { FOUNDING_WAIT } else { self.waits.muster };
         self.muster.set_sound(self.is_original() && !self.has_lost_record(situation.certified));
@@ -266,7 +283,7 @@ impl Rules {
         if informed >= self.quorum() || founding || self.resumed {
             self.through.get_or_insert(bound);
         }
-        let Some(through) = self.through.map(|through| through.max(self.voted)) else {
+        let Some(through) = self.through.map(|through| through.max(self.voted())) else {
             return Permit::default();
         };
         let complete_from = *self.memory.complete_from.get_or_insert(through + 1);
@@ -338,6 +355,18 @@ mod tests {
         rules.reply(5, INFORMED);
         assert_eq!(rules.permit(&AT_TIP), Permit { from: Some(23), nullify: None });
         assert_eq!(rules.permit(&Situation { view: 31, certified: 30, ..AT_TIP }).from, Some(23));
+    }
+
+    #[test]
+    fn only_a_checked_quorum_shows_that_a_remembered_vote_is_of_another_branch() {
+        let memory = Memory { last_vote: 500, ..Memory::default() };
+        let mut rules = Rules::new(7, false, WAITS, Provenance::Copy, memory);
+        (0..4).for_each(|peer| rules.reply(peer, INFORMED));
+        rules.reply(4, Reply { standing: Standing::Restarted, ..INFORMED });
+        assert!(!rules.drop_foreign_vote(20));
+        rules.reply(4, INFORMED);
+        assert!(!rules.drop_foreign_vote(498) && rules.drop_foreign_vote(20));
+        assert_eq!(rules.permit(&AT_TIP).from, Some(23));
     }
 
     #[test]

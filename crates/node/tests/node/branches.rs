@@ -1,10 +1,10 @@
 //! Operators accept a loss, and a home of the branch that they gave up is started later.
 
 use crate::{
-    cluster::{BLOCK_TIME, Cluster, Folders, Marks, simulate_on},
+    cluster::{BLOCK_TIME, Cluster, Folders, Marks, operators, simulate_on},
     operators::Backup,
 };
-use stepwise_consensus::{Birthmarks, Provenance};
+use stepwise_consensus::{Birthmarks, Provenance, Recovery};
 use stepwise_node::recorded_halt;
 use stepwise_types::{Protocol, limits::EXPIRY_WINDOW};
 
@@ -29,8 +29,15 @@ fn each_way(story: impl AsyncFn(&mut Cluster, &[Backup], u64)) {
     }
 }
 
-/// The homes of `running` are lost, and the founders go on from their backups. Each machine remembers its last vote.
+/// The homes of `running` are lost, and the founders go on from their backups.
 async fn go_back(cluster: &mut Cluster, running: &[usize], backups: &[Backup]) {
+    lose(cluster, running, backups).await;
+    cluster.start_all(FOUNDERS).await;
+    recover(cluster, FOUNDERS, |_| ()).await;
+}
+
+/// Each machine remembers its last vote.
+async fn lose(cluster: &mut Cluster, running: &[usize], backups: &[Backup]) {
     cluster.crash_all(running).await;
     for &index in running {
         let last_vote = cluster.sites[index].marks.as_ref().unwrap().last_vote();
@@ -41,17 +48,17 @@ async fn go_back(cluster: &mut Cluster, running: &[usize], backups: &[Backup]) {
         cluster.sites[index].marks = Some(Marks::new(Provenance::Copy, last_vote));
     }
     cluster.accepted.clear();
-    cluster.start_all(FOUNDERS).await;
-    recover(cluster).await;
 }
 
-async fn recover(cluster: &Cluster) {
-    let file = cluster.draft(FOUNDERS).await;
+async fn recover(cluster: &Cluster, nodes: &[usize], amend: impl Fn(&mut Recovery)) {
+    let mut file = cluster.draft(nodes).await;
     assert!(file.loss().is_some());
-    for &index in FOUNDERS {
+    amend(&mut file.signed.recovery);
+    operators().iter().for_each(|key| file.approve(key));
+    for &index in nodes {
         cluster.node(index).recover(file.clone()).await.unwrap();
     }
-    cluster.all_vote(FOUNDERS).await;
+    cluster.all_vote(nodes).await;
 }
 
 /// An old home takes a validator's place. The others pause, in which they ask it for blocks and terms, and go on.
@@ -68,7 +75,8 @@ async fn outlive(cluster: &mut Cluster, (index, old): (usize, &Backup), others: 
     cluster.pass(10 * BLOCK_TIME).await;
     cluster.start(others[1]).await;
     cluster.pass(20 * BLOCK_TIME).await;
-    assert!(others.iter().all(|&index| recorded_halt(&cluster.sites[index].folders.home).is_none()));
+    let is_well = |&index: &usize| cluster.height(index).is_some();
+    assert!(others.iter().all(is_well), "an old home stopped the chain");
     cluster.settle(others).await;
     assert_eq!((cluster.height(index), cluster.held(index)), (None, held.header.height));
 
@@ -84,8 +92,7 @@ async fn outlive(cluster: &mut Cluster, (index, old): (usize, &Backup), others: 
     assert_eq!(cluster.balance(follower, "a1").await, cluster.balance(0, "a1").await);
 }
 
-#[test]
-fn an_epoch_that_was_given_up_does_not_replace_the_one_with_its_number() {
+fn pass_a_given_up_change_again(amend: impl Fn(&mut Recovery)) {
     each_way(async |cluster, backups, length| {
         let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
         cluster.mark(&new).await;
@@ -94,11 +101,38 @@ fn an_epoch_that_was_given_up_does_not_replace_the_one_with_its_number() {
         cluster.crash(4).await;
         let old = cluster.back_up(4);
         cluster.start(4).await;
-        go_back(cluster, all, backups).await;
+        lose(cluster, all, backups).await;
+        cluster.start_all(FOUNDERS).await;
+        recover(cluster, FOUNDERS, &amend).await;
         cluster.sites[4].marks = Some(Marks::new(Provenance::Replacement, 0));
         cluster.start(4).await;
         cluster.change(all, &new, &[]).await;
         outlive(cluster, (4, &old), FOUNDERS).await;
+    });
+}
+
+#[test]
+fn an_epoch_that_was_given_up_does_not_replace_the_one_with_its_number() {
+    pass_a_given_up_change_again(|_| ());
+}
+
+#[test]
+#[should_panic(expected = "an old home stopped the chain")]
+fn known_issue_an_epoch_that_0_5_0_gave_up_is_still_heard_by_consensus() {
+    pass_a_given_up_change_again(|recovery| recovery.occasion = None);
+}
+
+#[test]
+fn a_validator_that_missed_the_second_recovery_is_not_held_back_by_its_votes_after_the_first() {
+    each_way(async |cluster, backups, length| {
+        go_back(cluster, FOUNDERS, backups).await;
+        cluster.grow(length.min(60)).await;
+        lose(cluster, FOUNDERS, backups).await;
+        cluster.start_all(&[0, 1, 2]).await;
+        recover(cluster, &[0, 1, 2], |_| ()).await;
+        cluster.start(3).await;
+        cluster.pass(20 * BLOCK_TIME).await;
+        assert!(cluster.node(3).health().voting);
     });
 }
 
@@ -112,7 +146,7 @@ fn the_same_backups_recovered_twice_give_two_branches() {
                 cluster.crash_all(FOUNDERS).await;
                 (0..3).for_each(|index| cluster.remake(index, FOUNDERS));
                 cluster.start_all(FOUNDERS).await;
-                recover(cluster).await;
+                recover(cluster, FOUNDERS, |_| ()).await;
             }
             cluster.crash(3).await;
             let old = cluster.back_up(3);
