@@ -188,6 +188,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [move-with-slow-clock.md](move-with-slow-clock.md) | A second move, to a machine whose clock was behind, was ignored |
 | [moved-newcomer-unknown-to-latecomer.md](moved-newcomer-unknown-to-latecomer.md) | A move was dropped by a validator that did not know the mover yet |
 | [moved-validators-cannot-meet.md](moved-validators-cannot-meet.md) | Validators that had moved could not meet after a restart |
+| [new-home-shut-out.md](new-home-shut-out.md) | A machine's memory of a given-up term kept its new home from voting |
 | [no-birth-time-backup-forks.md](no-birth-time-backup-forks.md) | Without creation times, a backup passed as an original |
 | [no-failover-after-proxy-4xx.md](no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
 | [old-history-damage-wipes-node.md](old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
@@ -259,6 +260,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [status-passes-gutted-archive.md](status-passes-gutted-archive.md) | `snapshot status` passed an archive that had lost its blocks |
 | [stored-moves-override-peers.md](stored-moves-override-peers.md) | A stored announcement overrode a corrected `[peers]` for ever |
 | [successor-drops-decisions.md](successor-drops-decisions.md) | A successor chain dropped the operators' holds without a word |
+| [successor-from-given-up-branch.md](successor-from-given-up-branch.md) | A successor was founded on a branch that a recovery gave up |
 | [sudden-overload-expires-accepted.md](sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [sync-keeps-old-state-open.md](sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
 | [transfer-between-large-accounts-is-overtaken.md](transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |

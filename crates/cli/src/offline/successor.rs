@@ -11,10 +11,10 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use stepwise_chain::{Disks, Request, Response, Sealed, Snapshot};
+use stepwise_chain::{Disks, Epochs, Handover, Request, Response, Sealed, Snapshot};
 use stepwise_client::Client;
-use stepwise_consensus::{Ending, Loss, Testimony};
-use stepwise_types::{Block, Hash, Header, Height, Outcome};
+use stepwise_consensus::{Cut, Ending, Loss, Testimony};
+use stepwise_types::{Block, Genesis, Hash, Header, Height, Outcome};
 
 /// The file in the new folder with the outcomes of the blocks that were run on the snapshot.
 const KEPT_RESULTS: &str = "kept-results.json";
@@ -56,6 +56,8 @@ struct Witness {
     /// The highest height that it knows to be final.
     known: Height,
     sealed: Option<Sealed>,
+    /// Where its recoveries may have given up blocks, if it can say.
+    cuts: Option<Vec<Cut>>,
     /// The word of one that runs.
     testimony: Option<Testimony>,
     /// Why it may hold a final block above those heights.
@@ -84,8 +86,9 @@ impl FromSnapshot {
         let running = self.nodes.iter().map(|client| runtime.block_on(Witness::running(client, chain_id)));
         let stopped = self.homes.iter().map(|home| Witness::stopped(home, chain_id));
         let witnesses = running.chain(stopped).collect::<Result<Vec<_>>>()?;
+        let cuts = cuts_of(snapshot.genesis(), snapshot.handovers())?;
         let End { kept, known_height, doubts } =
-            End::after(&header, &witnesses).map_err(|error| Exit::CheckFailed(error.to_string()))?;
+            End::after(&header, &cuts, &witnesses).map_err(|error| Exit::CheckFailed(error.to_string()))?;
         let mut results = Vec::new();
         for block in &kept {
             results.extend(snapshot.run(block)?.into_iter().map(|receipt| {
@@ -125,8 +128,16 @@ impl FromSnapshot {
 
 impl End {
     /// It fails if a better snapshot can be had, or may be once the nodes have settled.
-    fn after(header: &Header, witnesses: &[Witness]) -> Result<Self> {
+    fn after(header: &Header, cuts: &[Cut], witnesses: &[Witness]) -> Result<Self> {
         let height = header.height;
+        for Witness { name, held, cuts: own, .. } in witnesses {
+            let shared = height.min(*held);
+            ensure!(
+                own.as_ref().is_none_or(|own| Cut::last_below(own, shared) == Cut::last_below(cuts, shared)),
+                "{name} and the snapshot are on different branches, and a recovery gave up one of those. Save a \
+                 snapshot from a node of the branch that went on, and name only its nodes"
+            );
+        }
         if let Some(Witness { name, held, .. }) = witnesses.iter().max_by_key(|it| it.held) {
             ensure!(
                 *held <= height,
@@ -164,6 +175,11 @@ impl End {
     }
 }
 
+fn cuts_of(genesis: &Genesis, handovers: &[Handover]) -> Result<Vec<Cut>> {
+    // A genesis folder has no validators yet.
+    Ok(if handovers.is_empty() { Vec::new() } else { Epochs::new(genesis)?.extended(handovers)?.cuts() })
+}
+
 /// A follower has the folder too, but only a validator keeps folders of data in it.
 fn has_consensus_data(home: &Path) -> Result<bool> {
     let folder = home.join(stepwise_home::CONSENSUS_FOLDER);
@@ -186,7 +202,8 @@ impl Witness {
             };
             let witness = Self::new(client.url().to_owned(), testimony.last.height, sealed, None);
             let known = witness.known.max(testimony.known_height);
-            anyhow::Ok(Self { known, testimony: Some(testimony), ..witness })
+            let cuts = testimony.term.map(|_| testimony.cuts.clone());
+            anyhow::Ok(Self { known, cuts, testimony: Some(testimony), ..witness })
         };
         ask.await.with_context(|| {
             format!("cannot tell how far {} got; ask again, or name its --home instead", client.url())
@@ -194,7 +211,8 @@ impl Witness {
     }
 
     fn stopped(home: &Path, chain_id: Hash) -> Result<Self> {
-        let theirs = read_genesis(&home.join("genesis.json"))?.chain_id();
+        let genesis = read_genesis(&home.join("genesis.json"))?;
+        let theirs = genesis.chain_id();
         ensure!(theirs == chain_id, "{} is of chain {theirs}, not {chain_id}", home.display());
         let disks = Disks::existing(home);
         let (height, sealed) = (disks.last_height(), disks.reached()?);
@@ -205,12 +223,14 @@ impl Witness {
         );
         let doubt = "only a running node can read its consensus folder. Start it, and name it with --node";
         let doubt = has_consensus_data(home)?.then(|| doubt.to_owned());
-        Ok(Self::new(home.display().to_string(), height.unwrap_or(0), sealed, doubt))
+        // A home may be named for the very reason that it is too damaged to start.
+        let cuts = disks.handovers().ok().and_then(|handovers| cuts_of(&genesis, &handovers).ok());
+        Ok(Self { cuts, ..Self::new(home.display().to_string(), height.unwrap_or(0), sealed, doubt) })
     }
 
     fn new(name: String, held: Height, sealed: Option<Sealed>, doubt: Option<String>) -> Self {
         let known = held.max(sealed.as_ref().map_or(0, |sealed| sealed.header.height));
-        Self { name, held, known, sealed, testimony: None, doubt }
+        Self { name, held, known, sealed, cuts: None, testimony: None, doubt }
     }
 }
 
@@ -239,12 +259,26 @@ mod tests {
             }
             Witness { testimony: Some(word), ..Witness::new(index.to_string(), last.height, None, None) }
         };
-        let end = |second| End::after(&last, &[survivor(0, true, true), second]);
+        let end = |second| End::after(&last, &[], &[survivor(0, true, true), second]);
         let sure = end(survivor(1, true, true)).unwrap();
         assert_eq!((sure.kept.len(), sure.doubts), (1, Vec::new()));
         for second in [survivor(1, false, true), survivor(0, true, true)] {
             assert!(end(second).unwrap().doubts[0].starts_with("1 vote records are intact"));
         }
         assert!(end(survivor(1, true, false)).is_err());
+    }
+
+    #[test]
+    fn a_snapshot_of_another_branch_than_a_named_nodes_is_refused() {
+        let file = include_str!("../../../consensus/tests/network/recovery.json");
+        let header = serde_json::from_str::<RecoveryFile>(file).unwrap().signed.recovery.last;
+        let [cut, rival] = [1, 2].map(|name| Cut { end: 3, recovery: Hash([name; 32]) });
+        let agree = |snapshot: &[Cut], held, node: &[Cut]| {
+            let witness =
+                Witness { cuts: Some(node.to_vec()), ..Witness::new(String::new(), held, None, None) };
+            End::after(&header, snapshot, &[witness]).is_ok()
+        };
+        assert!(agree(&[cut], 5, &[cut]) && agree(&[cut], 3, &[]));
+        assert!(!agree(&[], 5, &[cut]) && !agree(&[rival], 5, &[cut]) && !agree(&[cut], 5, &[]));
     }
 }
