@@ -128,6 +128,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [gap-fills-disk.md](gap-fills-disk.md) | Blocks fetched beside a state could leave it no room |
 | [given-up-epoch.md](given-up-epoch.md) | An epoch that a recovery gave up replaced the chain |
 | [governance-believes-one-node.md](governance-believes-one-node.md) | Governance commands believed one node |
+| [half-led-home-never-halts.md](half-led-home-never-halts.md) | A new home that heard an old one first neither halted nor joined |
 | [half-speed-in-fold.md](half-speed-in-fold.md) | A validator at half speed overran block H |
 | [hold-misses-batch.md](hold-misses-batch.md) | A hold on transfers missed batches under older modules |
 | [hot-backup-passes-as-original.md](hot-backup-passes-as-original.md) | A backup of a running home passed as an original |

@@ -14,5 +14,5 @@ Found by a model that wrote none of the code, on real processes.
 ## Still open
 
 A loss that 0.5.0 signed began no branch, and the seals that followed it cannot be changed. So on such a chain a node asks each peer for that recovery before it takes a tip, a block or a state of a later epoch, at the cost of one more request.
-That keeps the state from being replaced. But consensus still hears the old home, whose certificates are valid, and the chain stops. To shut it out, a running term would have to change its messages on all validators at once.
+That keeps the state from being replaced. But consensus still hears the old home, whose certificates are valid, and the chain stops. On real processes every validator kept its state, but the chain had not resumed 25 s after a restart without the old home. To shut it out, a running term would have to change its messages on all validators at once.
 If 0.5.0 recovered the same backups twice, both recoveries are the same bytes, and nothing tells their terms apart. The next recovery that accepts a loss ends both cases.

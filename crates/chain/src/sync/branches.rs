@@ -23,9 +23,12 @@ struct Rival {
 impl Peers {
     /// Fails with [`Error::Conflict`] if the chain has gone on in a branch that can never have `last`, the node's last
     /// sealed block, or the terms that it leads to.
-    pub async fn check_branch(&self, last: Sealed) -> Result<()> {
+    pub async fn check_branch(&self, last: Option<Sealed>) -> Result<()> {
         let own = last.clone();
-        let ours = self.blocking(move |peers| peers.epochs().without_proposals(Some(&own))).await;
+        let ours = self.blocking(move |peers| peers.epochs().without_proposals(own.as_ref())).await;
+        // A new node may have learnt the terms of a branch before it got any seal.
+        let handed_over = || Some(ours.latest().handover.as_ref()?.last().clone());
+        let Some(last) = last.map(|sealed| sealed.header).or_else(handed_over) else { return Ok(()) };
         let peers = Vec::from_iter(self.everyone().into_iter().filter(|&peer| self.is_witness(peer)));
         // All nodes of a stalled chain ask this, so one peer is tried first.
         let choice = usize::from(u16::from_le_bytes(self.host().random())) % peers.len().max(1);
@@ -41,12 +44,7 @@ impl Peers {
             tracing::warn!("a peer is on another branch: a recovery gave up either its home or this one");
             return Ok(());
         }
-        Err(Error::Conflict {
-            height: last.header.height,
-            ours: last.header.hash(),
-            theirs: None,
-            evidence: tip.into(),
-        })
+        Err(Error::Conflict { height: last.height, ours: last.hash(), theirs: None, evidence: tip.into() })
     }
 
     /// Checks that a peer which shows a block at `height` has the chain's latest loss, if no seal can show that.

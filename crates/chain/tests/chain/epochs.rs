@@ -387,6 +387,22 @@ fn after_a_loss_that_0_5_0_signed_nothing_is_fetched_from_a_peer_that_lacks_it()
     });
 }
 
+#[test]
+fn a_node_that_has_only_the_terms_of_a_given_up_branch_finds_that_out() {
+    let ((_, old), live) = (after_changes(1), founded().run().unwrap());
+    let mut signed = recovery(&live, &[]);
+    signed.recovery.may_lose_payments = true;
+    operators().iter().for_each(|key| signed.approve(key));
+    adopt(&live, signed).unwrap();
+    blocks(&live, 2);
+    simulate(0, async |host| {
+        let peers = peers(host, [honest(host, &live)]);
+        assert_eq!(peers.check_branch(None).await, Ok(()));
+        peers.learn(&Vec::from_iter(old.epochs().handovers().cloned())).unwrap();
+        assert!(matches!(peers.check_branch(None).await, Err(Error::Conflict { theirs: None, .. })));
+    });
+}
+
 fn snapshot_of(data: &Data) -> (TempDir, Snapshot) {
     let dir = TempDir::new().unwrap();
     let save = async |host: &Host| {

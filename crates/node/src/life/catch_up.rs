@@ -150,9 +150,7 @@ impl Node {
             if self.condition.lock().height() == before {
                 self.hear_of_terms(peers).await?;
                 self.check_not_stranded(peers).await?;
-                if let Some(last) = data.sealed() {
-                    peers.check_branch(last).await?;
-                }
+                peers.check_branch(data.sealed()).await?;
             }
         }
     }
