@@ -30,6 +30,7 @@ release!(v0_2_0, "0.2.0", recorded_writes: 66);
 release!(v0_3_0, "0.3.0", recorded_writes: 66);
 release!(v0_4_0, "0.4.0", recorded_writes: 66);
 release!(v0_5_0, "0.5.0", recorded_writes: 66);
+release!(v0_6_0, "0.6.0", recorded_writes: 66);
 
 #[test]
 fn a_network_that_0_4_0_founded_takes_protocol_2_and_has_every_validator_replaced() {
