@@ -77,8 +77,7 @@ impl Node {
         peers.retain(|peer| {
             *peer != own && (!has_seat || !present.has_validator(peer) || heard.contains(peer))
         });
-        let ask = async |&peer| Some((peer, self.links_of(exchange, peer, &peers).await?));
-        let answers = Answers::from_iter(join_all(peers.iter().map(ask)).await.into_iter().flatten());
+        let answers = self.answers(exchange, &peers).await;
 
         let voters = linked(&answers, present);
         if has_seat && voters.len() < quorum(present.validators.len()) {
@@ -87,6 +86,18 @@ impl Node {
         let lack = needing.iter().find_map(|epoch| self.coming_lack(&state, epoch, &answers));
         let spare = || "it has no seat yet, and a quorum of the next roster stays without it".to_owned();
         Staying { voters, may_stop: lack.is_none(), reason: lack.or_else(|| (!has_seat).then(spare)) }
+    }
+
+    /// How many of these validators stay. This one is not asked, and counts.
+    pub(crate) async fn count_staying(&self, mut among: BTreeSet<PublicKey>) -> usize {
+        let own = usize::from(self.identity.is_some_and(|own| among.remove(&own)));
+        let Some(exchange) = self.leave.exchange.get() else { return own };
+        own + self.answers(exchange, &among).await.len()
+    }
+
+    async fn answers(&self, exchange: &Arc<Exchange>, peers: &BTreeSet<PublicKey>) -> Answers {
+        let ask = async |&peer| Some((peer, self.links_of(exchange, peer, peers).await?));
+        join_all(peers.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Why too few of `epoch` would be left once the pending changes have taken effect.

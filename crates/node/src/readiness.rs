@@ -1,7 +1,7 @@
 //! Prepares for an authorized upgrade or protocol, and tells the chain whether this validator is ready.
 
 use crate::{MIN_FREE_BYTES, Node, leave::rosters, priority::in_background};
-use std::convert::Infallible;
+use std::{collections::BTreeSet, convert::Infallible};
 use stepwise_engine::{Pending, Scheduled, State};
 use stepwise_state::Range;
 use stepwise_types::{
@@ -19,8 +19,10 @@ impl Node {
             // The node holds the sender, so this never fails.
             let _ = heights.changed().await;
             let Some(state) = self.condition.lock().state.clone() else { continue };
-            if let (Some(identity), Some(change)) = (identity, state.system().protocols.pending()) {
-                let obstacle = self.protocol_obstacle(&state, change).or_else(|| self.leaving());
+            if let (Some(identity), Some(change)) = (identity, state.system().protocols.pending())
+                && !change.reports.is_ready(&identity.public())
+            {
+                let obstacle = self.protocol_obstacle(&state, change).await.or_else(|| self.leaving());
                 let report = Readiness::sign(&self.chain_id, identity, change.sequence, obstacle);
                 let _ = self.admit_message(&state, Message::Readiness(report), true);
             }
@@ -45,7 +47,7 @@ impl Node {
     }
 
     /// A leader on 0.5.0 takes the motion whoever lacks the protocol. It then lapses, unless it leaves those behind.
-    fn protocol_obstacle(&self, state: &State, change: &Scheduled<Protocol>) -> Option<String> {
+    async fn protocol_obstacle(&self, state: &State, change: &Scheduled<Protocol>) -> Option<String> {
         if let Err(lack) = change.to.rules() {
             return Some(lack.to_string());
         }
@@ -55,34 +57,51 @@ impl Node {
             return Some(has_not_said(first, change.to));
         }
         // The chain counts only the present validators' reports.
-        self.too_few_have(rosters(state).nth(1)?.as_ref(), change.to)
+        let next = rosters(state).nth(1)?;
+        self.too_few_have(&next, change.to).await
     }
 
     /// What keeps this node from a change of roster, for the sake of other changes. A newcomer has no say on an upgrade
     /// yet, and would have to carry it out.
-    pub(crate) fn roster_obstacle(&self, state: &State, next: &Epoch, has_seat: bool) -> Option<String> {
-        self.leaving().or_else(|| match has_seat {
-            true => self.lack_of_protocol(state, next),
-            false => self.lack_of_room(state, state.system().pending.as_ref()?),
-        })
+    pub(crate) async fn roster_obstacle(
+        &self,
+        state: &State,
+        next: &Epoch,
+        has_seat: bool,
+    ) -> Option<String> {
+        let lack = match has_seat {
+            true => self.lack_of_protocol(state, next).await,
+            false => state.system().pending.as_ref().and_then(|pending| self.lack_of_room(state, pending)),
+        };
+        self.leaving().or(lack)
     }
 
     /// Why the `next` epoch might not run the pending protocol, or else the one that the chain has changed to. A ready
     /// newcomer proves neither: it may have reported before that change.
-    fn lack_of_protocol(&self, state: &State, next: &Epoch) -> Option<String> {
+    async fn lack_of_protocol(&self, state: &State, next: &Epoch) -> Option<String> {
         let protocols = &state.system().protocols;
         let changed = (!protocols.earlier.is_empty()).then_some(protocols.current);
         let protocol = protocols.pending().map(|change| change.to).or(changed)?;
         let newcomer =
             self.lacking_among(next, protocol).into_iter().find(|key| !state.epoch().has_validator(key));
-        newcomer.map(|key| has_not_said(key, protocol)).or_else(|| self.too_few_have(next, protocol))
+        match newcomer {
+            Some(key) => Some(has_not_said(key, protocol)),
+            None => self.too_few_have(next, protocol).await,
+        }
     }
 
-    fn too_few_have(&self, next: &Epoch, protocol: Protocol) -> Option<String> {
-        let all = next.validators.len();
-        let (able, needed) = (all - self.lacking_among(next, protocol).len(), quorum(all));
+    /// If some are left behind, the others are asked. Neither change's reports show which of those have leave.
+    async fn too_few_have(&self, next: &Epoch, protocol: Protocol) -> Option<String> {
+        let lacking = self.lacking_among(next, protocol);
+        if lacking.is_empty() {
+            return None;
+        }
+        let all = BTreeSet::from_iter(next.validators.iter().map(|it| it.identity));
+        let (able, needed) = (self.count_staying(&all - &lacking).await, quorum(all.len()));
         (able < needed).then(|| {
-            format!("{able} of the next roster have said that they have {protocol}, and {needed} must")
+            format!(
+                "{able} of the next roster stay and have said that they have {protocol}, and {needed} must"
+            )
         })
     }
 

@@ -5,7 +5,7 @@ use crate::{Node, condition::stale_after, gossip::Exchange};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use stepwise_chain::{Epochs, Peers, Result};
 use stepwise_consensus::{Keys, Links, Network};
-use stepwise_engine::{Scheduled, State};
+use stepwise_engine::State;
 use stepwise_types::{
     Epoch, Height, PublicKey, encode,
     governance::{Message, Readiness},
@@ -115,7 +115,12 @@ impl Node {
                 let has_seat = epoch.has_validator(&keys.identity.public());
                 let may_report = level_since.is_some_and(|since| has_seat || since < state.height());
                 if let Some((sequence, next)) = change.zip(next).filter(|_| may_report) {
-                    let obstacle = obstacle.clone().or_else(|| self.roster_obstacle(&state, &next, has_seat));
+                    let obstacle = match &obstacle {
+                        None if is_awaited(&state, keys) => {
+                            self.roster_obstacle(&state, &next, has_seat).await
+                        }
+                        lasting => lasting.clone(),
+                    };
                     self.report_on_roster(
                         contacts.network,
                         keys,
@@ -184,16 +189,10 @@ impl Node {
         if obstacle.is_none() && next.has_validator(&identity) && heard + 1 < quorum(next.validators.len()) {
             return;
         }
-        // Under a protocol that never asks again, an early "ready" would outlive this node.
-        let is_early = |change: &Scheduled<_>| state.height() + ROLL_CALL_BLOCKS < change.deadline;
-        let system = state.system();
-        if obstacle.is_none()
-            && !system.rules().dates_readiness
-            && system.pending_roster().is_some_and(is_early)
-        {
+        if obstacle.is_none() && !is_awaited(state, keys) {
             return;
         }
-        let scope = system.report_scope(&self.chain_id, sequence, &identity);
+        let scope = state.system().report_scope(&self.chain_id, sequence, &identity);
         let report = Message::Readiness(Readiness::sign(&scope, &keys.identity, sequence, obstacle.clone()));
         if state.epoch().has_validator(&identity) {
             // The engine refuses a report that adds nothing to what is on chain.
@@ -207,6 +206,16 @@ impl Node {
             links.governance.broadcast(encode(&vec![report]).into());
         }
     }
+}
+
+/// Whether it is time for this node's "ready". Under a protocol that never asks again, an early one would outlive the
+/// node. An obstacle that may pass must wait too, since only a "ready" clears it.
+fn is_awaited(state: &State, keys: &Keys) -> bool {
+    let system = state.system();
+    system.pending_roster().is_some_and(|change| {
+        let is_early = state.height() + ROLL_CALL_BLOCKS < change.deadline && !system.rules().dates_readiness;
+        !is_early && !change.reports.is_ready(&keys.identity.public())
+    })
 }
 
 fn misnames(next: &Epoch, keys: &Keys) -> Option<String> {

@@ -3,7 +3,9 @@
 use crate::cluster::{BLOCK_TIME, Cluster, simulate, simulate_on, simulate_with};
 use futures::future::join_all;
 use std::time::Duration;
-use stepwise_types::{Protocol, api::LEAVE_SECONDS};
+use stepwise_types::{
+    Protocol, RosterChange, SecretKey, api::LEAVE_SECONDS, governance::Action, limits::ROLL_CALL_BLOCKS,
+};
 
 async fn may_stop(cluster: &Cluster, index: usize) -> bool {
     cluster.node(index).ask_leave().await.may_stop
@@ -141,6 +143,49 @@ fn a_validator_that_a_protocol_leaves_behind_is_not_counted_on() {
             assert!(!may_stop(cluster, 1).await && may_stop(cluster, 3).await != is_asked_first);
         });
     }
+}
+
+#[test]
+fn a_roster_and_a_protocol_that_leaves_one_behind_do_not_together_count_on_one_that_has_leave() {
+    for is_roster_first in [true, false] {
+        let old = Protocol::numbered(2).unwrap();
+        simulate_on(old, 7, 14, async |cluster| {
+            cluster.seem_older(&[5]).await;
+            cluster.all_vote(&[0, 1, 2, 3, 4, 5, 6]).await;
+            all_are_heard(cluster).await;
+            let mut last = cluster.held(0) + 24;
+            if is_roster_first {
+                last = cluster.schedule(0, &[], &[6]).await;
+            } else {
+                cluster.schedule_protocol(last + 1, true).await;
+            }
+            cluster.reach(cluster.held(0) + 3, &[0, 1]).await;
+            assert!(may_stop(cluster, 1).await);
+            if is_roster_first {
+                cluster.schedule_protocol(last + 1, true).await;
+            } else {
+                last = last.max(cluster.schedule(0, &[], &[6]).await);
+            }
+            cluster.reach(last + 2, &[0]).await;
+            let state = cluster.node(0).serving().unwrap();
+            let (epoch, protocol) = (state.epoch().number, state.system().protocols.current);
+            assert_eq!((epoch, protocol), if is_roster_first { (1, old) } else { (0, Protocol::newest()) });
+        });
+    }
+}
+
+#[test]
+fn under_protocol_2_leave_long_before_a_change_of_roster_is_not_held_against_it() {
+    simulate_on(Protocol::numbered(2).unwrap(), 4, 15, async |cluster| {
+        all_are_heard(cluster).await;
+        let add_operators = vec![SecretKey::from_seed([99; 32]).public()];
+        let height = cluster.held(0) + ROLL_CALL_BLOCKS + 20;
+        cluster.decide(Action::Roster(RosterChange { height, add_operators, ..Default::default() })).await;
+        assert!(may_stop(cluster, 1).await);
+        cluster.reach(cluster.held(0) + 6, &[0]).await;
+        let change = cluster.node(0).serving().unwrap().system().pending_roster().unwrap().clone();
+        assert_eq!(change.reports.values().flatten().next(), None);
+    });
 }
 
 #[test]
