@@ -107,11 +107,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [dead-newcomer-counts-as-ready.md](dead-newcomer-counts-as-ready.md) | A newcomer that had died still counted as ready |
 | [dear-step.md](dear-step.md) | One very dear step passes the budget if it is not staged (open in part) |
 | [deploy-starts-backups.md](deploy-starts-backups.md) | `deploy up` started backups in place of their homes |
+| [devnet-recover-races.md](devnet-recover-races.md) | `devnet recover` gave up while one node was a block behind |
 | [digest-stores-password.md](digest-stores-password.md) | A URL's password reached digests and messages |
 | [down-signals-other-namespace.md](down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
 | [draft-ignores-certificate.md](draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
 | [failed-writes-end-the-process.md](failed-writes-end-the-process.md) | Writes that failed for a few seconds ended the node's process |
 | [false-handover-crashes-follower.md](false-handover-crashes-follower.md) | A false handover aborted whoever checked it |
+| [false-not-ready.md](false-not-ready.md) | Under protocol 2 a healthy change of roster showed as failing |
 | [feed-skips-after-accepted-loss.md](feed-skips-after-accepted-loss.md) | After an accepted loss, the feed skipped later payments |
 | [feed-skips-on-successor.md](feed-skips-on-successor.md) | The feed skipped a successor chain's first blocks |
 | [feed-two-losses.md](feed-two-losses.md) | After two accepted losses, the feed named the wrong height |
@@ -134,6 +136,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [hot-backup-passes-as-original.md](hot-backup-passes-as-original.md) | A backup of a running home passed as an original |
 | [import-guesses-amounts.md](import-guesses-amounts.md) | `genesis import` read `1,000` as 1, and two stray quotes swallowed rows |
 | [import-padded-split-number.md](import-padded-split-number.md) | `genesis import` still read `1,000` as 1 after a space |
+| [interrupted-at-once.md](interrupted-at-once.md) | A command that was interrupted at once left its output folder |
 | [join-twice-never-starts.md](join-twice-never-starts.md) | Joining twice kept a new chain from starting |
 | [judge-passes-failed-run.md](judge-passes-failed-run.md) | `load --judge` passed the record of a run that had failed |
 | [judges-excuse-overruns.md](judges-excuse-overruns.md) | `load` and `chaos` passed runs that broke the budget or shut payments out |
@@ -166,6 +169,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [lasting-overload-expires-accepted.md](lasting-overload-expires-accepted.md) | In a lasting overload, accepted payments expired (open in part) |
 | [leading-zeros-run-out-of-gas.md](leading-zeros-run-out-of-gas.md) | An amount with 100,000 leading zeros was admitted, and failed with an unlisted error |
 | [leads-on-nodes.md](leads-on-nodes.md) | Leads on nodes that led to no change |
+| [leave-and-leave-behind.md](leave-and-leave-behind.md) | One leave to stop, a change of roster and `--leave-behind` together stopped the chain |
 | [leavers-hold-last-block.md](leavers-hold-last-block.md) | The next roster hung up on the only holders of an epoch's last blocks |
 | [left-behind-homes.md](left-behind-homes.md) | Homes that were left behind reverted a payment |
 | [load-blames-cancelled-roster.md](load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |

@@ -29,7 +29,7 @@ Letting in only the very oldest left the spare room to any age, and lost as many
 
 **What remains.** Where the slowest validator cannot run the traffic within its budget, payments are refused: the budget comes first. A payment that a killed node had accepted can then be among them.
 
-**The script then failed in five runs of five,** on a machine that was busy with other work. In three, blocks held less than the traffic of 2,000 calls, and 21,963 to 92,665 payments were never accepted. Up to 380 that had been accepted expired.
+**The script then failed in seven runs of seven,** on a machine that was busy with other work. In three of the first five, blocks held less than the traffic of 2,000 calls, and 21,963 to 92,665 payments were never accepted. Up to 380 that had been accepted expired.
 In the other two, blocks held 2,061 and 2,377, and 8,152 and 123 were never accepted. The stop lasts 34 block times, and clients give up after 40. In the run that was traced, the first ten blocks held under half of the traffic, which used up the rest.
 
 Those blocks are small because caches are cold, small blocks overstate what a call costs, and a leader that has just started does not stretch its blocks. The slow validator passed its budget in some of them even so, so larger ones were not tried.

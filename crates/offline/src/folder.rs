@@ -27,7 +27,8 @@ impl Folder {
     /// Takes a folder that is missing or empty.
     pub fn output(path: &Path) -> Result<Self, Error> {
         let failed = || Error::io(format!("cannot write to {}", path.display()));
-        let existed = path.exists();
+        // An interruption must wait until the folder is on the list.
+        let (mut unfinished, existed) = (UNFINISHED.lock(), path.exists());
         fs::create_dir_all(path).map_err(failed())?;
         if fs::read_dir(path).map_err(failed())?.next().is_some() {
             let cause = match path.join(MARKER).exists() {
@@ -37,16 +38,18 @@ impl Folder {
             return Err(Error::Refused(format!("{} {cause}", path.display())));
         }
         File::create_new(path.join(MARKER)).map_err(failed())?;
-        UNFINISHED.lock().insert(path.to_owned(), existed);
+        unfinished.insert(path.to_owned(), existed);
         Ok(Self(path.to_owned()))
     }
 
     /// Makes a new folder inside `parent`, and says where it is.
     pub fn scratch(parent: &Path, about_bytes: u64) -> Result<Self, Error> {
+        let mut unfinished = UNFINISHED.lock();
         let made = tempfile::Builder::new().prefix("stepwise-scratch-").tempdir_in(parent);
         let path =
             made.map_err(Error::io(format!("cannot make scratch space in {}", parent.display())))?.keep();
-        UNFINISHED.lock().insert(path.clone(), false);
+        unfinished.insert(path.clone(), false);
+        drop(unfinished);
         let (folder, size) = (Self(path), DecimalBytes(about_bytes));
         folder.require_space(about_bytes)?;
         note(format_args!(

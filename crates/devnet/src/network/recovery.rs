@@ -16,6 +16,9 @@ use stepwise_types::api::Condition;
 /// How long a node that already runs may take to answer.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
 
+/// A node that seemed settled may yet commit a block from its consensus storage, which outdates a draft.
+const DRAFTS: u32 = 5;
+
 impl Devnet {
     pub(super) fn key_backups(&self) -> PathBuf {
         self.dir.join("key-backups")
@@ -60,7 +63,12 @@ impl Devnet {
         let (clients, patience) = (self.clients()?, self.params.block_time() * 20);
         let draft = async || {
             let testimonies = try_join_all(clients.iter().map(Client::testimony)).await?;
-            anyhow::Ok(Ending::of(&testimonies)?.draft()?)
+            let ending = Ending::of(&testimonies)?;
+            ensure!(
+                testimonies.iter().all(|it| it.last == ending.highest.last),
+                "a node lacks the last block"
+            );
+            anyhow::Ok(ending.draft()?)
         };
         let heights = futures::future::join_all(clients.iter().map(Client::node)).await;
         let height = heights.iter().flatten().map(|node| node.applied_height).max();
@@ -73,10 +81,8 @@ impl Devnet {
             );
             if moves { Ok(()) } else { draft().await.map(drop) }
         };
-        started.await_each(&self.nodes, patience, has_settled).await?;
-
         let mut recovery = None;
-        if clients[0].node().await?.condition != Condition::Serving {
+        let mut sign_and_send = async || {
             let mut file = draft().await?;
             if let Some(loss) = file.loss().filter(|loss| loss.known_height > loss.end) {
                 bail!(
@@ -84,8 +90,20 @@ impl Devnet {
                 );
             }
             self.operator_keys()?.iter().for_each(|key| file.approve(key));
-            try_join_all(clients.iter().map(|client| client.recover(&file))).await?;
-            recovery = Some(file);
+            let file = &*recovery.insert(file);
+            try_join_all(clients.iter().map(|client| client.recover(file))).await?;
+            Ok(())
+        };
+        for attempt in 1..=DRAFTS {
+            started.await_each(&self.nodes, patience, &has_settled).await?;
+            if clients[0].node().await?.condition == Condition::Serving {
+                break;
+            }
+            match sign_and_send().await {
+                Ok(()) => break,
+                Err(error) if attempt == DRAFTS => return Err(error),
+                Err(_) => {}
+            }
         }
         let end = recovery.as_ref().map_or(0, |it| it.signed.recovery.end());
         let is_final_again = async |_, client: &Client| {
