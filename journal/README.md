@@ -179,6 +179,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [locked-change-blocks-cancel.md](locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
 | [long-absence.md](long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget (open in part) |
 | [long-polls-take-every-connection.md](long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
+| [loss-across-a-term.md](loss-across-a-term.md) | A loss cannot be accepted if the lost blocks hold a change of roster (open) |
 | [lost-staging.md](lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (open) |
 | [lying-leader-stops-old-release.md](lying-leader-stops-old-release.md) | A lying leader can stop validators on 0.4.0 |
 | [lying-leader.md](lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
@@ -197,6 +198,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [no-birth-time-backup-forks.md](no-birth-time-backup-forks.md) | Without creation times, a backup passed as an original |
 | [no-failover-after-proxy-4xx.md](no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
 | [old-history-damage-wipes-node.md](old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
+| [old-home-poisons-memory.md](old-home-poisons-memory.md) | Starting a given-up home cost the live home its vote record |
 | [old-newcomers.md](old-newcomers.md) | A change of protocol ignored the newcomers of a change of roster, and the chain stopped |
 | [old-recovery-releases-backups.md](old-recovery-releases-backups.md) | An old recovery let copied homes fork the chain |
 | [one-member-flood.md](one-member-flood.md) | One member's flood shut out the other busy members |
@@ -264,6 +266,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [stale-removal-blocks-removal.md](stale-removal-blocks-removal.md) | An outdated removal kept a member from being removed |
 | [status-passes-gutted-archive.md](status-passes-gutted-archive.md) | `snapshot status` passed an archive that had lost its blocks |
 | [stored-moves-override-peers.md](stored-moves-override-peers.md) | A stored announcement overrode a corrected `[peers]` for ever |
+| [successor-beside-restored-home.md](successor-beside-restored-home.md) | `genesis from-snapshot` took a given-up snapshot beside a restored home |
 | [successor-drops-decisions.md](successor-drops-decisions.md) | A successor chain dropped the operators' holds without a word |
 | [successor-from-given-up-branch.md](successor-from-given-up-branch.md) | A successor was founded on a branch that a recovery gave up |
 | [sudden-overload-expires-accepted.md](sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |

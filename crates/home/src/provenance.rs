@@ -90,6 +90,18 @@ impl Home {
         Folder::of(&self.consensus_dir()).renew(last_vote, remember).map_err(at(&self.dir))
     }
 
+    /// Keeps an original from ageing, unless another home has since told this machine of a lower vote. Votes go back only
+    /// with an accepted loss, so this home's is of the given-up branch, and would make the other one look old.
+    pub fn keep_original(&self, last_vote: u64) -> Result<(), HomeError> {
+        let (_, marks) = Folder::of(&self.consensus_dir()).read().map_err(at(&self.dir))?;
+        let recalled = Memory::of(self).and_then(|memory| memory.read()).unwrap_or_default();
+        let is_given_up = recalled.iter().filter(|it| it.is_trusted).any(|it| {
+            vote_in(&it.name).is_some_and(|vote| vote < last_vote)
+                && marks.iter().all(|mark| mark.written < it.written)
+        });
+        if is_given_up { Ok(()) } else { self.mark_original(last_vote) }
+    }
+
     /// Takes an operator's word that a stopped validator's home is its latest, unless the machine knows better.
     pub fn vouch(&self) -> Result<(), HomeError> {
         let (_lock, findings) = (self.lock()?, self.examine()?);
@@ -220,6 +232,25 @@ mod tests {
         );
         assert!(left.vouch().is_err());
         reboot(&moved);
+    }
+
+    #[test]
+    fn starting_a_home_of_a_given_up_branch_leaves_the_live_one_an_original() {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, live] = ["old", "live"].map(|name| home(dir.path().join(name), 6));
+        old.mark_original(9).unwrap();
+        shell(dir.path(), "sleep 0.02");
+        live.mark_original(4).unwrap();
+        for _ in 0..2 {
+            old.keep_original(9).unwrap();
+        }
+        let original = Findings { provenance: Provenance::Original, last_vote: 4, is_behind: false };
+        assert_eq!(live.examine().unwrap(), original);
+
+        shell(dir.path(), "touch -d '-11 minutes' live/consensus/birthmarks/*");
+        live.keep_original(4).unwrap();
+        reboot(&live);
+        assert_eq!(live.examine().unwrap(), original);
     }
 
     #[test]

@@ -28,7 +28,7 @@ impl Marks {
     fn refresh(&self) -> Result<(), HomeError> {
         let findings = self.findings.lock();
         match findings.provenance {
-            Provenance::Original => self.home.mark_original(findings.last_vote),
+            Provenance::Original => self.home.keep_original(findings.last_vote),
             _ => Ok(()),
         }
     }

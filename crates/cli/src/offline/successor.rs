@@ -130,8 +130,8 @@ impl End {
     /// It fails if a better snapshot can be had, or may be once the nodes have settled.
     fn after(header: &Header, cuts: &[Cut], witnesses: &[Witness]) -> Result<Self> {
         let height = header.height;
-        for Witness { name, held, cuts: own, .. } in witnesses {
-            let shared = height.min(*held);
+        for Witness { name, known, cuts: own, .. } in witnesses {
+            let shared = height.min(*known);
             ensure!(
                 own.as_ref().is_none_or(|own| Cut::last_below(own, shared) == Cut::last_below(cuts, shared)),
                 "{name} and the snapshot are on different branches, and a recovery gave up one of those. Save a \
@@ -280,5 +280,9 @@ mod tests {
         };
         assert!(agree(&[cut], 5, &[cut]) && agree(&[cut], 3, &[]));
         assert!(!agree(&[], 5, &[cut]) && !agree(&[rival], 5, &[cut]) && !agree(&[cut], 5, &[]));
+
+        let restored =
+            Witness { cuts: Some(vec![cut]), known: 5, ..Witness::new(String::new(), 2, None, None) };
+        assert!(End::after(&header, &[], &[restored]).is_err());
     }
 }

@@ -267,6 +267,19 @@ fn operators_who_accept_the_loss_get_past_blocks_that_are_gone_and_are_told_whic
 }
 
 #[test]
+#[should_panic(expected = "known issue: loss-across-a-term")]
+fn known_issue_a_loss_can_be_accepted_after_a_restore_to_before_a_change_of_roster() {
+    simulate(4, async |cluster| {
+        let new = cluster.newcomers(1, ALL).await;
+        cluster.change(&[ALL, &new].concat(), &new, &[]).await;
+        crash(cluster, &new).await;
+        restore_all_to_the_start(cluster).await;
+        cluster.pass(60 * BLOCK_TIME).await;
+        assert!(cluster.try_draft(ALL).await.is_some(), "known issue: loss-across-a-term");
+    });
+}
+
+#[test]
 fn validators_whose_consensus_keeps_failing_testify_from_their_records_and_lose_nothing() {
     simulate(5, async |cluster| {
         cluster.traffic(3, ALL).await;
