@@ -34,3 +34,7 @@ In the other two, blocks held 2,061 and 2,377, and 8,152 and 123 were never acce
 
 Those blocks are small because caches are cold, small blocks overstate what a call costs, and a leader that has just started does not stretch its blocks. The slow validator passed its budget in some of them even so, so larger ones were not tried.
 `known_issue_soon_after_an_outage_blocks_hold_the_traffic_that_they_carried_before` shows the last of these causes in the pace's model, where blocks hold 93% of the traffic.
+
+**Three more runs failed** at `acf529d`, with homes on disk and one other cluster on other cores: 55,469, 31,312 and 10,806 payments were never accepted, and in the first 42 expired.
+Blocks held only 1,192, 1,502 and 1,210 calls *before* the outage. One run of 0.5.0 just afterwards held 2,011 before and 1,085 after, and never accepted 67,147.
+So the fixes to the budget may have cut what a fold's blocks carry beside a half-speed validator by a quarter or more. That was not traced, and is the next thing to try.
