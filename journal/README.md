@@ -120,6 +120,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [field-set-to-its-wrong-value.md](field-set-to-its-wrong-value.md) | A correction overwrote a field that a call had set to its wrong value |
 | [first-module-unchecked.md](first-module-unchecked.md) | Nothing checked the totals of `marrow-v1` |
 | [fold-runs-waiting-calls-out-of-order.md](fold-runs-waiting-calls-out-of-order.md) | With over 64 large accounts awaited, calls ran out of order |
+| [follower-ahead.md](follower-ahead.md) | A recovery never began if a follower was one to three blocks ahead |
 | [follower-pair-freezes.md](follower-pair-freezes.md) | Two followers that listed each other froze |
 | [follower-serves-far-behind.md](follower-serves-far-behind.md) | A follower served without bound behind an upstream node that said `syncing` |
 | [former-quorum-feeds-lagging-node.md](former-quorum-feeds-lagging-node.md) | Removed validators could feed their own blocks to a node that knew of their removal |

@@ -6,7 +6,7 @@
 
 **Cause.** With one or two peers, one was a third of them, and so a witness. Nothing asked whether the block was final, or what the other had said. The history was cleared before the download began.
 
-**Fix.** "Pruned" counts only for a height that a seal shows to be final. One peer's word does not count against another's "behind" within three blocks of the tip, and counts against silence only after 30 s.
+**Fix.** "Pruned" counts only for a height that a seal shows to be final. One peer's word counts against silence only after 30 s, and [likewise](follower-ahead.md) against another's "behind" within three blocks of the tip.
 A state sync [erases no block](no-block-is-erased.md).
 
 **Tests.** `one_peer_of_two_cannot_say_that_a_block_is_pruned_while_the_other_may_hold_it` in `crates/chain/tests/chain/blocks.rs`, and `mending.rs` beside it.

@@ -26,7 +26,7 @@ const ARCHIVE_SEARCH_PEERS: usize = 16;
 /// Peers that lack a block this far below a final one have lost it. Nearer, they may be about to store it.
 const SETTLED_BLOCKS: Height = 3;
 
-/// How long one peer alone must say that a block is pruned, while another that may hold it gives no answer.
+/// How long it must be said that a block is pruned, while a peer that may hold it is silent or may be about to store it.
 const LONE_WORD_PATIENCE: Duration = Duration::from_secs(30);
 
 /// One peer, over any transport.
@@ -132,7 +132,7 @@ struct Standing {
     first_lie: Option<String>,
     /// The highest height that is known, by a certificate, to be final.
     final_height: Height,
-    /// When one peer alone first said that each of these blocks is pruned, by the steady clock.
+    /// When too few peers first said that each of these blocks is pruned, by the steady clock.
     lone_words: BTreeMap<Height, Duration>,
 }
 
@@ -438,12 +438,15 @@ impl Peers {
             }
         }
         let is_lost = |height: Height| {
-            let is_witnessed = match claims {
-                _ if height + SETTLED_BLOCKS <= self.final_height() => lacking + claims >= self.witnesses(),
+            let is_settled = height + SETTLED_BLOCKS <= self.final_height();
+            let is_plain = match claims {
+                _ if is_settled => true,
                 1 if !behind.is_empty() => false,
-                _ => height <= self.final_height() && claims >= self.witnesses(),
-            };
-            is_witnessed && (pruned.len() > 1 || behind.len() + 1 == count || self.has_long_been_said(height))
+                _ => claims >= self.witnesses(),
+            } && (pruned.len() > 1 || behind.len() + 1 == count);
+            height <= self.final_height()
+                && lacking + claims >= self.witnesses()
+                && (is_plain || self.has_long_been_said(height))
         };
         match pruned.first() {
             Some(&height) if is_lost(height) => Err(Error::Pruned(height)),
@@ -460,7 +463,7 @@ impl Peers {
         }
     }
 
-    /// Notes one peer's word that the block at `height` is pruned, and says whether the others have had their time.
+    /// Notes a word that the block at `height` is pruned, and says whether the others have had their time.
     fn has_long_been_said(&self, height: Height) -> bool {
         let (now, words) = (self.0.host.elapsed(), &mut self.0.standing.lock().lone_words);
         words.retain(|_, first| now < *first + 10 * LONE_WORD_PATIENCE);

@@ -153,6 +153,22 @@ fn one_peer_of_two_cannot_say_that_a_block_is_pruned_while_the_other_may_hold_it
 }
 
 #[test]
+fn a_final_block_near_the_tip_is_lost_once_no_peer_has_come_to_hold_it() {
+    let data = Machine::at(10).open().unwrap();
+    for (final_height, restored, behind) in [(10, 1, 2), (11, 1, 2), (12, 1, 2), (13, 1, 1), (11, 2, 4)] {
+        simulate(0, async |host| {
+            let restored = (0..restored).map(|_| peer(host, &data, |_, _| Some(Response::Pruned)));
+            let all = peers(host, restored.chain((0..behind).map(|_| honest(host, &data))));
+            all.note_final(final_height);
+            let is_lost = async || follow(&all, 10).await == Err(Error::Pruned(11));
+            assert!(!is_lost().await);
+            host.sleep(Duration::from_secs(30)).await;
+            assert_eq!(is_lost().await, final_height > 10, "block {final_height} is final");
+        });
+    }
+}
+
+#[test]
 fn pruned_blocks_are_reported_as_such() {
     let options = Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive: None };
     let pruning = Machine::at(0).open_with(options).unwrap();
