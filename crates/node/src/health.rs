@@ -132,6 +132,9 @@ pub enum Refused {
     /// The pool, or this member's share of it, is full. Retryable.
     #[error("the pool is full")]
     Full,
+    /// A follower does not know whether a validator took the transaction, so it may run. Retryable.
+    #[error("no upstream node has confirmed it")]
+    Unconfirmed,
     /// The operators hold all calls, or those of this kind. Retryable.
     #[error("the operators hold such calls")]
     Held,

@@ -23,7 +23,7 @@ use stepwise_host::{
     Host,
     sim::{DiskImage, Machine},
 };
-use stepwise_node::{Halt, Health, Node, Role, Storage, Unavailable, Upstream, Validator, Work};
+use stepwise_node::{Halt, Health, Node, Reply, Role, Storage, Unavailable, Upstream, Validator, Work};
 use stepwise_state::MemDisk;
 use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
 use tracing::Instrument;
@@ -334,8 +334,9 @@ impl Upstream for Direct {
         async { serving.await?.map_err(|error| SourceError(error.to_string())) }.boxed()
     }
 
-    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
-        self.call(async move |node| drop(node.submit(transactions).await)).boxed()
+    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<Vec<Reply>, SourceError>> {
+        self.call(async move |node| node.submit(transactions).await.into_iter().map(Reply::from).collect())
+            .boxed()
     }
 
     fn govern(&self, message: Message) -> BoxFuture<'_, Result<(), SourceError>> {

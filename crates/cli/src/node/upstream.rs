@@ -2,9 +2,13 @@
 
 use futures::{FutureExt, future::BoxFuture};
 use stepwise_chain::{Request, Response, Source, SourceError};
-use stepwise_client::{Client, Error};
-use stepwise_node::Upstream;
-use stepwise_types::{Transaction, api::MAX_BATCH, governance::Message};
+use stepwise_client::Client;
+use stepwise_node::{Reply, Upstream};
+use stepwise_types::{
+    Transaction,
+    api::{Cause, Problem},
+    governance::Message,
+};
 
 pub struct Http(pub Client);
 
@@ -23,28 +27,26 @@ impl Upstream for Http {
         async move { self.0.ready().await.map_err(|error| SourceError(error.to_string())) }.boxed()
     }
 
-    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
+    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<Vec<Reply>, SourceError>> {
+        let reply = |verdict: Result<_, Problem>| match verdict {
+            Ok(_) => Reply::Taken,
+            Err(problem) if problem.is(Cause::PoolFull) => Reply::Full,
+            Err(_) => Reply::Unsure,
+        };
         async move {
-            let mut result = Ok(());
-            for batch in transactions.chunks(MAX_BATCH) {
-                let verdicts =
-                    self.0.submit_all(batch).await.map_err(|error| SourceError(error.to_string()))?;
-                let judge = |verdict: Result<_, _>| worth_repeating(verdict.map_err(Error::from));
-                result = result.and(verdicts.into_iter().try_for_each(judge));
-            }
-            result
+            let verdicts = self.0.submit_all(&transactions).await;
+            Ok(verdicts.map_err(|error| SourceError(error.to_string()))?.into_iter().map(reply).collect())
         }
         .boxed()
     }
 
     fn govern(&self, message: Message) -> BoxFuture<'_, Result<(), SourceError>> {
-        async move { worth_repeating(self.0.govern(&message).await) }.boxed()
-    }
-}
-
-fn worth_repeating<T>(result: Result<T, Error>) -> Result<(), SourceError> {
-    match result {
-        Err(error) if error.is_retryable() => Err(SourceError(error.to_string())),
-        _ => Ok(()),
+        async move {
+            match self.0.govern(&message).await {
+                Err(error) if error.is_retryable() => Err(SourceError(error.to_string())),
+                _ => Ok(()),
+            }
+        }
+        .boxed()
     }
 }

@@ -1,10 +1,10 @@
 //! Sends transactions and governance messages to the coming leaders, and receives them.
 
-use super::{BATCHES_PER_TICK, outgoing};
+use super::BATCHES_PER_TICK;
 use crate::{
     Node,
     driver::Head,
-    pool::{BATCH_COUNT, MESSAGE_BATCH, Owner, Queue},
+    pool::{BATCH_COUNT, MESSAGE_BATCH, Owner, Queue, Recipient, can_follow},
 };
 use borsh::BorshDeserialize;
 use std::{collections::BTreeMap, convert::Infallible, io, iter};
@@ -80,8 +80,9 @@ impl Node {
 
 /// Sends the leader of `view` what it lacks, until the link takes no more.
 fn send(queue: &mut Queue, head: &Head, view: u64, leader: PublicKey, link: &Link) {
+    let can_run = &|checked: &_| can_follow(checked, &head.state);
     for _ in 0..BATCHES_PER_TICK {
-        let batch = outgoing(queue, head, view, true);
+        let batch = queue.outgoing(Recipient { number: view, is_leader: true, head: head.hash, can_run });
         let transactions = Vec::from_iter(batch.transactions().map(|(since, checked)| (since, &**checked)));
         if !batch.is_empty() && !link.send(leader, encode(&transactions).into()) {
             return queue.take_back(view, batch);

@@ -3,15 +3,12 @@
 mod exchange;
 mod leaders;
 mod relay;
+mod upstream;
 
 pub use exchange::Exchange;
-pub use relay::{Upstream, Vouching};
+pub use upstream::{Reply, Turns, Upstream, Vouching};
 
-use crate::{
-    Node,
-    driver::Head,
-    pool::{Batch, Queue, Recipient, can_follow},
-};
+use crate::Node;
 use stepwise_host::Traffic;
 use stepwise_types::governance::Message;
 
@@ -29,10 +26,4 @@ impl Node {
     fn unsent_messages(&self, from: u64) -> (Vec<Message>, u64) {
         self.messages.try_lock().map_or((Vec::new(), from), |messages| messages.outgoing(from))
     }
-}
-
-/// A recipient's next batch of clients' transactions that `head` has not run.
-fn outgoing(queue: &mut Queue, head: &Head, number: u64, is_leader: bool) -> Batch {
-    let can_run = &|checked: &_| can_follow(checked, &head.state);
-    queue.outgoing(Recipient { number, is_leader, head: head.hash, can_run })
 }

@@ -33,7 +33,7 @@ pub use validator::Validator;
 
 use crate::{
     Halt, Node, Unavailable, Upstream,
-    gossip::{Exchange, Vouching},
+    gossip::{Exchange, Turns, Vouching},
 };
 use roster::Contacts;
 use std::{convert::Infallible, future::pending, sync::Arc};
@@ -60,18 +60,19 @@ impl Node {
             Role::Follower(upstream) => {
                 let sources =
                     upstream.iter().map(|node| Arc::new(Vouching(node.clone())) as Arc<dyn Source>).collect();
+                let turns = Turns::new(&self.host, &upstream);
                 let work = async |data: Data, peers: Peers| {
                     together!(
                         self.keep_up(&data, &peers, self.tick()),
                         self.watch_tip(&peers),
                         self.survey_upstream(&peers, upstream.len()),
                         self.sweep_ahead(),
-                        self.relay(&upstream),
+                        self.relay(&turns),
                         self.prepare_upgrades(None),
                     )
                 };
                 let peers = Peers::new(self.host.clone(), &self.genesis, sources);
-                together!(self.live(peers, pending(), work, || ()), self.keep_pool())
+                together!(self.live(peers, pending(), work, || ()), self.keep_pool(Some(&turns)))
             }
             Role::Validator(validator) => {
                 let exchange = Exchange::new(validator.links.sync.clone(), self.host.random());
@@ -85,7 +86,7 @@ impl Node {
                 together!(
                     self.live(Ok(peers.clone()), seek, work, stop),
                     self.keep_moves(&validator.network),
-                    self.keep_pool(),
+                    self.keep_pool(None),
                     exchange.serve(self),
                 )
             }

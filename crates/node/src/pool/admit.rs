@@ -1,5 +1,6 @@
 //! Checks clients' transactions, away from the threads that run blocks, and pools them.
 
+use self::Admission::{Decided, Open};
 use super::{Owner, queue::Admitted};
 use crate::{Node, Refused, Unavailable, condition::may_be_in_reach, give_way_to_blocks};
 use std::sync::{Arc, LazyLock};
@@ -8,13 +9,21 @@ use stepwise_types::{Hash, Height, Transaction};
 
 pub type Verdicts = Vec<Result<Hash, Refused>>;
 
+/// What became of a client's transaction.
+#[derive(Clone)]
+pub enum Admission {
+    Decided(Result<Hash, Refused>),
+    /// It is in a follower's queue, and an upstream node decides.
+    Open(Arc<Checked>),
+}
+
 impl Owner {
     /// Refuses what has no room or no time left before paying for its signature, unless it is a repeat.
     pub(super) fn admit(
         &mut self,
         node: &Node,
         transactions: Vec<Transaction>,
-    ) -> Result<Verdicts, Unavailable> {
+    ) -> Result<Vec<Admission>, Unavailable> {
         node.serving()?;
         let state = self.state.clone().ok_or(Unavailable::Syncing)?;
         // From the middle of its time on, the next block's leader may have chosen what goes in.
@@ -35,8 +44,9 @@ impl Owner {
         let checked = aside(transactions.len(), || state.admit(transactions));
         let placed = checked.and_then(|checked| self.place(node, &state, checked));
         let mut placed = placed.map_err(|fault| node.fault(fault))?.into_iter();
-        let verdict =
-            |is_wanted: bool| is_wanted.then(|| placed.next()).flatten().unwrap_or(Err(Refused::Full));
+        let verdict = |is_wanted: bool| {
+            is_wanted.then(|| placed.next()).flatten().unwrap_or(Decided(Err(Refused::Full)))
+        };
         Ok(wanted.into_iter().map(verdict).collect())
     }
 
@@ -45,7 +55,7 @@ impl Owner {
         node: &Node,
         state: &State,
         checked: Vec<Result<Checked, Rejected>>,
-    ) -> Result<Verdicts, Fault> {
+    ) -> Result<Vec<Admission>, Fault> {
         let calls = Vec::from_iter(checked.iter().flatten().map(|checked| &*checked.call));
         let mut held = match state.holds().is_empty() {
             true => Vec::new(),
@@ -55,21 +65,32 @@ impl Owner {
         let (waits, mut accepted) = (self.waits.judge(state, checked.iter().flatten())?, Vec::new());
         let mut place = |checked: Checked| {
             let (id, expires) = (checked.id(), checked.expires);
-            let is_barred = held.next() == Some(true) && !self.queue.contains(&id);
+            let (is_barred, is_new) = (held.next() == Some(true), !self.queue.contains(&id));
             if state.has_run(&id, expires) {
-                return Ok(id);
+                return Decided(Ok(id));
             }
-            if is_barred {
-                return Err(Refused::Held);
+            // To wait for that reply would never end if the repeat comes from the node that was asked.
+            if self.asked.open.contains(&id) {
+                return Decided(Err(Refused::Unconfirmed));
+            }
+            if is_barred && is_new {
+                return Decided(Err(Refused::Held));
             }
             // The block that runs it meets any fault itself.
             self.queue.sample(&checked, || state.try_weight(&checked).ok().flatten());
-            let is_taken = self.queue.insert(Admitted { checked: Arc::new(checked), forwarded: None });
-            accepted.extend(is_taken.then_some((id, expires)));
-            is_taken.then_some(id).ok_or(Refused::Full)
+            let checked = Arc::new(checked);
+            if !self.queue.insert(Admitted { checked: checked.clone(), forwarded: None }) {
+                return Decided(Err(Refused::Full));
+            }
+            if is_new && node.identity.is_none() {
+                self.asked.open.insert(id);
+                return Open(checked);
+            }
+            accepted.push((id, expires));
+            Decided(Ok(id))
         };
-        let verdicts = checked.into_iter().map(|it| it.map_or_else(|it| refuse(node, state, it), &mut place));
-        let verdicts = verdicts.collect();
+        let refuse = |rejected| Decided(refuse(node, state, rejected));
+        let verdicts = checked.into_iter().map(|it| it.map_or_else(refuse, &mut place)).collect();
         self.queue.hold_back(waits);
         node.pool.statuses.lock().accepted(accepted);
         Ok(verdicts)

@@ -113,7 +113,7 @@ impl Owner {
 
     /// Checks and pools the next batch. It pays for no signature that it has no use or no room for.
     pub(super) fn check_forwarded(&mut self, node: &Node) {
-        let Self { queue, forwarded, state, waits } = self;
+        let Self { queue, forwarded, state, waits, .. } = self;
         let mut batch = forwarded.next_batch(node.condition.lock().view);
         let (Some(head), Some(finalized)) = (node.head.borrow().clone(), state) else { return };
         batch.retain(|(origin, transaction)| {

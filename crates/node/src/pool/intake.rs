@@ -1,12 +1,17 @@
 //! Gathers clients' transactions into batches, and refuses cheaply what has no room.
 
-use super::{admit::Verdicts, queue::is_large};
-use crate::{Node, Refused, Unavailable};
-use std::{collections::VecDeque, convert::Infallible, mem, sync::Arc, time::Duration};
+use super::{
+    admit::{Admission, Verdicts},
+    queue::is_large,
+};
+use crate::{Node, Refused, Unavailable, gossip::Turns};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{collections::VecDeque, convert::Infallible, mem, pin::pin, sync::Arc, time::Duration};
+use stepwise_engine::Checked;
 use stepwise_types::Transaction;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
-/// The size of the requests that may wait to be checked. Those with a large transaction may take as much again.
+/// The size of the requests that may wait for an answer. Those with a large transaction may take as much again.
 const WAITING_BYTES: usize = 32 << 20;
 
 /// The requests that may wait, and those checked together.
@@ -26,7 +31,40 @@ struct Submission {
     _room: OwnedSemaphorePermit,
 }
 
-/// Clients' transactions that are not checked yet.
+/// A submission that has been checked.
+pub struct Judged {
+    submission: Submission,
+    pub verdicts: Verdicts,
+    /// The transactions on which an upstream node decides, each with its place among the verdicts.
+    pub new: Vec<(usize, Arc<Checked>)>,
+}
+
+impl Judged {
+    fn new(submission: Submission, admissions: impl Iterator<Item = Admission>) -> Self {
+        let mut new = Vec::new();
+        let verdict = |(place, admission)| match admission {
+            Admission::Decided(verdict) => verdict,
+            Admission::Open(checked) => {
+                let id = checked.id();
+                new.push((place, checked));
+                Ok(id)
+            }
+        };
+        Self { submission, verdicts: admissions.enumerate().map(verdict).collect(), new }
+    }
+
+    /// Whether it repeats a transaction that this follower is asking about.
+    fn may_have_come_round(&self) -> bool {
+        self.verdicts.contains(&Err(Refused::Unconfirmed))
+    }
+
+    pub fn answer(self) {
+        // A client that has gone needs no answer.
+        let _ = self.submission.answer.send(self.verdicts);
+    }
+}
+
+/// Clients' transactions that are not answered yet.
 pub struct Intake {
     rooms: [Arc<Semaphore>; 2],
     sender: mpsc::Sender<Submission>,
@@ -63,29 +101,39 @@ impl Intake {
 }
 
 impl Node {
-    /// Has the pool's owner check what clients submit, a batch at a time.
-    pub(super) async fn answer_clients(&self) -> Infallible {
-        let mut receiver = self.pool.intake.receiver.lock().await;
+    /// Has the pool's owner check what clients submit, a batch at a time. On a follower, the next batch does not wait
+    /// for the replies of `upstream` nodes.
+    pub(super) async fn answer_clients(&self, upstream: Option<&Turns<'_>>) -> Infallible {
+        let (mut receiver, mut asking) = (self.pool.intake.receiver.lock().await, FuturesUnordered::new());
         loop {
             let mut batch = Vec::new();
-            receiver.recv_many(&mut batch, BATCH_REQUESTS).await;
+            beside(&mut asking, receiver.recv_many(&mut batch, BATCH_REQUESTS)).await;
             batch.retain(|submission| !submission.answer.is_closed());
-            let (started, is_shared) = (self.host.elapsed(), batch.len() > 1);
-            self.answer_batch(batch).await;
+            let (started, is_shared) = (self.host.elapsed(), batch.len() > 1 || !asking.is_empty());
+            let open = beside(&mut asking, self.answer_batch(batch)).await;
+            if let Some(turns) = upstream {
+                // Two followers that list each other would never answer, if each took its own clients' along.
+                let (round, others) = open.into_iter().partition(Judged::may_have_come_round);
+                let groups = [round, others].into_iter().filter(|group: &Vec<_>| !group.is_empty());
+                asking.extend(groups.map(|group| self.ask_upstream(turns, group)));
+            }
             if is_shared {
-                self.host.sleep((started + LINGER).saturating_sub(self.host.elapsed())).await;
+                let rest = (started + LINGER).saturating_sub(self.host.elapsed());
+                beside(&mut asking, self.host.sleep(rest)).await;
             }
         }
     }
 
-    /// Each slice is a job of its own, so a leader's call for transactions waits for one at most.
-    async fn answer_batch(&self, mut batch: Vec<Submission>) {
+    /// Gives the submissions on which an upstream node decides. Each slice is a job of its own, so a leader's call
+    /// for transactions waits for one at most.
+    async fn answer_batch(&self, mut batch: Vec<Submission>) -> Vec<Judged> {
         let counts = Vec::from_iter(batch.iter().map(|submission| submission.transactions.len()));
         let lists =
             Vec::from_iter(batch.iter_mut().map(|submission| mem::take(&mut submission.transactions)));
-        let (mut transactions, mut verdicts) = (lists.into_iter().flatten(), VecDeque::new());
+        let (mut transactions, mut admissions) = (lists.into_iter().flatten(), VecDeque::new());
+        let mut open = Vec::new();
         for (submission, count) in batch.into_iter().zip(counts) {
-            while verdicts.len() < count {
+            while admissions.len() < count {
                 // What is taken now waits for several blocks anyway, and refused clients often return at once.
                 if self.pool.gauges().is_backlogged {
                     self.between_blocks(self.short_patience()).await;
@@ -93,10 +141,29 @@ impl Node {
                 let slice = Vec::from_iter(transactions.by_ref().take(CHECKED_AT_ONCE));
                 let length = slice.len();
                 let admitted = self.pool.ask(|owner, node| owner.admit(node, slice)).await;
-                verdicts.extend(admitted.unwrap_or_else(|unavailable| vec![Err(unavailable.into()); length]));
+                let refuse = |it: Unavailable| vec![Admission::Decided(Err(it.into())); length];
+                admissions.extend(admitted.unwrap_or_else(refuse));
             }
-            // A client that has gone needs no answer.
-            let _ = submission.answer.send(verdicts.drain(..count).collect());
+            match Judged::new(submission, admissions.drain(..count)) {
+                judged if judged.new.is_empty() => judged.answer(),
+                judged => open.push(judged),
+            }
+        }
+        open
+    }
+}
+
+/// Drives `others` until `work` is done.
+async fn beside<T>(
+    others: &mut FuturesUnordered<impl Future<Output = ()>>,
+    work: impl Future<Output = T>,
+) -> T {
+    let mut work = pin!(work);
+    loop {
+        tokio::select! {
+            biased;
+            Some(()) = others.next() => {}
+            output = &mut work => return output,
         }
     }
 }

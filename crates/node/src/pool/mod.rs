@@ -2,8 +2,10 @@
 //!
 //! One task, the `owner`, holds the `queue`. It takes clients' transactions from the `intake` and peers' from
 //! `forwarded`, and is told of each finalized block. Clients read `statuses`. Governance `messages` have a pool of their own.
+//! A follower has a validator `confirm` each new transaction.
 
 mod admit;
+mod confirm;
 mod forwarded;
 mod intake;
 mod messages;
@@ -21,7 +23,7 @@ pub use outcomes::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes};
 pub use owner::{Owner, can_follow};
 pub use queue::{BATCH_COUNT, Batch, Queue, Recipient};
 
-use crate::{Node, TransactionStatus, priority::on_idle_cores};
+use crate::{Node, TransactionStatus, gossip::Turns, priority::on_idle_cores};
 use intake::Intake;
 use owner::{Gauges, Job};
 use statuses::{Progress, Statuses};
@@ -133,12 +135,12 @@ impl Pool {
 }
 
 impl Node {
-    /// Runs the pool for as long as the node runs.
-    pub(crate) async fn keep_pool(&self) -> Infallible {
+    /// Runs the pool for as long as the node runs. A follower gives its `upstream` nodes.
+    pub(crate) async fn keep_pool(&self, upstream: Option<&Turns<'_>>) -> Infallible {
         tokio::select! {
             biased;
             never = self.own_pool() => never,
-            never = self.answer_clients() => never,
+            never = self.answer_clients(upstream) => never,
         }
     }
 }

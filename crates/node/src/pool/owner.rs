@@ -2,6 +2,7 @@
 
 use super::{
     Statuses,
+    confirm::Asked,
     forwarded::Forwarded,
     queue::{BlockSize, Queue},
     waits::Waits,
@@ -24,6 +25,7 @@ pub struct Owner {
     pub queue: Queue,
     pub(super) forwarded: Forwarded,
     pub(super) waits: Waits,
+    pub(super) asked: Asked,
     /// The finalized state that the queue is level with. The queue holds nothing that has run by it.
     pub(super) state: Option<State>,
 }
@@ -50,6 +52,7 @@ impl Node {
             queue: Queue::new(),
             forwarded: Forwarded::default(),
             waits: Waits::default(),
+            asked: Asked::default(),
             state: None,
         };
         loop {

@@ -15,7 +15,7 @@ use stepwise_host::{
     Host,
     sim::{self, Sim},
 };
-use stepwise_node::{Node, Role, Storage, TransactionStatus, Unavailable, Upstream, Validator};
+use stepwise_node::{Node, Reply, Role, Storage, TransactionStatus, Unavailable, Upstream, Validator};
 use stepwise_state::{MemDisk, Range};
 use stepwise_types::{
     Genesis, Hash, Height, Nonce, Params, Phase, Protocol, PublicKey, SecretKey, Transaction, encode,
@@ -573,10 +573,9 @@ impl Upstream for Direct {
         .boxed()
     }
 
-    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
+    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<Vec<Reply>, SourceError>> {
         async move {
-            self.node().await?.submit(transactions).await;
-            Ok(())
+Ok(self.node().await?.submit(transactions).await.into_iter().map(Reply::from).collect())
         }
         .boxed()
     }

@@ -16,7 +16,7 @@ use stepwise_chain::{Request, Response, Source, SourceError};
 use stepwise_consensus::{Ancestors, App, Wait};
 use stepwise_engine::State;
 use stepwise_host::Host;
-use stepwise_node::{Node, Role, Unavailable, Upstream, Validator};
+use stepwise_node::{Node, Reply, Role, Unavailable, Upstream, Validator};
 use stepwise_types::{
     Height, RosterChange, SecretKey, Transaction,
     governance::{Action, Message},
@@ -126,7 +126,7 @@ impl Upstream for Ready {
         async { Ok(()) }.boxed()
     }
 
-    fn submit(&self, _: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
+    fn submit(&self, _: Vec<Transaction>) -> BoxFuture<'_, Result<Vec<Reply>, SourceError>> {
         unreachable!("no client uses the follower")
     }
 

@@ -49,7 +49,7 @@ causes! {
     Parked, "parked", 503, "The item waits for a repair of its conversion";
     Converting, "converting", 503, "The account is large, and is being converted";
     Held, "held", 503, "The operators hold all calls, or those of this kind";
-    AnswerLost, "answer-lost", 503, "The node may have taken the request, and has no room for its answer";
+    AnswerLost, "answer-lost", 503, "The request may have been taken, and the node cannot confirm it";
     Syncing, "syncing", 503, "The node is catching up";
     Stale, "stale", 503, "The node has not seen a recent block";
     Halted, "halted", 503, "The node has stopped for safety";

@@ -166,6 +166,11 @@ impl Queue {
         self.lane_mut(&admitted.checked).insert(admitted, number)
     }
 
+    /// Drops a transaction that was not accepted after all.
+    pub fn withdraw(&mut self, checked: &Checked) {
+        self.lane_mut(checked).take(&checked.id());
+    }
+
     /// Takes out what a finalized block ran or left expired, and gives clients' transactions among that.
     pub fn finalized(
         &mut self,

@@ -1,17 +1,27 @@
-//! A follower whose upstream node answers 429 to some of its transactions.
+//! A follower accepts only what a validator has, and keeps that until it has run.
 
-use crate::cluster::{BLOCK_TIME, Cluster, Folders, genesis_of, simulate, simulate_from, transfer};
-use futures::{FutureExt, future::BoxFuture};
+use super::{BLOCK, Clients, VALIDATORS};
+use crate::cluster::{
+    BLOCK_TIME, Cluster, Folders, genesis_of, simulate, simulate_from, simulate_with, transfer,
+};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use stepwise_chain::{Request, Response, Source, SourceError};
-use stepwise_node::{Node, Role, TransactionStatus, Upstream};
-use stepwise_types::{Protocol, Transaction, governance::Message};
+use stepwise_node::{Node, Refused, Reply, Role, TransactionStatus, Upstream};
+use stepwise_types::{Hash, Protocol, Transaction, governance::Message};
 
 /// A validator that takes all but some transactions.
 struct Refusing {
     node: Node,
     refused: Mutex<Vec<Transaction>>,
+    /// Whether its replies are lost on the way back.
+    is_mute: Mutex<bool>,
+    /// How many transactions it has been sent.
+    sent: Mutex<usize>,
 }
 
 impl Source for Refusing {
@@ -29,10 +39,24 @@ impl Upstream for Refusing {
         async { Ok(()) }.boxed()
     }
 
-    fn submit(&self, mut transactions: Vec<Transaction>) -> BoxFuture<'_, Result<(), SourceError>> {
-        let refused = transactions.extract_if(.., |it| self.refused.lock().contains(it)).count();
-        let result = if refused == 0 { Ok(()) } else { Err(SourceError("its pool is full".to_owned())) };
-        self.node.submit(transactions).map(|_| result).boxed()
+    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<Vec<Reply>, SourceError>> {
+        async move {
+            *self.sent.lock() += transactions.len();
+            let mut replies = Vec::new();
+            for transaction in transactions {
+                let is_refused = self.refused.lock().contains(&transaction);
+                replies.push(match is_refused {
+                    true => Reply::Full,
+                    false => self.node.submit(vec![transaction]).await.remove(0).into(),
+                });
+            }
+            if *self.is_mute.lock() {
+                Err(SourceError("the connection broke".to_owned()))
+            } else {
+                Ok(replies)
+            }
+        }
+        .boxed()
     }
 
     fn govern(&self, message: Message) -> BoxFuture<'_, Result<(), SourceError>> {
@@ -40,51 +64,182 @@ impl Upstream for Refusing {
     }
 }
 
-/// Starts a follower of node 0.
-async fn follow(cluster: &Cluster) -> (Node, Arc<Refusing>) {
-    let upstream = Arc::new(Refusing { node: cluster.node(0), refused: Mutex::default() });
+/// Starts a follower of nodes 0 and 1.
+async fn follow(cluster: &Cluster) -> (Node, [Arc<Refusing>; 2]) {
+    let upstream = [0, 1].map(|index| {
+        let (refused, is_mute, sent) = Default::default();
+        Arc::new(Refusing { node: cluster.node(index), refused, is_mute, sent })
+    });
     let host = cluster.sim.machine().boot();
     let follower = Node::new(host.clone(), cluster.genesis.clone(), None, Folders::default().storage());
-    let (running, role) = (follower.clone(), Role::Follower(vec![upstream.clone()]));
+    let (running, role) = (follower.clone(), Role::Follower(vec![upstream[0].clone(), upstream[1].clone()]));
     host.spawn("node", async move { drop(running.run(role).await) });
     cluster.until("served", || follower.serving().is_ok_and(|state| state.height() >= 4)).await;
     (follower, upstream)
 }
 
+/// Starts a follower of each list of sites.
+async fn add_followers(cluster: &mut Cluster, lists: impl IntoIterator<Item = Vec<usize>>) -> Vec<usize> {
+    let mut followers = Vec::new();
+    for upstream in lists {
+        let follower = cluster.add(Folders::default());
+        cluster.sites[follower].settings.upstream = upstream;
+        followers.push(follower);
+    }
+    for &follower in &followers {
+        cluster.start(follower).await;
+    }
+    cluster.reach(cluster.height(0).unwrap() + 2, &followers).await;
+    followers
+}
+
+fn payment(cluster: &mut Cluster) -> Transaction {
+    cluster.sign(cluster.height(1).unwrap() + 30, transfer("a0", "a1", 1))
+}
+
+fn has_run(node: &Node, id: &Hash) -> bool {
+    matches!(node.transaction(id), Ok(TransactionStatus::Succeeded { .. }))
+}
+
 #[test]
-fn refused_transactions_hold_up_no_later_ones_and_are_offered_again() {
+fn refused_transactions_hold_up_no_later_ones_and_run_only_if_they_are_sent_again() {
     simulate_from(genesis_of(400, 600_000_000, 1_000_000), Protocol::newest(), 4, 1, async |cluster| {
         let (follower, upstream) = follow(cluster).await;
 
-        // They fill several of the relay's batches, and all of the first are refused.
+        // They fill several requests, and all of the first are refused.
         let (expires, call) = (cluster.height(0).unwrap() + 50, transfer("a0", "a1", 1).to_string());
         let sent =
             Vec::from_iter((0..100).map(|_| cluster.sign(expires, call.clone() + &" ".repeat(40_000))));
-        *upstream.refused.lock() = sent[..20].to_vec();
-        let ids = Vec::from_iter(follower.submit(sent).await.into_iter().map(Result::unwrap));
-        let has_run = |id| matches!(follower.transaction(id), Ok(TransactionStatus::Succeeded { .. }));
+        let ids = Vec::from_iter(sent.iter().map(|it| it.id(&follower.chain_id())));
+        upstream.iter().for_each(|node| *node.refused.lock() = sent[..20].to_vec());
+        let verdicts = follower.submit(sent.clone()).await;
+        assert_eq!(verdicts[..20], vec![Err(Refused::Full); 20]);
+        upstream.iter().for_each(|node| node.refused.lock().clear());
         cluster.pass(3 * BLOCK_TIME).await;
-        assert_eq!(ids.iter().filter(|id| has_run(id)).count(), 80);
-        upstream.refused.lock().clear();
-        cluster.until("all have run", || ids.iter().all(has_run)).await;
+        assert!(ids[20..].iter().all(|id| has_run(&follower, id)));
+        cluster.pass(6 * BLOCK_TIME).await;
+        assert!(ids[..20].iter().all(|id| follower.transaction(id) == Ok(TransactionStatus::Unknown)));
+        assert!(follower.submit(sent).await.iter().all(Result::is_ok));
+        cluster.until("all have run", || ids.iter().all(|id| has_run(&follower, id))).await;
     });
 }
 
-/// In a lasting overload, the upstream node never has room for it.
+/// In a lasting overload, the upstream nodes never have room for it.
 #[test]
-#[should_panic(expected = "known issue: lasting-overload-expires-accepted")]
-fn known_issue_a_follower_accepts_nothing_that_its_upstream_node_keeps_refusing() {
+fn a_follower_accepts_nothing_that_its_upstream_nodes_keep_refusing() {
     simulate(1, async |cluster| {
+        let ((follower, upstream), sent) = (follow(cluster).await, vec![payment(cluster)]);
+        upstream.iter().for_each(|node| *node.refused.lock() = sent.clone());
+        for _ in 0..10 {
+            assert_eq!(follower.submit(sent.clone()).await, [Err(Refused::Full)]);
+            assert_eq!(follower.health().pool_transactions, 0);
+            cluster.pass(BLOCK_TIME / 2).await;
+        }
+    });
+}
+
+#[test]
+fn nothing_accepted_expires_in_a_sudden_flood_over_many_followers() {
+    simulate_with(VALIDATORS, 10, async |cluster| {
+        let followers = add_followers(cluster, (0..48).map(|it| vec![it % VALIDATORS])).await;
+        let mut clients = Clients::default();
+        clients.offer(cluster, 120 * BLOCK, &followers).await;
+        clients.longest_wait(cluster).await;
+        assert!(clients.taken.len() >= 10 * BLOCK, "only {} were taken", clients.taken.len());
+    });
+}
+
+/// One upstream node takes it and its reply is lost, and the other is full. Either may be asked first.
+#[test]
+fn a_follower_that_may_have_passed_a_payment_on_does_not_call_it_refused() {
+    simulate(2, async |cluster| {
+        let (follower, [mute, full]) = follow(cluster).await;
+        *mute.is_mute.lock() = true;
+        let mut verdicts = Vec::new();
+        for _ in 0..8 {
+            let sent = payment(cluster);
+            full.refused.lock().push(sent.clone());
+            let id = sent.id(&follower.chain_id());
+            let verdict = follower.submit(vec![sent]).await.remove(0);
+            cluster.pass(3 * BLOCK_TIME).await;
+            assert_eq!(
+                verdict,
+                Err(if has_run(&follower, &id) { Refused::Unconfirmed } else { Refused::Full })
+            );
+            verdicts.push(verdict);
+        }
+        assert!(verdicts.contains(&Err(Refused::Unconfirmed)) && verdicts.contains(&Err(Refused::Full)));
+    });
+}
+
+#[test]
+fn a_follower_that_is_cut_off_says_so_promptly() {
+    simulate(3, async |cluster| {
+        let follower = add_followers(cluster, [vec![0]]).await[0];
+        *cluster.is_silent.lock() = true;
+        for _ in 0..3 {
+            let (sent, start) = (payment(cluster), cluster.host().elapsed());
+            let (node, id) = (cluster.node(follower), sent.id(&cluster.genesis.chain_id()));
+            // The repeat comes while the first waits for its reply.
+            let repeat = async {
+                cluster.pass(Duration::from_millis(500)).await;
+                assert_eq!(node.transaction(&id), Ok(TransactionStatus::Unknown));
+                node.submit(vec![sent.clone()]).await
+            };
+            let verdicts = futures::join!(node.submit(vec![sent.clone()]), repeat);
+            assert_eq!(verdicts, (vec![Err(Refused::Unconfirmed)], vec![Err(Refused::Unconfirmed)]));
+            assert!(cluster.host().elapsed() - start < Duration::from_secs(4));
+        }
+    });
+}
+
+#[test]
+fn a_followers_payment_outlives_the_validator_that_took_it() {
+    simulate(4, async |cluster| {
+        let follower = add_followers(cluster, [vec![0, 1]]).await[0];
+        let id = cluster.pay(follower).await;
+        let holds = |index: &usize| cluster.node(*index).transaction(&id) == Ok(TransactionStatus::Pending);
+        cluster.crash((0..2).find(holds).unwrap()).await;
+        cluster.until("run", || has_run(&cluster.node(follower), &id)).await;
+    });
+}
+
+#[test]
+fn a_follower_sends_few_payments_twice() {
+    simulate(5, async |cluster| {
         let (follower, upstream) = follow(cluster).await;
-        let expires = cluster.height(0).unwrap() + 30;
-        let sent = vec![cluster.sign(expires, transfer("a0", "a1", 1))];
-        *upstream.refused.lock() = sent.clone();
-        let verdict = follower.submit(sent).await.remove(0);
-        cluster.reach(expires + 3, &[0]).await;
-        let status = verdict.map(|id| follower.transaction(&id));
-        assert!(
-            status != Ok(Ok(TransactionStatus::Expired)),
-            "known issue: lasting-overload-expires-accepted"
-        );
+        for _ in 0..100 {
+            assert!(follower.submit(vec![payment(cluster)]).await[0].is_ok());
+            cluster.pass(BLOCK_TIME / 10).await;
+        }
+        let sent: usize = upstream.iter().map(|node| *node.sent.lock()).sum();
+        assert!(sent < 150, "{sent} were sent");
+    });
+}
+
+/// New payments reach both all the time, so each of their requests to the other could take some along.
+#[test]
+fn two_followers_that_list_each_other_answer_promptly() {
+    simulate(6, async |cluster| {
+        (0..2).for_each(|_| _ = cluster.add(Folders::default()));
+        for (follower, other) in [(4, 5), (5, 4)] {
+            cluster.sites[follower].settings.upstream = vec![other, 0];
+            cluster.sites[follower].settings.distance = Duration::from_millis(3);
+        }
+        for follower in [4, 5] {
+            cluster.start(follower).await;
+        }
+        cluster.reach(4, &[4, 5]).await;
+        let (sent, host) = (Vec::from_iter((0..1600).map(|_| payment(cluster))), cluster.host());
+        let send = async |(turn, sent): (u32, Transaction), node: Node| {
+            host.sleep(turn * Duration::from_millis(4)).await;
+            let start = host.elapsed();
+            (node.submit(vec![sent]).await.remove(0), host.elapsed() - start)
+        };
+        let sends =
+            (0..).zip(sent).map(|it| (it.0 as usize % 2, it)).map(|(to, it)| send(it, cluster.node(4 + to)));
+        for (verdict, wait) in join_all(sends).await {
+            assert!(verdict.is_ok() && wait < Duration::from_secs(1), "{verdict:?} after {wait:?}");
+        }
     });
 }
