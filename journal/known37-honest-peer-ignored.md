@@ -10,4 +10,4 @@
 
 **Cost.** None beyond the link's quota.
 
-**Left as it is.** A call that new code no longer knows fails if a validator accepted it, and expires if a follower did. Either answer is true and final, and the call changes nothing.
+**Its neighbour.** A call that new code no longer knows failed if a validator had accepted it, and expired if a follower had. Now [a validator holds whatever a follower accepts](lasting-overload-expires-accepted.md#on-followers), so it fails in both cases, unless that validator stops.

@@ -10,4 +10,6 @@ Found by a model that wrote none of the code, by reading.
 
 **Test.** `refused_transactions_hold_up_no_later_ones_and_are_offered_again` in `crates/node/tests/node/overload/relay.rs`. The governance and HTTP parts have no test.
 
+Since [a follower asks upstream first](lasting-overload-expires-accepted.md#on-followers), the client hears of the refusal, and the test is `refused_transactions_hold_up_no_later_ones_and_run_only_if_they_are_sent_again`.
+
 **Cost.** Later calls can run before a refused one. What an upstream node took just before it died is sent again at the next round, within two blocks, and not at the next failure.

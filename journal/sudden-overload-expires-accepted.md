@@ -24,5 +24,10 @@ Trying every call would have run each once more on the pool's one task.
 **Tests.** `nothing_expires_in_a_sudden_flood_of_dear_calls`, which now tells the queue the weights, `nothing_expires_when_calls_suddenly_get_dear` and `dear_calls_that_blocks_carry_are_not_refused` in `crates/node/src/pool/queue/tests.rs`.
 `nothing_accepted_expires_in_a_sudden_flood_of_batches` runs on 16 simulated nodes.
 
-**Still open.** A flood that is spread over many followers, which no node can count, or one of calls that are slow for their weight, can be accepted in its first two blocks and expire.
+## Many followers
+
+Each follower took a validator's share, and no node can count them. [A follower now asks upstream first](lasting-overload-expires-accepted.md#on-followers).
+`nothing_accepted_expires_in_a_sudden_flood_over_many_followers` floods 48 of them on 16 simulated validators.
+
+**Still open.** A flood of calls that are slow for their weight can be accepted in its first two blocks and expire. Only the slowest validator's time on them would show it.
 `known_issue_nothing_expires_in_a_sudden_flood_that_no_node_can_measure` shows a node whose share is a fifth of what it can know.

@@ -1,6 +1,6 @@
 //! Divides bounded room among the keys that ask for it.
 
-use std::{collections::BTreeMap, iter};
+use std::collections::BTreeMap;
 use stepwise_types::PublicKey;
 
 /// The bytes that members, or peers, hold in the pool.
@@ -18,11 +18,10 @@ impl Shares {
         self.held.get(key).is_none_or(|held| 4 * held * self.held.len() < self.bytes)
     }
 
-    /// Whether at most so many keys, each with over six times the average, hold over a third of all.
-    pub fn is_dominated_by(&self, keys: usize) -> bool {
-        let amounts = self.holders.iter().rev().flat_map(|(&held, &count)| iter::repeat_n(held, count));
-        let large = amounts.take(keys).take_while(|held| held * self.held.len() > 6 * self.bytes);
-        3 * large.sum::<usize>() > self.bytes
+    /// Whether one key holds over six times the average, and over a third of all.
+    pub fn is_dominated(&self) -> bool {
+        let is_most = |held: &usize| held * self.held.len() > 6 * self.bytes && 3 * held > self.bytes;
+        self.holders.keys().next_back().is_some_and(is_most)
     }
 
     /// Whether some of `room` is left for a key. Anyone may fill three quarters. Of the rest, the largest holder gets

@@ -23,8 +23,9 @@ pub const FRONT: Height = 0;
 /// The most blocks by which a near expiry moves a transaction forward. Clients choose their expiry.
 pub const MAX_HEAD_START: Height = 8;
 
-/// An overload is put down to an outage if it begins within so many blocks of that, or of another such overload.
-const AFTERMATH_BLOCKS: Height = 10;
+/// Age decides only within so many blocks of an outage, or of the last block in which it decided. An outage's payments
+/// count as old after 10. Those that only grow old in a flood's queue take longer, and flooders always have older ones.
+const AFTERMATH_BLOCKS: Height = 14;
 
 /// The blocks for which a peer's copy is kept.
 pub const COPY_BLOCKS: Height = 3;
@@ -69,7 +70,7 @@ pub struct Lane {
     pub room: Room,
     pub samples: Samples,
     seniority: Seniority,
-    /// The last height of an outage, or of the overload that followed it.
+    /// The last height of an outage, or of the backlog of old transactions that it left.
     pub outage: Option<Height>,
     /// The bound on clients' transactions in memory.
     pub max_bytes: usize,
@@ -254,9 +255,9 @@ impl Lane {
             self.room.suspect_overload(receipts.len() * COMMON_BYTES);
         }
         let outage = self.outage.filter(|last| height <= last + AFTERMATH_BLOCKS);
-        self.outage = outage.map(|last| if self.room.is_overloaded() { height } else { last });
+        self.outage = outage.map(|last| if self.seniority.has_elders() { height } else { last });
         let queue = self.shelves[Shelf::Own as usize].values().filter(|entry| entry.is_fresh());
-        match self.room.is_overloaded() && !self.is_flooded() {
+        match self.outage.is_some() && self.room.is_overloaded() && !self.is_flooded() {
             true => self.seniority.advance(height, queue.map(|entry| &**entry.checked), &self.queued),
             false => self.seniority = Seniority::default(),
         }
@@ -264,11 +265,10 @@ impl Lane {
         gone
     }
 
-    /// Flooders always have the oldest, so age must then not override the shares. After an outage, several that hold
-    /// much are taken for the busiest members, whose payments would expire if all others went first.
+    /// A flooder always has the oldest, so age must then not override the shares. Several that hold much are taken
+    /// for the busiest members, whose payments would expire if all others went first.
     fn is_flooded(&self) -> bool {
-        let flooders = if self.outage.is_some() { 1 } else { usize::MAX };
-        self.queued.is_dominated_by(flooders) && self.backlog() > self.room.for_lead(0)
+        self.queued.is_dominated() && self.backlog() > self.room.for_lead(0)
     }
 
     /// Moves to a height, and gives clients' transactions that expire by it. It looks only if something lapses.

@@ -1,4 +1,4 @@
-//! Lets the oldest in first, while most members are resending what was refused.
+//! Lets the oldest in first, while most members are resending what an outage kept out.
 //!
 //! Room that goes to whoever asks next leaves some out until they expire, although blocks carry all of the traffic.
 //! A refused transaction is not checked, so only accepted ones show what waits outside.

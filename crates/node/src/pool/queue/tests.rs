@@ -203,40 +203,55 @@ fn all_get_in_after(outage_blocks: usize, percents: fn(Height) -> (usize, usize)
 #[test]
 fn the_age_of_one_members_flood_does_not_put_it_before_the_others() {
     for calm_blocks in [0, 11] {
-        let longest = longest_refusal_beside(1, calm_blocks);
+        let longest = longest_refusal_beside(1, 0, calm_blocks);
         assert!(longest <= 15, "a payment was refused for {longest} blocks");
     }
 }
 
-/// With no rule on age at all, it is 10 blocks beside two, and 19 beside ten.
+/// The others' payments of the outage alone fill 15 blocks.
+#[test]
+fn one_flood_that_went_on_through_an_outage_does_not_keep_the_others_out() {
+    let longest = longest_refusal_beside(1, 20, 0);
+    assert!(longest <= 20, "a payment was refused for {longest} blocks");
+}
+
 #[test]
 fn the_age_of_several_equal_floods_does_not_put_them_before_the_others() {
-    for flooders in [2, 3, 4, 6, 10] {
-        let longest = longest_refusal_beside(flooders, 11);
+    for flooders in [2, 3, 4, 6, 10, 20] {
+        let longest = longest_refusal_beside(flooders, 0, 11);
+        assert!(longest <= 20, "beside {flooders}, a payment was refused for {longest} blocks");
+    }
+}
+
+#[test]
+fn several_floods_right_after_an_outage_do_not_keep_the_others_out() {
+    for flooders in [3, 20] {
+        let longest = longest_refusal_beside(flooders, 0, 0);
         assert!(longest <= 20, "beside {flooders}, a payment was refused for {longest} blocks");
     }
 }
 
 #[test]
 #[should_panic(expected = "known issue: several-flooders")]
-fn known_issue_several_floods_right_after_an_outage_do_not_keep_the_others_out() {
-    let longest = longest_refusal_beside(3, 0);
+fn known_issue_several_floods_that_went_on_through_an_outage_do_not_keep_the_others_out() {
+    let longest = longest_refusal_beside(3, 20, 0);
     assert!(longest <= 20, "known issue: several-flooders: a payment was refused for {longest} blocks");
 }
 
-/// From some blocks after an outage, so many members together send eight times what blocks take. The first queue is so
-/// long that the others' payments grow old in it. Those are three quarters of what blocks take.
-fn longest_refusal_beside(flooders: u64, calm_blocks: usize) -> Height {
+/// So many members together send eight times what blocks take, and the others three quarters of it. They start some
+/// blocks after an outage, or have sent through so many blocks of it. The first queue is so long that the others'
+/// payments grow old in it.
+fn longest_refusal_beside(flooders: u64, outage_blocks: usize, calm_blocks: usize) -> Height {
     let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
     queue.note_outage();
     (0..calm_blocks).for_each(|_| drop(queue.run([])));
     queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
     let (mut others, mut longest) = (Vec::new(), 0);
-    for _ in 0..100 {
+    for blocks in iter::once(1 + outage_blocks).chain([1; 99]) {
         let height = queue.height();
         flood.retain(|(_, signed)| signed + 40 >= height);
-        flood.extend(numbers.by_ref().take(8 * TRAFFIC).map(|number| (number, height)));
-        others.extend(numbers.by_ref().take(TRAFFIC * 3 / 4).map(|number| (number, height)));
+        flood.extend(numbers.by_ref().take(blocks * 8 * TRAFFIC).map(|number| (number, height)));
+        others.extend(numbers.by_ref().take(blocks * TRAFFIC * 3 / 4).map(|number| (number, height)));
         others.retain(|&(number, signed)| {
             !queue.insert(admitted(1 + ((number * 7919 % 251) as u8 >> (number % 6)), number, signed + 50))
         });
@@ -253,6 +268,7 @@ fn longest_refusal_beside(flooders: u64, calm_blocks: usize) -> Height {
 fn old_floods_do_not_keep_out_a_member_that_sends_less() {
     const TAKEN: usize = 200;
     let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
+    queue.note_outage();
     queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TAKEN) });
     for _ in 0..100 {
         let height = queue.height();
@@ -313,7 +329,7 @@ fn nothing_expires_in_a_sudden_flood_of_dear_calls() {
     }
 }
 
-/// Its calls are slow for their weight, or many followers get it too. So the node's share is a fifth of an even one.
+/// Its calls are slow for their weight. So the node's share is a fifth of an even one.
 #[test]
 #[should_panic(expected = "known issue: sudden-overload-expires-accepted")]
 fn known_issue_nothing_expires_in_a_sudden_flood_that_no_node_can_measure() {
