@@ -167,7 +167,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [lagging-node-false-success.md](lagging-node-false-success.md) | A hold through a lagging node reported success and held nothing |
 | [lagging-validator-runs-out-of-files.md](lagging-validator-runs-out-of-files.md) | A validator that lagged kept every block of the lag in consensus's storage |
 | [last-block-without-seal.md](last-block-without-seal.md) | A crash of all at an epoch's last block left the chain stopped |
-| [lasting-overload-expires-accepted.md](lasting-overload-expires-accepted.md) | In a lasting overload, accepted payments expired (open in part) |
+| [lasting-overload-expires-accepted.md](lasting-overload-expires-accepted.md) | In a lasting overload, accepted payments expired |
 | [leading-zeros-run-out-of-gas.md](leading-zeros-run-out-of-gas.md) | An amount with 100,000 leading zeros was admitted, and failed with an unlisted error |
 | [leads-on-nodes.md](leads-on-nodes.md) | Leads on nodes that led to no change |
 | [leave-and-leave-behind.md](leave-and-leave-behind.md) | One leave to stop, a change of roster and `--leave-behind` together stopped the chain |
