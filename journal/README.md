@@ -195,6 +195,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [move-with-slow-clock.md](move-with-slow-clock.md) | A second move, to a machine whose clock was behind, was ignored |
 | [moved-newcomer-unknown-to-latecomer.md](moved-newcomer-unknown-to-latecomer.md) | A move was dropped by a validator that did not know the mover yet |
 | [moved-validators-cannot-meet.md](moved-validators-cannot-meet.md) | Validators that had moved could not meet after a restart |
+| [new-holds-starve-the-sweep.md](new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending (open) |
 | [new-home-shut-out.md](new-home-shut-out.md) | A machine's memory of a given-up term kept its new home from voting |
 | [no-birth-time-backup-forks.md](no-birth-time-backup-forks.md) | Without creation times, a backup passed as an original |
 | [no-failover-after-proxy-4xx.md](no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |

@@ -147,6 +147,24 @@ fn a_block_may_not_sweep_past_the_ceiling() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: new-holds-starve-the-sweep")]
+fn known_issue_a_migration_ends_though_calls_add_more_items_than_its_ceiling() {
+    let ends = |holds: u64| {
+        let mut chain =
+            Chain::new(&Vec::from_iter((0..40).map(|index| (format!("a{index}"), 1000, vec![5]))));
+        chain.prepare("marrow-v2");
+        assert_eq!(chain.decide(Action::Pace(Ceiling { steps: None, items: Some(10) })), None);
+        for block in 1..=40 {
+            let calls = Vec::from_iter((0..holds).map(|hold| place_hold("a5", 100 * block + hold, 1)));
+            assert!(chain.block(u32::MAX, &calls).iter().all(|it| *it == Outcome::Succeeded));
+        }
+        chain.phase() == Phase::Finished
+    };
+    assert!(ends(2));
+    assert!(ends(12), "known issue: new-holds-starve-the-sweep");
+}
+
+#[test]
 fn under_the_first_protocol_transactions_go_before_the_sweep_and_both_stay_within_the_weight() {
     let params = Params { protocol: stepwise_types::Protocol::FIRST, ..*Chain::new(&[]).state.params() };
     let mut chain = Chain::with_params(&accounts(20_000, 0), params);

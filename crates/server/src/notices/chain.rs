@@ -135,7 +135,11 @@ impl Chain<'_> {
                 .because(format!(
                     "The sweep converted no item in {JUDGED_BLOCKS} blocks, and nobody paused it."
                 ))
-                .then("Unless items are being parked, keep the logs and a snapshot, and report it."),
+                .then(if migration.ceiling.is_some_and(|it| it.items.is_some()) {
+                    "The ceiling also counts items that calls have added or converted. Raise it with `stepwise upgrade pace`."
+                } else {
+                    "Unless items are being parked, keep the logs and a snapshot, and report it."
+                }),
             Phase::Migrating => {
                 let has_ceiling =
                     migration.ceiling.is_some_and(|it| it.items.is_some() || it.steps.is_some());
