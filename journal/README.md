@@ -123,6 +123,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [follower-ahead.md](follower-ahead.md) | A recovery never began if a follower was one to three blocks ahead |
 | [follower-pair-freezes.md](follower-pair-freezes.md) | Two followers that listed each other froze |
 | [follower-serves-far-behind.md](follower-serves-far-behind.md) | A follower served without bound behind an upstream node that said `syncing` |
+| [forked-client-crosses-answers.md](forked-client-crosses-answers.md) | A Python client that was used after a fork took another payment's outcome |
 | [former-quorum-feeds-lagging-node.md](former-quorum-feeds-lagging-node.md) | Removed validators could feed their own blocks to a node that knew of their removal |
 | [former-quorum-halts-follower.md](former-quorum-halts-follower.md) | Removed validators halted a follower that had seen their removal |
 | [founding-on-damaged-genesis.md](founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |

@@ -29,9 +29,9 @@ class MockNode(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.ran = ran  # The chain: each id's height.
         self.chain_id, self.height, self.first_block = CHAIN_ID, 200, 1
-        self.cut_off = self.forgetful = self.drops_headers = False
+        self.cut_off = self.forgetful = self.drops_headers = self.keeps_alive = False
         self.row = {"account": "ann", "owner": "22" * 32, "balance": str(2**64 + 1), "new": 1}
-        self.faults, self.requests = {}, []
+        self.faults, self.requests, self.connections = {}, [], 0
         self.closed = threading.Event()
         threading.Thread(target=self.serve_forever, args=(0.01,)).start()
 
@@ -90,6 +90,12 @@ class MockNode(ThreadingHTTPServer):
 
 
 class Handler(BaseHTTPRequestHandler):
+    def setup(self):
+        super().setup()
+        self.server.connections += 1
+        if self.server.keeps_alive:
+            self.protocol_version = "HTTP/1.1"
+
     def do_GET(self):
         node, url = self.server, urlsplit(self.path)
         body = self.rfile.read(int(self.headers.get("Content-Length", 0))).decode()
@@ -104,6 +110,8 @@ class Handler(BaseHTTPRequestHandler):
         )
         if fault is LOST:
             return
+        if status == 200 and isinstance(answer, dict) and url.path.startswith("/v1/transactions/"):
+            answer = {"id": url.path.split("/")[-1]} | answer  # A lie names its payment too.
         data = answer if isinstance(answer, bytes) else json.dumps(answer).encode()
         self.send_response(status)
         if not node.drops_headers:

@@ -1,6 +1,8 @@
 """The client against the documented vectors, and against mock nodes that lose and garble answers."""
 
 import json
+import multiprocessing
+import pickle
 import re
 from dataclasses import replace
 from decimal import Decimal
@@ -42,6 +44,29 @@ def connect(nodes, **options):
 
 def payment(expires=250):
     return KEY.sign(calls.transfer("ann", "bob", 5), CHAIN_ID, expires)
+
+
+def test_a_forked_process_shares_no_connection_with_its_parent(nodes):
+    node = nodes[0]
+    node.keeps_alive = True
+    client = connect([node], patience=HANG_SECONDS)
+    client.account("ann")
+    child = multiprocessing.get_context("fork").Process(target=client.account, args=["ann"])
+    child.start()
+    child.join(HANG_SECONDS)
+    client.account("ann")
+    assert (child.exitcode, node.connections) == (0, 2)
+
+
+def test_another_payments_outcome_is_not_taken(nodes):
+    failed = {"id": payment().id, "status": "failed", "height": 200, "error": "insufficient funds"}
+    nodes[0].faults["GET /v1/transactions/"] = (200, failed, {})
+    assert connect(nodes).settle(payment()) == Succeeded(200)
+
+
+def test_a_refusal_can_be_passed_between_processes():
+    refusal = pickle.loads(pickle.dumps(Refused("kind", "why")))
+    assert (refusal.type, refusal.detail, str(refusal)) == ("kind", "why", "kind: why")
 
 
 def test_signatures_match_the_documented_vectors():

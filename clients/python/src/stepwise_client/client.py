@@ -21,7 +21,7 @@ FLAWS = {PROBLEM + name for name in ("bad-call", "not-member", "expiry-too-far")
 
 
 class Client:
-    """Talks to the nodes of one chain. Threads may share it.
+    """Talks to the nodes of one chain. Threads and forked processes may share it.
 
     A read raises Unavailable after `timeout` seconds. A node that is silent for `patience` seconds is
     left for the next. No read is older than `min_height`. `http` can carry certificates.
@@ -180,9 +180,15 @@ class Client:
 
     def _confirmed(self, transaction: Transaction, wait: float, deadline: float) -> Outcome | None:
         """Gives the final status that the witnesses share, unless the first node has none after `wait`."""
+
+        def parse(body: Json) -> Outcome | None:
+            if body["id"] != transaction.id:
+                raise ValueError(f"it is about {body['id']}")
+            return self._outcome(body)
+
         request = Request(f"/v1/transactions/{transaction.id}", wait=wait)
         said: list[Outcome] = []
-        for outcome in self._nodes.each(request, self._outcome, deadline):
+        for outcome in self._nodes.each(request, parse, deadline):
             if outcome and not isinstance(outcome, Refused):
                 said.append(outcome)
                 if said.count(outcome) >= self._nodes.witnesses:

@@ -1,6 +1,7 @@
 """Gets one answer out of a chain's nodes, whichever of them can give it."""
 
 import json
+import os
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -33,8 +34,11 @@ class Refused(Exception):
     """A node refused the request for good."""
 
     def __init__(self, type: str, detail: str) -> None:
-        super().__init__(f"{type}: {detail}")
+        super().__init__(type, detail)
         self.type, self.detail = type, detail
+
+    def __str__(self) -> str:
+        return f"{self.type}: {self.detail}"
 
 
 class _Setback(Exception):
@@ -96,7 +100,7 @@ class Nodes:
         if not 1 <= self.witnesses <= len(self._nodes):
             raise ValueError("witnesses must be from 1 to the number of nodes")
         self._chain_id, self._patience, self._http = chain_id, patience, http
-        self._lock = threading.Lock()
+        self._lock, self._pid = threading.Lock(), os.getpid()
 
     def saw(self, height: int) -> None:
         """Notes that a block is final."""
@@ -222,6 +226,9 @@ class Nodes:
 
     def _exchange(self, node: _Node, request: Request, deadline: float) -> tuple[Json, str | None]:
         """Gives the answer's body, and the chain that its header names."""
+        if self._pid != os.getpid():
+            self._http.clear()  # Processes that share a connection read each other's answers.
+            self._pid = os.getpid()
         left = max(deadline - time.monotonic(), 0.001)
         wait = min(request.wait, left / 2)
         parameters = request.parameters | ({"wait": f"{wait:.3f}"} if wait else {})
