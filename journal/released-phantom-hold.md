@@ -10,4 +10,15 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Test.** `a_released_hold_that_only_the_wrong_fold_made_is_not_subtracted_twice`, and the model in `crates/offline/src/correct/tests/`.
 
-**Cost.** A module that relied on the default must write `correct_entry` when it is rebuilt. The module that 0.5.0 shipped keeps its mistake: use this release's.
+**Cost.** A module that relied on the default must write `correct_entry` when it is rebuilt.
+
+## The module that 0.5.0 shipped
+
+It keeps its mistake, and so does any author's module without `adjust_header`. An operator who followed the runbook with one still ended with a wrong count: each call succeeded, so `prepare` passed, and so did `verify`.
+
+**Fix.** After a fold, `prepare` runs each account's calls one after another, and holds `hold_counts` against the rows that they leave. It writes no file if the merge miscounts. If the module's own conversion does, it warns, since a second correction can follow.
+`verify` makes the same check on every account after a correction. That catches a release between `prepare` and `send`, which only `--without-hold` allows.
+
+**Test.** `a_module_that_would_subtract_it_twice_is_refused_and_fails_the_audit`, with the released file.
+
+**Cost.** `prepare` runs each call twice, and exports each corrected account. A count that an author adds under another name is not checked, and `verify` says so.

@@ -221,6 +221,26 @@ def test_rules_that_use_a_holds_old_key_fail_their_tests_and_their_rehearsal(
     assert (ended.returncode, bool(re.search(finding, ended.stdout))) == (3, True), ended
 
 
+@pytest.mark.parametrize(
+    ("file", "right", "wrong"),
+    [
+        ("convert", "account.holds += 1;", "account.holds += 2;"),
+        ("layout", "strict_add_signed(change)", "strict_add_signed(change.max(0))"),
+    ],
+    ids=["conversion", "rules"],
+)
+def test_an_added_count_that_is_wrong_fails_its_rehearsal(tmp_path, env, rekeyed, file, right, wrong):
+    stepwise("runtime", "new", tmp_path, "--name=slip", "--from=marrow-v2", "--convert=accounts")
+    counter = (ROOT / "docs/authoring.md").read_text().split("## 6. Restructure accounts")[1]
+    for diff in re.findall(r"```diff\n(.*?)```", counter, re.DOTALL):
+        apply(tmp_path, diff)
+    replace(tmp_path / f"src/{file}.rs", right, wrong)
+    stepwise("runtime", "build", tmp_path, env=env)
+    code, options = tmp_path / "dist/slip.wasm", ["--rate=20", "--block-time=60s"]
+    ended = attempt("--json", "rehearse", "--snapshot", rekeyed.parent / "v2", "--code", code, *options)
+    assert (ended.returncode, list(json.loads(ended.stdout)["changes"])) == (3, ["account.holds-diverges"]), ended
+
+
 def test_the_guides_next_upgrade_works_every_time(tmp_path, env):
     stepwise("runtime", "new", tmp_path, "--name=next", "--from=marrow-v1", "--convert=records")
     (commands,) = re.findall(r"```bash\n(.*?)```", (ROOT / "docs/authoring.md").read_text(), re.DOTALL)

@@ -174,6 +174,17 @@ impl State {
         }))
     }
 
+    /// This state with the accounts that an operators' call would leave, for queries and further trials. Nothing if
+    /// the call would fail or wait.
+    pub fn after_operators_call(&self, call: &str) -> Result<Option<Self>, Fault> {
+        let (conversion, mut state) = (self.conversion()?, self.clone());
+        let Ok(tree) = self.run_on(self.stored(conversion.as_ref()), &self.runtime()?, call)? else {
+            return Ok(None);
+        };
+        state.tree = tree;
+        Ok(Some(state))
+    }
+
     /// `accounts`, which are wholly in the layout of `runtime`, after an operators' call in this state's block.
     pub fn run_operators_call(
         &self,
@@ -181,8 +192,11 @@ impl State {
         runtime: &Runtime,
         call: &str,
     ) -> Result<Result<Tree, String>, Fault> {
+        self.run_on(Stored { tree: accounts, ..self.stored(None) }, runtime, call)
+    }
+
+    fn run_on(&self, stored: Stored, runtime: &Runtime, call: &str) -> Result<Result<Tree, String>, Fault> {
         let block = Block { height: self.height(), time_ms: self.header().time_ms };
-        let stored = Stored { tree: accounts, ..self.stored(None) };
         let mut calls = Calls::new(runtime, stored, self.system.rules(), block, u64::MAX)?;
         Ok(match calls.run_alone(Signer::Operators, call)? {
             Ok(Outcome::Succeeded) => Ok(calls.finish()?.tree),

@@ -12,7 +12,7 @@ use crate::{
 use std::sync::Arc;
 use stepwise_state::Range;
 use stepwise_types::{
-    Genesis, Hash, Params, account_in_words,
+    Genesis, Hash, Layout, Params, account_in_words,
     governance::{Ceiling, Upgrade},
 };
 use stepwise_vm::Instance;
@@ -113,6 +113,29 @@ impl State {
         Ok(state)
     }
 
+    /// This state as `code` would answer for it, in a migration by `converters` that has converted nothing yet. They
+    /// may come from any later height, so the result is for queries alone. No migration may be open.
+    pub fn read_by(&self, code: &[u8], converters: &[Vec<u8>]) -> Result<Self, Fault> {
+        let (mut state, mut system, mut changes) = (self.clone(), (*self.system).clone(), Changes::default());
+        let (height, layout) = (self.height() + 1, self.runtimes.compile(code)?.manifest().layout);
+        let ceiling = Ceiling::default();
+        let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: false };
+        system.pending = Some(self.pending(upgrade, Some(system.layout)));
+        system.enact_code(height, 1);
+        if let Some(migration) = system.open_migration_mut() {
+            migration.converters = converters.iter().map(|code| Hash::of(code)).collect();
+        }
+        converters.iter().map(Vec::as_slice).chain([code]).for_each(|code| changes.code(code));
+        (state.tree, state.system) = (changes.apply(&self.tree)?, Arc::new(system));
+        Ok(state)
+    }
+
+    /// An upgrade that nothing keeps from its height.
+    fn pending(&self, upgrade: Upgrade, converts_from: Option<Layout>) -> Pending {
+        let (sequence, deadline) = (self.system.ballots.sequence, self.height());
+        Pending { upgrade, sequence, deadline, code_stored: true, converts_from, reports: Default::default() }
+    }
+
     /// This state, changed so that the next block enacts `code` under `params`, as if the operators
     /// had authorized it and lifted any pause or hold, and the validators were ready. No network has agreed to the
     /// result, so it is for a rehearsal on a copy. The inner error says why the code could not be enacted.
@@ -140,14 +163,7 @@ impl State {
         if let Some(migration) = system.open_migration_mut() {
             migration.pause = None;
         }
-        system.pending = Some(Pending {
-            upgrade,
-            sequence: system.ballots.sequence,
-            deadline: self.height(),
-            code_stored: true,
-            converts_from: manifest.converts_from,
-            reports: Default::default(),
-        });
+        system.pending = Some(self.pending(upgrade, manifest.converts_from));
         let mut changes = Changes::default();
         changes.code(code);
         state.tree = changes.apply(&self.tree)?;

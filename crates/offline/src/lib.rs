@@ -45,7 +45,9 @@ pub use rehearse::{
     BlockCost, CalibrateOptions, Calibration, Change, DEFAULT_BLOCK_TIME, Outcomes, Reads, Rehearsal,
     RehearseOptions, Speed, Wait, Writes, calibrate, rehearse,
 };
-pub use verify::{Audit, CorrectionAudit, Enactment, EnactmentKind, MigrationAudit, VerifyOptions, verify};
+pub use verify::{
+    Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, VerifyOptions, verify,
+};
 
 use report::{Finding, Findings};
 use std::sync::LazyLock;

@@ -69,6 +69,11 @@ impl fmt::Display for Finding {
     }
 }
 
+/// Says what the verdict that follows is not about.
+pub(crate) fn show_not_covered(f: &mut fmt::Formatter<'_>, not_covered: &[String]) -> fmt::Result {
+    not_covered.iter().try_for_each(|what| writeln!(f, "NOT COVERED: {what}"))
+}
+
 /// Ends a report's text form.
 pub(crate) fn show_verdict(f: &mut fmt::Formatter<'_>, problems: &[String]) -> fmt::Result {
     write!(f, "{}", if problems.is_empty() { "PASSED" } else { "FAILED" })?;

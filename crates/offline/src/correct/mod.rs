@@ -1,6 +1,7 @@
 //! Prepares the correction of a conversion that kept the money and was wrong.
 
 pub(crate) mod calls;
+mod counts;
 pub(crate) mod history;
 #[cfg(test)]
 mod tests;
@@ -12,10 +13,12 @@ use crate::{
     Error, Finding, Findings,
     folder::Folder,
     migrate::overruled::Rivals,
+    rehearse::gives_counts,
     remote::{Remote, Unusable},
     report::show_verdict,
 };
 use calls::Record;
+use counts::{Miscounts, share_an_account};
 use history::{History, state_at};
 use indicatif::HumanCount;
 use rayon::prelude::*;
@@ -129,7 +132,11 @@ pub fn prepare_correction(
 
     let enacting = now.rehearsal(code, Ceiling::default(), *now.params())?.map_err(Error::Refused)?;
     let enacted = enacting.draft()?.propose(0, now.header().time_ms, Vec::new(), Vec::new(), &|| true)?;
+    // Only a fold can have made or dropped an entry, and only its calls keep an account's records together.
+    let counts = rivals.folds() && gives_counts(&enacted.applied.state)?;
     let mut trial = Trial {
+        converted: counts.then(|| before.read_by(code, &[code.to_vec()])).transpose()?,
+        miscounts: Miscounts::default(),
         state: enacted.applied.state,
         later: past.later,
         waiting: Vec::new(),
@@ -140,11 +147,8 @@ pub fn prepare_correction(
     let (mut index, is_marked) = (0, |record: &Record| past.history.is_rewritten(record));
     let (tree, wrong) = calls::compute(before.tree(), &rivals, &right, &is_marked, |call| {
         file.push(&call).map_err(failed())?;
-        if !open.is_some_and(|open| open.has_run(index)) {
-            trial.waiting.push(call);
-        }
         index += 1;
-        if trial.waiting.len() == TRIED_TOGETHER { trial.run() } else { Ok(()) }
+        if open.is_some_and(|open| open.has_run(index - 1)) { Ok(()) } else { trial.add(call) }
     })?;
     trial.run()?;
 
@@ -170,6 +174,9 @@ pub fn prepare_correction(
             }),
             wrong.failing.problem("items that the module does not convert"),
             trial.failing.problem("calls that fail on the recent snapshot"),
+            trial.miscounts.by_merging.problem("accounts that the module would leave miscounted").map(|found| {
+                format!("{found}. It must allow for entries that calls have removed: see `adjust_header` in the guide")
+            }),
         ]
         .into_iter()
         .flatten(),
@@ -183,6 +190,9 @@ pub fn prepare_correction(
     }
     let (failing_calls, untried_calls) = (trial.failing, trial.untried);
     let warnings = [
+        trial.miscounts.by_converting.problem("accounts that the module's own conversion miscounts").map(|found| {
+            format!("`verify` fails until a further correction has run: {found}")
+        }),
         overlooked.map(|found| {
             format!("`correction propose` refuses this file, until a call has changed them again: {found}")
         }),
@@ -289,6 +299,9 @@ fn reads_marks(runtime: &Runtime) -> Result<bool, Error> {
 /// Runs calls on the recent snapshot. No two touch one record, so each can run alone.
 struct Trial {
     state: State,
+    /// The ledger of H-1 as the module converts it, if there are counts to check.
+    converted: Option<State>,
+    miscounts: Miscounts,
     later: Option<History>,
     waiting: Vec<String>,
     failing: Findings,
@@ -298,7 +311,19 @@ struct Trial {
 }
 
 impl Trial {
+    fn add(&mut self, call: String) -> Result<(), Error> {
+        let goes_on = |last: &String| self.converted.is_some() && share_an_account(last, &call);
+        if self.waiting.len() >= TRIED_TOGETHER && !self.waiting.last().is_some_and(goes_on) {
+            self.run()?;
+        }
+        self.waiting.push(call);
+        Ok(())
+    }
+
     fn run(&mut self) -> Result<(), Error> {
+        if let Some(converted) = &self.converted {
+            self.miscounts.look(&self.waiting, &self.state, converted)?;
+        }
         let outcomes = self.waiting.par_iter().map(|call| self.state.try_operators_call(call));
         for (outcome, call) in
             outcomes.collect::<Result<Vec<_>, _>>()?.into_iter().zip(self.waiting.drain(..))

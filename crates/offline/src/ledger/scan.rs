@@ -183,6 +183,17 @@ pub fn scan_units<T: Send>(
     in_parts(&cuts, |start, end| work(accounts(tree, start, end)?), collect)
 }
 
+/// One account with its entries.
+pub fn account(tree: &Tree, name: &str) -> Result<Option<Unit>, Error> {
+    let key = account_key(name).0;
+    let Some(header) = tree.get(Range::Headers, &key)? else { return Ok(None) };
+    let prefix = Item::parse(Range::Headers, &key, &header)?.entry_prefix(0)?;
+    let is_own =
+        |item: &stepwise_state::Result<Stored>| item.as_ref().map_or(true, |it| it.0.starts_with(&prefix));
+    let entries = tree.items(Range::Entries, &prefix).take_while(is_own).collect::<Result<_, _>>()?;
+    Ok(Some(Unit { range: Range::Headers, first: (key.to_vec(), header), entries: Some(entries) }))
+}
+
 /// It leaves out the entries that an unfinished job has made.
 fn accounts(tree: &Tree, start: &[u8], end: Option<&[u8]>) -> Result<Vec<Unit>, Error> {
     let mut stored = between(tree, Range::Entries, start, end).peekable();

@@ -10,7 +10,7 @@ use crate::{
     folder::Folder,
     genesis,
     ledger::{reader::Logic, scan::ledger_bytes},
-    report::show_verdict,
+    report::{show_not_covered, show_verdict},
 };
 use indicatif::HumanCount;
 use serde::Serialize;
@@ -25,6 +25,8 @@ pub struct Migrated {
     pub passed: bool,
     /// Why not.
     pub problems: Vec<String>,
+    /// What a pass says nothing about.
+    pub not_covered: Vec<String>,
     /// The snapshot's height.
     pub height: Height,
     /// The new code.
@@ -76,6 +78,7 @@ pub fn migrate(
     Ok(Migrated {
         passed: problems.is_empty(),
         problems,
+        not_covered: vec!["anything in the records but their money; `rehearse` compares the rest".to_owned()],
         height: state.height(),
         code_hash: logic.current.hash(),
         layout: logic.current.manifest().layout,
@@ -102,6 +105,7 @@ impl fmt::Display for Migrated {
         }
         write!(f, "{totals}")?;
         failing.show(f, "items that do not convert")?;
+        show_not_covered(f, &self.not_covered)?;
         show_verdict(f, &self.problems)
     }
 }

@@ -13,7 +13,8 @@ mod validator;
 mod waits;
 
 pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
-pub(crate) use compare::Differences;
+pub(crate) use compare::{Comparison, Differences, gives_counts};
+pub(crate) use report::show_changes;
 pub use report::{BlockCost, Change, Outcomes, Reads, Rehearsal, Writes};
 pub use waits::Wait;
 
@@ -31,7 +32,6 @@ use crate::{
     traffic::STANDARD_RATE,
 };
 use calls::{Calls, Sample};
-use compare::Comparison;
 use outlook::{Outlook, Slot};
 use pool::Pool;
 use std::{
@@ -54,6 +54,9 @@ const LOGIC_ONLY_BLOCKS: usize = 10;
 
 /// The kind of change that a conversion is if the chain would not use it.
 const UNUSED_CONVERSION: &str = "unused-conversion";
+
+/// What no rehearsal covers.
+const UNTRIED: &str = "any call that the traffic lacks, and any query but those of Marrow's clients";
 
 /// Consensus's folder was measured at 8 to 24 times the size of a block.
 const CONSENSUS_BLOCKS: u64 = 24;
@@ -117,7 +120,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     scratch.remove("live")?;
     let (Sample { recorded, of_strangers, .. }, sampled) = (&sample, sample.calls.len() as u64);
     let mut outcomes = Outcomes { sampled, recorded: *recorded, compared: 0, of_strangers: *of_strangers };
-    let mut comparison = Comparison::of(sides, sample.calls, &options.accepted)?;
+    let mut comparison = Comparison::of(sides, &enacting, sample.calls, &options.accepted)?;
     outcomes.compared = comparison.calls;
     let Offline { conversion, at_finish, disagreement } =
         run_offline(old, &logic, &last, &history, &scratch)?;
@@ -150,6 +153,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
             .chain(overruled.as_ref().and_then(Overruled::warning))
             .chain(inexact.iter().map(ToString::to_string))
             .collect(),
+        not_covered: comparison.not_covered().into_iter().chain([UNTRIED.to_owned()]).collect(),
         code_hash: logic.current.hash(),
         threads: threads.get(),
         block_time_ms: params.block_time_ms,

@@ -3,7 +3,7 @@
 use super::{RehearseOptions, Wait};
 use crate::{
     Converted, Findings, Money, Overruled,
-    report::{Spread, counters, show_verdict},
+    report::{Spread, counters, show_not_covered, show_verdict},
 };
 use indicatif::{DecimalBytes, HumanCount};
 use serde::Serialize;
@@ -22,6 +22,8 @@ pub struct Rehearsal {
     pub problems: Vec<String>,
     /// What may go wrong live, though it failed no check here.
     pub warnings: Vec<String>,
+    /// What a pass says nothing about.
+    pub not_covered: Vec<String>,
     /// The rehearsed module.
     pub code_hash: Hash,
     /// The threads that ran the blocks.
@@ -72,7 +74,7 @@ pub struct Rehearsal {
     pub different_outcomes: Findings,
     /// Every difference by its kind. Accepted ones are in none of the three lists above.
     pub changes: BTreeMap<String, Change>,
-    /// The fields that only the new logic gives, and how often. Nothing checks their values.
+    /// The fields that only the new logic gives, and how often.
     pub added_fields: BTreeMap<String, u64>,
     /// The totals before H and after the last block, and what calls changed. Absent if F did not come.
     #[serde(flatten)]
@@ -311,7 +313,7 @@ impl fmt::Display for Rehearsal {
             )?;
         }
         for (field, count) in &self.added_fields {
-            writeln!(f, "  new field    {field:?}: {}, with nothing to compare it to", HumanCount(*count))?;
+            writeln!(f, "  new field    {field:?}: {}", HumanCount(*count))?;
         }
         match &self.money {
             Some(money) => write!(f, "{money}")?,
@@ -322,16 +324,23 @@ impl fmt::Display for Rehearsal {
         self.different_rows.show(f, "exported rows that differ")?;
         self.different_outcomes.show(f, "calls that end differently")?;
         self.traps.show(f, "calls that trap")?;
-        if !self.changes.is_empty() {
-            writeln!(f, "changes by kind; if you intend one, give --accept KIND")?;
-        }
-        for (kind, Change { count, accepted }) in &self.changes {
-            let verdict = if *accepted { "accepted" } else { "NOT accepted" };
-            writeln!(f, "  {kind:?}: {}, {verdict}", HumanCount(*count))?;
-        }
+        show_changes(f, &self.changes)?;
+        show_not_covered(f, &self.not_covered)?;
         self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
         show_verdict(f, &self.problems)
     }
+}
+
+/// Lists the differences by the kinds that `--accept` takes.
+pub fn show_changes(f: &mut fmt::Formatter<'_>, changes: &BTreeMap<String, Change>) -> fmt::Result {
+    if !changes.is_empty() {
+        writeln!(f, "changes by kind; if you intend one, give --accept KIND")?;
+    }
+    for (kind, Change { count, accepted }) in changes {
+        let verdict = if *accepted { "accepted" } else { "NOT accepted" };
+        writeln!(f, "  {kind:?}: {}, {verdict}", HumanCount(*count))?;
+    }
+    Ok(())
 }
 
 impl fmt::Display for BlockCost {

@@ -408,9 +408,47 @@ async fn the_counts_of_an_account_that_a_repair_converts_must_match_its_rows() {
 
 /// The query `currency` is new in v2, and here its answer lacks a field that clients need.
 #[test]
-#[should_panic(expected = "known issue: rehearse-passes-wrong-additions")]
-fn known_issue_what_only_the_new_code_gives_is_not_checked() {
+fn the_first_answer_about_the_original_currency_must_describe_cents() {
     let report = rehearse(&ledger().path, &reworded("decimals", "decimalz"), &options()).unwrap();
+    assert!(!report.passed && report.changes.contains_key("currency.decimals"), "{report}");
+}
+
+/// The module's calls add up what each account has spent, and its conversion starts that at zero.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_added_field_must_be_the_same_whether_calls_precede_or_follow_the_upgrade() {
+    let mut chain = Chain::on_second_protocol();
+    chain.block(Vec::new());
+    let (snapshot, code) = (chain.save().await, older_module("limits-merge-bug"));
+    let options = || RehearseOptions { block_time: None, ..options() };
+    let report = rehearse(&snapshot, &code, &options()).unwrap();
+    assert!(!report.passed && report.changes.contains_key("account.spent-diverges"), "{report}");
+    let accepted = Vec::from_iter(report.changes.into_keys());
+    assert!(
+        accepted.iter().all(|kind| kind.starts_with("account.") && kind.ends_with("-diverges")),
+        "{accepted:?}"
+    );
+    let report = rehearse(&snapshot, &code, &RehearseOptions { accepted, ..options() }).unwrap();
+    assert!(report.passed && report.not_covered.concat().contains("added fields [\"account."), "{report}");
+}
+
+#[test]
+fn the_report_names_the_added_calls_and_queries_as_not_covered() {
+    let report = rehearse(&ledger().path, MARROW_V2, &options()).unwrap().to_string();
+    for added in [r#"calls ["add_currency", "issue"]"#, r#"queries ["currency"]"#] {
+        assert!(
+            report.contains(&format!("NOT COVERED: what the author meant by the added {added}")),
+            "{report}"
+        );
+    }
+}
+
+/// The call `issue` is new in v2, and here it gives a wrong cause for a refusal.
+#[test]
+#[should_panic(expected = "known issue: rehearse-passes-wrong-additions")]
+fn known_issue_an_added_call_that_is_not_what_its_author_meant_fails() {
+    let code = reworded("the signer is not the currency's issuer", "the account is closed for this currency");
+    assert_ne!(code, MARROW_V2);
+    let report = rehearse(&ledger().path, &code, &options()).unwrap();
     assert!(!report.passed, "known issue: rehearse-passes-wrong-additions");
 }
 

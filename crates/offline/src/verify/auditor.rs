@@ -1,6 +1,6 @@
 //! Runs finalized blocks through the engine and, during a migration, through the offline reference.
 
-use super::{Audit, CorrectionAudit, Enactment, EnactmentKind, MigrationAudit};
+use super::{Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, meaning::Modules};
 use crate::{
     Error, Money, Totals,
     correct::takes_corrections,
@@ -27,12 +27,19 @@ pub struct Auditor<'a> {
     /// As of H-1 of the last migration.
     supplies: Supplies,
     scratch: &'a Folder,
+    accepted: &'a [String],
     report: &'a mut Audit,
 }
 
 impl<'a> Auditor<'a> {
     /// Starts after `state`, which is stored in `store`.
-    pub fn new(state: State, store: Store, scratch: &'a Folder, report: &'a mut Audit) -> Self {
+    pub fn new(
+        state: State,
+        store: Store,
+        scratch: &'a Folder,
+        accepted: &'a [String],
+        report: &'a mut Audit,
+    ) -> Self {
         report
             .corrections
             .extend(state.system().open_correction().map(|it| CorrectionAudit::new(&state, it)));
@@ -42,6 +49,7 @@ impl<'a> Auditor<'a> {
             reference: None,
             supplies: Supplies::default(),
             scratch,
+            accepted,
             report,
         }
     }
@@ -118,6 +126,8 @@ impl<'a> Auditor<'a> {
         self.report.upgrades.push(Enactment { height, kind, code_hash, authorization });
 
         if kind == EnactmentKind::Migration {
+            self.note_last_modules()?;
+            let meaning = Meaning::of(&state, &Modules::first(&state, code_hash)?, self.accepted)?;
             let (reference, converted) = Reference::build(&state, state.tree(), &logic, self.scratch)?;
             (self.reference, self.supplies) = (Some(reference), Supplies::of(&state)?);
             self.report.migrations.push(MigrationAudit {
@@ -127,6 +137,8 @@ impl<'a> Auditor<'a> {
                 finish_height: None,
                 ledger_root_before: state.header().ledger_root,
                 conversions: vec![converted],
+                meaning,
+                last_modules: None,
                 money: None,
                 items: Default::default(),
                 counts_close: false,
@@ -145,6 +157,16 @@ impl<'a> Auditor<'a> {
             self.reference = Some(reference);
             self.migration().conversions.push(converted);
         }
+        Ok(())
+    }
+
+    /// Records what stands of the last migration, before the next begins or the audit ends.
+    fn note_last_modules(&mut self) -> Result<(), Error> {
+        let Some(migration) = self.report.migrations.last_mut() else { return Ok(()) };
+        let mut corrections = self.report.corrections.iter().map(|it| &it.progress);
+        let last = corrections
+            .rfind(|it| it.terms.enactment_height == migration.enactment_height && it.is_finished());
+        migration.last_modules = Some(Modules::last(&self.state, last.map(|it| it.terms.code_hash))?);
         Ok(())
     }
 
@@ -185,6 +207,7 @@ impl<'a> Auditor<'a> {
 
     /// Ends the audit after the last block.
     pub fn finish(mut self) -> Result<(), Error> {
+        self.note_last_modules()?;
         let header = self.state.header().clone();
         if self.reference.take().is_some() {
             let (height, phase, items) = (header.height, header.migration.phase, counters(&header.migration));

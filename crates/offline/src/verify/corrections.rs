@@ -8,6 +8,7 @@ use crate::{
     },
     folder::Folder,
     migrate::overruled::Rivals,
+    rehearse::Comparison,
     remote::{Remote, Unusable},
 };
 use stepwise_chain::Snapshot;
@@ -16,6 +17,7 @@ use stepwise_chain::Snapshot;
 pub fn audit(
     origin: (&Snapshot, &Remote),
     scratch: impl Fn() -> Result<Folder, crate::Error>,
+    accepted: &[String],
     report: &mut Audit,
 ) -> Result<(), Unusable> {
     let (snapshot, remote) = origin;
@@ -51,6 +53,17 @@ pub fn audit(
                 "headers that the module of the correction of height {} is too old to judge",
                 found.height
             )));
+        }
+        if let Some(last) = audits.last().filter(|it| it.progress.is_finished()) {
+            // The module has merged what calls had changed, and no state of H-1 shows how that should end.
+            let mut counts = Comparison::accepting(accepted);
+            counts.every_count(&state)?;
+            let what = format!("accounts that the correction of height {} leaves miscounted", last.height);
+            report.problems.extend(counts.answers.problem(&what));
+            report.not_covered.push(format!(
+                "how the correction of height {} merged what calls had changed, but for money and counts of holds",
+                last.height
+            ));
         }
     }
     Ok(())

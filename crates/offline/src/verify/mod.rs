@@ -2,14 +2,17 @@
 //!
 //! The headers are checked first, to find the last block that matters. The blocks up to it then run
 //! twice. The engine runs them as a validator does, which checks signatures, approvals and counters.
-//! From each H on, their calls also run on accounts that were converted in one shot.
+//! From each H on, their calls also run on accounts that were converted in one shot. The conversion itself is held
+//! against the old code's answers.
 
 mod auditor;
 mod corrections;
+mod meaning;
 mod report;
 #[cfg(test)]
 mod tests;
 
+pub use meaning::Meaning;
 pub use report::{Audit, CorrectionAudit, Enactment, EnactmentKind, MigrationAudit};
 
 use crate::{
@@ -45,6 +48,9 @@ pub struct VerifyOptions {
     /// Money that calls were meant to create during a migration, or with a minus to destroy, though the asset's supply does not record it
     #[arg(long = "expect-change", value_name = "ASSET=AMOUNT", value_parser = expected_change)]
     pub expected_changes: Vec<(String, String)>,
+    /// A kind of change that a conversion was meant to bring, as the report names it. Repeat it for each
+    #[arg(long = "accept", value_name = "KIND")]
+    pub accepted: Vec<String>,
 }
 
 fn expected_change(text: &str) -> Result<(String, String), &'static str> {
@@ -92,6 +98,7 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         passed: false,
         problems: Vec::new(),
         warnings: Vec::new(),
+        not_covered: vec!["what new rules do with calls and queries; `rehearse` compares that".to_owned()],
         chain_id: genesis.chain_id(),
         chain_id_pinned: true,
         snapshot_height: state.height(),
@@ -136,6 +143,7 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         .enumerate()
         .map(|(index, it)| it.problem(report.corrections.get(index + 1)));
     report.problems.extend(judged.flatten());
+    report.problems.extend(report.migrations.iter().flat_map(|it| it.meaning.problems(it.enactment_height)));
     let agrees = |migration: &MigrationAudit| {
         migration.offline_root.is_some() && migration.offline_root == migration.ledger_root
     };
@@ -161,24 +169,24 @@ fn replay(
     remote.follow_validators(snapshot)?;
     let scratch = |bytes| Folder::beside(snapshot, options.scratch.as_deref(), bytes);
     let bytes = snapshot.store().disk_bytes();
-    replay_blocks(snapshot, remote, options.until, &scratch(bytes * 5 / 2)?, report)?;
-    corrections::audit((snapshot, remote), || scratch(bytes), report)?;
+    replay_blocks(snapshot, remote, options, &scratch(bytes * 5 / 2)?, report)?;
+    corrections::audit((snapshot, remote), || scratch(bytes), &options.accepted, report)?;
     for migration in &mut report.migrations {
         if let Some(finish) = migration.headers.first() {
             (migration.headers, migration.seal) = remote.finality(finish, migration.seal.take())?;
         }
     }
-    Ok(())
+    meaning::audit((snapshot, remote), || scratch(bytes), &options.accepted, report)
 }
 
 fn replay_blocks(
     snapshot: &Snapshot,
     remote: &Remote,
-    until: Option<Height>,
+    options: &VerifyOptions,
     scratch: &Folder,
     report: &mut Audit,
 ) -> Result<(), Unusable> {
-    let store = reference::copy(snapshot, scratch, "chain")?;
+    let (until, store) = (options.until, reference::copy(snapshot, scratch, "chain")?);
     let state = snapshot.state_in(&store, remote.genesis())?;
     let (changes, mut missing) = check_headers(state.header(), remote, until, report)?;
     let (from, checked, tip) = (report.snapshot_height, report.checked_height, report.tip_height);
@@ -188,7 +196,7 @@ fn replay_blocks(
     };
     let meter = Meter::new("replaying", last - from, "blocks");
     let mut blocks = remote.blocks(state.header().clone());
-    let mut auditor = Auditor::new(state, store, scratch, report);
+    let mut auditor = Auditor::new(state, store, scratch, &options.accepted, report);
     // No header shows a correction, so the blocks are read for as long as there may be one.
     while auditor.height() < last || auditor.height() < checked && auditor.awaits_correction()? {
         let stopped = format!("the node stopped serving blocks at height {}", auditor.height());

@@ -1,6 +1,10 @@
 //! What an audit found. The JSON form carries the signatures, so it can be checked again without a node.
 
-use crate::{Converted, Money, report::show_verdict};
+use super::{Meaning, meaning::Modules};
+use crate::{
+    Converted, Money,
+    report::{show_not_covered, show_verdict},
+};
 use indicatif::HumanCount;
 use serde::Serialize;
 use std::fmt;
@@ -20,6 +24,8 @@ pub struct Audit {
     pub problems: Vec<String>,
     /// What the audit saw, and cannot judge.
     pub warnings: Vec<String>,
+    /// What a pass says nothing about.
+    pub not_covered: Vec<String>,
     /// The hash of `genesis`. It is all that the audit trusts.
     pub chain_id: Hash,
     /// Always true: the snapshot, the caller or a node's home on this machine named that id.
@@ -101,6 +107,11 @@ pub struct MigrationAudit {
     pub ledger_root_before: Hash,
     /// The one-shot conversion of that ledger, then one for each repair of the items that were left.
     pub conversions: Vec<Converted>,
+    /// That ledger under the old code, against the same under the conversion that stands.
+    pub meaning: Meaning,
+    /// Those that ran last on the new layout.
+    #[serde(skip)]
+    pub(super) last_modules: Option<Modules>,
     /// The totals at H-1 and at F, and what calls changed. Absent until F.
     #[serde(flatten)]
     pub money: Option<Money>,
@@ -198,9 +209,7 @@ impl fmt::Display for Audit {
             writeln!(f, "  authorized root {}", progress.terms.root)?;
             recomputed_root.iter().try_for_each(|root| writeln!(f, "  root from H-1   {root}"))?;
         }
-        if !self.migrations.is_empty() {
-            writeln!(f, "not checked: that a conversion which keeps the money does what its author meant")?;
-        }
+        show_not_covered(f, &self.not_covered)?;
         self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
         if self.passed {
             write!(f, "PASSED for chain {} up to height {}", self.chain_id, self.checked_height)
@@ -220,6 +229,7 @@ impl fmt::Display for MigrationAudit {
             writeln!(f, "  offline root    {offline}\n  finalized root  {finalized}")?;
         }
         self.money.iter().try_for_each(|money| write!(f, "{money}"))?;
+        write!(f, "{}", self.meaning)?;
         self.conversions.last().map_or(Ok(()), |last| last.failing.show(f, "items that do not convert"))
     }
 }

@@ -149,12 +149,60 @@ async fn a_fold_passes_once_its_parked_account_is_repaired() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: verify-shares-the-conversion")]
-async fn known_issue_a_conversion_that_swaps_owners_fails() {
+async fn a_conversion_that_swaps_owners_fails() {
     let mut chain = Chain::new();
     chain.authorize(&faulty("swap-owner"));
     chain.sweep();
-    assert!(!audit_from_genesis(&chain).await.passed, "known issue: verify-shares-the-conversion");
+    let audit = audit_from_genesis(&chain).await;
+    assert!(!audit.passed && audit.problems[0].contains("`owner` was"), "{audit}");
+    assert_eq!(audit.migrations[0].meaning.different_rows.count, 202);
+
+    // The right module changes no record once they are converted.
+    chain.authorize(MARROW_V2);
+    chain.block(Vec::new());
+    let kinds = ["account.owner", "exported-account.owner"].map(str::to_owned);
+    for (accepted, passes) in
+        [(&kinds[..0], false), (&kinds[..1], false), (&kinds[1..], false), (&kinds[..], true)]
+    {
+        let options = VerifyOptions { accepted: accepted.to_vec(), ..pinned(&chain) };
+        let audit = verify(&chain.ledger.path, vec![chain.node()], &options).await.unwrap();
+        assert_eq!(audit.passed, passes, "{audit}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fold_that_invents_or_miscounts_holds_fails() {
+    for (name, kind) in [("wrong", "exported-hold-added"), ("half", "hold_counts-miscounted")] {
+        let mut chain = Chain::on_v2();
+        chain.authorize(&module(&format!("faulty/marrow-v3-{name}")));
+        chain.sweep();
+        let audit = audit_from_genesis(&chain).await;
+        assert!(!audit.passed && audit.migrations[1].meaning.changes.contains_key(kind), "{audit}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_repair_fails() {
+    let mut chain = Chain::new();
+    for name in ["trap-one", "swap-owner"] {
+        chain.authorize(&faulty(name));
+        chain.sweep();
+    }
+    let audit = audit_from_genesis(&chain).await;
+    let [row] = &audit.migrations[0].meaning.different_rows.listed[..] else { panic!("{audit}") };
+    assert!(!audit.passed && row.account == MARKED, "{audit}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_conversion_is_not_hidden_by_the_next_migration() {
+    let mut chain = Chain::new();
+    for name in ["faulty/marrow-v2-wrong", "marrow-v3"] {
+        chain.authorize(&module(name));
+        chain.sweep();
+    }
+    let audit = audit_from_genesis(&chain).await;
+    let kinds = audit.migrations.iter().map(|it| it.meaning.changes.contains_key("hold.memo"));
+    assert!(!audit.passed && kinds.eq([true, false]), "{audit}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -155,6 +155,34 @@ async fn a_released_hold_that_only_the_wrong_fold_made_is_not_subtracted_twice()
     assert!(audit(&chain).await.passed);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_module_that_would_subtract_it_twice_is_refused_and_fails_the_audit() {
+    let (mut chain, code) = (quiet_after(V3_WRONG, 3), older_module("marrow-v3-correction-0.5.0"));
+    let (untouched, file) = prepared(&chain, &code).await;
+    assert!(untouched.passed, "{untouched}");
+    assert!(succeeds(&mut chain, release("a1", PHANTOM)));
+    let (report, path) = prepared(&chain, &code).await;
+    assert!(!path.exists() && report.problems[0].contains("miscounted: 1, first account \"a1\""), "{report}");
+
+    // With `--without-hold`, the release can come after `prepare`.
+    chain.authorize(&code);
+    chain.decide(Action::Correct(untouched.terms));
+    chain.block(messages_in(&file));
+    let audit = audit(&chain).await;
+    assert!(hold_count(&chain, "a1") == 42 && audit.problems[0].contains("leaves miscounted: 1"), "{audit}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_passes_only_after_the_last_of_the_corrections_that_are_needed() {
+    let mut chain = quiet_after(V2_WRONG, 3);
+    for (name, passes) in [("faulty/marrow-v2-half", false), ("marrow-v2-correction", true)] {
+        let messages = authorized(&mut chain, &module(name)).await;
+        chain.block(messages);
+        let audit = audit(&chain).await;
+        assert!(audit.passed == passes && audit.warnings[0].contains("until later code"), "{audit}");
+    }
+}
+
 /// Whether a node would refuse the motion, with words that hold `cause`.
 fn is_kept_out(chain: &Chain, action: Action, cause: &str) -> bool {
     let harm = chain.state.harm_to_correction(&chain.approvals(action)[0]).unwrap();

@@ -129,7 +129,11 @@ async fn an_audit_does_not_pass_over_a_correction_in_pruned_blocks() {
     let archive = chain.ledger.root.path().join(format!("archive/{}", enactment - 1));
     let verify = async |chain: &mut Chain, until| {
         (0..130).for_each(|_| chain.block(Vec::new()));
-        crate::verify(&archive, vec![chain.node()], &VerifyOptions { until, ..Default::default() }).await
+        // Without these, the wrong conversion itself would fail the audit.
+        let kinds = ["account.owner", "exported-account.owner", "hold.memo", "exported-hold.memo"];
+        let options =
+            VerifyOptions { until, accepted: kinds.map(str::to_owned).into(), ..Default::default() };
+        crate::verify(&archive, vec![chain.node()], &options).await
     };
     assert!(verify(&mut chain, None).await.unwrap().passed, "the sealed state shows that there was none");
 

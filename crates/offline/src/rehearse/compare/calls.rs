@@ -1,7 +1,7 @@
 //! Runs the same calls under the old and the new logic.
 
 use super::{
-    Comparison, answer, is_same_error,
+    Comparison, Enacting, answer, is_same_error,
     questions::{self, Address},
     run, shortened,
 };
@@ -16,11 +16,12 @@ impl Comparison<'_> {
     pub(super) fn same_calls(
         &mut self,
         mut sides: [State; 2],
+        enacting: &Enacting,
         mut calls: Vec<Transaction>,
     ) -> Result<(), Error> {
         loop {
             let mut compared = BTreeSet::new();
-            sides = self.same_block(&sides, calls.clone(), &mut compared)?;
+            sides = self.same_block(&sides, enacting, calls.clone(), &mut compared)?;
             self.calls += compared.len() as u64;
             calls.retain(|call| !compared.contains(&call.nonce.0));
             if calls.is_empty() || compared.is_empty() {
@@ -34,6 +35,7 @@ impl Comparison<'_> {
     fn same_block(
         &mut self,
         [old, new]: &[State; 2],
+        enacting: &Enacting,
         calls: Vec<Transaction>,
         compared: &mut BTreeSet<[u8; 16]>,
     ) -> Result<[State; 2], Error> {
@@ -76,32 +78,31 @@ impl Comparison<'_> {
             }
             accounts.extend(named);
         }
-        let holds = calls.iter().filter_map(|call| Address::of_hold_in(&call.call)).collect();
-        let sides = [before.applied.state, after.applied.state];
-        self.same_after_calls(sides.each_ref(), accounts, holds)?;
+        let holds = calls.iter().filter_map(|call| Address::of_hold_in(&call.call));
+        let named =
+            accounts.into_iter().map(|account| Address { account, hold: None }).chain(holds).collect();
+        let (named, sides): (Vec<_>, _) = (named, [before.applied.state, after.applied.state]);
+        self.same_after_calls(sides.each_ref(), &named)?;
+        let converted_later = run(&enacting(&sides[0])?, Vec::new())?.applied.state;
+        self.same_additions([&sides[0], &sides[1], &converted_later], &named)?;
         Ok(sides)
     }
 
     /// Rules that keep holds under new keys can place, remove or list them under the old ones, and still
     /// leave every balance right.
-    fn same_after_calls(
-        &mut self,
-        sides: [&State; 2],
-        accounts: BTreeSet<String>,
-        holds: Vec<Address>,
-    ) -> Result<(), Error> {
-        let listed: BTreeSet<String> = holds.iter().map(|hold| hold.account.clone()).collect();
+    fn same_after_calls(&mut self, sides: [&State; 2], named: &[Address]) -> Result<(), Error> {
+        let listed = BTreeSet::from_iter(named.iter().filter(|it| it.hold.is_some()).map(|it| &it.account));
         let mut compare = |account: &str, item: &str, request: String, shown: fn(String) -> String| {
             let [was, is] =
                 sides.map(|state| Ok::<_, Error>(answer(state, &request)?.map(|it| it.map(shown))));
             self.judge("after-calls", account, || format!("{item} after one block of calls"), was?, is?);
             Ok::<_, Error>(())
         };
-        for address in accounts.into_iter().map(|account| Address { account, hold: None }).chain(holds) {
+        for address in named {
             compare(&address.account, &address.named("query"), address.request(), identity)?;
         }
         for account in listed {
-            compare(&account, "list of holds", questions::holds(&account, None), ids_only)?;
+            compare(account, "list of holds", questions::holds(account, None), ids_only)?;
         }
         Ok(())
     }

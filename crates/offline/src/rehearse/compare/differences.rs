@@ -17,7 +17,7 @@ pub struct Difference {
 pub struct Differences {
     /// What an old client would notice.
     pub breaking: Vec<Difference>,
-    /// The fields that only the new one has.
+    /// The fields that only the new one has, or that hold such fields.
     pub added_fields: Vec<String>,
 }
 
@@ -45,13 +45,16 @@ impl Differences {
             let reason = format!("`{name}` was {}, and is {now}", shortened(&value.to_string()));
             Difference { suffix: format!(".{name}"), reason }
         };
+        let is_added = |(name, value): &(&String, &Value)| {
+            old.get(*name).is_none_or(|old| old != *value && keeps(old, Some(value)))
+        };
         Self {
             breaking: old
                 .iter()
                 .filter(|(name, value)| !keeps(value, new.get(*name)))
                 .map(describe)
                 .collect(),
-            added_fields: new.keys().filter(|name| !old.contains_key(*name)).cloned().collect(),
+            added_fields: new.iter().filter(is_added).map(|(name, _)| name.clone()).collect(),
         }
     }
 }

@@ -3,13 +3,22 @@
 use super::{
     Comparison,
     differences::Differences,
-    questions,
+    questions::{self, gives_counts},
     records::{ORIGINAL_CURRENCY, Side},
 };
-use crate::{Error, Finding, ledger::reader::Record};
+use crate::{
+    Error, Finding,
+    ledger::{
+        lookup::block_of,
+        reader::{Logic, Record},
+        scan::{Unit, account, items_in, ledger_items, scan_units},
+    },
+    meter::Meter,
+};
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 use std::collections::BTreeMap;
+use stepwise_engine::{State, item::SETTINGS};
 
 const LIST: &str = "list of holds";
 
@@ -42,6 +51,47 @@ struct HoldRow {
 }
 
 impl Comparison<'_> {
+    /// Holds the counts of every account against its rows, if the code gives any.
+    pub fn every_count(&mut self, state: &State) -> Result<(), Error> {
+        if !gives_counts(state)? {
+            return Ok(());
+        }
+        let (accepted, meter) =
+            (self.accepted, Meter::new("counting holds", ledger_items(state.tree()), "items"));
+        let work = |units: Vec<Unit>| {
+            let mut found = Self::accepting(accepted);
+            meter.add(items_in(&units));
+            found.counts_in(state, &units).map(|()| found)
+        };
+        scan_units(state.tree(), true, work, |found| {
+            self.merge(found);
+            Ok(())
+        })
+    }
+
+    /// The same for some accounts.
+    pub fn counts_of<'n>(
+        &mut self,
+        state: &State,
+        names: impl IntoIterator<Item = &'n str>,
+    ) -> Result<(), Error> {
+        let units = names.into_iter().filter_map(|name| account(state.tree(), name).transpose());
+        self.counts_in(state, &units.collect::<Result<Vec<_>, _>>()?)
+    }
+
+    fn counts_in(&mut self, state: &State, accounts: &[Unit]) -> Result<(), Error> {
+        let mut reader = Logic::of(state)?.reader(state.tree())?;
+        accounts.iter().try_for_each(|unit| {
+            let mut is = Side { opened: reader.open(unit)?, state, block: block_of(state) };
+            let account = is.opened.account;
+            if is.opened.is_parked || account == SETTINGS {
+                Ok(())
+            } else {
+                self.right_counts(account, &mut is)
+            }
+        })
+    }
+
     /// Holds the counts that only the new code gives against its own rows. `is` has the whole account.
     pub(super) fn right_counts(&mut self, account: &str, is: &mut Side) -> Result<(), Error> {
         let answer = is.ask(&questions::hold_counts(account))?.and_then(Result::ok);

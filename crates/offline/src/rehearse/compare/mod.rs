@@ -6,6 +6,7 @@
 //! Each difference has a kind, such as `hold.memo`. An author accepts the kinds that the upgrade means to
 //! bring, since nobody can look for the one mistake among millions of intended differences.
 
+mod additions;
 mod calls;
 mod differences;
 mod lists;
@@ -13,6 +14,7 @@ mod questions;
 mod records;
 
 pub use differences::{Differences, shortened};
+pub use questions::gives_counts;
 
 use super::Change;
 use crate::{Error, Finding, Findings};
@@ -21,6 +23,9 @@ use std::collections::BTreeMap;
 use stepwise_engine::{Proposal, QueryError, State};
 use stepwise_types::Transaction;
 use stepwise_vm::Failure;
+
+/// Changes a state so that its next block enacts the new code.
+pub type Enacting<'a> = dyn Fn(&State) -> Result<State, Error> + 'a;
 
 /// What the comparison found so far.
 #[derive(Default)]
@@ -35,6 +40,8 @@ pub struct Comparison<'a> {
     pub outcomes: Findings,
     pub changes: BTreeMap<String, Change>,
     pub added_fields: BTreeMap<String, u64>,
+    /// The calls and the queries that only the new code has.
+    added_names: [Vec<String>; 2],
     /// The items on which the old code's `export` fails.
     pub unexported: Findings,
     /// The entries without a row under the old and the new code, in the units where those differ.
@@ -42,15 +49,23 @@ pub struct Comparison<'a> {
 }
 
 impl<'a> Comparison<'a> {
+    /// Differences of the `accepted` kinds are only counted.
+    pub fn accepting(accepted: &'a [String]) -> Self {
+        Self { accepted, ..Self::default() }
+    }
+
     /// Compares `old` with `start`, whose next block enacts the new code. Neither is changed.
     pub fn of(
         [old, start]: [State; 2],
+        enacting: &Enacting,
         calls: Vec<Transaction>,
         accepted: &'a [String],
     ) -> Result<Self, Error> {
-        let mut comparison = Self { accepted, ..Self::default() };
-        comparison.every_record(&old, &run(&start, Vec::new())?.applied.state)?;
-        comparison.same_calls([old, start], calls)?;
+        let mut comparison = Self::accepting(accepted);
+        let new = run(&start, Vec::new())?.applied.state;
+        comparison.every_record(&old, &new)?;
+        comparison.added_names = additions::added_names(&old, &new)?;
+        comparison.same_calls([old, start], enacting, calls)?;
         Ok(comparison)
     }
 
@@ -63,6 +78,17 @@ impl<'a> Comparison<'a> {
             format!("entries without a row change, from {before} to {after}, and only queries show whether rightly")
         });
         unexported.into_iter().chain(rowless)
+    }
+
+    /// What only the new code gives, so that only its author knows whether it is right.
+    pub fn not_covered(&self) -> Vec<String> {
+        let ([calls, queries], fields) = (
+            &self.added_names,
+            Vec::from_iter(self.added_fields.keys().filter(|it| !it.starts_with("after-calls")).cloned()),
+        );
+        let lists = [("calls", calls), ("queries", queries), ("fields", &fields)];
+        let added = lists.into_iter().filter(|(_, names)| !names.is_empty());
+        added.map(|(kind, names)| format!("what the author meant by the added {kind} {names:?}")).collect()
     }
 
     /// Counts differences of one kind, and says whether that kind is accepted.

@@ -57,3 +57,8 @@ pub fn hold_counts(account: &str) -> String {
 pub fn is_known(state: &State, request: &str) -> Result<bool, Error> {
     Ok(!matches!(super::answer(state, request)?, Some(Err(_))))
 }
+
+/// Whether it has the query `hold_counts`.
+pub fn gives_counts(state: &State) -> Result<bool, Error> {
+    is_known(state, &hold_counts("any"))
+}

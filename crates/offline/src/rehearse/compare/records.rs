@@ -22,12 +22,15 @@ use stepwise_vm::Block;
 /// Marrow's first currency, which unlike added ones has no stored setting.
 pub const ORIGINAL_CURRENCY: &str = "MRW";
 
+/// What code without the query `currency` means by its amounts: cents, which nobody issues.
+const ORIGINAL_ROW: &str = r#"{"currency":"MRW","decimals":2,"issuer":null,"supply":null}"#;
+
 /// One unit under one of the two logics.
 pub struct Side<'a> {
     pub opened: Opened<'a>,
-    state: &'a State,
+    pub state: &'a State,
     /// The same on both sides.
-    block: Block,
+    pub block: Block,
 }
 
 impl Side<'_> {
@@ -49,21 +52,23 @@ enum Identity<'a> {
 
 impl Comparison<'_> {
     /// Exports every record and asks for it. The two states store the same items.
-    pub(super) fn every_record(&mut self, old: &State, new: &State) -> Result<(), Error> {
+    pub fn every_record(&mut self, old: &State, new: &State) -> Result<(), Error> {
         let (tree, old_logic, new_logic) = (old.tree(), Logic::of(old)?, Logic::of(new)?);
         let meter = Meter::new("comparing answers", ledger_items(tree), "items");
         let original = currency_query(ORIGINAL_CURRENCY);
         let has_currencies = questions::is_known(old, &original)?;
-        let has_counts = questions::is_known(old, &questions::hold_counts("any"))?;
-        let gives_counts = questions::is_known(new, &questions::hold_counts("any"))?;
-        if has_currencies {
+        let has_counts = questions::gives_counts(old)?;
+        let gives_counts = questions::gives_counts(new)?;
+        if has_currencies || questions::is_known(new, &original)? {
             let item = || format!("query of currency {ORIGINAL_CURRENCY}");
-            self.judge("currency", SETTINGS, item, answer(old, &original)?, answer(new, &original)?);
+            let was =
+                if has_currencies { answer(old, &original)? } else { Some(Ok(ORIGINAL_ROW.to_owned())) };
+            self.judge("currency", SETTINGS, item, was, answer(new, &original)?);
         }
         let (accepted, folds, block) = (self.accepted, new_logic.folds(), block_of(old));
         let work = |units: Vec<Unit>| {
             let (mut old_reader, mut new_reader) = (old_logic.reader(tree)?, new_logic.reader(tree)?);
-            let mut found = Self { accepted, ..Self::default() };
+            let mut found = Self::accepting(accepted);
             let widened = if folds { Vec::new() } else { with_few_entries(tree, &units)? };
             for (index, unit) in units.iter().enumerate() {
                 let mut was = Side { opened: old_reader.open(unit)?, state: old, block };

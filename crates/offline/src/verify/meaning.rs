@@ -1,0 +1,136 @@
+//! Holds a conversion against the one witness that owes nothing to it: the old code, on the ledger of H-1.
+//!
+//! Equal roots show only that the chain ran the author's conversion. So every record is also exported and asked for,
+//! under the old code as it was stored, and under the new code as it was converted.
+
+use super::Audit;
+use crate::{
+    Change, Error, Findings,
+    correct::history::state_at,
+    folder::Folder,
+    rehearse::{Comparison, show_changes},
+    remote::{Remote, Unusable},
+};
+use indicatif::HumanCount;
+use serde::Serialize;
+use std::{collections::BTreeMap, fmt};
+use stepwise_chain::Snapshot;
+use stepwise_engine::State;
+use stepwise_types::{Hash, Height};
+
+/// The modules that give a migration's records their meaning.
+#[derive(Clone, Debug)]
+pub struct Modules {
+    /// The one that answers.
+    code: Vec<u8>,
+    converters: Vec<Vec<u8>>,
+}
+
+impl Modules {
+    /// Those of a migration that `code` is about to open.
+    pub fn first(state: &State, code: Hash) -> Result<Self, Error> {
+        Self::load(state, code, &[code])
+    }
+
+    /// Those of the latest migration in `state`. After a correction, its module's conversion is the one that stands.
+    pub fn last(state: &State, corrected_by: Option<Hash>) -> Result<Self, Error> {
+        let converters = match corrected_by {
+            // It reads the old layout's money itself only as a repair.
+            Some(hash) => vec![hash; 1 + usize::from(state.compiled(&hash)?.manifest().audits_previous)],
+            None => state.system().migration.iter().flat_map(|it| it.converters.clone()).collect(),
+        };
+        Self::load(state, state.system().code_hash, &converters)
+    }
+
+    fn load(state: &State, code: Hash, converters: &[Hash]) -> Result<Self, Error> {
+        let load = |hash: &Hash| {
+            let code = state.code(hash)?.map(|code| code.to_vec());
+            code.ok_or_else(|| Error::Fault(format!("module {hash} is not on chain")))
+        };
+        Ok(Self { code: load(&code)?, converters: converters.iter().map(load).collect::<Result<_, _>>()? })
+    }
+}
+
+/// How the records of H-1 read before and after their conversion.
+#[derive(Clone, Debug, Serialize)]
+pub struct Meaning {
+    /// The new code that answered.
+    pub code_hash: Hash,
+    /// The modules that converted, in order.
+    pub converters: Vec<Hash>,
+    /// The queries that were put to both the old and the new code.
+    pub answers_compared: u64,
+    /// Those that they answer differently.
+    pub different_answers: Findings,
+    /// The rows that they export differently.
+    pub different_rows: Findings,
+    /// Every difference by its kind. Accepted ones are in neither list.
+    pub changes: BTreeMap<String, Change>,
+    /// What could not be compared.
+    #[serde(skip)]
+    not_covered: Vec<String>,
+}
+
+impl Meaning {
+    /// `before` is the state of H-1.
+    pub(super) fn of(before: &State, modules: &Modules, accepted: &[String]) -> Result<Self, Error> {
+        let mut comparison = Comparison::accepting(accepted);
+        comparison.every_record(before, &before.read_by(&modules.code, &modules.converters)?)?;
+        Ok(Self {
+            code_hash: Hash::of(&modules.code),
+            converters: modules.converters.iter().map(|code| Hash::of(code)).collect(),
+            not_covered: comparison.warnings().chain(comparison.not_covered()).collect(),
+            answers_compared: comparison.checked,
+            different_answers: comparison.answers,
+            different_rows: comparison.rows,
+            changes: comparison.changes,
+        })
+    }
+
+    pub(super) fn problems(&self, enactment: Height) -> impl Iterator<Item = String> {
+        let lists = [("answers", &self.different_answers), ("exported rows", &self.different_rows)];
+        let describe = move |what| format!("{what} that the conversion of height {enactment} changes");
+        lists.into_iter().filter_map(move |(what, found)| found.problem(&describe(what)))
+    }
+
+    fn is_by(&self, modules: &Modules) -> bool {
+        let converters = modules.converters.iter().map(|code| Hash::of(code));
+        self.code_hash == Hash::of(&modules.code) && converters.eq(self.converters.iter().copied())
+    }
+}
+
+/// Has each migration judged by what stands at its end. Where the modules of H left something open and others
+/// followed, that takes the state of H-1 again.
+pub fn audit(
+    (snapshot, remote): (&Snapshot, &Remote),
+    scratch: impl Fn() -> Result<Folder, Error>,
+    accepted: &[String],
+    report: &mut Audit,
+) -> Result<(), Unusable> {
+    for migration in &mut report.migrations {
+        let enactment = migration.enactment_height;
+        let is_open = migration.meaning.problems(enactment).next().is_some()
+            || migration.conversions[0].failing.count > 0
+            || report.corrections.iter().any(|it| it.progress.terms.enactment_height == enactment);
+        if let Some(last) = migration.last_modules.take().filter(|it| is_open && !migration.meaning.is_by(it))
+        {
+            let scratch = scratch()?;
+            let before = state_at(enactment - 1, snapshot, || Ok(remote.clone()), &scratch)?;
+            let earlier = std::mem::replace(&mut migration.meaning, Meaning::of(&before, &last, accepted)?);
+            let found = earlier.problems(enactment);
+            report.warnings.extend(found.map(|it| format!("until later code replaced it, there were {it}")));
+        }
+        report.not_covered.extend(migration.meaning.not_covered.iter().cloned());
+    }
+    Ok(())
+}
+
+impl fmt::Display for Meaning {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let compared = HumanCount(self.answers_compared);
+        writeln!(f, "  records of H-1  every row and {compared} answers compared, old code against new")?;
+        self.different_answers.show(f, "answers that differ")?;
+        self.different_rows.show(f, "exported rows that differ")?;
+        show_changes(f, &self.changes)
+    }
+}
