@@ -9,4 +9,12 @@ The answer is in the new field `leave` of `POST /v1/node/leave`.
 
 **Test.** `one_that_has_left_may_stop_once_the_new_roster_has_made_a_block` in `crates/node/tests/node/leave.rs`.
 
-**What it does not cover.** One that was off at its removal, and comes back after its peers have dropped it, never sees that block. It still gets a no.
+## One that was off at its removal
+
+It comes back after its peers have dropped its key, so it reaches nobody. That is just what a validator sees that has its seat and is cut off, and the chain may be waiting for that one. So the node cannot answer.
+
+**Fix.** The refusal names that cause, and `--witness URL` asks another node of the chain. The answer is yes if that node is further on, seats it neither now nor by a pending change, and has a block of its roster.
+
+**Tests.** `a_validator_that_was_off_at_its_removal_may_stop_on_the_word_of_a_node_that_went_on`, on real processes, and `a_witness_frees_only_a_validator_that_the_chain_neither_seats_nor_awaits`.
+
+**Cost.** The operator names the witness, and trusts it. Keeping links to former validators would let them tell it, and would also let a former key use up every node's connections.

@@ -8,7 +8,10 @@ use std::path::PathBuf;
 use stepwise_client::Client;
 use stepwise_devnet::network::local_url;
 use stepwise_home::Home;
-use stepwise_types::api::{Cause, Condition, LEAVE_SECONDS, LeaveRequest, NodeStatus};
+use stepwise_types::{
+    Height, PublicKey, RosterChange,
+    api::{Cause, Condition, LEAVE_SECONDS, LeaveRequest, NodeStatus, Scheduled},
+};
 
 /// These releases count only their links, which halted validators keep too.
 const UNCOUNTING: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
@@ -18,6 +21,9 @@ pub struct MayStop {
     /// The node's folder
     #[arg(long, env = "STEPWISE_HOME", value_name = "DIR")]
     home: PathBuf,
+    /// Another node of the chain. A validator that was off at its removal has no peer left to tell it of that
+    #[arg(long, value_name = "URL")]
+    witness: Option<Client>,
     #[command(flatten)]
     settings: Settings,
 }
@@ -26,7 +32,21 @@ impl MayStop {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let home = self.settings.open(&self.home)?;
         let client = Client::new(&local_url(&home))?;
-        let (may_stop, reason) = ask(&home, &client, &own_node(&home, &client).await?, false).await?;
+        let node = own_node(&home, &client).await?;
+        let (mut may_stop, mut reason) = ask(&home, &client, &node, false).await?;
+        if !may_stop && node.connected_peers == 0 {
+            match &self.witness {
+                Some(witness) if has_gone_on_without(&home, &node, witness).await? => {
+                    (may_stop, reason) =
+                        (true, "it may stop now: the chain has gone on without its seat".to_owned())
+                }
+                Some(witness) => reason += &format!(". {} does not show that it was removed", witness.url()),
+                None => {
+                    reason +=
+                        ". It reaches no peer. If it was removed, name a node that knows with --witness URL"
+                }
+            }
+        }
         output.print(&json!({ "may_stop": may_stop, "reason": reason }), &reason)?;
         ensure!(may_stop, Exit::CheckFailed("the node may not stop now".to_owned()));
         Ok(())
@@ -67,6 +87,27 @@ pub async fn ask(
     })
 }
 
+async fn has_gone_on_without(home: &Home, node: &NodeStatus, witness: &Client) -> anyhow::Result<bool> {
+    let chain = witness.governance().await?;
+    ensure!(chain.chain_id == home.genesis().chain_id(), "{} is a node of another chain", witness.url());
+    let is_out = |own| is_out(&own, chain.height, &chain.validators, chain.roster_change.as_ref());
+    Ok(chain.height > node.applied_height && node.identity.is_some_and(is_out))
+}
+
+/// Whether a chain at `height` has no seat for `own`, is about to give it none, and has a block of its latest roster.
+fn is_out(
+    own: &PublicKey,
+    height: Height,
+    seated: &[PublicKey],
+    change: Option<&Scheduled<RosterChange>>,
+) -> bool {
+    let is_unsettled = |change: &Scheduled<RosterChange>| {
+        let adds_it = change.to.add_validators.iter().any(|it| it.validator.identity == *own);
+        change.ending.is_none() && (adds_it || height + 1 >= change.height)
+    };
+    !seated.contains(own) && change.is_some_and(|change| !is_unsettled(change))
+}
+
 /// Asks the node at the home's address about itself, and checks that it is the home's.
 pub async fn own_node(home: &Home, client: &Client) -> anyhow::Result<NodeStatus> {
     let node = client.node().await?;
@@ -89,4 +130,34 @@ pub fn verdict(node: &NodeStatus) -> (bool, String) {
         None => (false, "it cannot tell yet who votes".to_owned()),
     };
     (may_stop, format!("it {} stop now: {reason}", if may_stop { "may" } else { "may NOT" }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_consensus::Keys;
+    use stepwise_types::{Newcomer, api::Ending};
+
+    #[test]
+    fn a_witness_frees_only_a_validator_that_the_chain_neither_seats_nor_awaits() {
+        let validator = Keys::from_seed([1; 32]).validator();
+        let own = validator.identity;
+        let change = |add_validators, ending| Scheduled {
+            sequence: 0,
+            to: RosterChange { height: 50, add_validators, ..RosterChange::default() },
+            height: 50,
+            lock_height: 45,
+            ready: 0,
+            needed: 3,
+            not_ready: Vec::new(),
+            ending,
+            reason: None,
+        };
+        let (enacted, pending) = (change(Vec::new(), Some(Ending::Enacted)), change(Vec::new(), None));
+        let adding = change(vec![Newcomer { validator, address: String::new() }], None);
+        assert!(is_out(&own, 50, &[], Some(&enacted)) && is_out(&own, 40, &[], Some(&pending)));
+        assert!(!is_out(&own, 50, &[own], Some(&enacted)), "it is only cut off");
+        assert!(!is_out(&own, 49, &[], Some(&pending)), "the new roster has no block");
+        assert!(!is_out(&own, 40, &[], Some(&adding)) && !is_out(&own, 50, &[], None));
+    }
 }

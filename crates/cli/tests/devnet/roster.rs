@@ -82,6 +82,42 @@ fn a_fifth_validator_joins_by_the_manual_and_the_former_set_cannot_fool_a_client
     assert_eq!(codes, [Some(0), Some(0), Some(3)]);
 }
 
+#[test]
+fn a_validator_that_was_off_at_its_removal_may_stop_on_the_word_of_a_node_that_went_on() {
+    let network = Network::up(50);
+    let (address, api) = (own_address(), own_address());
+    let (node, witness) = (format!("--node {}", network.api(0)), format!("--witness {}", network.api(0)));
+    let chain = network.manifest["chain_id"].as_str().unwrap();
+    network.run(&format!("ceremony card --name Fifth --address {address} --out keys"));
+    network.run(&format!(
+        "node join --home fifth --keys keys --peers net/node0/config.toml --api {api} {node} --chain-id {chain}"
+    ));
+    let _fifth = network.start("node --home fifth");
+    let enact = |change: &str, epoch| {
+        // On a slow machine a change may lapse, which changes nothing.
+        while network.ask(0, async |client| client.governance().await).unwrap().epoch < epoch {
+            network.run(&format!("upgrade roster --height +40 {change} --key net/operators --yes {node}"));
+            ending(&network);
+        }
+    };
+    enact("--add-validator keys/card.json", 1);
+    eventually("its votes", || {
+        (network.start("node ready --home fifth").wait().code == Some(0)).then_some(())
+    });
+    let third = Home::open(&network.home(3)).unwrap().identity().unwrap();
+    signal(network.pid(3), "KILL");
+    enact(&format!("--remove-validator {third}"), 2);
+    let height = network.status_when(0, "a status", |_| true).height;
+    network.status_when(0, "its peers to drop it", |status| status.height > height + 20);
+
+    let _removed = network.start("node --home net/node3");
+    let ask = |words: &str| network.start(&format!("node may-stop --home {words}")).wait();
+    eventually("its answer", || {
+        ask("net/node3").json["reason"].as_str()?.contains("--witness").then_some(())
+    });
+    assert_eq!([ask("net/node3").code, ask(&format!("net/node3 {witness}")).code], [Some(3), Some(0)]);
+}
+
 /// Waits for the end of the pending change of roster, and gives it with the obstacles that were reported.
 fn ending(network: &Network) -> (Ending, Vec<String>) {
     eventually("the change to end", || {
