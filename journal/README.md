@@ -177,6 +177,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [load-blames-cancelled-roster.md](load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |
 | [load-blames-correction.md](load-blames-correction.md) | `load` blamed the nodes for what a correction did |
 | [load-blames-removed-member.md](load-blames-removed-member.md) | `load` blamed the nodes when the operators removed a member |
+| [load-excuses-loss-after-repair.md](load-excuses-loss-after-repair.md) | `load` passed lost payments of any account that had ever had a parked item |
 | [load-lacks-genesis-currencies.md](load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
 | [locked-change-blocks-cancel.md](locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
 | [long-absence.md](long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget (open in part) |
@@ -192,6 +193,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [may-stop-never-after-removal.md](may-stop-never-after-removal.md) | A removed validator never got a yes from `node may-stop` |
 | [may-stop-never-on-0.4.md](may-stop-never-on-0.4.md) | The documented roll from 0.4.0 never got its permission to stop |
 | [may-stop-reserves-nothing.md](may-stop-reserves-nothing.md) | Two operators could both get a yes from `node may-stop` |
+| [merged-records-pass-stuck-node.md](merged-records-pass-stuck-node.md) | `load --judge` passed two records, though one of them failed alone |
 | [mixed-cancel-never-adds-up.md](mixed-cancel-never-adds-up.md) | Cancellations by two releases did not add up |
 | [move-with-slow-clock.md](move-with-slow-clock.md) | A second move, to a machine whose clock was behind, was ignored |
 | [moved-newcomer-unknown-to-latecomer.md](moved-newcomer-unknown-to-latecomer.md) | A move was dropped by a validator that did not know the mover yet |
@@ -228,7 +230,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [rehearse-ignores-error-text.md](rehearse-ignores-error-text.md) | `rehearse` passed a module that changes an error's text |
 | [rehearse-on-archive-compares-new-with-new.md](rehearse-on-archive-compares-new-with-new.md) | On a snapshot of H-1, `rehearse` took the pending module for the old code |
 | [rehearse-passes-miscounting-repair.md](rehearse-passes-miscounting-repair.md) | In a fold, `rehearse` failed the right repair and then passed a wrong one |
-| [rehearse-passes-wrong-additions.md](rehearse-passes-wrong-additions.md) | `rehearse` passes wrong data that only the new code has |
+| [rehearse-passes-wrong-additions.md](rehearse-passes-wrong-additions.md) | `rehearse` passed wrong data that only the new code has |
 | [rehearse-recorded-empty-first-block.md](rehearse-recorded-empty-first-block.md) | `rehearse --recorded` compared no call if the first block was empty |
 | [rehearse-reports-false-damage.md](rehearse-reports-false-damage.md) | `rehearse` reported damage on an intact small ledger |
 | [rehearse-skips-held-calls.md](rehearse-skips-held-calls.md) | `rehearse` compared no held call |
@@ -274,6 +276,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [successor-from-given-up-branch.md](successor-from-given-up-branch.md) | A successor was founded on a branch that a recovery gave up |
 | [sudden-overload-expires-accepted.md](sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [sync-keeps-old-state-open.md](sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
+| [tools-memory.md](tools-memory.md) | The tools' memory grows with an account, or with a run |
 | [transfer-between-large-accounts-is-overtaken.md](transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
 | [trial-panics-on-unknown-protocol.md](trial-panics-on-unknown-protocol.md) | A module and an unknown protocol at one height crashed every validator |
 | [tx-send-exits-1-after-paying.md](tx-send-exits-1-after-paying.md) | `tx send` exited 1 after a payment that succeeded |
@@ -281,6 +284,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [unprinted-nonce-pays-twice.md](unprinted-nonce-pays-twice.md) | `tx send` sent a payment whose nonce it could not print |
 | [verify-forgets-unfinished-correction.md](verify-forgets-unfinished-correction.md) | A later migration's correction excused an unfinished one |
 | [verify-never-asks-the-holder.md](verify-never-asks-the-holder.md) | `verify` called blocks gone that one of many named nodes held |
+| [verify-shares-the-conversion.md](verify-shares-the-conversion.md) | `verify` passed a wrong conversion that kept the money |
 | [verify-skips-pruned-correction.md](verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
 | [void-motion-says-try-again.md](void-motion-says-try-again.md) | A motion that was void for good got "try again" |
 | [voting-after-panic.md](voting-after-panic.md) | A validator said that it voted after consensus had panicked |

@@ -8,7 +8,10 @@ use crate::{
     record::{Micros, Shown, Start},
     report::{BlockPoint, Check, NodeCoverage, Report, Spread},
 };
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 use stepwise_types::{Header, Height, Phase, Progress, governance::Upgrade};
 
 /// What the nodes showed, by height.
@@ -18,9 +21,30 @@ pub struct Blocks {
     pub decisions: Decisions,
     pub locked_in: Vec<Upgrade>,
     /// Whether several machines made the record. One URL may then be another node on each.
-    pub is_merged: bool,
+    is_merged: bool,
+    /// One for each record, in order.
+    watches: Vec<Watch>,
     /// Whether two headers were given for one height.
     split: bool,
+}
+
+/// What one machine asked of its nodes. What they told another does not make up for what they left out here.
+struct Watch {
+    nodes: Vec<usize>,
+    after: Height,
+    end: Option<Height>,
+    timed: BTreeSet<(usize, Height)>,
+}
+
+impl Watch {
+    fn new(nodes: Vec<usize>, after: Height) -> Self {
+        Self { nodes, after, end: None, timed: BTreeSet::new() }
+    }
+
+    fn lacks(&self, node: usize, height: Height) -> bool {
+        let is_asked = height > self.after && self.end.is_none_or(|end| height <= end);
+        is_asked && self.nodes.contains(&node) && !self.timed.contains(&(node, height))
+    }
 }
 
 struct Seen {
@@ -36,6 +60,34 @@ struct Sighting {
 }
 
 impl Blocks {
+    /// For one record, which watched `nodes` after block `height`.
+    pub fn watched_by(nodes: Vec<usize>, height: Height) -> Self {
+        Self { watches: vec![Watch::new(nodes, height)], ..Self::default() }
+    }
+
+    /// Takes the next of several records in its place.
+    pub fn begin_record(&mut self, nodes: Vec<usize>, height: Height) {
+        if !std::mem::replace(&mut self.is_merged, true) {
+            self.watches.clear();
+        }
+        self.watches.push(Watch::new(nodes, height));
+    }
+
+    pub fn end_record(&mut self, height: Height) {
+        self.watches.last_mut().into_iter().for_each(|watch| watch.end = Some(height));
+    }
+
+    /// The last block of the run, if every record has its end.
+    pub fn end(&self) -> Option<Height> {
+        self.watches.iter().try_fold(0, |last, watch| Some(watch.end?.max(last)))
+    }
+
+    /// Whether no block among these, as far as nodes showed them, lies outside a migration. The first must be shown.
+    pub fn has_migration_open(&self, heights: RangeInclusive<Height>) -> bool {
+        self.heights.contains_key(heights.start())
+            && self.heights.range(heights).all(|(_, seen)| seen.header.migration.phase.is_open())
+    }
+
     /// Takes a node's word on a block. `at` is absent if it was not asked as soon as the block was final.
     pub fn show(
         &mut self,
@@ -46,6 +98,9 @@ impl Blocks {
         report: &mut Report,
     ) {
         let height = header.height;
+        if let Some(watch) = self.watches.last_mut().filter(|_| work_ms.is_some()) {
+            watch.timed.insert((node, height));
+        }
         let first = || Seen { header: header.clone(), first_at: None, by_node: BTreeMap::new() };
         let seen = self.heights.entry(height).or_insert_with(first);
         seen.first_at = seen.first_at.into_iter().chain(at).min();
@@ -191,10 +246,10 @@ impl Blocks {
         for node in 0..start.nodes.len() {
             // A block that no node timed has failed the run already, unless all were away.
             let is_skipped = |BlockPoint { height, work_ms, .. }: &&BlockPoint| {
-                work_ms[node].is_none()
+                self.watches.iter().any(|watch| watch.lacks(node, *height))
                     && (work_ms.iter().any(Option::is_some) || budget.is_away(node, *height))
             };
-            let skipped = self.watched(node, &points).iter().filter(is_skipped);
+            let skipped = points.iter().filter(is_skipped);
             budget.check_skipped(node, skipped.map(|it| it.height), |height| self.final_at(height), report);
         }
         report.blocks = points;
@@ -207,15 +262,6 @@ impl Blocks {
                     "Node {node} ({url}) is not fully checked: {unchecked_blocks} blocks not shown, {untimed_blocks} not timed."
                 ));
             }
-        }
-    }
-
-    /// The blocks for which a node was asked. Machines that share a run begin and end at different ones.
-    fn watched<'p>(&self, node: usize, points: &'p [BlockPoint]) -> &'p [BlockPoint] {
-        let is_shown = |point: &BlockPoint| self.heights[&point.height].by_node.contains_key(&node);
-        match points.iter().position(is_shown).zip(points.iter().rposition(is_shown)) {
-            Some((first, last)) if self.is_merged => &points[first..=last],
-            _ => points,
         }
     }
 }

@@ -11,8 +11,8 @@ use stepwise_types::{
 /// By number.
 pub type Decisions = BTreeMap<u64, Decision>;
 
-/// The blocks that a call may need after its hold is lifted, to reach a leader again.
-const GRACE_BLOCKS: Height = 2;
+/// The blocks that a call may need after its hold is lifted or its item repaired, to reach a leader again.
+pub const GRACE_BLOCKS: Height = 2;
 
 /// Those that were carried out in time to bind block `height`, in order, with their numbers.
 fn before(decisions: &Decisions, height: Height) -> impl DoubleEndedIterator<Item = (&u64, &Decision)> {

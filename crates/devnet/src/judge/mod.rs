@@ -7,6 +7,7 @@ mod budget;
 mod calls;
 mod decisions;
 mod latency;
+mod parked;
 mod reads;
 mod rows;
 #[cfg(test)]
@@ -22,24 +23,24 @@ use blocks::Blocks;
 use books::Books;
 use budget::{Absence, Budget};
 use calls::Op;
+use parked::Parked;
 use reads::{Attempt, Reads};
 use rows::{Issuance, Item, Name, Names, Row};
 use serde::Deserialize;
 use serde_json::Value;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use stepwise_types::{Height, governance::Action};
 use writes::Writes;
 
 /// Takes a record's events, then gives its report.
 pub struct Judge {
     start: Start,
-    end: Option<Height>,
     names: Names,
     books: Books,
     blocks: Blocks,
     writes: Writes,
     reads: Reads,
-    parked: HashSet<Name>,
+    parked: Parked,
     /// The accounts that each block's calls of a correction wrote.
     corrected: BTreeMap<Height, Vec<Name>>,
     budget: Budget,
@@ -64,14 +65,13 @@ impl Judge {
         let nodes = start.nodes.iter().map(coverage).collect();
         Self {
             report: Report { passed: true, budget_ms: start.params.budget_ms, nodes, ..Report::default() },
+            blocks: Blocks::watched_by((0..start.nodes.len()).collect(), start.height),
             start,
-            end: None,
             names: Names::default(),
             books: Books::default(),
-            blocks: Blocks::default(),
             writes: Writes::default(),
             reads: Reads::default(),
-            parked: HashSet::new(),
+            parked: Parked::default(),
             corrected: BTreeMap::new(),
             budget: Budget::default(),
         }
@@ -109,7 +109,14 @@ impl Judge {
             }
             Event::LockedIn(upgrade) => blocks.locked_in.push(upgrade),
             Event::Parked { accounts } => {
-                self.parked.extend(accounts.iter().map(|account| names.add(account)))
+                accounts.iter().for_each(|account| self.parked.park(names.add(account).into(), None))
+            }
+            Event::Parking { height, parked, freed } => {
+                let mut items = |queries: Vec<String>| {
+                    Vec::from_iter(queries.iter().filter_map(|it| Item::parse(it, names)))
+                };
+                items(parked).into_iter().for_each(|item| self.parked.park(item, Some(height)));
+                items(freed).into_iter().for_each(|item| self.parked.free(item, height));
             }
             Event::Usage { peak_rss_bytes, disk_bytes, .. } => {
                 report.peak_rss_bytes = report.peak_rss_bytes.max(peak_rss_bytes);
@@ -129,7 +136,7 @@ impl Judge {
                 self.corrected.entry(height).or_default().extend(accounts.iter().map(|it| names.add(it)))
             }
             Event::CutShort(why) => report.fail(Check::Coverage, format!("the run was cut short: {why}")),
-            Event::End { height, .. } => self.end = Some(height),
+            Event::End { height, .. } => blocks.end_record(height),
         }
     }
 
@@ -147,9 +154,10 @@ impl Judge {
         Some(())
     }
 
-    /// Says that the events come from several machines, on each of which one URL may be another node.
-    pub fn expect_several_machines(&mut self) {
-        self.blocks.is_merged = true;
+    /// Says that the next events are those of one of several machines, which watched `nodes` after block `height`.
+    /// One URL may be another node on each.
+    pub fn begin_record(&mut self, nodes: Vec<usize>, height: Height) {
+        self.blocks.begin_record(nodes, height);
     }
 
     /// Takes a pause as it would one of `chaos`'s own faults, and says so in the report.
@@ -198,7 +206,7 @@ impl Judge {
 
     /// Replays the finalized order on the books, and checks everything against them.
     pub fn finish(mut self) -> Report {
-        let end = self.end.unwrap_or_else(|| {
+        let end = self.blocks.end().unwrap_or_else(|| {
             self.report.fail(Check::Coverage, "the record ends before the run did");
             self.writes.last_height().unwrap_or(self.start.height)
         });
@@ -210,7 +218,7 @@ impl Judge {
         }
         let reached = self.replay(end);
         let Self { start, names, blocks, writes, reads, parked, mut report, .. } = self;
-        writes.close(reached, &parked, &blocks.decisions, &mut report);
+        writes.close(reached, &parked, &blocks, &mut report);
         reads.close(&mut report);
         let giant = start.giant.as_ref().and_then(|giant| names.find(giant));
         latency::measure(&writes, &blocks, giant, &mut report);

@@ -209,10 +209,16 @@ fn judge(change: impl FnOnce(&mut Run), edit: impl FnOnce(&mut Vec<Event>)) -> R
     let (start, mut events) = run.record();
     edit(&mut events);
     let mut judge = Judge::new(start);
+    openings(&mut judge, events).into_iter().for_each(|event| judge.observe(event));
+    judge.finish()
+}
+
+/// Shows `judge` the events, and gives the starting rows that it then lacks.
+fn openings(judge: &mut Judge, events: Vec<Event>) -> Vec<Event> {
     for event in events {
         judge.observe(serde_json::from_str(&serde_json::to_string(&event).unwrap()).unwrap());
     }
-    for request in judge.missing_openings() {
+    let opening = |request: String| {
         let row = match &*request {
             r#"{"account":{"account":"a"}}"# => account("a", 100),
             r#"{"account":{"account":"b"}}"# => account("b", 0),
@@ -221,9 +227,9 @@ fn judge(change: impl FnOnce(&mut Run), edit: impl FnOnce(&mut Vec<Event>)) -> R
             }
             _ => Value::Null,
         };
-        judge.observe(Event::Opening { request, row });
-    }
-    judge.finish()
+        Event::Opening { request, row }
+    };
+    judge.missing_openings().into_iter().map(opening).collect()
 }
 
 fn after(change: impl FnOnce(&mut Run)) -> Report {
@@ -345,6 +351,82 @@ fn a_transaction_may_expire_only_under_a_hold_that_covers_it() {
         &[(1, Action::Hold(kind("transfer"))), (2, Action::Lift(kind("transfer")))],
     ] {
         caught(expired_under(free), Check::Finality, "never ran");
+    }
+}
+
+#[test]
+fn a_parked_item_excuses_only_a_call_that_needed_it_until_the_call_expired() {
+    let (account, hold) =
+        (json!({"account": {"account": "a"}}), json!({"hold": {"account": "a", "hold": "9"}}));
+    let place = json!({"place_hold": {"account": "a", "hold": 9, "amount": 1}});
+    let pay = json!({"transfer": {"from": "a", "to": "b", "amount": 1}});
+    // The migration is open in block 3 alone.
+    let lost = |call: &Value, expires, item: &Value, freed: Option<Height>| {
+        after(|run| {
+            run.sent
+                .push((1, Transaction::sign(&CHAIN, &key(), expires, Nonce::default(), call.to_string())));
+            let (item, none) = (vec![item.to_string()], Vec::new);
+            run.extra.push(Event::Parking { height: 3, parked: item.clone(), freed: none() });
+            run.extra.extend(freed.map(|height| Event::Parking { height, parked: none(), freed: item }));
+        })
+    };
+    for (call, item) in [(&pay, &account), (&place, &account), (&place, &hold)] {
+        let report = lost(call, 4, item, Some(4));
+        assert!(report.passed && report.excused.on_parked_account == 1, "{report}");
+    }
+    caught(lost(&pay, 4, &hold, None), Check::Finality, "never ran");
+    caught(lost(&pay, 2, &account, None), Check::Finality, "never ran");
+    caught(lost(&pay, 5, &account, Some(3)), Check::Finality, "never ran");
+}
+
+/// Judges files, each of which has the honest run's events as `edit` leaves them, and `cut` bytes less.
+fn judge_files(count: usize, cut: usize, edit: impl Fn(usize, &mut Start, &mut Vec<Event>)) -> Report {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |index: usize| {
+        let (mut start, mut events) = Run::honest().record();
+        events.extend(openings(&mut Judge::new(start.clone()), events.clone()));
+        start.began = Some(0);
+        edit(index, &mut start, &mut events);
+        events.insert(0, Event::Start(Box::new(start)));
+        let text = String::from_iter(events.iter().map(|it| serde_json::to_string(it).unwrap() + "\n"));
+        let path = folder.path().join(index.to_string());
+        std::fs::write(&path, &text[..text.len() - cut]).unwrap();
+        path
+    };
+    crate::load::judge_records(&Vec::from_iter((0..count).map(write)), &[]).unwrap()
+}
+
+#[test]
+fn a_node_that_sticks_fails_merged_records_as_it_fails_its_own() {
+    // The last record's second node shows no block after 3. The first record has another node there, or the same URL.
+    let stuck = |url: &str, end| {
+        judge_files(2, 0, |index, start, events| match index {
+            0 => start.nodes[1] = url.to_owned(),
+            _ => {
+                events.retain(|event| {
+                    !matches!(event, Event::Block { node: 1, height: 4.., .. } | Event::End { .. })
+                });
+                events.push(Event::End { at: 0, height: end });
+            }
+        })
+    };
+    for url in ["other", "two"] {
+        caught(stuck(url, 5), Check::Budget, "told no time on 2 blocks from 4 on");
+        assert!(stuck(url, 3).passed, "that machine had ended its run");
+    }
+    let unfinished = judge_files(2, 0, |index, _, events| {
+        events.retain(|event| index > 0 || !matches!(event, Event::End { .. }))
+    });
+    caught(unfinished, Check::Coverage, "ends before");
+}
+
+#[test]
+fn a_record_that_is_cut_inside_a_line_is_judged_and_fails() {
+    let with_a_last_line =
+        |cut| judge_files(1, cut, |_, _, events| events.push(Event::LockedIn(upgrade(V2, 3))));
+    assert!(with_a_last_line(0).passed);
+    for cut in 2..40 {
+        assert_eq!(caught(with_a_last_line(cut), Check::Coverage, "is cut off").writes.finalized, 6);
     }
 }
 
@@ -742,6 +824,20 @@ fn what_could_not_be_checked_shows() {
     caught(without(|event| matches!(event, Event::End { .. })), Check::Coverage, "ends before");
     caught(with(Event::CutShort("no upgrade".into())), Check::Coverage, "cut short: no upgrade");
     caught(with(read_a(6, account("a", 0))), Check::Coverage, "name block 6");
+}
+
+#[test]
+#[should_panic(expected = "known issue: tools-memory")]
+fn known_issue_the_judge_forgets_transactions_that_expired_long_ago() {
+    let mut run = Run::honest();
+    let (code, items) = (V2, run.blocks[4].items);
+    run.blocks.extend((0..1000).map(|_| Block { code, items, results: Vec::new() }));
+    let (start, mut events) = run.record();
+    events.retain(|event| !matches!(event, Event::End { .. }));
+    let mut judge = Judge::new(start.clone());
+    let rows = openings(&mut Judge::new(start), events.clone());
+    rows.into_iter().chain(events).for_each(|event| judge.observe(event));
+    assert_eq!(judge.writes.in_block(1).count(), 0, "known issue: tools-memory");
 }
 
 #[test]

@@ -1,16 +1,18 @@
 //! Checks on transactions: each runs at most once, in time, as the books predict, and stays final.
 
 use super::{
+    blocks::Blocks,
     books::{Books, CORRECTED, LOST_TRACK},
     calls::Op,
-    decisions::{Decisions, is_removed, kept_out, was_removed},
+    decisions::{is_removed, kept_out, was_removed},
+    parked::Parked,
     rows::{Item, Name, Names},
 };
 use crate::{
     record::{Answer, LAST_OFFER_BLOCKS, Micros, Status},
     report::{Check, Report},
 };
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use stepwise_types::{
     Hash, Header, Height, Outcome, PublicKey, Receipt, Transaction, api::Cause, receipts_hash,
 };
@@ -209,7 +211,8 @@ impl Writes {
     }
 
     /// Accounts for each of our transactions, once the books have run every block up to `end`.
-    pub fn close(&self, end: Height, parked: &HashSet<Name>, decisions: &Decisions, report: &mut Report) {
+    pub fn close(&self, end: Height, parked: &Parked, blocks: &Blocks, report: &mut Report) {
+        let decisions = &blocks.decisions;
         let was_removed = |write: &Write| was_removed(decisions, &write.signer, write.expires);
         for (node, write, why) in self.disowned.iter().filter(|(_, write, _)| !was_removed(&self.all[*write]))
         {
@@ -228,10 +231,12 @@ impl Writes {
             counts.submitted += 1;
             counts.refused += u64::from(write.refused);
             counts.resent += u64::from(write.attempts > 1);
+            let last_offer = write.expires.saturating_sub(LAST_OFFER_BLOCKS).min(end);
+            let last_chance = if write.accepted { write.expires.min(end) } else { last_offer };
             if let Some((_, succeeded)) = write.ran {
                 counts.finalized += 1;
                 counts.failed += u64::from(!succeeded);
-            } else if write.op.items().any(|item| parked.contains(&item.account)) {
+            } else if parked.kept_out(&write.op, last_chance, blocks) {
                 counts.set_aside += 1;
                 excused.on_parked_account += 1;
             } else if was_removed(write) {
@@ -239,7 +244,6 @@ impl Writes {
                 excused.of_removed_member += 1;
             } else if !write.accepted {
                 counts.never_accepted += 1;
-                let last_offer = write.expires.saturating_sub(LAST_OFFER_BLOCKS).min(end);
                 let was_held = kept_out(decisions, &write.op, last_offer + 1);
                 excused.refused_under_hold += u64::from(was_held);
                 shut_out += u64::from(!was_held && !write.rejected);

@@ -3,6 +3,7 @@
 mod ask;
 mod deliver;
 mod job;
+mod parked;
 mod progress;
 mod script;
 mod send;

@@ -4,13 +4,14 @@ use super::{
     Action, Step,
     ask::read,
     deliver::{BATCH_BYTES, Batch, deliver},
+    parked::needs,
     session::{Open, Session, Signed},
 };
 use crate::record::{Event, Micros};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     iter,
     sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     thread,
@@ -129,18 +130,12 @@ impl<'a> Outbox<'a> {
 /// Waits until each transaction sent so far is final, expired, or waiting for a repair.
 pub async fn settle(session: &Session, give_up: impl Fn() -> bool) {
     let mut waiting: Vec<Hash> = session.open.lock().keys().copied().collect();
-    // A call on an account with a parked item may not touch that item, so it gets a few blocks to run.
+    // What is known of parked items may be behind, so each call gets a few blocks to run.
     let grace = session.height() + 5;
     while !waiting.is_empty() && !give_up() {
         tokio::time::sleep(Duration::from_millis(50)).await;
-        let excused: Vec<String> = match session.height() >= grace {
-            true => {
-                session.parked.lock().iter().map(|account| serde_json::json!(account).to_string()).collect()
-            }
-            false => Vec::new(),
-        };
-        let is_excused =
-            |open: &Open| excused.iter().any(|account| open.signed.transaction.call.contains(account));
+        let parked = if session.height() >= grace { session.parked.lock().clone() } else { BTreeSet::new() };
+        let is_excused = |open: &Open| !parked.is_empty() && needs(open).iter().any(|it| parked.contains(it));
         let open = session.open.lock();
         waiting.retain(|id| open.get(id).is_some_and(|open| !is_excused(open)));
     }

@@ -41,7 +41,7 @@ pub struct Session {
     pub named: AtomicU64,
     /// The last block seen with an upgrade pending or a sweep to finish, or else the run's first.
     pub upgrading_at: AtomicU64,
-    /// Accounts with a parked item, until no item is parked any more.
+    /// The queries for the accounts and holds that are parked.
     pub parked: Mutex<BTreeSet<String>>,
     pub reads: AtomicU64,
     pub stopping: AtomicBool,

@@ -2,7 +2,7 @@
 
 use crate::{
     judge::{Judge, Pause},
-    record::{self, Event, Recorder},
+    record::{self, Event, Part, Recorder},
     report::Report,
 };
 use anyhow::{Context, Result};
@@ -22,13 +22,15 @@ pub fn judge_records(paths: &[PathBuf], pauses: &[Pause]) -> Result<Report> {
 }
 
 fn read_records(paths: &[PathBuf]) -> Result<Judge> {
-    let (start, events) = record::read(paths)?;
+    let (start, parts) = record::read(paths)?;
     let mut judge = Judge::new(start);
-    if paths.len() > 1 {
-        judge.expect_several_machines();
-    }
-    for event in events {
-        judge.observe(event?);
+    for Part { nodes, height, events } in parts {
+        if paths.len() > 1 {
+            judge.begin_record(nodes, height);
+        }
+        for event in events {
+            judge.observe(event?);
+        }
     }
     Ok(judge)
 }

@@ -1,8 +1,8 @@
 //! Follows the chain: every node's headers, and each block's order from one of them.
 
 use super::{
-    REQUEST_TIMEOUT, ask, deliver,
-    session::{Open, Session, Signed, Tip, failure},
+    REQUEST_TIMEOUT, ask, deliver, parked,
+    session::{Session, Signed, Tip, failure},
     source,
 };
 use crate::{
@@ -10,18 +10,15 @@ use crate::{
     record::{Answer, Event, Shown},
 };
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream};
-use serde_json::Value;
 use std::{
-    collections::{BTreeSet, HashSet},
-    future::{pending, ready},
+    collections::HashSet,
+    future::pending,
     ops::RangeInclusive,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 use stepwise_client::{Client, Error};
-use stepwise_offline::traffic::account_query;
 use stepwise_types::{
     Hash, Header, Height, Phase,
     api::{Cause, Stage},
@@ -32,12 +29,6 @@ use tokio::time::sleep;
 /// How long a node holds a request for the next block. A paused node is noticed after this and the
 /// client's timeout.
 const POLL: Duration = Duration::from_secs(1);
-
-/// A transaction this close to its expiry is suspected of needing a parked item.
-const LATE_BLOCKS: u64 = 35;
-
-/// The reads that look for parked items at once.
-const PROBES: usize = 16;
 
 /// A query that shows whether a node answers from a block.
 const ANY_READ: &str = r#"{"account": {"account": "-"}}"#;
@@ -252,40 +243,7 @@ async fn record_governance(
     if let Some(pending) = chain.pending.filter(|pending| pending.stage == Stage::LockedIn) {
         session.recorder.add(Event::LockedIn(pending.terms));
     }
-    if header.migration.parked > 0 {
-        let mut accounts: Vec<_> =
-            client.parked().await?.items.into_iter().map(|item| item.account).collect();
-        accounts.extend(unlisted_parked(session, client, header.height).await);
-        let mut known = session.parked.lock();
-        accounts.retain(|account| known.insert(account.clone()));
-        if !accounts.is_empty() {
-            session.recorder.add(Event::Parked { accounts });
-        }
-    } else {
-        // After a repair, the run waits for these accounts' payments like any others.
-        session.parked.lock().clear();
-    }
-    Ok(())
-}
-
-/// The chain lists a failing item only once the sweep has passed it. So this reads the accounts of
-/// transactions that are about to expire, and gives those that are refused as parked.
-async fn unlisted_parked(session: &Session, client: &Client, height: Height) -> Vec<String> {
-    let named = |open: &Open| {
-        let call: Value = serde_json::from_str(&open.signed.transaction.call).ok()?;
-        let fields = call.as_object()?.values().next()?;
-        let name = |field| Some(fields.get(field)?.as_str()?.to_owned());
-        Some(["from", "to", "account"].map(name))
-    };
-    let is_late = |open: &&Open| open.signed.transaction.expires < height + LATE_BLOCKS;
-    let mut suspects: BTreeSet<String> =
-        session.open.lock().values().filter(is_late).filter_map(named).flatten().flatten().collect();
-    suspects.retain(|account| !session.parked.lock().contains(account));
-    let probe = |account: String| async move {
-        let answer = client.query(&account_query(&account), 0).await;
-        answer.is_err_and(|error| error.is(Cause::Parked)).then_some(account)
-    };
-    stream::iter(suspects).map(probe).buffer_unordered(PROBES).filter_map(ready).collect().await
+    parked::follow(session, client, header).await
 }
 
 /// Sends a final transaction again, which must not run it again, and asks every node for its status.

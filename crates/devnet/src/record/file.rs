@@ -66,9 +66,15 @@ impl Recording {
 pub fn read(path: &Path) -> Result<(Start, impl Iterator<Item = Result<Event>> + use<>)> {
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     let meter = Meter::of_bytes("reading the record", file.metadata()?.len());
-    let mut lines = BufReader::with_capacity(1 << 20, file).lines().zip(1..);
-    let parse = |(line, number): (io::Result<String>, u64)| {
-        serde_json::from_str(&line?).with_context(|| format!("line {number} of the record is not an event"))
+    let mut lines = BufReader::with_capacity(1 << 20, file).split(b'\n').zip(1..);
+    let parse = |(line, number): (io::Result<Vec<u8>>, u64)| {
+        match serde_json::from_slice(&line?) {
+            // A run that is killed leaves the start of a line. The rest can still show what went wrong.
+            Err(error) if error.is_eof() => {
+                Ok(Event::CutShort(format!("line {number} of its record is cut off")))
+            }
+            event => event.with_context(|| format!("line {number} of the record is not an event")),
+        }
     };
     let batches = std::iter::from_fn(move || {
         let batch: Vec<_> = lines.by_ref().take(PARSED_LINES).collect();

@@ -16,13 +16,23 @@ struct Shift {
     reads: u64,
 }
 
-/// The merged first line, and all other events. Nodes with the same URL are one node, and times are
-/// aligned by the machines' clocks. The result has an end only if every record has.
-pub fn read(paths: &[PathBuf]) -> Result<(Start, impl Iterator<Item = Result<Event>> + use<>)> {
+/// One of the records, in the terms of the merged first line.
+pub struct Part<Events> {
+    /// The nodes that it watched.
+    pub nodes: Vec<usize>,
+    /// The latest block when it began.
+    pub height: Height,
+    /// All but its first line.
+    pub events: Events,
+}
+
+/// The merged first line, and each record. Nodes with the same URL are one node, and times are
+/// aligned by the machines' clocks.
+pub fn read(paths: &[PathBuf]) -> Result<(Start, Vec<Part<impl Iterator<Item = Result<Event>> + use<>>>)> {
     let records = paths.iter().map(|path| file::read(path)).collect::<Result<Vec<_>>>()?;
     let first = records.iter().map(|(start, _)| start).min_by_key(|start| start.began);
     let mut merged = Start { nodes: Vec::new(), ..first.context("no record was given")?.clone() };
-    let mut sources = Vec::new();
+    let mut parts = Vec::new();
     for (((start, events), path), number) in records.into_iter().zip(paths).zip(0..) {
         let path = path.display().to_string();
         ensure!(start.chain_id == merged.chain_id, "{path} is the record of another chain");
@@ -33,17 +43,12 @@ pub fn read(paths: &[PathBuf]) -> Result<(Start, impl Iterator<Item = Result<Eve
         ensure!(start.began.is_some() || paths.len() == 1, "{path} does not say when it began");
         let time = start.began.unwrap_or(0).saturating_sub(merged.began.unwrap_or(0));
         merged.height = merged.height.min(start.height);
-        let nodes = start.nodes.iter().map(|url| index_of(url, &mut merged.nodes)).collect();
-        let shift = Shift { nodes, time, reads: number * READS_PER_RECORD };
-        sources.push(events.map(move |event| Ok(shift.apply(event.with_context(|| path.clone())?))));
+        let nodes = Vec::from_iter(start.nodes.iter().map(|url| index_of(url, &mut merged.nodes)));
+        let shift = Shift { nodes: nodes.clone(), time, reads: number * READS_PER_RECORD };
+        let events = events.map(move |event| Ok(shift.apply(event.with_context(|| path.clone())?)));
+        parts.push(Part { nodes, height: start.height, events });
     }
-    let (mut running, mut last): (usize, Height) = (paths.len(), 0);
-    let events = sources.into_iter().flatten().filter_map(move |event| {
-        let Ok(Event::End { at, height }) = event else { return Some(event) };
-        (running, last) = (running.saturating_sub(1), last.max(height));
-        (running == 0).then_some(Ok(Event::End { at, height: last }))
-    });
-    Ok((merged, events))
+    Ok((merged, parts))
 }
 
 fn index_of(url: &String, urls: &mut Vec<String>) -> usize {

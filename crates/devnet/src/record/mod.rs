@@ -4,7 +4,7 @@ mod file;
 mod merge;
 
 pub use file::{Recorder, Recording};
-pub use merge::read;
+pub use merge::{Part, read};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -53,8 +53,10 @@ pub enum Event {
     Decided(Box<Decision>),
     /// An upgrade that the chain said could no longer lapse or be cancelled.
     LockedIn(Upgrade),
-    /// Accounts with an item that waited for a repair.
+    /// Accounts with an item that waited for a repair. Only releases before 0.6.0 write it.
     Parked { accounts: Vec<String> },
+    /// The queries for the accounts and holds that were found parked at this height, and for those that no longer were.
+    Parking { height: Height, parked: Vec<String>, freed: Vec<String> },
     /// A node's peak memory so far, and its disk now.
     Usage { node: usize, peak_rss_bytes: Option<u64>, disk_bytes: u64 },
     /// The snapshot's answer to a query for an account, hold or currency that the run touched.

@@ -79,7 +79,7 @@ pub struct Excused {
     pub skipped_in_fault: u64,
     /// The same around a time when it gave no answer.
     pub skipped_in_silence: u64,
-    /// Transactions that did not run, and touch an account with a parked item.
+    /// Transactions that did not run, and need an item that was parked until they expired or the run ended.
     pub on_parked_account: u64,
     /// Those whose signer was removed.
     pub of_removed_member: u64,
@@ -128,7 +128,7 @@ pub struct Writes {
     pub resent: u64,
     /// No node ever took them.
     pub never_accepted: u64,
-    /// They did not run, and touch an account with a parked item or expired under the operators' hold.
+    /// They did not run, and need a parked item or expired under the operators' hold.
     pub set_aside: u64,
     /// Accepted, and neither final nor expired when the run ended.
     pub unresolved: u64,

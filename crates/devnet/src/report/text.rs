@@ -116,7 +116,7 @@ impl Excused {
             (self.restaged_blocks, "blocks that waited for staging"),
             (self.skipped_in_fault, "blocks skipped in a fault"),
             (self.skipped_in_silence, "blocks skipped by a silent node"),
-            (self.on_parked_account, "writes on a parked account"),
+            (self.on_parked_account, "writes on a parked item"),
             (self.of_removed_member, "writes of a removed member"),
             (self.expired_under_hold, "writes that expired under a hold"),
             (self.refused_under_hold, "writes refused under a hold"),
