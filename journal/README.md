@@ -179,6 +179,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [load-blames-removed-member.md](load-blames-removed-member.md) | `load` blamed the nodes when the operators removed a member |
 | [load-excuses-loss-after-repair.md](load-excuses-loss-after-repair.md) | `load` passed lost payments of any account that had ever had a parked item |
 | [load-lacks-genesis-currencies.md](load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
+| [load-passes-on-less-than-asked.md](load-passes-on-less-than-asked.md) | `load` passed runs that covered much less than was asked |
 | [locked-change-blocks-cancel.md](locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
 | [long-absence.md](long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget (open in part) |
 | [long-polls-take-every-connection.md](long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
@@ -221,12 +222,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [python-one-liar-fakes-rejected.md](python-one-liar-fakes-rejected.md) | One lying URL of four made the Python client say `Rejected` |
 | [python-reads-another-chain.md](python-reads-another-chain.md) | The Python client used a node of another chain |
 | [python-search-stuck-on-dead-url.md](python-search-stuck-on-dead-url.md) | One dead URL kept the Python client from finding an old payment |
+| [ready-answers-for-another-follower.md](ready-answers-for-another-follower.md) | `node ready` passed a follower's home that had never run |
 | [ready-ignores-memory-limit.md](ready-ignores-memory-limit.md) | `node ready` did not see a container's memory limit |
 | [ready-strict-after-restart.md](ready-strict-after-restart.md) | `node ready` failed a node for one late block after a restart |
 | [recovery-past-roster-change.md](recovery-past-roster-change.md) | A recovery dropped the next roster's blocks, and said that nothing was lost |
 | [refused-call-runs.md](refused-call-runs.md) | An operators' call ran, and was recorded as refused |
 | [refused-recovery-halts-all.md](refused-recovery-halts-all.md) | A refused recovery halted every validator |
 | [rehearse-counts-non-members.md](rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
+| [rehearse-genesis-runs-protocol-1.md](rehearse-genesis-runs-protocol-1.md) | On a genesis folder, `rehearse` admitted code by the rules of protocol 1 |
 | [rehearse-ignores-error-text.md](rehearse-ignores-error-text.md) | `rehearse` passed a module that changes an error's text |
 | [rehearse-on-archive-compares-new-with-new.md](rehearse-on-archive-compares-new-with-new.md) | On a snapshot of H-1, `rehearse` took the pending module for the old code |
 | [rehearse-passes-miscounting-repair.md](rehearse-passes-miscounting-repair.md) | In a fold, `rehearse` failed the right repair and then passed a wrong one |
@@ -284,6 +287,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [unprinted-nonce-pays-twice.md](unprinted-nonce-pays-twice.md) | `tx send` sent a payment whose nonce it could not print |
 | [verify-forgets-unfinished-correction.md](verify-forgets-unfinished-correction.md) | A later migration's correction excused an unfinished one |
 | [verify-never-asks-the-holder.md](verify-never-asks-the-holder.md) | `verify` called blocks gone that one of many named nodes held |
+| [verify-passes-on-stale-node.md](verify-passes-on-stale-node.md) | `verify` passed on a node that knew that it was stale |
 | [verify-shares-the-conversion.md](verify-shares-the-conversion.md) | `verify` passed a wrong conversion that kept the money |
 | [verify-skips-pruned-correction.md](verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
 | [void-motion-says-try-again.md](void-motion-says-try-again.md) | A motion that was void for good got "try again" |

@@ -137,11 +137,12 @@ class Network:
 
     def audit(self) -> Any:
         """Runs `verify` against the first validator. The others go, to make room on the disk."""
+        finish = self.call(f"status --node {self.apis[0]}")["migration"]["finish_height"]
         for process, home in zip(self.validators[1:], self.homes[1:], strict=True):
             process.kill()
             process.wait()
             shutil.rmtree(home)
-        return self.call(f"verify --snapshot genesis --node {self.apis[0]}")
+        return self.call(f"verify --snapshot genesis --node {self.apis[0]}" + (f" --until {finish}" if finish else ""))
 
 
 def failed_checks(report: Any, audit: Any) -> list[str]:

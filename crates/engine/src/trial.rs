@@ -12,7 +12,7 @@ use crate::{
 use std::sync::Arc;
 use stepwise_state::Range;
 use stepwise_types::{
-    Genesis, Hash, Layout, Params, account_in_words,
+    Genesis, Hash, Layout, Params, Protocol, account_in_words,
     governance::{Ceiling, Upgrade},
 };
 use stepwise_vm::Instance;
@@ -151,8 +151,11 @@ impl State {
         };
         let (height, layout) = (self.height() + 1, manifest.layout);
         let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: false };
-        // The code must fit the protocol that the state has, whichever `params` brings.
-        let system = records::system(&self.tree, &self.genesis)?;
+        // The code must fit the chain's protocol, whichever `params` brings. A genesis folder founds one on the newest.
+        let mut system = records::system(&self.tree, &self.genesis)?;
+        if self.genesis.validators.is_empty() {
+            system.adopt(Protocol::newest())?;
+        }
         let fits = fits(&system, self.conversion()?.as_ref(), &manifest, &upgrade);
         if let Err(reason) = system.allows_layout(layout).map_err(stepwise_types::reason::in_words).and(fits)
         {

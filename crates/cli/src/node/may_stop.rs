@@ -7,7 +7,7 @@ use serde_json::json;
 use std::path::PathBuf;
 use stepwise_client::Client;
 use stepwise_devnet::network::local_url;
-use stepwise_home::Home;
+use stepwise_home::{Home, running_pid};
 use stepwise_types::{
     Height, PublicKey, RosterChange,
     api::{Cause, Condition, LEAVE_SECONDS, LeaveRequest, NodeStatus, Scheduled},
@@ -112,6 +112,8 @@ fn is_out(
 pub async fn own_node(home: &Home, client: &Client) -> anyhow::Result<NodeStatus> {
     let node = client.node().await?;
     let is_own = node.identity == home.identity() && client.genesis().await? == *home.genesis();
+    // A follower has no key to be known by.
+    let is_own = is_own && (node.identity.is_some() || running_pid(home.dir())?.is_some());
     ensure!(is_own, "{} is another node than this home's", client.url());
     Ok(node)
 }

@@ -5,9 +5,12 @@ use crate::{
     files::read_code,
     output::{Exit, Output},
 };
+use futures::future::join_all;
 use serde::Serialize;
 use std::{fmt::Display, path::PathBuf};
+use stepwise_client::Client;
 use stepwise_offline::{RehearseOptions, Uncorrected, VerifyOptions};
+use stepwise_types::Hash;
 
 #[derive(clap::Args)]
 pub struct Migrate {
@@ -61,8 +64,33 @@ pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
 }
 
 pub async fn verify(Verify { snapshot, nodes, options }: Verify, output: Output) -> anyhow::Result<()> {
-    let report = stepwise_offline::verify(&snapshot, nodes.sources(), &options).await?;
+    // They are asked first, so that the last block that they then show is no older than their answer.
+    let served = if options.until.is_none() { Some(served_chains(&nodes).await?) } else { None };
+    let mut report = stepwise_offline::verify(&snapshot, nodes.sources(), &options).await?;
+    if let Some(served) = served {
+        let is_current = |chain: &Result<Hash, _>| chain.as_ref().is_ok_and(|it| *it == report.chain_id);
+        for (client, chain) in nodes.clients.iter().zip(&served).filter(|(_, chain)| !is_current(chain)) {
+            let cause = chain.as_ref().map_or_else(ToString::to_string, |it| format!("it serves chain {it}"));
+            report.warnings.push(format!("{} did not say how far the chain is: {cause}", client.url()));
+        }
+        if !served.iter().any(is_current) {
+            report.passed = false;
+            report.problems.push(format!(
+                "no named node is up to date, so the chain may have had further upgrades. Name one that is, or give --until {}",
+                report.tip_height
+            ));
+        }
+    }
     conclude(output, &report, report.passed, &report.problems)
+}
+
+/// The chain that each node is up to date with. A stale one still gives its blocks, and they do not show that more exist.
+async fn served_chains(nodes: &NodeUrls) -> anyhow::Result<Vec<Result<Hash, stepwise_client::Error>>> {
+    let chain = |client: Client| async move { Ok(client.governance().await?.chain_id) };
+    // One that has just started gets some time.
+    let patient = nodes.for_reading(None)?;
+    drop(patient.retry(chain).await);
+    Ok(join_all(patient.clients().iter().cloned().map(chain)).await)
 }
 
 fn conclude(

@@ -106,6 +106,26 @@ fn a_pause_excuses_only_the_node_and_the_blocks_that_the_tester_names() {
 }
 
 #[test]
+fn a_script_that_is_stopped_fails_and_keys_of_no_member_are_refused() {
+    let network = Network::up(50);
+    let query = |at| format!("{{\"at\": {at}, \"query\": {{\"account\": {{\"account\": \"a\"}}}}}}\n");
+    fs::write(network.path().join("script"), query(0) + &query(86_400)).unwrap();
+    let mut load = network.start("load --dir net --script script --record record");
+    load.wait_for("Every request and answer is in");
+    assert!(signal(load.0.id().into(), "TERM"));
+    for ended in [load.wait(), network.start("load --judge record").wait()] {
+        assert!(
+            ended.json["problems"].to_string().contains("before the end of its script"),
+            "{}",
+            ended.json
+        );
+    }
+    network.run("keys new --count 1 --out strangers");
+    let ended = network.start("load --dir net --keys strangers --duration 1s").wait();
+    assert!(ended.code == Some(1) && ended.json.to_string().contains("none of the keys"), "{}", ended.json);
+}
+
+#[test]
 fn a_second_signal_ends_the_wait_and_leaves_a_record_that_can_be_judged() {
     let network = Network::up(200);
     let mut load =

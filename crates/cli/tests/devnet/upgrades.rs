@@ -33,6 +33,39 @@ fn verify(network: &Network, snapshot: &str, node: &str) -> Value {
     audit
 }
 
+#[test]
+fn neither_a_stale_node_nor_another_homes_follower_gives_a_pass() {
+    let network = Network::up(50);
+    upgrade(&network, "marrow-v2", "", 1);
+    let end =
+        network.status_when(0, "the finish", |status| status.migration.progress.phase == Phase::Finished);
+    network.status_when(0, "later blocks", |status| status.height > end.height + 3);
+    let (api, upstream, chain_id) = (own_address(), network.api(0), end.chain_id);
+    for home in ["first", "second"] {
+        network.run(&format!(
+            "node follow --home {home} --upstream {upstream} --chain-id {chain_id} --api {api}"
+        ));
+    }
+    let _first = network.start("node --home first");
+    eventually("the first", || {
+        (network.start("node ready --home first").wait().code == Some(0)).then_some(())
+    });
+    let ready = network.start("node ready --home second").wait();
+    assert!(ready.code == Some(3) && ready.json.to_string().contains("another node"), "{}", ready.json);
+
+    (1..4).for_each(|node| assert!(signal(network.pid(node), "KILL")));
+    eventually("it to go stale", || network.ask(0, async |client| client.governance().await).err());
+    let line = format!("verify --snapshot genesis --node {},{}", network.api(0), network.api(1));
+    let stale = network.start(&line).wait();
+    assert!(
+        stale.code == Some(3) && stale.json["problems"].to_string().contains("--until"),
+        "{}",
+        stale.json
+    );
+    assert!(stale.json["warnings"].to_string().contains(network.api(1)), "{}", stale.json);
+    network.run(&format!("{line} --until {}", end.height));
+}
+
 /// Starts a follower, from the genesis folder if it is an archive, and waits until it has `status`'s block.
 fn follow(network: &Network, home: &str, is_archive: bool, status: &Status) -> (Running, String) {
     let api = own_address();

@@ -12,7 +12,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
 };
-use stepwise_types::{Header, Height, Phase, Progress, governance::Upgrade};
+use stepwise_types::{Hash, Header, Height, Phase, Progress, governance::Upgrade};
 
 /// What the nodes showed, by height.
 #[derive(Default)]
@@ -86,6 +86,12 @@ impl Blocks {
     pub fn has_migration_open(&self, heights: RangeInclusive<Height>) -> bool {
         self.heights.contains_key(heights.start())
             && self.heights.range(heights).all(|(_, seen)| seen.header.migration.phase.is_open())
+    }
+
+    /// The last block that is known to have run `code`.
+    pub fn last_with(&self, code: Hash, start: &Start) -> Option<Height> {
+        let mut headers = self.heights.values().rev().map(|seen| &seen.header).chain([&start.opening]);
+        Some(headers.find(|header| header.code_hash == code)?.height)
     }
 
     /// Takes a node's word on a block. `at` is absent if it was not asked as soon as the block was final.

@@ -191,6 +191,16 @@ impl Op {
         self.currency() == Some(Currency::Unnamed)
     }
 
+    /// Whether it is a payment or a hold that some version after v1 must admit.
+    pub fn is_valid_later(&self, names: &Names) -> bool {
+        let is_code = |code: &str| {
+            (3..=8).contains(&code.len())
+                && code.bytes().all(|it| it.is_ascii_uppercase() || it.is_ascii_digit())
+        };
+        !matches!(self, Self::AddCurrency { .. } | Self::Unknown { .. })
+            && self.other_currencies().all(|currency| is_code(names.text(currency)))
+    }
+
     /// The currencies that it names, but for the original one.
     pub fn other_currencies(&self) -> impl Iterator<Item = Name> {
         let parts =

@@ -29,7 +29,8 @@ use rows::{Issuance, Item, Name, Names, Row};
 use serde::Deserialize;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_types::{Height, governance::Action};
+use stepwise_offline::MARROW_V1;
+use stepwise_types::{Hash, Height, governance::Action};
 use writes::Writes;
 
 /// Takes a record's events, then gives its report.
@@ -135,6 +136,7 @@ impl Judge {
             Event::Corrected { height, accounts } => {
                 self.corrected.entry(height).or_default().extend(accounts.iter().map(|it| names.add(it)))
             }
+            Event::Interrupted => report.notes.push("The run was stopped early by a signal.".to_owned()),
             Event::CutShort(why) => report.fail(Check::Coverage, format!("the run was cut short: {why}")),
             Event::End { height, .. } => blocks.end_record(height),
         }
@@ -219,6 +221,7 @@ impl Judge {
         let reached = self.replay(end);
         let Self { start, names, blocks, writes, reads, parked, mut report, .. } = self;
         writes.close(reached, &parked, &blocks, &mut report);
+        writes.check_rejections(blocks.last_with(Hash::of(MARROW_V1), &start), &names, &mut report);
         reads.close(&mut report);
         let giant = start.giant.as_ref().and_then(|giant| names.find(giant));
         latency::measure(&writes, &blocks, giant, &mut report);
@@ -259,6 +262,8 @@ fn conclude(report: &mut Report) {
         writes.unchecked + writes.never_accepted + writes.set_aside + reads.unchecked + reads.unanswered;
     if writes.finalized + reads.checked == 0 {
         report.fail(Check::Coverage, "no transaction became final, and no read was checked");
+    } else if reads.unanswered > 0 && reads.checked + reads.unchecked == 0 {
+        report.fail(Check::Coverage, format!("none of the {} reads was answered", reads.unanswered));
     } else if checked < missed {
         let detail = format!("only {checked} of {} transactions and reads were checked", checked + missed);
         report.fail_unchecked(detail);

@@ -644,6 +644,43 @@ fn a_slow_block_or_a_wrong_answer_breaks_the_fourth_promise() {
 }
 
 #[test]
+fn a_rejected_call_of_a_later_version_passes_only_where_v1_may_have_run() {
+    let rejected = |call: Value, first_code| {
+        let (mut start, mut events) = Run::honest().record();
+        let transaction = signed(call);
+        let (ids, answer) = (vec![transaction.id(&CHAIN)], Answer::Rejected("malformed call".into()));
+        events.extend([
+            Event::Signed { due: 0, transaction },
+            Event::Submitted { at: 0, node: 0, ids, answer },
+        ]);
+        start.opening.code_hash = first_code;
+        let mut judge = Judge::new(start);
+        openings(&mut judge, events).into_iter().for_each(|event| judge.observe(event));
+        judge.finish().problems.iter().any(|problem| problem.detail.contains("was rejected"))
+    };
+    let pay = |currency| json!({"from": "a", "to": "b", "amount": 1, "currency": currency});
+    for call in [json!({"transfer": pay("MRW")}), json!({"batch": {"transfers": [pay("GOLD")]}})] {
+        assert!(rejected(call.clone(), V1) && !rejected(call, Hash::of(stepwise_offline::MARROW_V1)));
+    }
+    assert!(!rejected(json!({"transfer": pay("no code")}), V1) && !rejected(json!({"merge": {}}), V1));
+}
+
+#[test]
+fn a_run_whose_reads_were_all_refused_fails() {
+    let report = judge(
+        |_| {},
+        |events| {
+            for event in events {
+                if let Event::Read { answer, .. } = event {
+                    *answer = Answer::Refused("busy".into());
+                }
+            }
+        },
+    );
+    caught(report, Check::Coverage, "none of the 3 reads");
+}
+
+#[test]
 fn no_fault_explains_a_block_that_is_slow_on_every_node() {
     let report = judge(
         |run| run.extra.extend((0..4).map(|node| Event::Away { node, first: 2, last: 3, was_paused: true })),

@@ -14,7 +14,8 @@ use crate::{
 };
 use std::collections::{BTreeMap, HashMap};
 use stepwise_types::{
-    Hash, Header, Height, Outcome, PublicKey, Receipt, Transaction, api::Cause, receipts_hash,
+    Hash, Header, Height, Outcome, PublicKey, Receipt, Transaction, api::Cause, limits::PROMISED_EXPIRY,
+    receipts_hash,
 };
 
 #[derive(Default)]
@@ -40,6 +41,8 @@ pub struct Write {
     refused: bool,
     /// Whether a node refused it for good.
     rejected: bool,
+    /// Whether it did so for the call, and not for the signer.
+    is_faulted: bool,
     /// Its block, and whether it succeeded.
     ran: Option<(Height, bool)>,
 }
@@ -74,6 +77,7 @@ impl Writes {
                 accepted: false,
                 refused: false,
                 rejected: false,
+                is_faulted: false,
                 ran: None,
             });
             self.all.len() - 1
@@ -98,6 +102,8 @@ impl Writes {
             write.accepted |= matches!(answer, Answer::Given(()));
             write.refused |= matches!(answer, Answer::Refused(_) | Answer::Rejected(_));
             write.rejected |= matches!(answer, Answer::Rejected(_));
+            write.is_faulted |=
+                matches!(answer, Answer::Rejected(why) if !why.starts_with(Cause::NotMember.describe().2));
             if let Answer::Rejected(why) = answer
                 && write.op.is_valid_everywhere()
             {
@@ -208,6 +214,23 @@ impl Writes {
             report.other_currency_writes += u64::from(ours && succeeded && write.op.uses_other_currency());
         }
         true
+    }
+
+    /// A well-formed call that never got in was rightly rejected only if the code lacks it. The books know that of v1 alone,
+    /// whose last block was `last_of_v1`.
+    pub fn check_rejections(&self, last_of_v1: Option<Height>, names: &Names, report: &mut Report) {
+        for Write { id, op, expires, .. } in
+            self.all.iter().filter(|it| it.is_faulted && !it.accepted && it.ran.is_none())
+        {
+            let may_have_met_v1 = last_of_v1.is_some_and(|last| *expires <= last + 1 + PROMISED_EXPIRY);
+            if !op.is_valid_everywhere() && op.is_valid_later(names) && !may_have_met_v1 {
+                let call = op.describe(names);
+                report.fail(
+                    Check::Coverage,
+                    format!("{call} was rejected, and the books cannot tell that the code lacks it ({id})"),
+                );
+            }
+        }
     }
 
     /// Accounts for each of our transactions, once the books have run every block up to `end`.

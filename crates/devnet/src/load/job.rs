@@ -1,7 +1,7 @@
 //! A whole run of `stepwise load`, from finding its starting balances to its report.
 
 use super::{ABSENCE_PATIENCE, Load, Setup, Standard, Step, script, source};
-use crate::{MAX_RATE, blocking, network::Devnet, report::Report};
+use crate::{MAX_RATE, blocking, network::Devnet, record::Event, report::Report};
 use anyhow::{Context, Result};
 use std::{
     collections::HashSet,
@@ -103,13 +103,15 @@ impl Job {
         let duration = self.duration.unwrap_or(if ends_by_itself { Duration::MAX } else { DEFAULT_DURATION });
         let player = load.play(steps.take_while(move |step| step.after < duration));
         let finished = load.migration_finished();
+        let recorder = load.session.recorder.clone();
         let sending = async {
             tokio::select! {
                 played = player => played?,
                 finished = finished, if self.until_finished => finished,
                 () = stop => {
                     anyhow::ensure!(!self.until_finished, "a signal stopped it before a migration had finished");
-                    notes.push("The run was stopped early by a signal.".to_owned());
+                    anyhow::ensure!(self.script.is_none(), "a signal stopped it before the end of its script");
+                    recorder.add(Event::Interrupted);
                     Ok(())
                 }
             }
@@ -145,6 +147,10 @@ impl Job {
         }
         let members: Vec<PublicKey> = held.iter().copied().filter(|key| members.contains(key)).collect();
         let strangers = held.len() - members.len();
+        anyhow::ensure!(
+            held.is_empty() || !members.is_empty(),
+            "none of the keys is a member's, so nothing could be sent"
+        );
         let traffic = Standard::new(opening, members, self.rate, self.seed)?;
         let mut notes =
             vec![format!("Standard traffic at {} transfers a second, seed {}.", self.rate, self.seed)];

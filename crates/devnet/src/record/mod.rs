@@ -76,6 +76,8 @@ pub enum Event {
     Replayed { node: usize, height: Height },
     /// The accounts that this block's calls of a correction wrote.
     Corrected { height: Height, accounts: Vec<String> },
+    /// A signal ended the standard traffic before its time.
+    Interrupted,
     /// Why the run did less than it was asked to.
     CutShort(String),
     /// The run is over, and everything up to this height should have been seen.

@@ -459,3 +459,11 @@ async fn another_block_time_lets_in_no_code_that_the_chains_protocol_refuses() {
     let refusal = rehearse(&chain.save().await, &faulty("clock"), &options()).unwrap_err();
     assert!(refusal.to_string().contains("upgrade protocol"), "{refusal}");
 }
+
+#[test]
+fn a_genesis_folder_takes_the_code_that_the_chain_founded_on_it_would() {
+    let ledger = ledger();
+    let unchecked = rehearse(&ledger.path, &module("../released/marrow-v2"), &options()).unwrap_err();
+    assert!(unchecked.to_string().contains("stepwise-buckets"), "{unchecked}");
+    assert!(rehearse(&ledger.path, &faulty("clock"), &options()).unwrap().passed);
+}

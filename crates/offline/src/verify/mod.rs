@@ -131,12 +131,20 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
     }
     report.handovers = remote.epochs().encoded();
     let changes = report.migrations.iter().filter_map(|it| it.money.as_ref()).flat_map(Money::unexplained);
-    for found in
-        changes.filter(|it| !options.expected_changes.contains(&(it.asset.clone(), it.change.clone())))
-    {
-        let AssetChange { asset, change, .. } = found;
-        report.problems.push(format!("{found}; if that was meant, give --expect-change {asset}={change}"));
+    let mut missing = options.expected_changes.clone();
+    for found @ AssetChange { asset, change, .. } in changes {
+        let named = (asset.clone(), change.clone());
+        missing.retain(|expected| *expected != named);
+        if !options.expected_changes.contains(&named) {
+            report
+                .problems
+                .push(format!("{found}; if that was meant, give --expect-change {asset}={change}"));
+        }
     }
+    let missing = missing.into_iter().filter(|(_, change)| change != "0");
+    report.problems.extend(
+        missing.map(|(asset, change)| format!("no migration changed {asset} by the expected {change}")),
+    );
     let judged = report
         .corrections
         .iter()

@@ -491,3 +491,12 @@ fn a_verifier_follows_a_change_of_validators_and_never_forgets_it() {
     assert_eq!(verifier.check(&proven(seal, epochs.encoded())), Ok(()));
     assert!(verifier.check(&proven(forged, Vec::new())).is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expected_change_that_did_not_happen_fails() {
+    let chain = migrated();
+    let options =
+        VerifyOptions { expected_changes: vec![expected_change("MRW=-500").unwrap()], ..pinned(&chain) };
+    let audit = verify(&chain.ledger.path, vec![chain.node()], &options).await.unwrap();
+    assert!(!audit.passed && audit.problems[0].contains("the expected -500"), "{audit}");
+}
