@@ -238,7 +238,9 @@ def test_an_added_count_that_is_wrong_fails_its_rehearsal(tmp_path, env, rekeyed
     stepwise("runtime", "build", tmp_path, env=env)
     code, options = tmp_path / "dist/slip.wasm", ["--rate=20", "--block-time=60s"]
     ended = attempt("--json", "rehearse", "--snapshot", rekeyed.parent / "v2", "--code", code, *options)
-    assert (ended.returncode, list(json.loads(ended.stdout)["changes"])) == (3, ["account.holds-diverges"]), ended
+    assert (ended.returncode, list(json.loads(ended.stdout)["changes"])) == (3, ["account.holds-diverges"]), (
+        ended
+    )
 
 
 def test_the_guides_next_upgrade_works_every_time(tmp_path, env):

@@ -142,7 +142,9 @@ class Network:
             process.kill()
             process.wait()
             shutil.rmtree(home)
-        return self.call(f"verify --snapshot genesis --node {self.apis[0]}" + (f" --until {finish}" if finish else ""))
+        return self.call(
+            f"verify --snapshot genesis --node {self.apis[0]}" + (f" --until {finish}" if finish else "")
+        )
 
 
 def failed_checks(report: Any, audit: Any) -> list[str]:
