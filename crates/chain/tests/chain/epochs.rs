@@ -385,6 +385,18 @@ fn after_a_loss_that_0_5_0_signed_nothing_is_fetched_from_a_peer_that_lacks_it()
         peers.set_sources(vec![honest(host, &live)]);
         assert_eq!(peers.tip(1).await.unwrap().sealed, Some(ours));
     });
+
+    // Nor are its later terms, which would follow from ours.
+    approach_a_change(&old);
+    blocks(&old, 2);
+    let later = Vec::from_iter(old.epochs().handovers().skip(1).cloned());
+    assert_eq!(live.epochs().extended(&later).unwrap().term().epoch, 2);
+    simulate(0, async |host| {
+        let peers = peers(host, [honest(host, &old)]);
+        peers.attach(&live);
+        peers.learn_terms().await.unwrap();
+        assert_eq!(peers.epochs().term().epoch, 1);
+    });
 }
 
 #[test]

@@ -158,6 +158,28 @@ fn the_same_backups_recovered_twice_give_two_branches() {
 }
 
 #[test]
+fn a_new_home_that_has_learnt_only_the_terms_of_a_given_up_branch_halts() {
+    each_way(async |cluster, backups, _| {
+        let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
+        cluster.mark(&new).await;
+        cluster.change(all, &new, &[]).await;
+        cluster.crash(4).await;
+        let given_up = Vec::from_iter(cluster.open(4).epochs().handovers().cloned());
+        cluster.start(4).await;
+        go_back(cluster, all, backups).await;
+        cluster.grow(3).await;
+
+        let follower = cluster.add(Folders::default());
+        cluster.open(follower).learn(&given_up).unwrap();
+        cluster.sites[follower].settings.upstream = vec![0];
+        cluster.start(follower).await;
+        cluster.pass(20 * BLOCK_TIME).await;
+        let halt = recorded_halt(&cluster.sites[follower].folders.home);
+        assert!(halt.is_some_and(|halt| halt.to_string().contains("A recovery gave up")));
+    });
+}
+
+#[test]
 fn newcomers_whose_machines_remember_a_given_up_epoch_vote_in_the_new_one() {
     each_way(async |cluster, backups, length| {
         let (new, all) = (cluster.newcomers(3, FOUNDERS).await, &[0, 1, 2, 3, 4, 5, 6]);
