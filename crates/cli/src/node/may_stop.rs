@@ -11,6 +11,7 @@ use stepwise_home::{Home, running_pid};
 use stepwise_types::{
     Height, PublicKey, RosterChange,
     api::{Cause, Condition, LEAVE_SECONDS, LeaveRequest, NodeStatus, Scheduled},
+    quorum,
 };
 
 /// These releases count only their links, which halted validators keep too.
@@ -21,7 +22,7 @@ pub struct MayStop {
     /// The node's folder
     #[arg(long, env = "STEPWISE_HOME", value_name = "DIR")]
     home: PathBuf,
-    /// Another node of the chain. A validator that was off at its removal has no peer left to tell it of that
+    /// Another node of the chain. A validator that was off at its removal has no peer left that could tell it
     #[arg(long, value_name = "URL")]
     witness: Option<Client>,
     #[command(flatten)]
@@ -34,17 +35,19 @@ impl MayStop {
         let client = Client::new(&local_url(&home))?;
         let node = own_node(&home, &client).await?;
         let (mut may_stop, mut reason) = ask(&home, &client, &node, false).await?;
-        if !may_stop && node.connected_peers == 0 {
+        if !may_stop {
             match &self.witness {
                 Some(witness) if has_gone_on_without(&home, &node, witness).await? => {
                     (may_stop, reason) =
                         (true, "it may stop now: the chain has gone on without its seat".to_owned())
                 }
                 Some(witness) => reason += &format!(". {} does not show that it was removed", witness.url()),
-                None => {
+                // Several that were removed together still reach each other.
+                None if node.connected_peers + 1 < quorum(node.validators) => {
                     reason +=
-                        ". It reaches no peer. If it was removed, name a node that knows with --witness URL"
+                        ". It reaches no quorum. If it was removed, name a node that knows with --witness URL"
                 }
+                None => {}
             }
         }
         output.print(&json!({ "may_stop": may_stop, "reason": reason }), &reason)?;
