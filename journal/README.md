@@ -111,6 +111,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [digest-stores-password.md](digest-stores-password.md) | A URL's password reached digests and messages |
 | [down-signals-other-namespace.md](down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
 | [draft-ignores-certificate.md](draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
+| [draft-offers-needless-loss.md](draft-offers-needless-loss.md) | `recover draft` offered a loss that waiting would have avoided |
+| [expired-runs-after-accepted-loss.md](expired-runs-after-accepted-loss.md) | After an accepted loss, a payment that had expired ran by itself |
 | [failed-writes-end-the-process.md](failed-writes-end-the-process.md) | Writes that failed for a few seconds ended the node's process |
 | [false-handover-crashes-follower.md](false-handover-crashes-follower.md) | A false handover aborted whoever checked it |
 | [false-not-ready.md](false-not-ready.md) | Under protocol 2 a healthy change of roster showed as failing |
@@ -143,6 +145,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [judge-passes-failed-run.md](judge-passes-failed-run.md) | `load --judge` passed the record of a run that had failed |
 | [judges-excuse-overruns.md](judges-excuse-overruns.md) | `load` and `chaos` passed runs that broke the budget or shut payments out |
 | [kept-block-not-spread.md](kept-block-not-spread.md) | A recovery spread without its kept block |
+| [kept-rival.md](kept-rival.md) | A loss named too few heights when it kept a block that never became final |
 | [known10-disk-images-revert.md](known10-disk-images-revert.md) | A quorum of disk images reverted a payment |
 | [known11-cut-record-passes-as-intact.md](known11-cut-record-passes-as-intact.md) | A vote record that was cut short testified as intact |
 | [known11-two-flipped-bits-fork.md](known11-two-flipped-bits-fork.md) | A flipped bit in each of two vote records reverted a payment |
@@ -183,7 +186,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [locked-change-blocks-cancel.md](locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
 | [long-absence.md](long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget (open in part) |
 | [long-polls-take-every-connection.md](long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
-| [loss-across-a-term.md](loss-across-a-term.md) | A loss cannot be accepted if the lost blocks hold a change of roster (open) |
+| [loss-across-a-term.md](loss-across-a-term.md) | A loss could not be accepted if the lost blocks held a change of roster |
 | [lost-staging.md](lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (open) |
 | [lying-leader-stops-old-release.md](lying-leader-stops-old-release.md) | A lying leader can stop validators on 0.4.0 |
 | [lying-leader.md](lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
@@ -222,6 +225,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [python-one-liar-fakes-rejected.md](python-one-liar-fakes-rejected.md) | One lying URL of four made the Python client say `Rejected` |
 | [python-reads-another-chain.md](python-reads-another-chain.md) | The Python client used a node of another chain |
 | [python-search-stuck-on-dead-url.md](python-search-stuck-on-dead-url.md) | One dead URL kept the Python client from finding an old payment |
+| [python-stuck-after-accepted-loss.md](python-stuck-after-accepted-loss.md) | After an accepted loss, the Python client read nothing |
 | [ready-answers-for-another-follower.md](ready-answers-for-another-follower.md) | `node ready` passed a follower's home that had never run |
 | [ready-ignores-memory-limit.md](ready-ignores-memory-limit.md) | `node ready` did not see a container's memory limit |
 | [ready-strict-after-restart.md](ready-strict-after-restart.md) | `node ready` failed a node for one late block after a restart |

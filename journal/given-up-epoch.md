@@ -11,8 +11,14 @@ Found by a model that wrote none of the code, on real processes.
 - **Cost.** 0.5.0 cannot follow a chain past a recovery of 0.6.0. A home that passed the epoch's end without the recovery must be made again, even if it holds no lost block. No snapshot can be saved from a halted old home.
 - **Wrong guesses.** Signing under the handover's hash fails if the recovery keeps the epoch's last block, since both epochs then follow one block. Signing under every recovery would split the chain when one node passes that block without hearing of a recovery that lost nothing.
 
-## Still open
+## After a loss that 0.5.0 signed
 
 A loss that 0.5.0 signed began no branch, and the seals that followed it cannot be changed. So on such a chain a node asks each peer for that recovery before it takes a tip, a block or a state of a later epoch, at the cost of one more request.
-That keeps the state from being replaced. But consensus still hears the old home, whose certificates are valid, and the chain stops. On real processes every validator kept its state, but the chain had not resumed 25 s after a restart without the old home. To shut it out, a running term would have to change its messages on all validators at once.
-If 0.5.0 recovered the same backups twice, both recoveries are the same bytes, and nothing tells their terms apart. The next recovery that accepts a loss ends both cases.
+That left two cases. Consensus still heard the old home, whose certificates are valid, and the chain stopped. And if 0.5.0 recovered the same backups twice, both recoveries are the same bytes, so the old home's state replaced the live one.
+
+- **Fix.** Stamps tell the two apart where seals cannot: a descendant is stamped after its ancestors, and the old home's last block is older than the live ones. Such a peer gives no tip, block or state, and consensus does not hear it. A node with blocks from after the loss also takes no state that it cannot link, whoever offers it.
+- **Tests.** `an_epoch_that_0_5_0_gave_up_is_not_heard`, `a_home_of_the_first_of_two_equal_recoveries_of_0_5_0_is_not_heard` and `after_a_loss_of_0_5_0_no_state_is_taken_that_cannot_be_linked_even_from_a_quorum`.
+- **Cost,** on such chains alone. Each message of a roll call waits for one or two requests. A node never skips a backlog, and one that is further behind than its peers' history needs a restore.
+  If stamps ran ahead and then returned, a node that stopped in between may refuse its peers until they have a block that is stamped after its own.
+- **What cannot be had.** A node with no block from after the loss has nothing to compare, and both histories verify from the genesis document. It follows the one that it hears first.
+- **Wrong guess.** That a running term would have to change its messages on all validators at once. Each can ask a peer by itself, with requests that 0.5.0 answers.

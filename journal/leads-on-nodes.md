@@ -19,5 +19,4 @@ These were seen on real processes, and did no harm there. None was traced.
 | "A segment was changed after it was staged", right after a restart, on 3 of 16 validators | Nothing had touched it. By reading, a replayed commit removed a segment that the stager was about to borrow. Staging started again at once |
 | With `history_gib = 0` and a slow disk, an emptied validator synced nine times | It caught up after 135 s |
 | Twenty late followers of pruned nodes did not serve within 45 s, twice | Blocks came every 200 ms, on a very busy machine |
-| `recover draft` offers `--accept-loss` while consensus is still failing for the first or second time | `apply` then refused. After the third failure the draft needed no loss |
 | Restored founders that know no present peer log that the chain has stopped, while it runs | Listing a newcomer under `[peers]` cures it |

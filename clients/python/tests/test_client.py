@@ -365,6 +365,19 @@ def test_a_lagging_node_does_not_end_the_feed(nodes):
     assert not connect(nodes, min_height=210).feed("205.0").caught_up
 
 
+def test_a_client_reads_on_after_the_feed_names_a_loss(nodes):
+    client = connect(nodes, min_height=900)
+    detail = "a recovery gave up the blocks after 150, so undo those and read on from 151"
+    for node in nodes:
+        node.faults["GET /v1/feed"] = [(400, {"type": "urn:stepwise:malformed", "detail": detail}, {})]
+    with pytest.raises(Refused):
+        client.feed("901.0")
+    assert client.height == 150
+    for node in nodes:
+        node.faults.clear()
+    assert client.feed(151).caught_up and client.account("ann").height == 200
+
+
 def test_holds_are_paged_to_the_end(nodes):
     def page(ids, after):
         holds = [{"account": "ann", "hold": str(id), "amount": "1", "memo": ""} for id in ids]

@@ -29,7 +29,7 @@ mod voter;
 
 pub use app::{Ancestors, App};
 pub use comeback::{Birthmarks, Discard, Provenance, Wait};
-pub use network::{Link, Links, Network};
+pub use network::{Link, Links, Network, Vet};
 pub use protocol::{
     Basis, Committee, Cut, Ending, Heard, Keys, Loss, NextRoster, Objection, Occasion, Recovery,
     RecoveryFile, SignedRecovery, Term, Testimony,

@@ -150,7 +150,7 @@ impl Network {
         Some(Votes { term, is_intact, view, final_view, is_whole: view == 0, blocks: Vec::new() })
     }
 
-    async fn open_record(&self, term: u64) -> Option<Record> {
+    pub(crate) async fn open_record(&self, term: u64) -> Option<Record> {
         let turn = self.past.lock().record.clone();
         Record::open(self.context.child("marks"), &self.prefix(), term, turn.lock_owned().await).await
     }

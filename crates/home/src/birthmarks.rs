@@ -34,7 +34,27 @@ pub struct Mark {
 
 /// The vote that a mark's name holds. Those of 0.5.0 hold none.
 pub fn vote_in(name: &str) -> Option<u64> {
-    name.split_once('-')?.0.split_once('.')?.1.parse().ok()
+    number_in(name, 1)
+}
+
+/// When a mark first named that vote, in Unix milliseconds. Within one home it rises from vote to vote, whatever the
+/// clock does.
+pub fn cast_in(name: &str) -> Option<u64> {
+    number_in(name, 2)
+}
+
+fn number_in(name: &str, place: usize) -> Option<u64> {
+    name.split_once('-')?.0.split('.').nth(place)?.parse().ok()
+}
+
+/// The time for a mark of this vote that replaces `marks`.
+fn cast_after(marks: &[Mark], vote: u64) -> u64 {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64);
+    match marks.iter().filter_map(|mark| Some((cast_in(&mark.name)?, vote_in(&mark.name)?))).max() {
+        _ if vote == 0 => 0,
+        Some((cast, marked)) if marked == vote => cast,
+        latest => now.max(latest.map_or(0, |(cast, _)| cast.saturating_add(1))),
+    }
 }
 
 /// The birthmarks of one folder.
@@ -105,12 +125,12 @@ impl Folder {
     /// still there. So an original stays one wherever the power fails.
     pub fn renew(&self, last_vote: u64, synced: impl FnOnce(&str)) -> io::Result<()> {
         let mut old = self.list()?;
+        let kind = format!("{CHANGING}.{last_vote}.{}", cast_after(&old, last_vote));
         fs::create_dir_all(&self.path)?;
         if old.extract_if(.., |mark| mark.is_lasting && mark.is_true).count() == 0 {
             let new = self.create(LASTING)?;
             old.retain(|mark| mark.name != new.name);
         }
-        let kind = format!("{CHANGING}.{last_vote}");
         let mut new = self.create(&kind)?;
         if !new.is_true {
             // The disk stalled while the mark was named.

@@ -5,7 +5,7 @@
 
 use super::{
     Home, HomeError, at,
-    birthmarks::{Folder, Mark, sync, vote_in},
+    birthmarks::{Folder, Mark, cast_in, sync, vote_in},
     memory::{Memory, Recollection, in_use_for},
 };
 use std::{
@@ -41,6 +41,12 @@ fn is_later(recalled: &Recollection, marks: &[Mark]) -> bool {
     vote > 0 && !marks.iter().any(covers)
 }
 
+/// Whether the first mark names a higher vote than the second, but an earlier one. Votes go back only with an accepted
+/// loss, so the first is of the branch that was given up.
+fn is_given_up(mark: &str, other: &str) -> bool {
+    vote_in(mark) > vote_in(other) && cast_in(mark).is_some() && cast_in(mark) < cast_in(other)
+}
+
 fn touch(path: &Path) -> io::Result<()> {
     if path.exists() {
         return Ok(());
@@ -60,9 +66,16 @@ impl Home {
         self.examine_with(in_use_for(self))
     }
 
-    fn examine_with(&self, in_use_for: Option<Duration>) -> Result<Findings, HomeError> {
+    /// What the birthmarks say by themselves, those of them that change, and what the machine remembers.
+    fn read_marks(&self) -> Result<(Provenance, Vec<Mark>, Vec<Recollection>), HomeError> {
         let (provenance, marks) = Folder::of(&self.consensus_dir()).read().map_err(at(&self.dir))?;
-        let recalled = Memory::of(self).and_then(|memory| memory.read()).unwrap_or_default();
+        Ok((provenance, marks, Memory::of(self).and_then(|memory| memory.read()).unwrap_or_default()))
+    }
+
+    fn examine_with(&self, in_use_for: Option<Duration>) -> Result<Findings, HomeError> {
+        let (provenance, marks, mut recalled) = self.read_marks()?;
+        // After a reboot, an old home that starts first tells the machine its vote.
+        recalled.retain(|it| !marks.iter().any(|mark| is_given_up(&it.name, &mark.name)));
         let (trusted, foreign): (Vec<_>, Vec<_>) = recalled.into_iter().partition(|it| it.is_trusted);
         let names = marks.iter().map(|mark| &mark.name).chain(trusted.iter().map(|it| &it.name));
         let last_vote = names.filter_map(|name| vote_in(name)).max().unwrap_or(0);
@@ -90,16 +103,15 @@ impl Home {
         Folder::of(&self.consensus_dir()).renew(last_vote, remember).map_err(at(&self.dir))
     }
 
-    /// Keeps an original from ageing, unless another home has since told this machine of a lower vote. Votes go back only
-    /// with an accepted loss, so this home's is of the given-up branch, and would make the other one look old.
+    /// Keeps an original from ageing, unless the machine knows it to be of a given-up branch. Its vote would take the
+    /// place of the live home's.
     pub fn keep_original(&self, last_vote: u64) -> Result<(), HomeError> {
-        let (_, marks) = Folder::of(&self.consensus_dir()).read().map_err(at(&self.dir))?;
-        let recalled = Memory::of(self).and_then(|memory| memory.read()).unwrap_or_default();
-        let is_given_up = recalled.iter().filter(|it| it.is_trusted).any(|it| {
-            vote_in(&it.name).is_some_and(|vote| vote < last_vote)
-                && marks.iter().all(|mark| mark.written < it.written)
-        });
-        if is_given_up { Ok(()) } else { self.mark_original(last_vote) }
+        let (_, marks, recalled) = self.read_marks()?;
+        let is_outlived = |it: &Recollection| marks.iter().all(|mark| is_given_up(&mark.name, &it.name));
+        match recalled.iter().filter(|it| it.is_trusted).any(is_outlived) {
+            true => Ok(()),
+            false => self.mark_original(last_vote),
+        }
     }
 
     /// Takes an operator's word that a stopped validator's home is its latest, unless the machine knows better.
@@ -251,6 +263,40 @@ mod tests {
         live.keep_original(4).unwrap();
         reboot(&live);
         assert_eq!(live.examine().unwrap(), original);
+    }
+
+    #[test]
+    fn a_given_up_home_that_starts_first_after_a_reboot_leaves_the_live_one_an_original() {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, live] = ["old", "live"].map(|name| home(dir.path().join(name), 6));
+        old.mark_original(9).unwrap();
+        shell(dir.path(), "sleep 0.02");
+        live.mark_original(4).unwrap();
+        for _ in 0..2 {
+            reboot(&live);
+            shell(dir.path(), "sleep 0.02");
+            old.keep_original(9).unwrap();
+            let original = Findings { provenance: Provenance::Original, last_vote: 4, is_behind: false };
+            assert_eq!(live.examine().unwrap(), original);
+        }
+        reboot(&live);
+    }
+
+    #[test]
+    fn a_vote_that_a_home_told_after_a_reboot_shows_its_own_image_even_if_the_clock_went_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let [image, home] = ["image", "home"].map(|name| home(dir.path().join(name), 6));
+        image.mark_original(3).unwrap();
+        shell(
+            &image.consensus_dir().join("birthmarks"),
+            "for mark in last*; do mv $mark last.3.99999999999999-${mark#*-}; done; cp -a ../../consensus ../../../home",
+        );
+        home.mark_original(4).unwrap();
+        reboot(&home);
+        image.keep_original(3).unwrap();
+        home.keep_original(4).unwrap();
+        assert!(image.examine().unwrap().is_behind);
+        reboot(&home);
     }
 
     #[test]

@@ -29,6 +29,6 @@ pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences, recorded_h
 pub use node::Node;
 pub use priority::give_way_to_blocks;
 pub use stepwise_chain::Storage;
-pub use stepwise_consensus::{Cut, RecoveryFile, Testimony, Wait};
+pub use stepwise_consensus::{Cut, Recovery, RecoveryFile, Testimony, Wait};
 pub use stepwise_host::Traffic;
 pub use stepwise_producer::Work;

@@ -1,6 +1,7 @@
 """Payments, reads and the feed."""
 
 import json
+import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 
@@ -138,7 +139,12 @@ class Client:
             return FeedPage(calls, body["next"], complete, caught_up=complete >= self.height)
 
         request = Request("/v1/feed", {"from": cursor, "limit": limit}, wait=wait)
-        return self._nodes.ask(request, parse, self._deadline() + wait)
+        try:
+            return self._nodes.ask(request, parse, self._deadline() + wait)
+        except Refused as refusal:
+            if loss := re.search(r"a recovery gave up the blocks after (\d{1,19})", refusal.detail):
+                self._nodes.gave_up_after(int(loss[1]))
+            raise
 
     def _deadline(self) -> float:
         return time.monotonic() + self._timeout

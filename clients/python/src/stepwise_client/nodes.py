@@ -107,6 +107,11 @@ class Nodes:
         with self._lock:
             self.height = max(self.height, height)
 
+    def gave_up_after(self, height: int) -> None:
+        """Notes that a recovery gave up the later blocks, whose heights are used again."""
+        with self._lock:
+            self.height = min(self.height, height)
+
     def move_on(self, node: _Node | None = None) -> None:
         """Puts a node, or else the preferred one, last in line."""
         with self._lock:

@@ -1,10 +1,10 @@
 //! A node's chain of trust. It outlives every state and history, and may run ahead of them. Only a recovery that has
-//! sealed no block can leave it.
+//! sealed no block can leave it, and terms ahead of the state that the operators give up.
 
 use super::Data;
 use crate::{Epochs, Error, Handover, Result, Sealed, disks::write_record, epochs::FILE};
 use stepwise_consensus::{Recovery, SignedRecovery, Term};
-use stepwise_types::{Hash, Header};
+use stepwise_types::{Hash, Header, Height};
 
 impl Data {
     /// Who may seal each height, as far as this node knows.
@@ -16,19 +16,24 @@ impl Data {
     /// block that this node knows to be final. Otherwise `end_term` has the last word, while no block can be committed.
     pub fn adopt(&self, handovers: &[Handover], end_term: impl FnOnce() -> Result<()>) -> Result<()> {
         let _writing = self.0.archive.lock();
-        let known = self.epochs();
+        let known = self.continued_by(handovers);
         let extended = known.extended(handovers)?;
         if extended.term() == known.term() {
             return Ok(());
         }
-        self.check_terms(&extended).map_err(|error| match error {
+        self.check_terms_after(known.term(), &extended).map_err(|error| match error {
             Error::Conflict { height, .. } => {
                 Error::Refused(format!("block {height} is final, and the recovery leaves it out"))
             }
             error => error,
         })?;
         end_term()?;
-        self.keep_epochs(extended)
+        self.replace_epochs(extended)
+    }
+
+    /// See [`Epochs::continued_by`].
+    pub fn continued_by(&self, recoveries: &[Handover]) -> Epochs {
+        self.epochs().continued_by(recoveries, self.state().map_or(Height::MAX, |state| state.height()))
     }
 
     /// Forgets the recoveries after `term`, which [`crate::Peers::term_that_went_on`] has shown to be dead.
@@ -51,7 +56,10 @@ impl Data {
 
     /// Compares the history with those of these terms that are news.
     pub(super) fn check_terms(&self, extended: &Epochs) -> Result<()> {
-        let known = self.epochs().term();
+        self.check_terms_after(self.epochs().term(), extended)
+    }
+
+    fn check_terms_after(&self, known: Term, extended: &Epochs) -> Result<()> {
         for handover in extended.handovers().filter(|handover| handover.term() > known) {
             self.check_agrees(handover.last())?;
             if let Some(signed) = handover.recovery() {
@@ -75,15 +83,16 @@ impl Data {
 
     /// Makes `epochs` the node's own, if they go further. The caller holds the lock on changes.
     pub(super) fn keep_epochs(&self, epochs: Epochs) -> Result<()> {
-        if epochs.term() > self.epochs().term() {
-            epochs.save(&*self.0.disks.history)?;
-            let (term, from) = (epochs.term(), epochs.latest().committee.first_height());
-            tracing::info!(epoch = term.epoch, recoveries = term.recoveries, from, "learnt of a new term");
-            *self.0.epochs.write() = epochs;
-            self.forget_fenced();
-            self.forget_given_up()?;
-        }
-        Ok(())
+        if epochs.term() > self.epochs().term() { self.replace_epochs(epochs) } else { Ok(()) }
+    }
+
+    fn replace_epochs(&self, epochs: Epochs) -> Result<()> {
+        epochs.save(&*self.0.disks.history)?;
+        let (term, from) = (epochs.term(), epochs.latest().committee.first_height());
+        tracing::info!(epoch = term.epoch, recoveries = term.recoveries, from, "learnt of a new term");
+        *self.0.epochs.write() = epochs;
+        self.forget_fenced();
+        self.forget_given_up()
     }
 
     /// The record of a block that the operators have given up would outrank those of the blocks in its place.

@@ -2,7 +2,7 @@
 //!
 //! Each term's last block, or its operators' recovery, names the next term. A term's keys seal nothing
 //! past its end. Knowledge only grows: no evidence replaces a term that is known, since former keys
-//! could forge it.
+//! could forge it. The one exception is a validator that [gives up](Epochs::continued_by) terms on its operators' word.
 
 mod handover;
 
@@ -105,22 +105,34 @@ impl Epochs {
         &self.tenures[..self.tenures.partition_point(|tenure| tenure.committee.first_height() <= height)]
     }
 
-    /// Where recoveries may have given up blocks, oldest first. Of several such from one block, the last stands in for
+    /// The recoveries that may have given up blocks, oldest first. Of several such from one block, the last stands in for
     /// the others.
-    pub fn cuts(&self) -> Vec<Cut> {
+    pub fn losses(&self) -> Vec<&Recovery> {
         let recoveries = self.tenures.iter().filter_map(|tenure| tenure.recovery());
         let losses = Vec::from_iter(recoveries.filter(|recovery| recovery.may_lose_payments));
         let lasting = losses.chunk_by(|earlier, later| earlier.last == later.last).filter_map(<[_]>::last);
-        lasting.map(|recovery| Cut { end: recovery.end(), recovery: recovery.hash() }).collect()
+        lasting.copied().collect()
     }
 
-    /// The latest loss, if 0.5.0 signed it and an epoch has begun between it and `height`. That epoch's seals do not
-    /// tell it from one that was given up.
+    /// Where their branches begin.
+    pub fn cuts(&self) -> Vec<Cut> {
+        self.losses()
+            .into_iter()
+            .map(|recovery| Cut { end: recovery.end(), recovery: recovery.hash() })
+            .collect()
+    }
+
+    /// The latest loss, if 0.5.0 signed it. It began no branch, so blocks that were given up may bear valid seals.
+    pub fn branchless_loss(&self) -> Option<&Recovery> {
+        let mut recoveries = self.tenures.iter().filter_map(|tenure| tenure.recovery());
+        recoveries.rfind(|it| it.may_lose_payments).filter(|loss| !loss.begins_branch())
+    }
+
+    /// That loss, if an epoch has begun between it and `height`. Its seals do not tell it from one that was given up.
     pub(crate) fn branchless_loss_below(&self, height: Height) -> Option<&Recovery> {
-        let loss =
-            self.tenures.iter().filter_map(|tenure| tenure.recovery()).rfind(|it| it.may_lose_payments)?;
+        let loss = self.branchless_loss()?;
         let tenure = self.up_to(height).last()?;
-        (!loss.begins_branch() && tenure.epoch.number > loss.epoch && height > loss.end()).then_some(loss)
+        (tenure.epoch.number > loss.epoch && height > loss.end()).then_some(loss)
     }
 
     /// All the evidence, oldest first.
@@ -180,6 +192,23 @@ impl Epochs {
             }
             Ok(known)
         })
+    }
+
+    /// The terms that these recoveries go on from, for a node whose state is at `height`. A loss gives up the terms
+    /// that begin above it. A node that was put back knows of those, and holds none of their blocks.
+    pub fn continued_by(&self, recoveries: &[Handover], height: Height) -> Self {
+        let is_known = |recovery: &Recovery| self.tenures.iter().any(|it| it.recovery() == Some(recovery));
+        let goes_back = |recovery: &Recovery| {
+            recovery.begins_branch()
+                && recovery.last.height.saturating_add(1) < self.latest().committee.first_height()
+                && !is_known(recovery)
+        };
+        match recoveries.last().and_then(Handover::recovery) {
+            Some(signed) if goes_back(&signed.recovery) => {
+                Self { tenures: self.up_to(height.saturating_add(1)).into() }
+            }
+            _ => self.clone(),
+        }
     }
 
     /// Whether this is a recovery whose term decides no height, since a later one goes on from the same block.

@@ -87,6 +87,7 @@ impl Peers {
             return Err(Miss::Behind);
         }
         if let Some(sealed) = shown.filter(|_| !is_outdated && Some(height) > best) {
+            self.check_not_outlived(&sealed.header).await?;
             self.check_seals(peer, vec![Sealed::clone(&sealed)], "its tip has a bad seal").await?;
             tip.sealed = Some(*sealed);
         }
@@ -124,6 +125,9 @@ impl Peers {
                 Some(last) => self.leading_to(last, headers)?,
                 None => headers,
             };
+            if headers[0].0.parent != ours {
+                self.check_is_no_twin(peer).await?;
+            }
             self.note_final(height + headers.len() as u64);
             match &headers[0].0 {
                 first if first.parent == ours => Ok(headers),

@@ -4,14 +4,11 @@
 //! not follow from its own. Only their whole chain of trust shows why. Former keys could forge one, so it takes the word
 //! of the node's own validators too.
 
-use super::{
-    Peers, Request, Response, Sealed,
-    peers::{Attempt, Miss, Peer},
-};
-use crate::{Epochs, Error, Handover, Result};
+use super::{Peers, Request, Response, Sealed, peers::Peer};
+use crate::{Epochs, Error, Result};
 use futures::future::join_all;
 use stepwise_consensus::Term;
-use stepwise_types::{Header, Height};
+use stepwise_types::Header;
 
 /// A peer's branch, which began with a recovery that the node's own lacks.
 struct Rival {
@@ -45,26 +42,6 @@ impl Peers {
             return Ok(());
         }
         Err(Error::Conflict { height: last.height, ours: last.hash(), theirs: None, evidence: tip.into() })
-    }
-
-    /// Checks that a peer which shows a block at `height` has the chain's latest loss, if no seal can show that.
-    pub(super) async fn check_shares_loss(&self, peer: Peer, height: Height) -> Attempt<()> {
-        let epochs = self.epochs();
-        let Some(loss) = epochs.branchless_loss_below(height) else { return Ok(()) };
-        let theirs = match self
-            .ask(peer, Request::Handovers { epoch: loss.epoch, recoveries: loss.number - 1 })
-            .await?
-        {
-            Response::Handovers(theirs) => theirs,
-            other => return Err(Miss::of(other, 0)),
-        };
-        // It may have taken another draft from that block, which a later recovery stood in for.
-        let has_it =
-            theirs.first().and_then(Handover::recovery).is_some_and(|it| it.recovery.last == loss.last);
-        match has_it && self.blocking(move |peers| peers.epochs().extended(&theirs).is_ok()).await {
-            true => Ok(()),
-            false => Err(Miss::False("it is on a branch that a recovery gave up")),
-        }
     }
 
     async fn rival(&self, peer: Peer, ours: &Epochs) -> Option<Rival> {

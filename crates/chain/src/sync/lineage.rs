@@ -25,7 +25,8 @@ impl Peers {
         loop {
             let (top, hash) = {
                 let mut lineages = self.lineages();
-                lineages.retain(|end, _| *end >= from);
+                // An epoch that was given up may have ended at the same height.
+                lineages.retain(|at, hashes| *at >= from && (*at != end || hashes[0] == last.hash()));
                 let hashes = lineages.entry(end).or_insert_with(|| vec![last.hash(), last.parent]);
                 let Some(oldest) = end.checked_sub(hashes.len() as u64 - 1).filter(|it| *it > from) else {
                     return Ok(());

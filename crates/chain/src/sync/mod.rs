@@ -21,6 +21,7 @@ mod recall;
 mod server;
 mod timing;
 mod trial;
+mod twins;
 
 pub use blocks::Tip;
 pub use differences::{Difference, Differences};

@@ -120,6 +120,7 @@ impl Peers {
         match &offer.sealed {
             None if ledger == self.genesis().ledger_root => {}
             Some(sealed) if (ledger, *system) == (sealed.header.ledger_root, sealed.header.system_root) => {
+                self.check_not_outlived(&sealed.header).await?;
                 self.check_seals(peer, vec![sealed.clone()], LIE).await?;
                 // Validators that have left can seal any state of their epoch but the last.
                 if self.end_of_epoch(sealed.header.height + 1).is_some() {

@@ -197,6 +197,10 @@ impl Peers {
         self.0.data.get_or_init(|| data.clone());
     }
 
+    pub(super) fn data(&self) -> Option<&Data> {
+        self.0.data.get()
+    }
+
     /// Who may seal each height, as far as is known.
     pub fn epochs(&self) -> Epochs {
         self.0.data.get().map_or_else(|| self.0.epochs.lock().clone(), Data::epochs)

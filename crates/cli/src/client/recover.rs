@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 use stepwise_client::{files::read_text, keys};
-use stepwise_consensus::{Ending, Objection, Recovery, RecoveryFile, Testimony};
+use stepwise_consensus::{Ending, Loss, Objection, Recovery, RecoveryFile, Testimony};
 use stepwise_types::{Hash, api::MAX_RECOVERY_BYTES, quorum};
 
 #[derive(clap::Subcommand)]
@@ -59,7 +59,7 @@ pub enum Command {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     let (file, out, accept_loss) = match command {
         Command::Draft { nodes, chain_id, out, accept_loss } => {
-            (draft(&nodes, chain_id).await?, out, accept_loss)
+            (draft(&nodes, chain_id, accept_loss).await?, out, accept_loss)
         }
         Command::Sign { file, key, out, accept_loss } => {
             let mut file = read(&file)?;
@@ -95,7 +95,7 @@ async fn testimonies(nodes: &NodeUrls, chain_id: Hash) -> Result<Vec<Testimony>>
     Ok(testimonies)
 }
 
-async fn draft(nodes: &NodeUrls, chain_id: Hash) -> Result<RecoveryFile> {
+async fn draft(nodes: &NodeUrls, chain_id: Hash, accept_loss: bool) -> Result<RecoveryFile> {
     let testimonies = testimonies(nodes, chain_id).await?;
     for (client, testimony) in nodes.clients.iter().zip(&testimonies) {
         let record = if testimony.is_intact { "an intact" } else { "no intact" };
@@ -105,6 +105,11 @@ async fn draft(nodes: &NodeUrls, chain_id: Hash) -> Result<RecoveryFile> {
     let ending = Ending::of(&testimonies).map_err(refused)?;
     let file = ending.draft().map_err(refused)?;
     ending.doubts.iter().for_each(|doubt| eprintln!("In doubt: {doubt}"));
+    match ending.advice() {
+        Some(advice) if accept_loss => eprintln!("This loss may be needless. {advice}"),
+        Some(advice) => bail!(Exit::Retryable(advice.to_owned())),
+        None => {}
+    }
     Ok(file)
 }
 
@@ -194,7 +199,7 @@ fn print(file: &RecoveryFile, output: Output) -> Result<()> {
     let facts = json!({
         "hash": recovery.hash(), "draft": draft, "height": last.height, "kept": kept.len(),
         "may_lose_payments": may_lose_payments, "missing_approvals": missing,
-        "lost_through": loss.filter(|loss| loss.known_height > loss.end).map(|loss| loss.known_height),
+        "lost_through": loss.filter(Loss::is_certain).map(|loss| loss.known_height),
     });
     output.print(&facts, text)
 }

@@ -72,6 +72,8 @@ struct End {
     known_height: Height,
     /// Why a later block than those may be final.
     doubts: Vec<String>,
+    /// As in [`Ending::advice`].
+    advice: Option<&'static str>,
 }
 
 impl FromSnapshot {
@@ -87,7 +89,7 @@ impl FromSnapshot {
         let stopped = self.homes.iter().map(|home| Witness::stopped(home, chain_id));
         let witnesses = running.chain(stopped).collect::<Result<Vec<_>>>()?;
         let cuts = cuts_of(snapshot.genesis(), snapshot.handovers())?;
-        let End { kept, known_height, doubts } =
+        let End { kept, known_height, doubts, advice } =
             End::after(&header, &cuts, &witnesses).map_err(|error| Exit::CheckFailed(error.to_string()))?;
         let mut results = Vec::new();
         for block in &kept {
@@ -104,9 +106,10 @@ impl FromSnapshot {
             self.options.check(snapshot.state())?;
         }
         if !doubts.is_empty() {
-            let loss = Loss { end: header.height + kept.len() as u64, known_height };
+            let loss = Loss { end: header.height, kept: kept.len() as u64, known_height };
             let risk = format!("{}. So {loss}", doubts.join(". Also, "));
-            let reason = format!("{risk}. If that cannot be cleared up, give --accept-loss");
+            let advice = advice.unwrap_or("If that cannot be cleared up, give --accept-loss");
+            let reason = format!("{risk}. {advice}");
             ensure!(self.accept_loss, Exit::CheckFailed(reason));
             eprintln!("Payments may be lost, since {risk}.");
         }
@@ -165,13 +168,14 @@ impl End {
             doubts
                 .push(format!("block {known_height} is final, and a chain without it would revert payments"));
         }
+        let advice = ending.as_ref().and_then(Ending::advice);
         match ending.filter(|ending| ending.highest.last == *header) {
             Some(ending) => doubts.extend(ending.doubts),
             None => {
                 doubts.push(format!("no running node was named that shows block {height} to be the last"))
             }
         }
-        Ok(Self { kept, known_height, doubts })
+        Ok(Self { kept, known_height, doubts, advice })
     }
 }
 

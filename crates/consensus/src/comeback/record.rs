@@ -8,7 +8,7 @@ use super::{
     witness::{Witness, ballot_in_vote, signer},
 };
 use crate::{
-    Committee, Error, Network,
+    Committee, Error, Network, Term,
     protocol::{Certificate, Commitment, Scheme, Vote},
 };
 use commonware_consensus::{
@@ -84,6 +84,18 @@ impl Network {
     pub(crate) async fn forget_before(&self, term: u64) -> Result<(), Error> {
         let prefix = self.prefix();
         self.remove(|name| name != marks_partition(&prefix) && term_of(&prefix, name) < term).await
+    }
+
+    /// Removes the blocks and votes of the terms after this one, which the operators have given up, and a mark that
+    /// speaks of one of them. The new branch uses their numbers again. It leaves the present term.
+    pub async fn forget_after(&self, term: Term) -> Result<(), Error> {
+        self.leave();
+        let (prefix, term) = (self.prefix(), term.number());
+        let is_marked_later = self.open_record(term).await.is_none();
+        self.remove(|name| {
+            term_of(&prefix, name) > term || is_marked_later && name == marks_partition(&prefix)
+        })
+        .await
     }
 
     async fn remove(&self, is_doomed: impl Fn(&str) -> bool) -> Result<(), Error> {

@@ -1,11 +1,13 @@
 //! Authenticated, encrypted connections to every other validator.
 
 mod directory;
+mod door;
 mod inbox;
 mod link;
 mod moves;
 mod terms;
 
+pub use door::Vet;
 pub(crate) use inbox::Inbox;
 pub(crate) use link::Sender;
 pub use link::{Link, Links};
@@ -27,6 +29,7 @@ use commonware_stream::{
 };
 use commonware_utils::{NZU32, NZUsize};
 use directory::Directory;
+use door::{Door, Vetting};
 use link::Wire;
 use moves::{Announcement, Moves};
 use parking_lot::Mutex;
@@ -70,6 +73,7 @@ pub struct Network {
     addresses: BTreeMap<PublicKey, String>,
     moves: Arc<Mutex<Moves>>,
     census: Census,
+    vetting: Arc<Vetting>,
     /// For votes, certificates, their repair, shards, blocks' repair and the roll call.
     channels: [Channel; 6],
     /// As in the first term.
@@ -167,7 +171,10 @@ impl Network {
         let mut builder =
             Builder { context: context.child("links"), network, validators: founders.members().len() };
         let quotas = [(0, 256), (1, 256), (2, 64), (3, 128), (4, 64), (5, 32)];
-        let channels = quotas.map(|(number, per_second)| builder.channel(number, per_second));
+        let vetting = Arc::new(Vetting::default());
+        let channels = quotas.map(|(number, per_second)| {
+            builder.channel_behind(Some(Door::new(vetting.clone(), number == 5)), number, per_second)
+        });
         let directory = Arc::new(Mutex::new(directory));
         let link = |(sender, inbox), connected: &Arc<_>| Link {
             sender,
@@ -200,6 +207,7 @@ impl Network {
             oracle,
             moves,
             census,
+            vetting,
             channels,
         };
         network.expect(&network.founders);
@@ -229,6 +237,11 @@ impl Network {
     /// Connects to these peers and no others. One without an address can only dial us.
     pub fn connect(&self, peers: &BTreeMap<PublicKey, Option<String>>) -> Result<(), Error> {
         self.roll_call.directory.lock().set(peers)
+    }
+
+    /// From now on, consensus hears only the peers that pass this check.
+    pub fn vet_peers(&self, vet: Vet) {
+        self.vetting.vet.get_or_init(|| vet);
     }
 
     /// Keeps the messages of a coming term, which others may begin a moment before we do.
@@ -277,13 +290,17 @@ struct Builder {
 impl Builder {
     /// Channel numbers and quotas are part of the protocol.
     fn channel(&mut self, number: u64, per_second: u32) -> Channel {
+        self.channel_behind(None, number, per_second)
+    }
+
+    fn channel_behind(&mut self, door: Option<Door>, number: u64, per_second: u32) -> Channel {
         // The library allocates a queue slot for each message of each peer's burst.
         let burst = (2048 / self.validators as u32).clamp(8, per_second.min(128));
         let quota = Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst));
         let (wire, receiver) = self.network.register(number, quota);
         let sorter = Sorter::new(NZUsize!(2 * self.validators * burst as usize));
         let filler = sorter.clone();
-        self.context.child("inbox").spawn(|_| filler.fill(receiver));
+        self.context.child("inbox").spawn(|_| filler.fill(receiver, door));
         Channel { wire, sorter }
     }
 

@@ -4,7 +4,10 @@
 //! are as they were before chains had terms. After a loss the tag names the branch too, so that an old home's term with
 //! the same number is not heard.
 
-use super::Inbox;
+use super::{
+    Inbox, MOVES,
+    door::{Door, Letter},
+};
 use crate::{Committee, protocol::Peer};
 use bytes::Bytes;
 use commonware_p2p::{Receiver, authenticated::lookup};
@@ -61,12 +64,35 @@ impl Sorter {
     }
 
     /// Moves messages here as they arrive, until the network stops.
-    pub async fn fill(self, mut source: lookup::Receiver<Peer>) {
-        while let Ok((peer, message)) = source.recv().await {
-            let (term, message) = untag(message);
-            if let Some(inbox) = self.inboxes.lock().get(&term) {
-                inbox.push(peer, message);
-            }
+    pub async fn fill(self, mut source: lookup::Receiver<Peer>, mut door: Option<Door>) {
+        loop {
+            let opened = async {
+                let Some(door) = &mut door else { return std::future::pending().await };
+                door.open().await
+            };
+            let received = tokio::select! {
+                biased;
+                (peer, letters) = opened => {
+                    letters.into_iter().for_each(|letter| self.deliver(peer.clone(), letter));
+                    continue;
+                }
+                received = source.recv() => received,
+            };
+            let Ok((peer, message)) = received else { return };
+            let letter @ (term, _) = untag(message);
+            let letter = match &mut door {
+                Some(door) if term != MOVES && self.inboxes.lock().contains_key(&term) => {
+                    door.knock(&peer, letter)
+                }
+                _ => Some(letter),
+            };
+            letter.into_iter().for_each(|letter| self.deliver(peer.clone(), letter));
+        }
+    }
+
+    fn deliver(&self, peer: Peer, (term, message): Letter) {
+        if let Some(inbox) = self.inboxes.lock().get(&term) {
+            inbox.push(peer, message);
         }
     }
 }

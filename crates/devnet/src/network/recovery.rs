@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 use stepwise_client::{Client, Nodes};
-use stepwise_consensus::{Ending, RecoveryFile};
+use stepwise_consensus::{Ending, Loss, RecoveryFile};
 use stepwise_home::{Home, running_pid};
 use stepwise_types::api::Condition;
 
@@ -68,6 +68,7 @@ impl Devnet {
                 testimonies.iter().all(|it| it.last == ending.highest.last),
                 "a node lacks the last block"
             );
+            ensure!(ending.advice().is_none(), "consensus is failing, and vote records do not count yet");
             anyhow::Ok(ending.draft()?)
         };
         let heights = futures::future::join_all(clients.iter().map(Client::node)).await;
@@ -82,25 +83,25 @@ impl Devnet {
             if moves { Ok(()) } else { draft().await.map(drop) }
         };
         let mut recovery = None;
-        let mut sign_and_send = async || {
-            let mut file = draft().await?;
-            if let Some(loss) = file.loss().filter(|loss| loss.known_height > loss.end) {
-                bail!(
-                    "no node holds the last final blocks: {loss}. Only `recover draft --accept-loss` gives them up"
-                );
-            }
-            self.operator_keys()?.iter().for_each(|key| file.approve(key));
-            let file = &*recovery.insert(file);
-            try_join_all(clients.iter().map(|client| client.recover(file))).await?;
-            Ok(())
-        };
         for attempt in 1..=DRAFTS {
             started.await_each(&self.nodes, patience, &has_settled).await?;
             if clients[0].node().await?.condition == Condition::Serving {
                 break;
             }
-            match sign_and_send().await {
-                Ok(()) => break,
+            let drafted = draft().await;
+            if let Some(loss) = drafted.iter().find_map(RecoveryFile::loss).filter(Loss::is_certain) {
+                bail!(
+                    "no node holds the last final blocks: {loss}. Only `recover draft --accept-loss` gives them up"
+                );
+            }
+            let sign_and_send = async {
+                let mut file = drafted?;
+                self.operator_keys()?.iter().for_each(|key| file.approve(key));
+                let file = &*recovery.insert(file);
+                anyhow::Ok(try_join_all(clients.iter().map(|client| client.recover(file))).await?)
+            };
+            match sign_and_send.await {
+                Ok(_) => break,
                 Err(error) if attempt == DRAFTS => return Err(error),
                 Err(_) => {}
             }

@@ -18,7 +18,7 @@ struct Round {
 impl Node {
     /// Relays everything until it is final or expired. Each round starts over, with the next upstream node.
     pub(crate) async fn relay(&self, turns: &Turns<'_>) -> Infallible {
-        let mut round = Round::default();
+        let (mut round, mut was_stale) = (Round::default(), false);
         loop {
             self.host.sleep(self.tick()).await;
             let Some(head) = self.head.borrow().clone() else { continue };
@@ -27,11 +27,24 @@ impl Node {
                 round = Round { number, sent_messages: 0 };
                 turns.pass();
             }
-            if turns.choose().await {
+            let is_chosen = turns.choose().await;
+            was_stale |= self.condition.lock().is_stale(self.host.elapsed(), self.block_time());
+            if is_chosen && was_stale {
+                was_stale = self.may_lack_a_recovery(turns).await;
+            }
+            if is_chosen && !was_stale {
                 self.relay_messages(turns, &mut round).await;
                 self.relay_transactions(turns, round.number, head).await;
             }
         }
+    }
+
+    /// After a silence the operators may have accepted a loss, and then nothing that waited may be relayed. It is
+    /// dropped once this node has the recovery.
+    async fn may_lack_a_recovery(&self, turns: &Turns<'_>) -> bool {
+        let Ok(epochs) = self.epochs() else { return false };
+        self.empty_pool_after_loss(&epochs);
+        turns.may_have_recovery_after(epochs.term()).await
     }
 
     /// If one is refused, its batch is sent again at the next tick. Transactions do not wait for that.

@@ -9,6 +9,7 @@ use futures::{
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::{Request, Response, Source, SourceError};
+use stepwise_consensus::Term;
 use stepwise_host::Host;
 use stepwise_types::{Hash, Transaction, api::MAX_BATCH, governance::Message};
 
@@ -97,6 +98,20 @@ impl<'a> Turns<'a> {
     pub fn pass(&self) {
         let index = self.turn.lock().0;
         self.pass_from(index);
+    }
+
+    /// Whether the node whose turn it is has a recovery after this term, or is silent. If so, the turn passes.
+    pub async fn may_have_recovery_after(&self, Term { epoch, recoveries }: Term) -> bool {
+        let Some(index) = self.target(&[]).await else { return true };
+        let may_have = match self.upstream[index].ask(Request::Handovers { epoch, recoveries }).await {
+            Ok(Response::Handovers(later)) => later.iter().any(|handover| handover.recovery().is_some()),
+            // A node of 0.4.0 does not know the question.
+            _ => self.upstream[index].ready().await.is_err(),
+        };
+        if may_have {
+            self.pass_from(index);
+        }
+        may_have
     }
 
     /// Hands over a governance message, and says whether that is done with.

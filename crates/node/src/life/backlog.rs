@@ -52,7 +52,7 @@ impl Node {
         };
         (replay.blocks, replay.weight) = (replay.blocks + 1, replay.weight.saturating_add(weight(last)));
         let is_due = replay.blocks > 1 && spent >= if replay.has_looked { NEXT_LOOK } else { FIRST_LOOK };
-        if !is_due || !self.may_skip() {
+        if !is_due || !self.may_skip() || data.may_have_twin() {
             return Ok(None);
         }
         let verdict = self.compare_ways(replay, spent, last, data, peers).await;

@@ -1,7 +1,7 @@
 //! Removes consensus storage that keeps making the library panic.
 
 use crate::{Node, Unavailable};
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 use stepwise_chain::{Data, Error, Result};
 use stepwise_consensus::{Discard, Network};
 
@@ -9,10 +9,20 @@ use stepwise_consensus::{Discard, Network};
 const RECOVERY_WAIT: Duration = Duration::from_secs(120);
 const MAX_RECOVERY_WAIT: Duration = Duration::from_secs(480);
 
+/// After this many failures in a row, a validator of a stalled chain testifies from its vote record alone.
+const FAILURES_TO_TESTIFY: u32 = 3;
+
 impl Node {
+    /// See [`stepwise_consensus::Testimony::is_failing`].
+    pub(super) fn is_failing(&self) -> bool {
+        self.recovering.failed_runs.load(Ordering::SeqCst) < FAILURES_TO_TESTIFY
+            && self.condition.lock().obstacle.is_some()
+    }
+
     /// Discards nothing until the chain has moved without this validator. The panics may have a cause
     /// that all validators share, and the chain could never restart if all of them discarded.
     pub(super) async fn cure(&self, network: &Network, data: &Data, failed_runs: u32) -> Result<()> {
+        self.recovering.failed_runs.store(failed_runs, Ordering::SeqCst);
         let what = match failed_runs {
             0..2 => return Ok(()),
             2..4 => Discard::Blocks,
@@ -23,7 +33,7 @@ impl Node {
                 self.host.sleep(self.tick()).await;
             }
             tracing::warn!("keeping consensus storage, since the chain does not move without this validator");
-            if failed_runs > 2 {
+            if failed_runs >= FAILURES_TO_TESTIFY {
                 let wait = RECOVERY_WAIT.saturating_mul(failed_runs - 2).min(MAX_RECOVERY_WAIT);
                 self.await_recovery(network, data, wait).await;
             }

@@ -4,18 +4,25 @@
 //! against what it knows, and only with its basis and its blocks. That is the same whether an operator or a peer
 //! brings it. A refusal changes nothing.
 
+use super::tip::handed_over;
 use crate::{Node, Refused, Unavailable, condition::stale_after};
 use parking_lot::Mutex;
-use std::sync::{Arc, OnceLock};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, AtomicU32, Ordering},
+};
 use stepwise_chain::{Data, Epochs, Error, Handover, Peers, ProposalPart, Response, Sealed, Tenure};
 use stepwise_consensus::{
-    Basis, NextRoster, Objection, Recovery, RecoveryFile, Term, Testimony, Voter, Votes, Wait,
+    Basis, Network, NextRoster, Objection, Recovery, RecoveryFile, Term, Testimony, Voter, Votes, Wait,
 };
-use stepwise_types::{Block, Hash, Header, Height, encode};
+use stepwise_types::{Block, Hash, Header, Height, PublicKey, encode};
 
 /// The files in a home that hold the latest recovery's blocks, and its basis.
 const BLOCKS: &str = "kept-blocks";
 const BASIS: &str = "recovery-basis";
+
+/// The file in a home that names the last term which a recovery kept, until the votes of the later ones are gone.
+const GIVEN_UP_AFTER: &str = "given-up-after";
 
 /// What a process remembers for recoveries.
 #[derive(Default)]
@@ -23,9 +30,15 @@ pub(crate) struct Recovering {
     /// As in [`Testimony::run`].
     run: OnceLock<Hash>,
     /// The last recovery whose lost heights have been forgotten.
-    forgotten: Mutex<Term>,
+    forgotten: Mutex<Hash>,
     /// What the vote record says, while consensus cannot start.
     pub recorded: Mutex<Option<Votes>>,
+    /// Whether the vote record is of a later term than the state, so that consensus has no use for it.
+    pub has_later_record: AtomicBool,
+    /// As in [`super::Validator::failed_runs`].
+    pub failed_runs: AtomicU32,
+    /// The last loss after which the pool was emptied.
+    emptied: Mutex<Option<Hash>>,
 }
 
 /// What a node holds above its last block. The fields are those of a [`Testimony`].
@@ -61,7 +74,9 @@ impl Node {
             None => self.recovering.recorded.lock().clone(),
         };
         let is_unread = self.identity.is_some() && voter.is_none() && votes.is_none() && !has_no_seat;
-        if is_unread && !matches!(self.serving(), Err(Unavailable::Halted(_))) {
+        let stays_unread = self.recovering.has_later_record.load(Ordering::SeqCst)
+            || matches!(self.serving(), Err(Unavailable::Halted(_)));
+        if is_unread && !stays_unread {
             return Err(Unavailable::Syncing);
         }
         let sealed = data.sealed();
@@ -81,9 +96,13 @@ impl Node {
 
         let final_view = votes.as_ref().filter(|it| it.final_view > 0);
         let final_view = final_view.map_or(0, |votes| committee.chain_view(votes.final_view));
-        let heard = self.condition.lock().network_height;
+        // The validators of a later term may all be gone, and then no round of questions ends to note these.
+        let reached =
+            data.reached().map_or(0, |it| it.header.height).max(handed_over(data.epochs().latest()));
+        let heard = self.condition.lock().network_height.max(reached);
         let known_height = heard.max(voter.as_ref().map_or(0, Voter::known_height)).max(last.height);
         let is_level = known_height == last.height && final_view <= held_view;
+        let is_failing = self.is_failing();
         let testimony = Testimony {
             chain_id: self.chain_id,
             identity: self.identity.filter(|identity| committee.has(identity)),
@@ -107,6 +126,7 @@ impl Node {
             may_know_more: is_unread
                 || final_view > sealed_view.unwrap_or(0)
                 || voter.as_ref().is_some_and(Voter::has_later_certificate),
+            is_failing,
             is_intact: votes.as_ref().is_some_and(|votes| votes.is_intact)
                 && view <= held_view
                 && !lacks_kept,
@@ -156,8 +176,10 @@ impl Node {
 
     /// Refuses a recovery that the operators have not signed for this chain. It needs none of the blocks.
     pub async fn check_recovery(&self, file: RecoveryFile) -> Result<(), Refused> {
-        let (epochs, basis) = (self.epochs()?, file.basis().map_err(rejected)?.clone());
+        let (data, _) = self.opened.get().ok_or(Unavailable::Syncing)?;
+        let basis = file.basis().map_err(rejected)?.clone();
         let handovers = [Handover::Recovery(file.signed)];
+        let epochs = data.continued_by(&handovers);
         self.blocking(move |_| check_signed(&epochs, &handovers, &basis).map(drop)).await
     }
 
@@ -192,8 +214,8 @@ impl Node {
         blocks: impl Future<Output = Result<Vec<Arc<Block>>, Refused>>,
     ) -> Result<(), Refused> {
         let data = self.opened.get().ok_or(Unavailable::Syncing)?.0.clone();
-        let (known, proposed, signed) = (data.epochs(), handovers.clone(), basis.clone());
-        let term = known.term();
+        let (term, known) = (data.epochs().term(), data.continued_by(&handovers));
+        let (kept_term, proposed, signed) = (known.term(), handovers.clone(), basis.clone());
         let Some(recovery) = self.blocking(move |_| check_signed(&known, &proposed, &signed)).await? else {
             return Ok(());
         };
@@ -205,12 +227,20 @@ impl Node {
             Objection::Behind(_) => Refused::Early(objection.to_string()),
             _ => rejected(objection),
         })?;
+        let gives_up_terms = kept_term < term;
+        if gives_up_terms && !testimony.run.is_some_and(|run| basis.names(&run)) {
+            return Err(rejected("it knows of a later term, and the draft did not hear this run of it"));
+        }
         let blocks = blocks.await?;
         self.blocking(move |node| {
             if !recovery.keeps(&blocks) {
                 return Err(rejected("the blocks are not those that the recovery keeps"));
             }
-            match data.adopt(&handovers, || node.end_term(&data, term, voted, &basis, &blocks)) {
+            let end_term = || {
+                node.end_term(&data, term, voted, &basis, &blocks)?;
+                if gives_up_terms { node.note_term(GIVEN_UP_AFTER, kept_term) } else { Ok(()) }
+            };
+            match data.adopt(&handovers, end_term) {
                 Err(Error::Refused(reason)) => Err(Refused::Rejected(reason)),
                 adopted => Ok(adopted.map_err(|error| node.fault(error))?),
             }
@@ -235,11 +265,35 @@ impl Node {
         Ok(self.storage.home.replace(BASIS, &encode(basis))?)
     }
 
+    /// Removes the votes of the terms that a recovery has given up, if that is still to do.
+    pub(super) async fn forget_given_up_votes(&self, network: &Network) -> stepwise_chain::Result<()> {
+        let forget =
+            async |term| network.forget_after(term).await.map_err(|error| Error::Fault(error.to_string()));
+        self.settle_note(GIVEN_UP_AFTER, forget).await
+    }
+
+    /// Drops the transactions that waited when the operators accepted a loss. They may have expired in the lost
+    /// blocks, and been signed afresh.
+    pub(crate) fn empty_pool_after_loss(&self, epochs: &Epochs) {
+        let loss = epochs.losses().last().map(|loss| loss.hash());
+        if std::mem::replace(&mut *self.recovering.emptied.lock(), loss) != loss {
+            self.pool.empty();
+        }
+    }
+
+    /// Whether a validator may still hold such transactions. One that votes in the recovery's term has dropped them.
+    pub(crate) fn may_predate_loss(&self, peer: &PublicKey) -> bool {
+        let is_after_loss =
+            |epochs: Epochs| epochs.latest().recovery().is_some_and(|it| it.may_lose_payments);
+        self.epochs().is_ok_and(is_after_loss) && !self.condition.lock().voters.contains(peer)
+    }
+
     /// Stops waiting for the final blocks that the operators have given up.
     pub(super) fn forget_lost(&self, peers: &Peers) {
+        self.empty_pool_after_loss(&peers.epochs());
         let latest = peers.epochs().latest().clone();
         let Some(recovery) = latest.recovery().filter(|it| it.may_lose_payments) else { return };
-        let term = latest.committee.term();
+        let term = latest.committee.id();
         if std::mem::replace(&mut *self.recovering.forgotten.lock(), term) != term {
             let mut condition = self.condition.lock();
             condition.network_height = condition.network_height.min(recovery.end());

@@ -1,7 +1,11 @@
 //! Keeps a validator in the term that its state has reached, and says what consensus reports.
 
 use crate::{Node, driver::InEpoch};
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 use stepwise_chain::{Data, Error, Handover, Result, Sealed, Tenure};
 use stepwise_consensus::{Committee, Network, Seat, StartingPoint, Status, Voter, Wait};
 use stepwise_engine::State;
@@ -48,6 +52,12 @@ impl Node {
 
     async fn join(&self, network: &Network, data: &Data, tenure: &Tenure) -> Result<Option<Voter>> {
         let (committee, epoch) = (&tenure.committee, tenure.epoch.number);
+        self.recovering.has_later_record.store(false, Ordering::SeqCst);
+        self.forget_given_up_votes(network).await?;
+        if tenure.recovery().is_some() {
+            self.condition.lock().voters.clear();
+        }
+        self.empty_pool_after_loss(&data.epochs());
         let has_seat = self.identity.is_some_and(|identity| committee.has(&identity));
         if tenure.handover.is_some() {
             let (validators, from) = (committee.members().len(), committee.first_height());
@@ -82,6 +92,7 @@ impl Node {
             network.follow(committee);
             None
         };
+        self.recovering.has_later_record.store(has_seat && voter.is_none(), Ordering::SeqCst);
         let mut condition = self.condition.lock();
         condition.voter = voter.clone();
         if voter.is_none() {

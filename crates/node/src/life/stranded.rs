@@ -20,14 +20,14 @@ impl Node {
         else {
             return Ok(());
         };
-        let Some(Term { epoch, recoveries }) = peers.term_that_went_on(data.sealed(), limit).await else {
+        let Some(term) = peers.term_that_went_on(data.sealed(), limit).await else {
             return Ok(());
         };
         // A vote to finalize shows that a quorum did take the recovery.
         if voter.votes().await.view > 0 {
             return Ok(());
         }
-        self.blocking(move |node| node.storage.home.replace(FILE, &encode(&(epoch, recoveries)))).await?;
+        self.blocking(move |node| node.note_term(FILE, term)).await?;
         Err(Error::Fault(
             "it took a recovery that the others went on without, and starts again in their term".into(),
         ))
@@ -35,17 +35,34 @@ impl Node {
 
     /// Returns to the term that the last run wrote down, if it did.
     pub(super) async fn return_if_stranded(&self, network: &Network, data: &Data) -> Result<()> {
-        let bytes = match self.storage.home.read(FILE) {
+        let data = data.clone();
+        self.settle_note(FILE, async |term| {
+            network.discard(Discard::Everything).await.map_err(|error| Error::Fault(error.to_string()))?;
+            self.blocking(move |_| data.withdraw_after(term)).await
+        })
+        .await
+    }
+
+    /// Notes a term in a file of the home, for work that a crash must not leave half done.
+    pub(super) fn note_term(&self, file: &str, Term { epoch, recoveries }: Term) -> Result<()> {
+        Ok(self.storage.home.replace(file, &encode(&(epoch, recoveries)))?)
+    }
+
+    /// Does that work if the file is there, and then removes the file.
+    pub(super) async fn settle_note(
+        &self,
+        file: &'static str,
+        work: impl AsyncFnOnce(Term) -> Result<()>,
+    ) -> Result<()> {
+        let bytes = match self.storage.home.read(file) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             bytes => bytes?,
         };
         if let Ok((epoch, recoveries)) = borsh::from_slice(&bytes) {
-            network.discard(Discard::Everything).await.map_err(|error| Error::Fault(error.to_string()))?;
-            let data = data.clone();
-            self.blocking(move |_| data.withdraw_after(Term { epoch, recoveries })).await?;
+            work(Term { epoch, recoveries }).await?;
         }
         Ok(self
-            .blocking(|node| node.storage.home.remove(FILE).and_then(|()| node.storage.home.sync()))
+            .blocking(move |node| node.storage.home.remove(file).and_then(|()| node.storage.home.sync()))
             .await?)
     }
 }

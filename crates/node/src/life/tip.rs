@@ -31,8 +31,8 @@ impl Node {
         let (asked, latest) = (self.host.elapsed(), peers.epochs().latest().clone());
         let (term, validators) = (latest.committee.term(), latest.committee.members().len());
         let enough = if self.identity.is_some() { quorum(validators) - 1 } else { 1 };
-        self.forget_lost(peers);
         self.hear(handed_over(&latest));
+        self.forget_lost(peers);
         let wait = |reason: String| match self.identity {
             Some(_) => format!(
                 "{enough} other validators, of the {validators} in epoch {}, must say how far the chain is: {reason}",
@@ -42,7 +42,7 @@ impl Node {
         };
         let tip = peers.tip(enough).await.map_err(|error| wait(error.to_string()))?;
         // A recovery may have given up a block that was shown before it.
-        if peers.epochs().term() != term {
+        if peers.epochs().latest().committee.id() != latest.committee.id() {
             return Err(wait("a new term has begun".to_owned()));
         }
         let height = self.blocking(move |node| node.weigh_tip(tip.sealed)).await;
@@ -117,6 +117,6 @@ impl Node {
 }
 
 /// The last block before a term, which is final.
-fn handed_over(tenure: &Tenure) -> Height {
+pub(super) fn handed_over(tenure: &Tenure) -> Height {
     tenure.handover.as_ref().map_or(0, |handover| handover.last().height)
 }

@@ -2,9 +2,10 @@
 
 use super::roster::Contacts;
 use crate::Node;
+use futures::FutureExt;
 use std::{convert::Infallible, time::Duration};
-use stepwise_chain::{Data, Result};
-use stepwise_consensus::{Committee, Keys, Links, Network};
+use stepwise_chain::{Data, Peers, Result};
+use stepwise_consensus::{Committee, Keys, Links, Network, Vet};
 use tokio::sync::watch;
 
 /// A validator's keys and connections.
@@ -17,6 +18,15 @@ pub struct Validator {
     pub links: Links,
     /// How many runs in a row consensus has ended by a panic. After a few, its storage counts as damaged.
     pub failed_runs: u32,
+}
+
+/// After a loss that 0.5.0 signed, an old home's certificates may be valid, so consensus must not hear it.
+fn vet(peers: Peers) -> Vet {
+    Box::new(move |validator| {
+        peers.epochs().branchless_loss()?;
+        let peers = peers.clone();
+        Some(async move { peers.shares_branch(validator).await }.boxed())
+    })
 }
 
 impl Node {
@@ -40,6 +50,8 @@ impl Node {
         let Validator { keys, network, links, failed_runs } = validator;
         let is_seated = watch::Sender::new(true);
         self.condition.lock().is_coming_back = true;
+        contacts.peers.attach(&data);
+        network.vet_peers(vet(contacts.peers.clone()));
         self.return_if_stranded(network, &data).await?;
         let voting = async {
             self.cure(network, &data, *failed_runs).await?;

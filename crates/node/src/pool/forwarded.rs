@@ -99,6 +99,9 @@ impl Node {
 impl Owner {
     /// Takes a peer's batch. The peer sends again whatever is dropped here.
     pub fn receive(&mut self, node: &Node, peer: PublicKey, batch: Vec<(Height, Transaction)>) {
+        if node.may_predate_loss(&peer) {
+            return;
+        }
         for (since, transaction) in batch {
             self.forwarded.bytes += transaction.encoded_size();
             self.forwarded.unchecked.push_back(((peer, since), transaction));

@@ -91,6 +91,11 @@ impl Pool {
         self.tell(move |owner, node| owner.jump(&node.pool.statuses, state, calls_per_block));
     }
 
+    /// Forgets every transaction that waits. Their status becomes unknown.
+    pub fn empty(&self) {
+        self.tell(|owner, node| owner.empty(&node.pool.statuses));
+    }
+
     /// Passes those of a block's signatures that the pool has checked, and has idle cores start on the others.
     pub fn foresee(&self, signatures: &Arc<Signatures>) {
         let (count, signatures) = (signatures.count(), Arc::downgrade(signatures));

@@ -128,6 +128,12 @@ impl Owner {
         Ok(())
     }
 
+    pub(super) fn empty(&mut self, statuses: &Statuses) {
+        let gone = self.queue.remove(self.state.as_ref().map_or(0, State::height), |_| true);
+        statuses.lock().settled(&gone, &[]);
+        self.forwarded = Forwarded::default();
+    }
+
     /// Drops the state, until the next [`Owner::jump`].
     pub fn let_go(&mut self) {
         self.state = None;

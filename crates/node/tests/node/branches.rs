@@ -80,6 +80,10 @@ async fn outlive(cluster: &mut Cluster, (index, old): (usize, &Backup), others: 
     cluster.settle(others).await;
     assert_eq!((cluster.height(index), cluster.held(index)), (None, held.header.height));
 
+    // Without a branch, nothing shows it for sure that it was given up.
+    if cluster.node(0).epochs().unwrap().branchless_loss().is_some() {
+        return;
+    }
     // It halts, and then leads no new node astray.
     let halt = || recorded_halt(&cluster.sites[index].folders.home);
     cluster.until("the old home halted", || halt().is_some()).await;
@@ -116,10 +120,67 @@ fn an_epoch_that_was_given_up_does_not_replace_the_one_with_its_number() {
     pass_a_given_up_change_again(|_| ());
 }
 
+/// Makes a recovery as 0.5.0 drafts it.
+fn of_0_5_0(recovery: &mut Recovery) {
+    recovery.occasion = None;
+}
+
 #[test]
-#[should_panic(expected = "an old home stopped the chain")]
-fn known_issue_an_epoch_that_0_5_0_gave_up_is_still_heard_by_consensus() {
-    pass_a_given_up_change_again(|recovery| recovery.occasion = None);
+fn an_epoch_that_0_5_0_gave_up_is_not_heard() {
+    pass_a_given_up_change_again(of_0_5_0);
+}
+
+/// 0.5.0 recovers the same backups twice. It gives the homes of the first time, which is the longer.
+async fn recover_twice_alike(cluster: &mut Cluster, backups: &[Backup], length: u64) -> Vec<Backup> {
+    let mut old = Vec::new();
+    for length in [length, 0] {
+        lose(cluster, FOUNDERS, backups).await;
+        cluster.start_all(FOUNDERS).await;
+        recover(cluster, FOUNDERS, of_0_5_0).await;
+        if length > 0 {
+            cluster.grow(length).await;
+            cluster.crash_all(FOUNDERS).await;
+            old.extend(FOUNDERS.iter().map(|&index| cluster.back_up(index)));
+            cluster.start_all(FOUNDERS).await;
+        }
+    }
+    old
+}
+
+#[test]
+fn a_home_of_the_first_of_two_equal_recoveries_of_0_5_0_is_not_heard() {
+    each_way(async |cluster, backups, length| {
+        let old = recover_twice_alike(cluster, backups, length).await;
+        outlive(cluster, (3, &old[3]), &[0, 1, 2]).await;
+
+        let follower = cluster.add(Folders::default());
+        cluster.put_back(follower, &old[2], Provenance::Original);
+        cluster.start(follower).await;
+        for _ in 0..20 {
+            cluster.pass(BLOCK_TIME / 4).await;
+            assert_eq!(cluster.height(follower), None, "an old follower serves");
+        }
+    });
+}
+
+#[test]
+fn after_a_loss_of_0_5_0_no_state_is_taken_that_cannot_be_linked_even_from_a_quorum() {
+    each_way(async |cluster, backups, length| {
+        let old = recover_twice_alike(cluster, backups, length).await;
+        cluster.traffic(2, FOUNDERS).await;
+        cluster.crash_all(FOUNDERS).await;
+        let held = cluster.open(0).state().unwrap().header().clone();
+        (1..4).for_each(|index| cluster.put_back(index, &old[index], Provenance::Original));
+        cluster.start_all(&[1, 2, 3]).await;
+        cluster.reach(held.height + length + 10, &[1, 2, 3]).await;
+        cluster.start(0).await;
+        let halt = || recorded_halt(&cluster.sites[0].folders.home);
+        cluster.until("it halted", || halt().is_some()).await;
+        let halt = halt().unwrap();
+        assert!(halt.is_fork() || halt.to_string().contains("a loss that 0.5.0 signed"), "{halt}");
+        cluster.crash(0).await;
+        assert_eq!(*cluster.open(0).state().unwrap().header(), held);
+    });
 }
 
 #[test]

@@ -92,6 +92,7 @@ fn names_and_birthmarks_keep_their_format() {
     assert_eq!(home.names().unwrap().0, [(PublicKey([1; 32]), "Bänk".to_owned())].into());
     assert_eq!(fs::read_to_string(path).unwrap(), text);
 
+    let before = UNIX_EPOCH.elapsed().unwrap().as_millis();
     home.mark_original(7).unwrap();
     let mut kinds = Vec::new();
     for mark in fs::read_dir(home.dir().join("consensus/birthmarks")).unwrap().map(Result::unwrap) {
@@ -100,7 +101,9 @@ fn names_and_birthmarks_keep_their_format() {
         kinds.push(name.replace(&born.unwrap_or(format!("{}.{}", metadata.ino(), metadata.mtime())), "TIME"));
     }
     kinds.sort();
-    assert_eq!(kinds, ["first-TIME", "last.7-TIME"]);
+    let cast = kinds[1].split(['.', '-']).nth(2).unwrap().parse::<u128>().unwrap();
+    assert!((before..=UNIX_EPOCH.elapsed().unwrap().as_millis()).contains(&cast));
+    assert_eq!(kinds, ["first-TIME".to_owned(), format!("last.7.{cast}-TIME")]);
 
     let joined = format!("joined-{}", &home.genesis().chain_id().to_string()[..16]);
     fs::write(dir.path().join(joined), "").unwrap();

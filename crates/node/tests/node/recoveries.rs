@@ -1,9 +1,8 @@
 //! Operators recover a stopped chain, and slip: they repeat steps, use stale files and name the wrong nodes.
 
 use crate::cluster::{BLOCK_TIME, Cluster, Folders, genesis_folder, operators, simulate};
-use stepwise_chain::{Data, Options, Storage};
 use stepwise_consensus::{Provenance, RecoveryFile};
-use stepwise_node::{Refused, recorded_halt};
+use stepwise_node::{Refused, TransactionStatus, recorded_halt};
 use stepwise_types::{Header, Height};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
@@ -237,18 +236,16 @@ fn a_validator_that_alone_took_a_stale_recovery_comes_back_by_itself() {
     });
 }
 
+fn restore_to_the_start(cluster: &Cluster, index: usize) {
+    cluster.open(index).restore(&genesis_folder().1, true).unwrap();
+}
+
 /// Gives the height that the validators had reached.
 async fn restore_all_to_the_start(cluster: &mut Cluster) -> Height {
     cluster.traffic(30, ALL).await;
-    let (height, (_dir, snapshot)) = (tip(cluster, 0).height, genesis_folder());
+    let height = tip(cluster, 0).height;
     crash(cluster, ALL).await;
-    for site in &cluster.sites {
-        let Storage { disks, runtimes, .. } = site.folders.storage();
-        Data::open(disks, &cluster.genesis, runtimes, Options::default())
-            .unwrap()
-            .restore(&snapshot, true)
-            .unwrap();
-    }
+    (0..cluster.sites.len()).for_each(|index| restore_to_the_start(cluster, index));
     start(cluster, ALL).await;
     height
 }
@@ -266,16 +263,120 @@ fn operators_who_accept_the_loss_get_past_blocks_that_are_gone_and_are_told_whic
     });
 }
 
+/// Gives up all blocks, after a restore of each founder, which for some is into a new home.
+async fn give_up_everything(cluster: &mut Cluster, remade: &[usize]) {
+    let height = restore_all_to_the_start(cluster).await;
+    crash(cluster, remade).await;
+    for &index in remade {
+        cluster.remake(index, ALL);
+        restore_to_the_start(cluster, index);
+    }
+    start(cluster, remade).await;
+    let file = cluster.draft(ALL).await;
+    let loss = file.loss().unwrap();
+    assert!(loss.end == 0 && loss.known_height >= height, "{loss}");
+    apply(cluster, &file, ALL).await;
+    cluster.accepted.clear();
+    cluster.has_twins = true;
+    cluster.all_vote(ALL).await;
+    cluster.traffic(3, ALL).await;
+    cluster.settle(ALL).await;
+    assert!(tip(cluster, 0).height < height);
+}
+
+/// The terms that follow have the numbers of those that were given up, and each founder must vote in them.
+async fn needs_every_founder(cluster: &mut Cluster, all: &[usize]) {
+    for &index in ALL {
+        cluster.crash(index).await;
+        let rest = Vec::from_iter(all.iter().copied().filter(|other| *other != index));
+        cluster.reach(tip(cluster, rest[0]).height + 2, &rest).await;
+        cluster.start(index).await;
+        cluster.all_vote(all).await;
+    }
+    cluster.settle(all).await;
+}
+
 #[test]
-#[should_panic(expected = "known issue: loss-across-a-term")]
-fn known_issue_a_loss_can_be_accepted_after_a_restore_to_before_a_change_of_roster() {
+fn a_loss_can_be_accepted_after_a_restore_to_before_a_change_of_roster() {
+    for remade in [&[][..], &[2, 3]] {
+        simulate(4, async |cluster| {
+            let (new, all) = (cluster.newcomers(1, ALL).await, &[0, 1, 2, 3, 4]);
+            cluster.mark(all).await;
+            cluster.change(all, &new, &[]).await;
+            crash(cluster, &new).await;
+            give_up_everything(cluster, remade).await;
+            cluster.remake(4, ALL);
+            cluster.start(4).await;
+            cluster.change(all, &new, &[]).await;
+            needs_every_founder(cluster, all).await;
+        });
+    }
+}
+
+#[test]
+fn a_loss_can_be_accepted_after_a_restore_to_before_a_recovery() {
     simulate(4, async |cluster| {
-        let new = cluster.newcomers(1, ALL).await;
-        cluster.change(&[ALL, &new].concat(), &new, &[]).await;
-        crash(cluster, &new).await;
-        restore_all_to_the_start(cluster).await;
-        cluster.pass(60 * BLOCK_TIME).await;
-        assert!(cluster.try_draft(ALL).await.is_some(), "known issue: loss-across-a-term");
+        cluster.mark(ALL).await;
+        cluster.all_vote(ALL).await;
+        crash(cluster, ALL).await;
+        (1..4).for_each(|index| cluster.remake(index, ALL));
+        start(cluster, ALL).await;
+        let file = cluster.draft(ALL).await;
+        apply(cluster, &file, ALL).await;
+        cluster.all_vote(ALL).await;
+        give_up_everything(cluster, &[]).await;
+        assert!(refusal(cluster, &file, 0).await.contains("another history"));
+        needs_every_founder(cluster, ALL).await;
+    });
+}
+
+#[test]
+fn what_waited_on_nodes_that_were_cut_off_does_not_run_after_a_loss() {
+    for seed in 0..4 {
+        simulate(seed, async |cluster| {
+            let follower = cluster.add(Folders::default());
+            cluster.sites[follower].settings.upstream = vec![0];
+            cluster.start(follower).await;
+            cluster.reach(3, &[follower]).await;
+            cluster.split(&[&[0], &[1, 2, 3]]);
+            cluster.pass(BLOCK_TIME).await;
+            let first = cluster.pay(0).await;
+            let second = cluster.pay(follower).await;
+            *cluster.is_silent.lock() = true;
+            cluster.accepted.clear();
+            cluster.pass(10 * BLOCK_TIME).await;
+            crash(cluster, &[1, 2, 3]).await;
+            (1..4).for_each(|index| cluster.remake(index, ALL));
+            cluster.has_twins = true;
+            cluster.sim.heal();
+            start(cluster, &[1, 2, 3]).await;
+            let file = cluster.draft(ALL).await;
+            assert!(file.loss().is_some());
+            apply(cluster, &file, &[3]).await;
+            cluster.pass(seed as u32 * 2 * BLOCK_TIME).await;
+            *cluster.is_silent.lock() = false;
+            cluster.reach(file.signed.recovery.end() + 10, &[0, follower]).await;
+            for (index, id) in [(0, first), (follower, second)] {
+                assert_eq!(cluster.node(index).transaction(&id), Ok(TransactionStatus::Unknown));
+            }
+            cluster.traffic(3, &[0, follower]).await;
+            cluster.settle(&[0, 1, follower]).await;
+        });
+    }
+}
+
+#[test]
+fn a_validator_says_that_consensus_is_failing_until_it_testifies_from_its_record() {
+    simulate(5, async |cluster| {
+        assert!(!cluster.node(0).testify().await.unwrap().is_failing);
+        cluster.node(0).stand_down("consensus failed".to_owned());
+        assert!(cluster.node(0).testify().await.unwrap().is_failing);
+        crash(cluster, ALL).await;
+        cluster.sites[0].failed_runs = 3;
+        start(cluster, &[0]).await;
+        cluster.pass(BLOCK_TIME).await;
+        cluster.node(0).stand_down("consensus failed".to_owned());
+        assert!(!cluster.node(0).testify().await.unwrap().is_failing);
     });
 }
 
@@ -325,7 +426,10 @@ fn the_old_epochs_records_do_not_rule_out_blocks_of_the_next_one() {
     simulate(6, async |cluster| {
         let last = lose_the_next_epoch(cluster, (3, &[]), &[0, 1], true).await;
         let file = cluster.draft(&[0, 1, 2, 3, 4, 5, 6]).await;
-        assert_eq!((file.signed.recovery.epoch, file.loss().map(|loss| loss.end)), (0, Some(last)));
+        assert_eq!(
+            (file.signed.recovery.epoch, file.loss().map(|loss| loss.end + loss.kept)),
+            (0, Some(last))
+        );
     });
 }
 
@@ -336,7 +440,10 @@ fn a_home_that_is_made_again_at_an_epochs_end_has_no_intact_record_of_the_next()
         cluster.until("the old epoch ended", || (0..6).all(|index| cluster.held(index) == last)).await;
         for _ in 0..2 {
             let file = cluster.draft(&[0, 1, 2, 3, 4, 5]).await;
-            assert_eq!((file.signed.recovery.epoch, file.loss().map(|loss| loss.end)), (1, Some(last)));
+            assert_eq!(
+                (file.signed.recovery.epoch, file.loss().map(|loss| loss.end + loss.kept)),
+                (1, Some(last))
+            );
             cluster.crash(3).await;
             cluster.start(3).await;
         }

@@ -8,7 +8,7 @@ use crate::{
 use axum::{Json, extract::State};
 use serde::Deserialize;
 use stepwise_chain::{Error, History};
-use stepwise_node::Cut;
+use stepwise_node::{Cut, Recovery};
 use stepwise_types::{
     Block, Hash, Height, Outcome,
     api::{Cause, Cursor, FeedPage, FinalCall, Issuer, MAX_FEED_CALLS, Problem, TransactionStatus},
@@ -54,7 +54,7 @@ pub async fn feed(
     }
     app.await_height(from.height.max(1), wait.deadline()).await?;
     let (state, history) = (app.node.serving()?, app.node.history()?);
-    let branches = Branches { first: first_issuer(&state), cuts: app.node.epochs()?.cuts() };
+    let branches = Branches::new(first_issuer(&state), &app.node.epochs()?.losses());
     if ![Issuer::Client, branches.issuer(from)].contains(&from.issuer) {
         let advice = match branches.last_shared(from) {
             Some(end) => format!(
@@ -100,6 +100,12 @@ struct Branches {
 }
 
 impl Branches {
+    /// A reader may have seen other final blocks in place of those that a loss keeps, so its branch begins before them.
+    fn new(first: Issuer, losses: &[&Recovery]) -> Self {
+        let cuts = losses.iter().map(|loss| Cut { end: loss.last.height, recovery: loss.hash() });
+        Self { first, cuts: cuts.collect() }
+    }
+
     /// What this chain's pages say at `cursor`.
     fn issuer(&self, cursor: Cursor) -> Issuer {
         Cut::last_below(&self.cuts, last_read(cursor)).map_or(self.first, |cut| mark(cut.recovery))
@@ -181,6 +187,21 @@ fn pruned(history: &History, height: Height) -> Problem {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cursor_that_has_read_at_the_height_of_a_kept_block_is_sent_back_before_it() {
+        let file = include_str!("../../../consensus/tests/network/recovery.json");
+        let loss = serde_json::from_str::<stepwise_node::RecoveryFile>(file).unwrap().signed.recovery;
+        let (branches, last) = (Branches::new(Issuer::Chain, &[&loss]), loss.last.height);
+        assert!(loss.end() > last);
+        for height in [last + 2, loss.end() + 9] {
+            let cursor = Cursor { height, index: 0, issuer: Issuer::Chain };
+            assert_eq!(
+                (branches.issuer(cursor), branches.last_shared(cursor)),
+                (mark(loss.hash()), Some(last))
+            );
+        }
+    }
 
     #[test]
     fn a_cursor_is_sent_back_to_the_first_loss_after_its_own_branch() {

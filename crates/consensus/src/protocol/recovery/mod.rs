@@ -265,7 +265,8 @@ impl RecoveryFile {
     pub fn loss(&self) -> Option<Loss> {
         let recovery = &self.signed.recovery;
         let known_height = self.basis.as_ref().map_or(0, |basis| basis.known_height);
-        recovery.may_lose_payments.then_some(Loss { end: recovery.end(), known_height })
+        let (end, kept) = (recovery.last.height, recovery.kept.len() as u64);
+        recovery.may_lose_payments.then_some(Loss { end, kept, known_height })
     }
 }
 

@@ -57,6 +57,9 @@ pub struct Testimony {
     pub known_height: Height,
     /// Whether its consensus storage may show a still later final block: it is unread, or has a certificate for one.
     pub may_know_more: bool,
+    /// Whether consensus has failed in this run, and too seldom yet for the node to testify from its record alone.
+    #[serde(default)]
+    pub is_failing: bool,
     /// Whether `blocks` has every block above `last` that may be final by its votes, or that a recovery keeps.
     pub is_intact: bool,
     /// The highest view that it has voted to finalize, or that a recovery keeps.
@@ -177,18 +180,34 @@ impl Testimony {
 /// The heights at stake when a chain goes on without proof that nothing is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Loss {
-    /// The last block that stays.
+    /// The last block that is sure to stay.
     pub end: Height,
+    /// How many blocks are kept after it. They had a vote, but others may have become final in their place.
+    pub kept: u64,
     /// The highest height that is known to be final.
     pub known_height: Height,
+}
+
+impl Loss {
+    /// Whether a block that is known to be final is given up.
+    pub fn is_certain(&self) -> bool {
+        self.known_height > self.end.saturating_add(self.kept)
+    }
 }
 
 impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (first, known) = (self.end.saturating_add(1), self.known_height);
-        match known >= first {
-            true => write!(f, "blocks {first} to {known} are lost, and later payments may be lost too"),
-            false => write!(f, "payments may be lost from block {first} on"),
+        match self.kept {
+            _ if !self.is_certain() => write!(f, "payments may be lost from block {first} on"),
+            0 => write!(f, "blocks {first} to {known} are lost, and later payments may be lost too"),
+            kept => {
+                write!(
+                    f,
+                    "blocks {} to {known} are lost, and payments may be lost from block {first} on",
+                    first + kept
+                )
+            }
         }
     }
 }
@@ -265,6 +284,14 @@ impl<'a> Ending<'a> {
             doubts.push("an earlier recovery could not rule out later blocks".to_owned());
         }
         Ok(Self { highest, blocks, known_height, doubts, view, validators })
+    }
+
+    /// What to do in place of accepting a loss, if the doubts may clear up by themselves.
+    pub fn advice(&self) -> Option<&'static str> {
+        (!self.doubts.is_empty() && self.validators.values().any(|it| it.is_failing)).then_some(
+            "Consensus is failing on some validators, whose vote records count only from its third failure. Wait \
+             until they log that it keeps failing, or mend the fault that they name, and then try again",
+        )
     }
 
     /// The recovery that it calls for, once a quorum of validators holds the last final block.

@@ -25,6 +25,7 @@ fn testimonies() -> Vec<Testimony> {
         is_stopped: true,
         known_height: 0,
         may_know_more: false,
+        is_failing: false,
         is_intact: index < 3,
         view: 0,
         final_view: 0,
@@ -60,7 +61,21 @@ fn a_draft_keeps_the_branch_of_the_highest_vote_and_says_when_payments_may_be_lo
     assert_eq!((recovery.kept, recovery.may_lose_payments), (vec![later.header.hash()], false));
     words[2].is_intact = false;
     words.push(words[1].clone());
-    assert_eq!(draft(&words).loss().unwrap().to_string(), "payments may be lost from block 2 on");
+    assert_eq!(draft(&words).loss().unwrap().to_string(), "payments may be lost from block 1 on");
+    words[3].known_height = 5;
+    let loss = draft(&words).loss().unwrap().to_string();
+    assert_eq!(loss, "blocks 2 to 5 are lost, and payments may be lost from block 1 on");
+}
+
+#[test]
+fn a_doubt_that_waiting_may_clear_up_says_so() {
+    let mut words = testimonies();
+    words[4].is_failing = true;
+    assert_eq!(Ending::of(&words).unwrap().advice(), None);
+    words[0].is_intact = false;
+    assert!(Ending::of(&words).unwrap().advice().unwrap().contains("Wait"));
+    words[4].is_failing = false;
+    assert_eq!(Ending::of(&words).unwrap().advice(), None);
 }
 
 #[test]
