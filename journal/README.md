@@ -248,6 +248,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [removed-founders-block-sync.md](removed-founders-block-sync.md) | Removed founders under `[peers]` kept a validator from fetching the state |
 | [repaired-call-not-woken.md](repaired-call-not-woken.md) | A call that waited for a repair could be left asleep |
 | [repeat-runs-twice.md](repeat-runs-twice.md) | A repeated `upgrade call` ran twice |
+| [repeat-with-another-key.md](repeat-with-another-key.md) | A repeat of `tx send` could be signed with another key |
 | [replace-interrupted-orphans-node.md](replace-interrupted-orphans-node.md) | Ctrl-C in `devnet replace` orphaned a node |
 | [replaced-correction.md](replaced-correction.md) | Replacing a stopped correction corrupted the records that it had reached |
 | [restart-makes-backup-intact.md](restart-makes-backup-intact.md) | A restart turned a backup into an intact vote record |

@@ -25,7 +25,7 @@ An id covers its chain, so `succeeded`, `failed` and `expired` cannot come from 
 the header `Stepwise-Chain`. Without it a client asks for the status after the answer.
 
 A repeat of `tx send` signs anew from `--expires` and `--nonce`, so on a successor chain it was a second payment. A `--chain-id` option would have left the documented
-repeat unsafe. The nonce that `tx send` chooses now holds a mark and four bytes of the chain id, which leaves it 64 random bits. Two payments collide only with the same signer, call and expiry as well.
+repeat unsafe. The nonce that `tx send` chooses now holds a mark and four bytes that name the chain and [the key](repeat-with-another-key.md), which leaves it 64 random bits. Two payments collide only with the same signer, call and expiry as well.
 
 ## Two shapes
 

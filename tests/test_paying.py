@@ -229,6 +229,19 @@ def test_a_repeat_is_not_signed_for_another_chain(nodes, key, tmp_path):
     assert not nodes[0].asked(SEND)
 
 
+def test_a_repeat_is_not_signed_with_another_key(nodes, key, tmp_path):
+    seeds = [SEED, bytes(32)]
+    for index, seed in enumerate(seeds):
+        (tmp_path / f"{index}.key").write_text(seed.hex())
+    nodes[0].row["owner"] = Key(seeds[0]).public
+    repeat = repeat_of(send(nodes, tmp_path))
+    nodes[0].row["owner"] = Key(seeds[1]).public
+    assert (send(nodes, tmp_path, *repeat).returncode, len(nodes[0].ran)) == (0, 1)
+    assert send(nodes, tmp_path / "1.key", *repeat).returncode == 4
+    own = send(nodes, tmp_path, "--expires=250", "--nonce", "00" * 16)
+    assert (own.returncode, "name one key file" in own.stderr, len(nodes[0].ran)) == (4, True, 1)
+
+
 @pytest.mark.parametrize("nodes", [4], indirect=True)
 @pytest.mark.parametrize("lie", ["expired", "failed"])
 def test_one_liar_of_four_cannot_fake_a_status(nodes, lie):

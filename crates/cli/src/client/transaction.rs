@@ -19,7 +19,7 @@ use stepwise_types::{
     limits::{MAX_CALL_BYTES, PROMISED_EXPIRY},
 };
 
-/// Starts a nonce that `tx send` chose. Four bytes of the chain id follow.
+/// Starts a nonce that `tx send` chose. Its [`binding`] follows.
 const NONCE_MARK: [u8; 4] = [0x57, 0xe9, 0x31, 0x5e];
 
 #[derive(clap::Subcommand)]
@@ -122,10 +122,15 @@ impl Send {
             }
             (None, Some(call), Some(path)) => {
                 let keys = keys::read(path)?;
-                let tip = nodes.tip(|chain_id| self.nonce.is_none_or(|nonce| suits(nonce, chain_id))).await?;
-                let key = find_key(&self.connection.for_reading()?, tip, keys, path, call).await?;
+                let (tip, key) = match self.nonce {
+                    Some(nonce) => find_first_signer(&nodes, nonce, keys, path).await?,
+                    None => {
+                        let tip = nodes.tip(|_| true).await?;
+                        (tip, find_key(&self.connection.for_reading()?, tip, keys, path, call).await?)
+                    }
+                };
                 let expires = self.expires.unwrap_or(tip.height.saturating_add(PROMISED_EXPIRY));
-                let nonce = self.nonce.unwrap_or_else(|| new_nonce(&tip.chain_id));
+                let nonce = self.nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key));
                 let transaction = Transaction::sign(&tip.chain_id, &key, expires, nonce, call.clone());
                 if is_first_copy {
                     nodes.vet(tip, &transaction).await.map_err(stepwise_client::Error::from)?;
@@ -143,17 +148,41 @@ fn check_text(call: &str) -> anyhow::Result<()> {
     serde_json::from_str::<Value>(call).map(drop).context("the call is not JSON")
 }
 
-/// A nonce that names its chain. A repeat signs anew, and on a successor chain that would be a second payment.
-fn new_nonce(chain_id: &Hash) -> Nonce {
+/// A nonce that names its chain and key. A repeat signs anew, and with another of either it would be a second payment.
+fn new_nonce(chain_id: &Hash, key: &SecretKey) -> Nonce {
     let mut nonce: [u8; 16] = rand::random();
     nonce[..4].copy_from_slice(&NONCE_MARK);
-    nonce[4..8].copy_from_slice(&chain_id.0[..4]);
+    nonce[4..8].copy_from_slice(&binding(chain_id, key));
     Nonce(nonce)
 }
 
-/// Whether a nonce names this chain, or none.
-fn suits(nonce: Nonce, chain_id: &Hash) -> bool {
-    nonce.0.strip_prefix(&NONCE_MARK).is_none_or(|rest| rest[..4] == chain_id.0[..4])
+fn binding(chain_id: &Hash, key: &SecretKey) -> [u8; 4] {
+    Hash::of_parts(&[&chain_id.0, &key.public().0]).0.as_chunks().0[0]
+}
+
+/// Whether a nonce names this chain and key, or none.
+fn suits(nonce: Nonce, chain_id: &Hash, key: &SecretKey) -> bool {
+    nonce.0.strip_prefix(&NONCE_MARK).is_none_or(|rest| rest[..4] == binding(chain_id, key))
+}
+
+/// Finds the chain and the key of what may be a repeat. The account's owner may have changed since the first copy.
+async fn find_first_signer(
+    nodes: &Nodes,
+    nonce: Nonce,
+    mut keys: Vec<SecretKey>,
+    path: &Path,
+) -> anyhow::Result<(Tip, SecretKey)> {
+    let tip = nodes.tip(|chain_id| keys.iter().any(|key| suits(nonce, chain_id, key))).await;
+    let tip =
+        tip.with_context(|| format!("cannot find a chain that suits the nonce and {}", path.display()))?;
+    keys.retain(|key| suits(nonce, &tip.chain_id, key));
+    keys.dedup_by_key(|key| key.public());
+    ensure!(
+        keys.len() == 1,
+        "the nonce does not say which key of {} to use; name one key file",
+        path.display()
+    );
+    Ok((tip, keys.remove(0)))
 }
 
 /// Picks from the keys at `path` the only one, or the owner of the account that the call spends from.
@@ -172,7 +201,6 @@ async fn find_key(
     let fields = call.as_object().and_then(|call| call.values().next()).with_context(advice)?;
     let account = fields.get("from").or(fields.get("account")).with_context(advice)?;
     let request = &json!({ "account": { "account": account } }).to_string();
-    // With another key a repeat would be another transaction, whose failure says nothing of the first.
     let ask = async |client: Client| {
         let answer = client.on_chain(tip.chain_id).query(request, tip.height).await?;
         Ok(serde_json::from_str::<Value>(answer.result.get()).unwrap_or_default()["owner"].clone())
