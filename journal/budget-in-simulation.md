@@ -43,3 +43,6 @@ Both were traced later. 500340 is [one very dear step](dear-step.md), and passes
 
 202046 still fails. From healing to the limit, every block of its two migrations took one step. Its liar is behind or reports nothing that fits, so it looks like an honest validator at half speed with nothing staged.
 Two of that seed's steps can take such a machine 87% of its budget at their usual weight, and a step may weigh two. So the pace allows one, and the 150 blocks of the limit are too few. The `pace` checker passes. No way was found to meet both `budget` and `progress` there, and the limit was left as it is.
+
+Seed 1000037 fails in the same way, in a plain migration with a repair: its liar never catches up, and so never reports. It was the only failure in 1000000..1000600.
+Such a seed passes or fails with any change to a node, so `known_issue_a_silent_liar_leaves_a_migration_of_very_dear_steps_two_a_block` shows the cause in the pace's model.

@@ -257,6 +257,18 @@ fn known_issue_full_blocks_fit_a_slow_validator_that_has_been_away_for_long() {
     assert!(!played.contains("BROKEN"), "known issue: long-absence: {played}");
 }
 
+/// Seeds 202046 and 1000037 of the simulation, in a form that no change to a node shifts. Their steps take a sixth of
+/// the budget, and their migrations need two a block to end in time.
+#[test]
+#[should_panic(expected = "known issue: budget-in-simulation")]
+fn known_issue_a_silent_liar_leaves_a_migration_of_very_dear_steps_two_a_block() {
+    let first = "set all step_ms=380 adopt_us=15000 \n warm 8 10 \n warm 4 10 \n expect steps=8..
+        set 3 lying-low \n warm 1 10 \n set 3 away \n warm 1 10";
+    check(first);
+    let played = play(&format!("{first} \n warm 20 10 \n expect steps=2.."));
+    assert!(!played.contains("BROKEN"), "known issue: budget-in-simulation: {played}");
+}
+
 /// That traffic fits only because blocks stretch to take all that waits.
 #[test]
 fn behind_a_backlog_blocks_hold_the_traffic_that_they_carried_before() {
