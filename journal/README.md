@@ -88,6 +88,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [archive-serves-lost-branch.md](archive-serves-lost-branch.md) | An archive served blocks that a recovery had given up |
 | [archive-unusable-after-next-upgrade.md](archive-unusable-after-next-upgrade.md) | An archive could not be audited after the next upgrade |
 | [array-429-after-taken.md](array-429-after-taken.md) | An array got 429 after its payment was taken |
+| [backup-started-by-0.5.md](backup-started-by-0.5.md) | Backups that 0.5.0 had started testified as intact |
 | [backups-from-before-growth-fork.md](backups-from-before-growth-fork.md) | Founders put back to before a growth forked the chain |
 | [bad-sector-halts-for-good.md](bad-sector-halts-for-good.md) | One unreadable sector halted a validator for good |
 | [batch-loads-before-weighing.md](batch-loads-before-weighing.md) | A leader loaded all that its candidates name before it weighed any |
@@ -204,6 +205,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [moved-validators-cannot-meet.md](moved-validators-cannot-meet.md) | Validators that had moved could not meet after a restart |
 | [new-holds-starve-the-sweep.md](new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending (open) |
 | [new-home-shut-out.md](new-home-shut-out.md) | A machine's memory of a given-up term kept its new home from voting |
+| [newcomer-stands-by.md](newcomer-stands-by.md) | A remade newcomer took old blocks for new ones, and became an original |
 | [no-birth-time-backup-forks.md](no-birth-time-backup-forks.md) | Without creation times, a backup passed as an original |
 | [no-failover-after-proxy-4xx.md](no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
 | [old-history-damage-wipes-node.md](old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |

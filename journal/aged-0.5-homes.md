@@ -14,3 +14,5 @@ Found by a model that wrote none of the code, before 0.6.0 was released.
 sat idle, and the machine knows nothing of either. Trusting the uptime alone would have let a quorum of those fork the chain, just when operators upgrade in order to recover. So safety won.
 
 **Cost.** At its first start under 0.6.0, a home that 0.5.0 [left behind](left-behind-homes.md) on the root filesystem passes as an original, as it did under 0.5.0. So does one on a root filesystem that is rolled back while it runs, as ZFS allows.
+
+**Later.** A draft [no longer takes such a home for intact](backup-started-by-0.5.md) unless it is vouched for.

@@ -21,3 +21,10 @@ pub fn roll_call(network: &mut Network) -> &mut Link {
 pub fn rewrite_sent(link: &mut Link, rewrite: impl Fn(Bytes) -> Bytes + Send + Sync + 'static) {
     link.rewrite = Some(Arc::new(rewrite));
 }
+
+/// Makes a newcomer's inquiries unreadable, as they are to 0.5.0.
+pub fn drop_inquiries(network: &mut Network) {
+    rewrite_sent(&mut network.roll_call, |message| {
+        if crate::comeback::is_inquiry(&message) { Bytes::new() } else { message }
+    });
+}

@@ -28,7 +28,7 @@ mod shared;
 mod voter;
 
 pub use app::{Ancestors, App};
-pub use comeback::{Birthmarks, Discard, Provenance, Wait};
+pub use comeback::{Birthmarks, Discard, Inquiry, Provenance, Wait};
 pub use network::{Link, Links, Network, Vet};
 pub use protocol::{
     Basis, Committee, Cut, Ending, Heard, Keys, Loss, NextRoster, Objection, Occasion, Recovery,

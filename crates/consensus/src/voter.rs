@@ -58,6 +58,8 @@ pub struct Votes {
     pub term: crate::Term,
     /// Whether its record holds every vote that it cast above its last final block.
     pub is_intact: bool,
+    /// See [`crate::Testimony::is_inherited`].
+    pub is_inherited: bool,
     /// The highest view in which it voted to finalize a block.
     pub view: u64,
     /// The highest view that a certificate shows to be final.
@@ -125,7 +127,7 @@ impl Network {
     }
 
     /// Gives a vote record to a node that has no seat in this term, so that it can vote from the start of the
-    /// next. The node must be level with the chain: a later term may not have begun.
+    /// next. No later term may have begun before this run, which [`crate::Inquiry`] can show.
     pub async fn stand_by(&self, committee: &Committee) {
         let term = committee.term().number();
         if let Some(record) = self.open_record(term).await {
@@ -145,9 +147,18 @@ impl Network {
         record.compare(committee.own_view(self.origin.last_vote()));
         let (view, final_view) =
             (record.finalize.as_ref().map_or(0, |it| it.view().get()), witness.final_view());
-        let is_intact = self.origin.provenance == Provenance::Original
-            && is_complete(record.memory.complete_from, final_view);
-        Some(Votes { term, is_intact, view, final_view, is_whole: view == 0, blocks: Vec::new() })
+        let is_inherited = self.origin.is_inherited();
+        let is_intact =
+            self.is_original() && !is_inherited && is_complete(record.memory.complete_from, final_view);
+        Some(Votes {
+            term,
+            is_intact,
+            is_inherited,
+            view,
+            final_view,
+            is_whole: view == 0,
+            blocks: Vec::new(),
+        })
     }
 
     pub(crate) async fn open_record(&self, term: u64) -> Option<Record> {
@@ -183,6 +194,8 @@ impl Network {
         }
         let last_vote = committee.own_view(self.origin.last_vote());
         record.compare(last_vote);
+        let (StartingPoint::Anchor(last) | StartingPoint::Sealed(last, _)) = &start;
+        let may_be_backup = self.origin.was_marked_after(last);
         let (height, anchor) = match start {
             StartingPoint::Anchor(header) if header.height == committee.base() => {
                 (header.height, Anchor::Genesis(header))
@@ -244,7 +257,7 @@ impl Network {
         let is_recovered = is_named && height == shared.committee.base();
         let provenance = match self.origin.provenance {
             _ if is_unused || is_recovered => Provenance::Original,
-            _ if last_vote.is_none() => Provenance::Copy,
+            _ if last_vote.is_none() || may_be_backup => Provenance::Copy,
             // Only the first term can be begun a second time from the genesis document, and 0.4.0 had no other.
             Provenance::Replacement | Provenance::Unmarked if term > 0 => Provenance::Copy,
             provenance => provenance,
@@ -363,10 +376,12 @@ impl Voter {
         let (view, final_view) =
             (finalize.map_or(0, |it| it.view().get()), shared.witness.lock().final_view());
         let is_original = shared.is_original.load(Ordering::SeqCst);
+        let is_inherited = shared.origin.is_inherited();
         let has_record = is_complete(*shared.complete_from.lock(), final_view);
         Votes {
             term: shared.committee.term(),
-            is_intact: is_original && has_record,
+            is_intact: is_original && has_record && !is_inherited,
+            is_inherited,
             view,
             final_view,
             is_whole,

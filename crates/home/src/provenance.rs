@@ -28,6 +28,8 @@ pub struct Findings {
     pub last_vote: u64,
     /// Whether the machine has seen a later vote than the home's marks name.
     pub is_behind: bool,
+    /// Since when the home has been an original, if that is only the word of 0.5.0.
+    pub inherited_since: Option<SystemTime>,
 }
 
 /// Whether the machine remembers a vote from after these marks. Those of 0.5.0 name no vote, and it tells the machine
@@ -94,13 +96,17 @@ impl Home {
             Provenance::Original if !is_recent => Provenance::Aged,
             provenance => provenance,
         };
-        Ok(Findings { provenance, last_vote, is_behind })
+        let inherited_since = Folder::of(&self.consensus_dir()).inherited_since().map_err(at(&self.dir))?;
+        Ok(Findings { provenance, last_vote, is_behind, inherited_since })
     }
 
     /// Durably marks the home as the one that holds the validator's latest votes, the last of them in this view.
     pub fn mark_original(&self, last_vote: u64) -> Result<(), HomeError> {
-        let remember = |name: &str| drop(Memory::of(self).and_then(|memory| memory.write(name)));
-        Folder::of(&self.consensus_dir()).renew(last_vote, remember).map_err(at(&self.dir))
+        Folder::of(&self.consensus_dir()).renew(last_vote, |name| self.remember(name)).map_err(at(&self.dir))
+    }
+
+    fn remember(&self, mark: &str) {
+        drop(Memory::of(self).and_then(|memory| memory.write(mark)));
     }
 
     /// Keeps an original from ageing, unless the machine knows it to be of a given-up branch. Its vote would take the
@@ -110,7 +116,9 @@ impl Home {
         let is_outlived = |it: &Recollection| marks.iter().all(|mark| is_given_up(&mark.name, &it.name));
         match recalled.iter().filter(|it| it.is_trusted).any(is_outlived) {
             true => Ok(()),
-            false => self.mark_original(last_vote),
+            false => Folder::of(&self.consensus_dir())
+                .keep(last_vote, |name| self.remember(name))
+                .map_err(at(&self.dir)),
         }
     }
 
@@ -205,7 +213,8 @@ mod tests {
         shell(dir.path(), "mv home/consensus image");
         home.mark_original(4).unwrap();
         shell(dir.path(), "rm -r home/consensus; mv image home/consensus");
-        let behind = Findings { provenance: Provenance::Copy, last_vote: 4, is_behind: true };
+        let behind =
+            Findings { provenance: Provenance::Copy, last_vote: 4, is_behind: true, inherited_since: None };
         assert_eq!(home.examine().unwrap(), behind);
         assert!(home.vouch().unwrap_err().to_string().contains("not the validator's latest home"));
         assert_eq!(home.examine().unwrap(), behind);
@@ -240,7 +249,7 @@ mod tests {
         moved.mark_original(4).unwrap();
         assert_eq!(
             left.examine().unwrap(),
-            Findings { provenance: Provenance::Copy, last_vote: 4, is_behind: true }
+            Findings { provenance: Provenance::Copy, last_vote: 4, is_behind: true, inherited_since: None }
         );
         assert!(left.vouch().is_err());
         reboot(&moved);
@@ -256,7 +265,12 @@ mod tests {
         for _ in 0..2 {
             old.keep_original(9).unwrap();
         }
-        let original = Findings { provenance: Provenance::Original, last_vote: 4, is_behind: false };
+        let original = Findings {
+            provenance: Provenance::Original,
+            last_vote: 4,
+            is_behind: false,
+            inherited_since: None,
+        };
         assert_eq!(live.examine().unwrap(), original);
 
         shell(dir.path(), "touch -d '-11 minutes' live/consensus/birthmarks/*");
@@ -276,7 +290,12 @@ mod tests {
             reboot(&live);
             shell(dir.path(), "sleep 0.02");
             old.keep_original(9).unwrap();
-            let original = Findings { provenance: Provenance::Original, last_vote: 4, is_behind: false };
+            let original = Findings {
+                provenance: Provenance::Original,
+                last_vote: 4,
+                is_behind: false,
+                inherited_since: None,
+            };
             assert_eq!(live.examine().unwrap(), original);
         }
         reboot(&live);
@@ -331,12 +350,31 @@ mod tests {
         let home = home(dir.path().join("home"), 6);
         home.mark_original(3).unwrap();
         run_0_5_0(&home);
-        let original = Findings { provenance: Provenance::Original, last_vote: 3, is_behind: false };
-        assert_eq!(home.examine().unwrap(), original);
+        let Findings { provenance, last_vote, is_behind, .. } = home.examine().unwrap();
+        assert_eq!((provenance, last_vote, is_behind), (Provenance::Original, 3, false));
         shell(dir.path(), "mv home/consensus image");
         home.mark_original(4).unwrap();
         shell(dir.path(), "rm -r home/consensus; mv image home/consensus");
         assert!(home.examine().unwrap().is_behind);
+        reboot(&home);
+    }
+
+    #[test]
+    fn marks_of_0_5_0_stay_known_as_such_until_a_vote_or_an_operators_word() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = home(dir.path().join("home"), 6);
+        home.mark_original(0).unwrap();
+        for earn in [Home::vouch, |home: &Home| home.mark_original(4)] {
+            run_0_5_0(&home);
+            let found = home.examine().unwrap();
+            assert!(found.provenance == Provenance::Original && found.inherited_since.is_some());
+            for _ in 0..2 {
+                home.keep_original(0).unwrap();
+                assert_eq!(home.examine().unwrap(), found);
+            }
+            earn(&home).unwrap();
+            assert_eq!(home.examine().unwrap().inherited_since, None);
+        }
         reboot(&home);
     }
 

@@ -1,7 +1,7 @@
 //! Keeps a running validator's birthmarks.
 
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{sync::Arc, time::UNIX_EPOCH};
 use stepwise_consensus::{Birthmarks, Provenance};
 use stepwise_home::{Findings, Home, HomeError, MAX_AGE};
 use stepwise_host::Host;
@@ -66,11 +66,21 @@ impl Birthmarks for Marks {
         self.findings.lock().last_vote
     }
 
+    fn inherited_since(&self) -> Option<u64> {
+        let since = self.findings.lock().inherited_since?;
+        Some(since.duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64))
+    }
+
     fn renew(&self, last_vote: u64) -> Result<(), String> {
         block_in_place(|| {
             let mut findings = self.findings.lock();
             self.home.mark_original(last_vote).map_err(|error| error.to_string())?;
-            *findings = Findings { provenance: Provenance::Original, last_vote, is_behind: false };
+            *findings = Findings {
+                provenance: Provenance::Original,
+                last_vote,
+                is_behind: false,
+                inherited_since: None,
+            };
             Ok(())
         })
     }

@@ -1,6 +1,7 @@
 #![doc = include_str!("argument.md")]
 
 mod attendance;
+mod inquiry;
 mod muster;
 mod origin;
 mod record;
@@ -8,6 +9,7 @@ mod rules;
 mod witness;
 
 pub use attendance::{Attendance, Wait};
+pub use inquiry::{Inquiry, is_inquiry};
 pub use origin::{Birthmarks, Origin, Provenance};
 pub use record::{Discard, Record, journal_partition, term_prefix};
 pub use rules::MARGIN;
@@ -28,7 +30,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
-use stepwise_types::{PublicKey, encode};
+use stepwise_types::{Height, PublicKey, encode};
 use witness::{Testimony, ballot_in_certificate, ballot_in_vote};
 
 /// How soon a call that was put off is considered again.
@@ -47,6 +49,15 @@ enum Message {
     /// one that has served before, while it knows of no certificate.
     LostRecord,
     Stopped,
+    /// From a newcomer, which expects the term to end at this height.
+    Inquiry {
+        nonce: [u8; 32],
+        end: Height,
+    },
+    /// From a validator whose muster is complete, and whose certificates cannot reach that height.
+    TermIsOpen {
+        nonce: [u8; 32],
+    },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -171,10 +182,15 @@ impl RollCall {
         }
     }
 
-    /// Whether the term's last block may have been notarized. Each view adds at most one block.
+    /// Whether the term's last block may have been notarized.
     fn may_have_ended(&self) -> bool {
-        let Shared { end, witness, committee, .. } = &*self.shared;
-        let Some(end) = *end.lock() else { return false };
+        let end = *self.shared.end.lock();
+        end.is_some_and(|end| self.may_have_reached(end))
+    }
+
+    /// Whether a block at this height may have been notarized. Each view adds at most one block.
+    fn may_have_reached(&self, end: Height) -> bool {
+        let Shared { witness, committee, .. } = &*self.shared;
         let (tip, height, notarized, final_view) = {
             let witness = witness.lock();
             (witness.tip().cloned(), witness.height(), witness.notarized_view(), witness.final_view())
@@ -268,8 +284,12 @@ impl RollCall {
     }
 
     fn receive(&mut self, peer: PublicKey, message: &[u8]) {
+        let message = borsh::from_slice(message);
+        if let Ok(Message::Inquiry { nonce, end }) = message {
+            return self.assure(peer, nonce, end);
+        }
         let Some(index) = self.shared.committee.index(&peer) else { return };
-        match borsh::from_slice(message) {
+        match message {
             Ok(Message::Call { nonce }) => {
                 self.shared.attendance.lock().abstains(index);
                 self.answer(peer, index, nonce);
@@ -282,7 +302,18 @@ impl RollCall {
                 self.shared.attendance.lock().lost_record(index, self.shared.host.elapsed());
             }
             Ok(Message::Stopped) => self.shared.attendance.lock().abstains(index),
+            Ok(Message::Inquiry { .. } | Message::TermIsOpen { .. }) => {}
             Err(_) => tracing::debug!(%peer, "ignored a malformed roll call"),
+        }
+    }
+
+    /// Tells a newcomer that the term goes on, if that is sure. Its state may lack a motion that ends the term earlier.
+    fn assure(&self, newcomer: PublicKey, nonce: [u8; 32], end: Height) {
+        let shared = &self.shared;
+        let is_informed = self.rules.muster().is_complete() && shared.caught_up.load(Ordering::SeqCst);
+        let end = shared.end.lock().map_or(end, |own| own.min(end));
+        if is_informed && !self.may_have_reached(end) {
+            shared.roll_call.send(newcomer, encode(&Message::TermIsOpen { nonce }).into());
         }
     }
 

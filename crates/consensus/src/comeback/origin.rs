@@ -3,6 +3,7 @@
 use crate::{Committee, Network};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use stepwise_types::Header;
 
 /// Whether a home holds the validator's latest files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,6 +29,12 @@ pub trait Birthmarks: Send + Sync {
 
     /// Durably makes the home an original whose last vote is in this view.
     fn renew(&self, last_vote: u64) -> Result<(), String>;
+
+    /// If 0.5.0 made the marks and nothing has renewed them, since when they have called the home an original, in Unix
+    /// milliseconds. That release marked a backup too, once everybody had answered it.
+    fn inherited_since(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// Without marks, a host's storage counts as original.
@@ -43,6 +50,20 @@ impl Origin {
     pub fn last_vote(&self) -> u64 {
         let marked = self.marks.as_ref().map_or(0, |marks| marks.last_vote());
         self.limit.lock().map_or(marked, |limit| limit.min(marked))
+    }
+
+    /// Whether the home is an original only by the word of 0.5.0, if at all.
+    pub fn is_inherited(&self) -> bool {
+        self.inherited_since().is_some()
+    }
+
+    /// Whether 0.5.0 marked the home only after its last block was made, as it did with a backup on a stopped chain.
+    pub fn was_marked_after(&self, last: &Header) -> bool {
+        last.height > 0 && self.inherited_since() > Some(last.time_ms)
+    }
+
+    fn inherited_since(&self) -> Option<u64> {
+        self.marks.as_ref()?.inherited_since()
     }
 
     /// Notes that a vote which the marks name, in a term with this number or a later one, is of another branch.
@@ -72,6 +93,11 @@ impl Network {
     pub fn with_provenance(mut self, provenance: Provenance) -> Self {
         self.origin.provenance = provenance;
         self
+    }
+
+    /// Whether the home was an original when this run began.
+    pub fn is_original(&self) -> bool {
+        self.origin.provenance == Provenance::Original
     }
 
     /// Has these marks renewed once the home has earned them, and before each vote to finalize leaves.

@@ -260,7 +260,7 @@ impl Network {
     /// A term's channels, and its link for the roll call.
     pub(crate) fn open(&self, committee: &Committee) -> (Channels, Link) {
         let term = terms::key(committee);
-        let [votes, certificates, certificate_repair, shards, block_repair, roll_call] = &self.channels;
+        let [votes, certificates, certificate_repair, shards, block_repair, _] = &self.channels;
         let channels = Channels {
             votes: votes.open(term, SMALL),
             certificates: certificates.open(term, SMALL),
@@ -269,8 +269,13 @@ impl Network {
             shards: shards.open(term, LARGE / (committee.faults() + 1) + SMALL),
             block_repair: block_repair.open(term, LARGE),
         };
-        let (sender, inbox) = roll_call.open(term, SMALL);
-        (channels, Link { sender, inbox, ..self.roll_call.clone() })
+        (channels, self.open_roll_call(committee))
+    }
+
+    pub(crate) fn open_roll_call(&self, committee: &Committee) -> Link {
+        let [.., roll_call] = &self.channels;
+        let (sender, inbox) = roll_call.open(terms::key(committee), SMALL);
+        Link { sender, inbox, ..self.roll_call.clone() }
     }
 
     /// Starts the name of every partition, so that another chain's or validator's files are never taken for ours.

@@ -130,6 +130,7 @@ impl Node {
             is_intact: votes.as_ref().is_some_and(|votes| votes.is_intact)
                 && view <= held_view
                 && !lacks_kept,
+            is_inherited: votes.as_ref().is_some_and(|votes| votes.is_inherited),
             view,
             final_view,
             held_view,

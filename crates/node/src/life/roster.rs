@@ -4,10 +4,10 @@
 use crate::{Node, condition::stale_after, gossip::Exchange};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use stepwise_chain::{Epochs, Peers, Result};
-use stepwise_consensus::{Keys, Links, Network};
+use stepwise_consensus::{Inquiry, Keys, Links, Network, Term};
 use stepwise_engine::State;
 use stepwise_types::{
-    Epoch, Height, PublicKey, encode,
+    Epoch, Height, PublicKey, encode, faults,
     governance::{Message, Readiness},
     limits::ROLL_CALL_BLOCKS,
     quorum,
@@ -15,6 +15,9 @@ use stepwise_types::{
 
 /// For this many blocks, those who have left still get and give blocks.
 const PARTING_BLOCKS: Height = 16;
+
+/// The blocks for which a newcomer waits for answers before it says so.
+const INQUIRY_BLOCKS: Height = 5;
 
 /// The file in a home that lists the last peers, for a start without any state.
 const FILE: &str = "peers";
@@ -24,6 +27,15 @@ const MOVES_FILE: &str = "moves";
 
 /// Peers, each with its address if one is known.
 type Addresses = BTreeMap<PublicKey, Option<String>>;
+
+/// How far a newcomer has got towards standing by in one term.
+struct Candidacy {
+    term: Term,
+    /// It is gone once the newcomer stands by.
+    inquiry: Option<Inquiry>,
+    /// The height at which to say that it cannot report ready.
+    warn_at: Option<Height>,
+}
 
 /// A validator's ways to reach its peers.
 pub(super) struct Contacts<'a> {
@@ -92,7 +104,7 @@ impl Node {
         links: &Links,
     ) -> Result<Infallible> {
         let (mut heights, mut seen, mut obstacle) = (self.heights(), None, None);
-        let mut level_since = None;
+        let mut candidacy = None;
         loop {
             let (state, epochs) = (self.condition.lock().state.clone(), contacts.peers.epochs());
             let latest = &epochs.latest().epoch;
@@ -110,26 +122,20 @@ impl Node {
                     obstacle = self.prepare_roster(contacts, &state, next.clone(), is_parting).await?;
                     obstacle = obstacle.or_else(|| misnames(next.as_ref()?, keys));
                 }
-                level_since = self.level().ok().map(|()| level_since.unwrap_or(state.height()));
-                // Backups of the validators show a tip too. Only a new block shows a newcomer that its term has not begun.
                 let has_seat = epoch.has_validator(&keys.identity.public());
-                let may_report = level_since.is_some_and(|since| has_seat || since < state.height());
-                if let Some((sequence, next)) = change.zip(next).filter(|_| may_report) {
+                if let Some((sequence, next)) = change.zip(next).filter(|_| self.level().is_ok()) {
+                    let may_be_ready = has_seat
+                        || next.has_validator(&keys.identity.public())
+                            && self.stand_by(contacts.network, &mut candidacy, &state, &next).await;
                     let obstacle = match &obstacle {
                         None if is_awaited(&state, keys) => {
                             self.roster_obstacle(&state, &next, has_seat).await
                         }
                         lasting => lasting.clone(),
                     };
-                    self.report_on_roster(
-                        contacts.network,
-                        keys,
-                        links,
-                        (&state, &next),
-                        sequence,
-                        &obstacle,
-                    )
-                    .await;
+                    if may_be_ready || obstacle.is_some() {
+                        self.report_on_roster(keys, links, (&state, &next), sequence, &obstacle).await;
+                    }
                 }
             }
             // A peer may connect between two blocks.
@@ -174,10 +180,49 @@ impl Node {
         })
     }
 
+    /// Gives a newcomer its vote record and birthmarks, once the validators have told this run that their term goes on.
+    /// It says whether the next epoch can begin with this home, which it may without that too.
+    async fn stand_by(
+        &self,
+        network: &Network,
+        candidacy: &mut Option<Candidacy>,
+        state: &State,
+        next: &Epoch,
+    ) -> bool {
+        let Some(committee) = self.committee().filter(|it| it.term().epoch == state.epoch().number) else {
+            return false;
+        };
+        let term = committee.term();
+        candidacy.take_if(|it| it.term != term);
+        let Candidacy { inquiry, warn_at, .. } = candidacy.get_or_insert_with(|| Candidacy {
+            term,
+            inquiry: Some(network.inquire(&committee)),
+            warn_at: Some(state.height() + INQUIRY_BLOCKS),
+        });
+        if inquiry.take_if(|it| it.is_term_open(next.first_height - 1)).is_some() {
+            network.stand_by(&committee).await;
+        }
+        if inquiry.is_none() || network.is_original() {
+            return true;
+        }
+        // Without answers it holds a roll call in the new term, which takes f + 1 originals.
+        let is_ready =
+            |key: &PublicKey| state.system().pending_roster().is_some_and(|it| it.reports.is_ready(key));
+        let staying = next.validators.iter().filter(|it| committee.has(&it.identity));
+        let needed = faults(next.validators.len()) + 1;
+        if staying.clone().count() < needed && warn_at.take_if(|height| *height <= state.height()).is_some() {
+            tracing::warn!(
+                "not ready for the change of validators: this home is no original, too few validators stay to make up \
+                 for that, and no quorum has answered it. Update them to 0.6.0, or stop this node and run \
+                 `stepwise node vouch`"
+            );
+        }
+        staying.filter(|it| is_ready(&it.identity)).count() >= needed
+    }
+
     /// One that stays or joins is ready once it hears a quorum of the next epoch.
     async fn report_on_roster(
         &self,
-        network: &Network,
         keys: &Keys,
         links: &Links,
         (state, next): (&State, &Epoch),
@@ -198,10 +243,7 @@ impl Node {
             // The engine refuses a report that adds nothing to what is on chain.
             let state = state.clone();
             self.blocking(move |node| drop(node.admit_message(&state, report, true))).await;
-        } else if let Some(committee) = self.committee().filter(|it| it.term().epoch == state.epoch().number)
-            && matches!(state.check_message(&report), Ok(Ok(())))
-        {
-            network.stand_by(&committee).await;
+        } else if matches!(state.check_message(&report), Ok(Ok(()))) {
             // Without a seat, it does not know who leads.
             links.governance.broadcast(encode(&vec![report]).into());
         }

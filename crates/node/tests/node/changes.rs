@@ -26,12 +26,17 @@ impl Cluster {
 
     /// Passes a motion on node `via`, and gives the last height of the present epoch.
     pub async fn schedule(&self, via: usize, add: &[usize], remove: &[usize]) -> Height {
+        self.schedule_in(NOTICE, via, add, remove).await
+    }
+
+    /// The same, with this many blocks of notice.
+    pub async fn schedule_in(&self, notice: Height, via: usize, add: &[usize], remove: &[usize]) -> Height {
         let newcomer = |&index: &usize| Newcomer {
             validator: keys_of(index).validator(),
             address: self.sites[index].machine.address().to_string(),
         };
         self.reach(0, &[via]).await;
-        let height = self.height(via).unwrap() + NOTICE;
+        let height = self.height(via).unwrap() + notice;
         let change = RosterChange {
             height,
             add_validators: add.iter().map(newcomer).collect(),

@@ -115,29 +115,40 @@ pub struct Settings {
     pub options: Options,
     /// Whether it advertises the protocols of the release before this one.
     pub seems_older: bool,
+    /// Whether its inquiries go unanswered, as among validators that run 0.5.0.
+    pub hears_no_assurance: bool,
 }
 
 /// Birthmarks that make a home an original once consensus renews them, as real ones do.
-pub struct Marks(Mutex<(Provenance, u64)>);
+pub struct Marks {
+    /// With the last vote.
+    found: Mutex<(Provenance, u64)>,
+    pub inherited_since: Mutex<Option<u64>>,
+}
 
 impl Marks {
     pub fn new(provenance: Provenance, last_vote: u64) -> Arc<Self> {
-        Arc::new(Self(Mutex::new((provenance, last_vote))))
+        Arc::new(Self { found: Mutex::new((provenance, last_vote)), inherited_since: Mutex::default() })
     }
 
     pub fn provenance(&self) -> Provenance {
-        self.0.lock().0
+        self.found.lock().0
     }
 }
 
 impl Birthmarks for Marks {
     fn last_vote(&self) -> u64 {
-        self.0.lock().1
+        self.found.lock().1
     }
 
     fn renew(&self, last_vote: u64) -> Result<(), String> {
-        *self.0.lock() = (Provenance::Original, last_vote);
+        *self.found.lock() = (Provenance::Original, last_vote);
+        self.inherited_since.lock().take();
         Ok(())
+    }
+
+    fn inherited_since(&self) -> Option<u64> {
+        *self.inherited_since.lock()
     }
 }
 
@@ -329,6 +340,9 @@ impl Cluster {
                     batch.retain(|(_, transaction)| Some(transaction) != lost.lock().as_ref());
                     encode(&batch).into()
                 });
+                if site.settings.hears_no_assurance {
+                    hooks::drop_inquiries(&mut network);
+                }
                 if site.settings.seems_older {
                     let (tag, known) = ([0xff_u8; 4], Protocol::known());
                     hooks::rewrite_sent(&mut links.governance, move |message| {

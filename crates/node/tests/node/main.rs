@@ -16,6 +16,7 @@ mod leave;
 mod motions;
 mod moves;
 mod operators;
+mod originals;
 mod overload;
 mod races;
 mod recoveries;

@@ -62,6 +62,9 @@ pub struct Testimony {
     pub is_failing: bool,
     /// Whether `blocks` has every block above `last` that may be final by its votes, or that a recovery keeps.
     pub is_intact: bool,
+    /// Whether its birthmarks are those of 0.5.0, which gave them to backups too. It is then not intact.
+    #[serde(default)]
+    pub is_inherited: bool,
     /// The highest view that it has voted to finalize, or that a recovery keeps.
     pub view: u64,
     /// The highest view that a certificate shows it to be final.
@@ -276,6 +279,13 @@ impl<'a> Ending<'a> {
         if count < needed {
             doubts.push(format!(
                 "{count} vote records are intact, and it takes {needed} to rule out later blocks"
+            ));
+        }
+        let inherited = validators.values().filter(|it| it.is_inherited).count();
+        if count < needed && inherited > 0 {
+            doubts.push(format!(
+                "{inherited} homes last voted under 0.5.0, which took backups for originals. Stop each one that was \
+                 never put back, and run `stepwise node vouch` on it"
             ));
         }
         let witness = of_epoch().filter(|it| it.run.is_some()).max_by_key(|it| it.last.height);
