@@ -246,6 +246,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [relative-height-never-joins.md](relative-height-never-joins.md) | Operators who each gave `--height +N` never joined one motion |
 | [released-phantom-hold.md](released-phantom-hold.md) | The example correction miscounted a hold that only the wrong fold had made |
 | [remade-home-releases-backups.md](remade-home-releases-backups.md) | A home that was made again released a quorum of backups |
+| [remade-never-level.md](remade-never-level.md) | Homes at different blocks before a lost change of roster never get level (open) |
 | [remove-members-typo.md](remove-members-typo.md) | Removing a key that was no member exited with 0 |
 | [removed-founders-block-sync.md](removed-founders-block-sync.md) | Removed founders under `[peers]` kept a validator from fetching the state |
 | [repaired-call-not-woken.md](repaired-call-not-woken.md) | A call that waited for a repair could be left asleep |

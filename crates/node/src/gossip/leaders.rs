@@ -71,7 +71,9 @@ impl Node {
                 let batches = waiting
                     .filter(|(peer, bytes)| !node.hear_advert(*peer, bytes.as_ref()))
                     .filter_map(decode);
-                batches.for_each(|(_, Batch(batch)): (_, Messages)| node.admit_forwarded_messages(batch));
+                batches.for_each(|(peer, Batch(batch)): (_, Messages)| {
+                    node.admit_forwarded_messages(peer, batch)
+                });
             };
             self.blocking(receive).await;
         }

@@ -273,16 +273,17 @@ impl Node {
         self.settle_note(GIVEN_UP_AFTER, forget).await
     }
 
-    /// Drops the transactions that waited when the operators accepted a loss. They may have expired in the lost
-    /// blocks, and been signed afresh.
+    /// Drops the transactions and messages that waited when the operators accepted a loss. In the lost blocks a payment
+    /// may have expired and been signed afresh, and a motion may have been decided and undone.
     pub(crate) fn empty_pool_after_loss(&self, epochs: &Epochs) {
         let loss = epochs.losses().last().map(|loss| loss.hash());
         if std::mem::replace(&mut *self.recovering.emptied.lock(), loss) != loss {
             self.pool.empty();
+            self.messages.lock().empty();
         }
     }
 
-    /// Whether a validator may still hold such transactions. One that votes in the recovery's term has dropped them.
+    /// Whether a validator may still hold those. One that votes in the recovery's term has dropped them.
     pub(crate) fn may_predate_loss(&self, peer: &PublicKey) -> bool {
         let is_after_loss =
             |epochs: Epochs| epochs.latest().recovery().is_some_and(|it| it.may_lose_payments);

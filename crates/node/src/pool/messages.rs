@@ -73,6 +73,11 @@ impl Messages {
         (batch, next)
     }
 
+    /// Drops every message.
+    pub fn empty(&mut self) {
+        self.held.clear();
+    }
+
     /// Drops what is on chain or can no longer be.
     pub fn finalized(&mut self, state: &State) {
         // The peer or client sends a message again, and the next block or read meets any fault too.
@@ -197,7 +202,11 @@ impl Node {
     }
 
     /// Takes what a peer forwarded. It sends again whatever is dropped here.
-    pub(crate) fn admit_forwarded_messages(&self, batch: Vec<Message>) {
+    pub(crate) fn admit_forwarded_messages(&self, peer: PublicKey, mut batch: Vec<Message>) {
+        if self.may_predate_loss(&peer) {
+            // A newcomer reports without a vote.
+            batch.retain(|message| matches!(message, Message::Readiness(_)));
+        }
         let Some(head) = self.head.borrow().clone() else { return };
         for message in batch {
             let _ = self.admit_message(&head.state, message, false);

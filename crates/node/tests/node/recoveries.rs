@@ -3,7 +3,10 @@
 use crate::cluster::{BLOCK_TIME, Cluster, Folders, genesis_folder, operators, simulate};
 use stepwise_consensus::{Provenance, RecoveryFile};
 use stepwise_node::{Refused, TransactionStatus, recorded_halt};
-use stepwise_types::{Header, Height};
+use stepwise_types::{
+    Header, Height,
+    governance::{Action, Message, Motion},
+};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
 
@@ -314,6 +317,26 @@ fn a_loss_can_be_accepted_after_a_restore_to_before_a_change_of_roster() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: remade-never-level")]
+fn known_issue_homes_that_are_put_back_to_different_blocks_before_a_lost_change_get_level() {
+    simulate(4, async |cluster| {
+        cluster.traffic(2, ALL).await;
+        let backups = [0, 1].map(|index| cluster.back_up(index));
+        let new = cluster.newcomers(1, ALL).await;
+        cluster.change(&[ALL, &new].concat(), &new, &[]).await;
+        crash(cluster, &[ALL, &new].concat()).await;
+        for index in [0, 1] {
+            cluster.put_back(index, &backups[index], Provenance::Copy);
+            restore_to_the_start(cluster, index + 2);
+        }
+        start(cluster, ALL).await;
+        cluster.pass(60 * BLOCK_TIME).await;
+        assert!(cluster.testimonies(ALL).await.is_some());
+        assert!(cluster.try_draft(ALL).await.is_some(), "known issue: remade-never-level");
+    });
+}
+
+#[test]
 fn a_loss_can_be_accepted_after_a_restore_to_before_a_recovery() {
     simulate(4, async |cluster| {
         cluster.mark(ALL).await;
@@ -343,6 +366,11 @@ fn what_waited_on_nodes_that_were_cut_off_does_not_run_after_a_loss() {
             let first = cluster.pay(0).await;
             let second = cluster.pay(follower).await;
             *cluster.is_silent.lock() = true;
+            let (chain_id, expires) = (cluster.genesis.chain_id(), tip(cluster, 0).height + 50);
+            let motion = Motion { chain_id, sequence: 0, expires, action: Action::BlockWeight(7_000_000) };
+            for key in operators() {
+                cluster.node(0).govern(Message::Approval(motion.approve(&key))).await.unwrap();
+            }
             cluster.accepted.clear();
             cluster.pass(10 * BLOCK_TIME).await;
             crash(cluster, &[1, 2, 3]).await;
@@ -359,6 +387,7 @@ fn what_waited_on_nodes_that_were_cut_off_does_not_run_after_a_loss() {
             for (index, id) in [(0, first), (follower, second)] {
                 assert_eq!(cluster.node(index).transaction(&id), Ok(TransactionStatus::Unknown));
             }
+            assert_eq!(cluster.node(0).serving().unwrap().system().ballots.sequence, 0);
             cluster.traffic(3, &[0, follower]).await;
             cluster.settle(&[0, 1, follower]).await;
         });

@@ -311,7 +311,8 @@ impl<'a> Ending<'a> {
         if level.len() < quorum(*validators as usize) {
             let (count, height, needed) = (level.len(), last.height, quorum(*validators as usize));
             return Err(Error(format!(
-                "{count} validators hold the last final block, {height}, and {needed} must"
+                "{count} validators hold the last final block, {height}, and {needed} must. If the others cannot \
+                 fetch it, restore a snapshot of it into their homes"
             )));
         }
         if let Some((identity, _)) = level.iter().find(|(_, it)| !it.is_stopped) {
