@@ -108,6 +108,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [dead-newcomer-counts-as-ready.md](dead-newcomer-counts-as-ready.md) | A newcomer that had died still counted as ready |
 | [dear-step.md](dear-step.md) | One very dear step passes the budget if it is not staged (open in part) |
 | [deploy-starts-backups.md](deploy-starts-backups.md) | `deploy up` started backups in place of their homes |
+| [devnet-recover-accepts-loss.md](devnet-recover-accepts-loss.md) | `devnet recover` signed away a final payment unasked |
 | [devnet-recover-races.md](devnet-recover-races.md) | `devnet recover` gave up while one node was a block behind |
 | [digest-stores-password.md](digest-stores-password.md) | A URL's password reached digests and messages |
 | [down-signals-other-namespace.md](down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |

@@ -44,7 +44,13 @@ pub enum Command {
         node: usize,
     },
     /// Let a chain that has lost more than a third of its disks go on under its own id
-    Recover(Folder),
+    Recover {
+        #[command(flatten)]
+        folder: Folder,
+        /// Go on though too few vote records are left to show that no final payment is lost
+        #[arg(long)]
+        accept_loss: bool,
+    },
     /// Run a call with the operators' authority, such as adding a currency
     Call {
         #[command(flatten)]
@@ -94,8 +100,8 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let text = format!("Node {node} is at {} since height {height}.", new.api);
             return output.print(&json!({ "height": height, "node": new }), text);
         }
-        Command::Recover(folder) => {
-            let file = Devnet::open(&folder.dir)?.recover(&env::current_exe()?).await?;
+        Command::Recover { folder, accept_loss } => {
+            let file = Devnet::open(&folder.dir)?.recover(&env::current_exe()?, accept_loss).await?;
             let text = file.as_ref().map_or("The chain needed no recovery.".to_owned(), |file| {
                 let loss = file.loss().map(|loss| format!("\nThe operators signed that {loss}."));
                 format!(

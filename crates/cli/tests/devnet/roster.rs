@@ -176,7 +176,13 @@ fn a_chain_that_lost_most_disks_goes_on_under_its_id_with_every_final_block() {
         network.run("devnet down --dir net");
         let may_lose_payments = lost.len() == 3;
         lost.for_each(|node| fs::remove_dir_all(network.path().join(format!("net/node{node}"))).unwrap());
-        let recovery = &network.run("devnet recover --dir net")["recovery"];
+        let mut command = "devnet recover --dir net".to_owned();
+        if may_lose_payments {
+            let refusal = network.start(&command).wait().stderr;
+            assert!(refusal.contains("or give --accept-loss"), "{refusal}");
+            command += " --accept-loss";
+        }
+        let recovery = &network.run(&command)["recovery"];
         height = count(&recovery["last"]["height"]);
         assert!(height + recovery["kept"].as_array().unwrap().len() as u64 >= before.height);
         assert_eq!(recovery["may_lose_payments"], may_lose_payments);

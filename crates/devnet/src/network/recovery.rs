@@ -1,7 +1,7 @@
 //! Recovers a devnet that has lost more than f disks, as its operators would.
 
 use super::{Devnet, Lifetime, Processes, Validator, ports};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use std::{
     fs,
@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 use stepwise_client::{Client, Nodes};
-use stepwise_consensus::{Ending, Loss, RecoveryFile};
+use stepwise_consensus::{Ending, RecoveryFile};
 use stepwise_home::{Home, running_pid};
 use stepwise_types::api::Condition;
 
@@ -37,8 +37,9 @@ impl Devnet {
     }
 
     /// Makes lost homes again, starts every node, and has the operators sign where the chain ended. It returns once
-    /// blocks are final again, with no recovery if the chain needed none.
-    pub async fn recover(&mut self, program: &Path) -> Result<Option<RecoveryFile>> {
+    /// blocks are final again, with no recovery if the chain needed none. They sign that payments may be lost only
+    /// if they `accept_loss`.
+    pub async fn recover(&mut self, program: &Path, accept_loss: bool) -> Result<Option<RecoveryFile>> {
         let (kept, lost): (Vec<_>, Vec<_>) =
             self.nodes.iter().partition(|node| node.home.join("config.toml").exists());
         for node in &lost {
@@ -89,10 +90,12 @@ impl Devnet {
                 break;
             }
             let drafted = draft().await;
-            if let Some(loss) = drafted.iter().find_map(RecoveryFile::loss).filter(Loss::is_certain) {
-                bail!(
+            if let Some(loss) = drafted.iter().find_map(RecoveryFile::loss) {
+                ensure!(
+                    !loss.is_certain(),
                     "no node holds the last final blocks: {loss}. Only `recover draft --accept-loss` gives them up"
                 );
+                ensure!(accept_loss, "{loss}. Put back more homes, or give --accept-loss");
             }
             let sign_and_send = async {
                 let mut file = drafted?;
