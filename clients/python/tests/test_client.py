@@ -4,10 +4,12 @@ import json
 import multiprocessing
 import pickle
 import re
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from decimal import Decimal
 
 import pytest
+import urllib3
 from harness import HANG_SECONDS, ROOT
 from mock_chain import CHAIN_ID, LOST, SILENT, MockNode, problem
 from stepwise_client import (
@@ -56,6 +58,19 @@ def test_a_forked_process_shares_no_connection_with_its_parent(nodes):
     child.join(HANG_SECONDS)
     client.account("ann")
     assert (child.exitcode, node.connections) == (0, 2)
+
+
+def test_a_forked_process_waits_for_no_lock_that_a_thread_of_its_parent_held(nodes):
+    http = urllib3.PoolManager()
+    client = connect(nodes, http=http)
+    client.account("ann")
+    with ThreadPoolExecutor(1) as thread:
+        for lock in (http.pools.lock, client._nodes._lock):
+            thread.submit(lock.acquire).result()
+        child = multiprocessing.get_context("fork").Process(target=client.account, args=["ann"], daemon=True)
+        child.start()
+        child.join(HANG_SECONDS)
+    assert child.exitcode == 0
 
 
 def test_another_payments_outcome_is_not_taken(nodes):

@@ -1,5 +1,6 @@
 """Gets one answer out of a chain's nodes, whichever of them can give it."""
 
+import copy
 import json
 import os
 import threading
@@ -229,11 +230,17 @@ class Nodes:
             raise _Setback(f"it serves the chain {chain_id}")
         node.chain_checked = True
 
+    def _leave_parent(self) -> None:
+        """After a fork: processes that share a connection read each other's answers, and a held lock stays held."""
+        http = copy.copy(self._http)
+        http.pools = type(http.pools)()
+        self._inherited = self._http  # Freeing it would take its locks.
+        self._http, self._lock, self._pid = http, threading.Lock(), os.getpid()
+
     def _exchange(self, node: _Node, request: Request, deadline: float) -> tuple[Json, str | None]:
         """Gives the answer's body, and the chain that its header names."""
         if self._pid != os.getpid():
-            self._http.clear()  # Processes that share a connection read each other's answers.
-            self._pid = os.getpid()
+            self._leave_parent()
         left = max(deadline - time.monotonic(), 0.001)
         wait = min(request.wait, left / 2)
         parameters = request.parameters | ({"wait": f"{wait:.3f}"} if wait else {})
