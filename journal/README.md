@@ -125,6 +125,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [first-module-unchecked.md](first-module-unchecked.md) | Nothing checked the totals of `marrow-v1` |
 | [fold-runs-waiting-calls-out-of-order.md](fold-runs-waiting-calls-out-of-order.md) | With over 64 large accounts awaited, calls ran out of order |
 | [follower-ahead.md](follower-ahead.md) | A recovery never began if a follower was one to three blocks ahead |
+| [follower-array-out-of-order.md](follower-array-out-of-order.md) | A follower ran a large array out of order |
 | [follower-pair-freezes.md](follower-pair-freezes.md) | Two followers that listed each other froze |
 | [follower-serves-far-behind.md](follower-serves-far-behind.md) | A follower served without bound behind an upstream node that said `syncing` |
 | [forked-client-crosses-answers.md](forked-client-crosses-answers.md) | A Python client that was used after a fork took another payment's outcome |

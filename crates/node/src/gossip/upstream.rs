@@ -3,11 +3,11 @@
 use crate::Refused;
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, join_all, ready},
+    future::{BoxFuture, ready},
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 use stepwise_chain::{Request, Response, Source, SourceError};
 use stepwise_consensus::Term;
 use stepwise_host::Host;
@@ -19,6 +19,9 @@ const HEAD_START: Duration = Duration::from_millis(250);
 /// A node that takes this long to say whether it is ready counts as cut off. Clients may wait for it twice, and the
 /// Python client leaves a node after 5 seconds.
 const SILENCE: Duration = Duration::from_millis(1500);
+
+/// The time from the start within which further nodes may be tried. Those may be followers, which try others in turn.
+const DETOURS: Duration = Duration::from_millis(3500);
 
 /// A request is closed at this size, so that it stays within the API's limit even if every byte must be escaped.
 const REQUEST_BYTES: usize = 512 << 10;
@@ -76,6 +79,38 @@ impl Source for Vouching {
     }
 }
 
+/// Transactions on their way upstream.
+struct Errand<'a> {
+    transactions: &'a [&'a Transaction],
+    replies: Vec<Reply>,
+    /// The places of those that another node is to be asked about.
+    open: Vec<usize>,
+    /// The nodes that have been asked.
+    asked: Vec<usize>,
+}
+
+impl Errand<'_> {
+    fn note(&mut self, place: usize, reply: Reply) {
+        match reply {
+            Reply::Unsure => self.open.push(place),
+            // An earlier node may have taken it.
+            Reply::Full if !self.asked.is_empty() => {}
+            Reply::Full | Reply::Taken => self.replies[place] = reply,
+        }
+    }
+}
+
+/// As many of these as one request holds.
+fn next_request<'a>(transactions: impl Iterator<Item = &'a Transaction>) -> Vec<Transaction> {
+    let mut bytes = 0;
+    let fits = |it: &&Transaction| {
+        let before = bytes;
+        bytes += it.encoded_size();
+        before < REQUEST_BYTES
+    };
+    transactions.take(MAX_BATCH).take_while(fits).cloned().collect()
+}
+
 /// The upstream nodes, and whose turn it is. The turn passes whenever a node fails or refuses.
 pub struct Turns<'a> {
     host: &'a Host,
@@ -120,38 +155,40 @@ impl<'a> Turns<'a> {
         self.upstream[index].govern(message).await.inspect_err(|error| self.failed(index, error)).is_ok()
     }
 
-    /// Hands over transactions, and gives a reply for each.
+    /// Hands over transactions, and gives a reply for each. What one node leaves unsure goes to the next.
     pub async fn submit(&self, transactions: &[&Transaction]) -> Vec<Reply> {
-        let (mut count, mut bytes) = (0, 0);
-        let requests = transactions.split_inclusive(|transaction| {
-            (count, bytes) = (count + 1, bytes + transaction.encoded_size());
-            let is_full = count == MAX_BATCH || bytes >= REQUEST_BYTES;
-            (count, bytes) = if is_full { (0, 0) } else { (count, bytes) };
-            is_full
-        });
-        let requests = Vec::from_iter(requests.map(|request| self.submit_in_turn(request)));
-        join_all(requests).await.concat()
+        let end = self.host.elapsed() + DETOURS;
+        let (replies, open) = (vec![Reply::Unsure; transactions.len()], (0..transactions.len()).collect());
+        let mut errand = Errand { transactions, replies, open, asked: Vec::new() };
+        if self.offer(&mut errand).await {
+            let left = end.saturating_sub(self.host.elapsed());
+            self.host.timeout(left, async { while self.offer(&mut errand).await {} }).await;
+        }
+        errand.replies
     }
 
-    /// What one node leaves unsure goes to the next. That may be full, but the first may still have taken it.
-    async fn submit_in_turn(&self, transactions: &[&Transaction]) -> Vec<Reply> {
-        let mut replies = vec![Reply::Unsure; transactions.len()];
-        let (mut open, mut asked) = (Vec::from_iter(0..transactions.len()), Vec::new());
-        while !open.is_empty()
-            && let Some(Some(index)) = self.host.timeout(SILENCE, self.target(&asked)).await
-        {
-            let request = open.iter().map(|&place| transactions[place].clone()).collect();
-            let mut answer = self.ask(index, request).await.into_iter();
-            open.retain(|&place| {
-                let reply = answer.next().unwrap_or(Reply::Unsure);
-                if reply == Reply::Taken || asked.is_empty() {
-                    replies[place] = reply;
-                }
-                reply == Reply::Unsure
-            });
-            asked.push(index);
+    /// Offers what is open to one more node, if any is ready. The requests go one after another, so that it keeps the order.
+    async fn offer(&self, errand: &mut Errand<'_>) -> bool {
+        if errand.open.is_empty() {
+            return false;
         }
-        replies
+        let Some(Some(index)) = self.host.timeout(SILENCE, self.target(&errand.asked)).await else {
+            return false;
+        };
+        let mut unsent = &mem::take(&mut errand.open)[..];
+        while !unsent.is_empty() {
+            let request = next_request(unsent.iter().map(|&place| errand.transactions[place]));
+            let count = request.len();
+            let replies = self.ask(index, request).await;
+            if replies.len() != count {
+                break;
+            }
+            unsent.iter().zip(replies).for_each(|(&place, reply)| errand.note(place, reply));
+            unsent = &unsent[count..];
+        }
+        errand.open.extend(unsent);
+        errand.asked.push(index);
+        true
     }
 
     /// One node's replies, or none if it fails.

@@ -11,6 +11,7 @@ use futures::{
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::{Request, Response, Source, SourceError};
+use stepwise_host::Host;
 use stepwise_node::{Node, Refused, Reply, Role, TransactionStatus, Upstream};
 use stepwise_types::{Hash, Protocol, Transaction, governance::Message};
 
@@ -20,8 +21,9 @@ struct Refusing {
     refused: Mutex<Vec<Transaction>>,
     /// Whether its replies are lost on the way back.
     is_mute: Mutex<bool>,
-    /// How many transactions it has been sent.
-    sent: Mutex<usize>,
+    /// What has reached it. A request takes a millisecond for each transaction.
+    sent: Mutex<Vec<Transaction>>,
+    host: Host,
 }
 
 impl Source for Refusing {
@@ -41,7 +43,8 @@ impl Upstream for Refusing {
 
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<Vec<Reply>, SourceError>> {
         async move {
-            *self.sent.lock() += transactions.len();
+            self.host.sleep(Duration::from_millis(transactions.len() as u64)).await;
+            self.sent.lock().extend(transactions.clone());
             let mut replies = Vec::new();
             for transaction in transactions {
                 let is_refused = self.refused.lock().contains(&transaction);
@@ -68,7 +71,7 @@ impl Upstream for Refusing {
 async fn follow(cluster: &Cluster) -> (Node, [Arc<Refusing>; 2]) {
     let upstream = [0, 1].map(|index| {
         let (refused, is_mute, sent) = Default::default();
-        Arc::new(Refusing { node: cluster.node(index), refused, is_mute, sent })
+        Arc::new(Refusing { node: cluster.node(index), refused, is_mute, sent, host: cluster.host().clone() })
     });
     let host = cluster.sim.machine().boot();
     let follower = Node::new(host.clone(), cluster.genesis.clone(), None, Folders::default().storage());
@@ -121,6 +124,30 @@ fn refused_transactions_hold_up_no_later_ones_and_run_only_if_they_are_sent_agai
         assert!(ids[..20].iter().all(|id| follower.transaction(id) == Ok(TransactionStatus::Unknown)));
         assert!(follower.submit(sent).await.iter().all(Result::is_ok));
         cluster.until("all have run", || ids.iter().all(|id| has_run(&follower, id))).await;
+    });
+}
+
+/// It needs three requests, and the last is the shortest.
+#[test]
+fn a_large_array_reaches_one_upstream_node_in_its_order() {
+    simulate_from(genesis_of(400, 600_000_000, 1_000_000), Protocol::newest(), 4, 1, async |cluster| {
+        let (follower, upstream) = follow(cluster).await;
+        let (expires, call) = (cluster.height(0).unwrap() + 50, transfer("a0", "a1", 1).to_string());
+        let sent = Vec::from_iter((0..30).map(|_| cluster.sign(expires, call.clone() + &" ".repeat(40_000))));
+        assert!(follower.submit(sent.clone()).await.iter().all(Result::is_ok));
+        assert!(upstream.iter().any(|node| *node.sent.lock() == sent));
+    });
+}
+
+#[test]
+fn followers_that_all_list_each_other_say_promptly_that_their_validator_is_off() {
+    simulate(7, async |cluster| {
+        let list = |own| Vec::from_iter([0].into_iter().chain((4..9).filter(|other| *other != own)));
+        let followers = add_followers(cluster, (4..9).map(list)).await;
+        cluster.crash(0).await;
+        let (sent, start) = (payment(cluster), cluster.host().elapsed());
+        assert_eq!(cluster.node(followers[0]).submit(vec![sent]).await, [Err(Refused::Unconfirmed)]);
+        assert!(cluster.host().elapsed() - start < Duration::from_secs(5));
     });
 }
 
@@ -212,7 +239,7 @@ fn a_follower_sends_few_payments_twice() {
             assert!(follower.submit(vec![payment(cluster)]).await[0].is_ok());
             cluster.pass(BLOCK_TIME / 10).await;
         }
-        let sent: usize = upstream.iter().map(|node| *node.sent.lock()).sum();
+        let sent: usize = upstream.iter().map(|node| node.sent.lock().len()).sum();
         assert!(sent < 150, "{sent} were sent");
     });
 }
