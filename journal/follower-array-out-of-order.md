@@ -3,14 +3,18 @@
 **Found by** a model that wrote none of the code, on real nodes. [Asking upstream first](lasting-overload-expires-accepted.md#on-followers) had caused it, and no release has it.
 
 **How it showed.** Of 3,000 transfers in one array, each of which spent what the one before had brought, the last 297 ran first and failed, in four arrays of five.
-Also, five followers that all listed each other took up to 15 s to say that their validators were off.
+Also, five followers that all listed each other took up to 15 s to say that their validators were off. With one validator paused, four took up to 26 s, even the one whose own validator was well.
+An upstream node that could not be reached held an open request for 10 s.
 
 **Causes.** The follower cut the array at 512 KiB and sent the parts at once, so the short last one came first. And each follower tried all the others, each of which did the same.
+New payments went to whichever node had the relay's turn. A readiness check that failed at once counted as a sign of life.
 
-**Fix.** The parts go to one node, one after another. Other nodes than the first are tried only until 3.5 s have passed in all.
+**Fix.** The parts go to one node, one after another. Other nodes than the first are tried only until 3.5 s have passed in all. New payments stay with a node that takes them, and a failed check ends the wait.
 
-**Tests.** `a_large_array_reaches_one_upstream_node_in_its_order` and `followers_that_all_list_each_other_say_promptly_that_their_validator_is_off`, in `crates/node/tests/node/overload/relay.rs`.
+**Tests.** `a_large_array_reaches_one_upstream_node_in_its_order`, `new_payments_stay_with_the_upstream_node_that_takes_them` and `followers_that_all_list_each_other_say_promptly_that_their_validator_is_off`, in `crates/node/tests/node/overload/relay.rs`. The failed check has no test.
 
-**Cost.** A round trip for each 512 KiB of an array.
+**On real nodes.** The finder's scripts held in one run each. The five followers answer in 3.8 s.
 
-**Left as it is.** Payments that are sent one by one can still pass each other when the follower turns to another node, as in earlier releases. The API promises them no order.
+**Cost.** A round trip for each 512 KiB of an array. An upstream node that accepts payments and cannot get them run delays each until the relay has sent it to another, which does so every two blocks.
+
+**Left as it is.** Payments that are sent one by one can still pass each other when a failure or a refusal turns the follower to another node. The API promises them no order.

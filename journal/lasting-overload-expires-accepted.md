@@ -21,7 +21,7 @@ It drops what it did not accept, so it never sends that later. Refused batches a
 **Tests.** All of `crates/node/tests/node/overload/relay.rs`. `a_follower_accepts_nothing_that_its_upstream_nodes_keep_refusing` was the known issue's test.
 The test of [the relay](known37-relay-starts-over.md) demanded that a follower accept what upstream refused. It now demands the refusal, and that those calls run only if the client sends them again.
 
-**On real nodes.** In the finder's case with a payroll through one follower, on a very busy machine, 550 of the follower's accepted payments expired in one run before the fix, and none in two runs after it.
+**On real nodes.** In the finder's case with a payroll through one follower, on a very busy machine, 550 of the follower's accepted payments expired in one run before the fix, and none in three runs after it.
 
 **Cost.** A round trip for each follower on the way. On one busy machine, the median answer through a follower took 5.9 ms for one payment and 48 ms for 500, where it took 2.7 and 19. The time until a payment is final was not measured.
 A follower that is cut off took payments for 15 s, and now refuses them: after 3.3 s, and then 1.5 s, with its upstream nodes paused. One paused node of two delays the requests that are on their way by 1.8 s.

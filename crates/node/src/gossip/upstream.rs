@@ -209,8 +209,10 @@ impl<'a> Turns<'a> {
     async fn falls_silent(&self, index: usize) -> SourceError {
         loop {
             self.host.sleep(HEAD_START).await;
-            if self.host.timeout(SILENCE, self.upstream[index].ready()).await.is_none() {
-                return SourceError("it is silent".to_owned());
+            match self.host.timeout(SILENCE, self.upstream[index].ready()).await {
+                Some(Ok(())) => {}
+                Some(Err(error)) => return error,
+                None => return SourceError("it is silent".to_owned()),
             }
         }
     }

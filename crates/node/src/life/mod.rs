@@ -60,19 +60,20 @@ impl Node {
             Role::Follower(upstream) => {
                 let sources =
                     upstream.iter().map(|node| Arc::new(Vouching(node.clone())) as Arc<dyn Source>).collect();
-                let turns = Turns::new(&self.host, &upstream);
+                // New transactions stay with a node that takes them, while the relay goes round them all.
+                let [for_new, for_relay] = [(); 2].map(|()| Turns::new(&self.host, &upstream));
                 let work = async |data: Data, peers: Peers| {
                     together!(
                         self.keep_up(&data, &peers, self.tick()),
                         self.watch_tip(&peers),
                         self.survey_upstream(&peers, upstream.len()),
                         self.sweep_ahead(),
-                        self.relay(&turns),
+                        self.relay(&for_relay),
                         self.prepare_upgrades(None),
                     )
                 };
                 let peers = Peers::new(self.host.clone(), &self.genesis, sources);
-                together!(self.live(peers, pending(), work, || ()), self.keep_pool(Some(&turns)))
+                together!(self.live(peers, pending(), work, || ()), self.keep_pool(Some(&for_new)))
             }
             Role::Validator(validator) => {
                 let exchange = Exchange::new(validator.links.sync.clone(), self.host.random());

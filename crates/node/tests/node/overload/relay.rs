@@ -139,6 +139,20 @@ fn a_large_array_reaches_one_upstream_node_in_its_order() {
     });
 }
 
+/// The relay goes on to the other node every two blocks.
+#[test]
+fn new_payments_stay_with_the_upstream_node_that_takes_them() {
+    simulate(8, async |cluster| {
+        let (follower, [first, _]) = follow(cluster).await;
+        for _ in 0..16 {
+            let sent = payment(cluster);
+            assert!(follower.submit(vec![sent.clone()]).await[0].is_ok());
+            assert!(first.sent.lock().contains(&sent));
+            cluster.pass(BLOCK_TIME / 2).await;
+        }
+    });
+}
+
 #[test]
 fn followers_that_all_list_each_other_say_promptly_that_their_validator_is_off() {
     simulate(7, async |cluster| {
@@ -180,7 +194,7 @@ fn nothing_accepted_expires_in_a_sudden_flood_over_many_followers() {
 #[test]
 fn a_follower_that_may_have_passed_a_payment_on_does_not_call_it_refused() {
     simulate(2, async |cluster| {
-        let (follower, [mute, full]) = follow(cluster).await;
+        let (follower, [full, mute]) = follow(cluster).await;
         *mute.is_mute.lock() = true;
         let mut verdicts = Vec::new();
         for _ in 0..8 {
