@@ -220,7 +220,7 @@ impl Judge {
         }
         let reached = self.replay(end);
         let Self { start, names, blocks, writes, reads, parked, mut report, .. } = self;
-        writes.close(reached, &parked, &blocks, &mut report);
+        writes.close(reached, &start.params, &parked, &blocks, &mut report);
         writes.check_rejections(blocks.last_with(Hash::of(MARROW_V1), &start), &names, &mut report);
         reads.close(&mut report);
         let giant = start.giant.as_ref().and_then(|giant| names.find(giant));

@@ -494,6 +494,22 @@ fn a_transaction_that_no_node_accepts_fails_the_run_unless_the_operators_hold_it
 }
 
 #[test]
+fn a_hold_explains_the_refusals_of_one_rest_after_its_end() {
+    let refused_under_hold = |block_time_ms| {
+        let call = json!({"transfer": {"from": "a", "to": "b", "amount": 1}}).to_string();
+        let transaction = Transaction::sign(&CHAIN, &key(), 15, Nonce::default(), call);
+        let mut run = Run::honest();
+        run.extra.push(Event::Signed { due: 0, transaction });
+        run.decisions.splice(1..1, [(2, Action::Hold(Some("transfer".into()))), (3, Action::Lift(None))]);
+        let (start, events) = run.record();
+        let mut judge = Judge::new(Start { params: Params { block_time_ms, ..PARAMS }, ..start });
+        openings(&mut judge, events).into_iter().for_each(|event| judge.observe(event));
+        judge.finish().excused.refused_under_hold
+    };
+    assert_eq!([3000, 500, 300].map(refused_under_hold), [0, 0, 1]);
+}
+
+#[test]
 fn two_roots_at_one_height_break_the_second_promise() {
     let report =
         caught(showing(4, |header, _| header.ledger_root.0[0] ^= 1), Check::Agreement, "another block 4");

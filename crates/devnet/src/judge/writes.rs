@@ -4,18 +4,18 @@ use super::{
     blocks::Blocks,
     books::{Books, CORRECTED, LOST_TRACK},
     calls::Op,
-    decisions::{is_removed, kept_out, was_removed},
+    decisions::{GRACE_BLOCKS, is_removed, kept_out, was_removed},
     parked::Parked,
     rows::{Item, Name, Names},
 };
 use crate::{
-    record::{Answer, LAST_OFFER_BLOCKS, Micros, Status},
+    record::{Answer, LAST_OFFER_BLOCKS, Micros, Status, longest_rest},
     report::{Check, Report},
 };
 use std::collections::{BTreeMap, HashMap};
 use stepwise_types::{
-    Hash, Header, Height, Outcome, PublicKey, Receipt, Transaction, api::Cause, limits::PROMISED_EXPIRY,
-    receipts_hash,
+    Hash, Header, Height, Outcome, Params, PublicKey, Receipt, Transaction, api::Cause,
+    limits::PROMISED_EXPIRY, receipts_hash,
 };
 
 #[derive(Default)]
@@ -234,7 +234,7 @@ impl Writes {
     }
 
     /// Accounts for each of our transactions, once the books have run every block up to `end`.
-    pub fn close(&self, end: Height, parked: &Parked, blocks: &Blocks, report: &mut Report) {
+    pub fn close(&self, end: Height, params: &Params, parked: &Parked, blocks: &Blocks, report: &mut Report) {
         let decisions = &blocks.decisions;
         let was_removed = |write: &Write| was_removed(decisions, &write.signer, write.expires);
         for (node, write, why) in self.disowned.iter().filter(|(_, write, _)| !was_removed(&self.all[*write]))
@@ -248,6 +248,9 @@ impl Writes {
                 report.fail(Check::Answers, detail);
             }
         }
+        // With short blocks, a rest may begin under a hold and outlast the grace after it.
+        let rest_blocks = longest_rest(params).div_duration_f64(params.block_time()).ceil() as Height;
+        let unoffered = rest_blocks.saturating_sub(GRACE_BLOCKS);
         let mut shut_out = 0;
         for write in self.all.iter().filter(|write| write.due.is_some()) {
             let (counts, excused) = (&mut report.writes, &mut report.excused);
@@ -267,7 +270,8 @@ impl Writes {
                 excused.of_removed_member += 1;
             } else if !write.accepted {
                 counts.never_accepted += 1;
-                let was_held = kept_out(decisions, &write.op, last_offer + 1);
+                let was_held = (0..=unoffered)
+                    .any(|back| kept_out(decisions, &write.op, (last_offer + 1).saturating_sub(back)));
                 excused.refused_under_hold += u64::from(was_held);
                 shut_out += u64::from(!was_held && !write.rejected);
             } else if write.expires > end {

@@ -1,6 +1,6 @@
 //! What the tasks of one load run share.
 
-use crate::record::{Answer, Micros, Recorder};
+use crate::record::{Answer, Micros, Recorder, longest_rest};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -183,7 +183,7 @@ impl Session {
     /// not add to an overload.
     pub async fn rest(&self, round: usize) {
         let doubled = Duration::from_secs(1 << round.min(16));
-        tokio::time::sleep(doubled.min(self.params.block_time() * 2).max(Duration::from_secs(1))).await;
+        tokio::time::sleep(doubled.min(longest_rest(&self.params))).await;
     }
 
     /// The node to try after `node` has failed for the `attempt`th time, after a rest if each has had a try.

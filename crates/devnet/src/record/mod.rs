@@ -8,6 +8,7 @@ pub use merge::{Part, read};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use std::time::Duration;
 use stepwise_types::{
     Hash, Header, Height, Params, Transaction,
     governance::{Decision, Upgrade},
@@ -22,6 +23,11 @@ pub type Micros = u64;
 /// With fewer blocks left, a refused transaction is given up. The next blocks may be made already, so
 /// no node could answer for it.
 pub const LAST_OFFER_BLOCKS: u64 = 10;
+
+/// The longest rest before a refused transaction is offered again.
+pub fn longest_rest(params: &Params) -> Duration {
+    (params.block_time() * 2).max(Duration::from_secs(1))
+}
 
 /// One line of a record. A `node` is an index into [`Start::nodes`]. A `floor` is the highest block
 /// that the node had shown before the request left.
