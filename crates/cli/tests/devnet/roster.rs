@@ -268,7 +268,7 @@ fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes()
     );
 
     let feed = |from: &str| format!("feed --from {from} --node {}", network.api(1));
-    let end = signed.signed.recovery.end();
+    let end = signed.signed.recovery.last.height;
     let next = network.run(&feed(&format!("{}.0", end + 1)))["next"].as_str().unwrap().to_owned();
     network.run(&feed(&next));
     let from_lost_blocks = network.start(&feed(&format!("{}.0", end + 2))).wait();

@@ -589,7 +589,8 @@ impl Upstream for Direct {
 
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<Vec<Reply>, SourceError>> {
         async move {
-Ok(self.node().await?.submit(transactions).await.into_iter().map(Reply::from).collect())
+            let verdicts = self.node().await?.submit(transactions).await;
+            Ok(verdicts.into_iter().map(Reply::from).collect())
         }
         .boxed()
     }
