@@ -18,7 +18,9 @@ That left two cases. Consensus still heard the old home, whose certificates are 
 
 - **Fix.** Stamps tell the two apart where seals cannot: a descendant is stamped after its ancestors, and the old home's last block is older than the live ones. Such a peer gives no tip, block or state, and consensus does not hear it. A node with blocks from after the loss also takes no state that it cannot link, whoever offers it.
 - **Tests.** `an_epoch_that_0_5_0_gave_up_is_not_heard`, `a_home_of_the_first_of_two_equal_recoveries_of_0_5_0_is_not_heard` and `after_a_loss_of_0_5_0_no_state_is_taken_that_cannot_be_linked_even_from_a_quorum`.
-- **Cost,** on such chains alone. Each message of a roll call waits for one or two requests. A node never skips a backlog, and one that is further behind than its peers' history needs a restore. So does each validator of a later recovery whose last block comes from a follower's snapshot.
+- **Cost,** on such chains alone. Each message of a roll call waits for one or two requests. A node never skips a backlog, and one that is further behind than its peers' history needs a restore.
   If stamps ran ahead and then returned, a node that stopped in between may refuse its peers until they have a block that is stamped after its own.
+- **Twins,** found by another model on real processes. An old home's handover was still learnt, which halted every validator. Terms now come only from peers whose last block is as young as the node's (`no_term_is_learnt_from_the_first_of_two_equal_recoveries_of_0_5_0`).
+  And a survivor refused the state of a follower that was ten blocks ahead. The headers that go with a state now count as a link.
 - **What cannot be had.** A node with no block from after the loss has nothing to compare, and both histories verify from the genesis document. It follows the one that it hears first.
 - **Wrong guess.** That a running term would have to change its messages on all validators at once. Each can ask a peer by itself, with requests that 0.5.0 answers.

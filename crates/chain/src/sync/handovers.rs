@@ -124,6 +124,7 @@ impl Peers {
                 other => return Err(Miss::of(other, 0)),
             };
             self.check_shares_loss(peer, Height::MAX).await?;
+            self.check_is_no_older(peer).await?;
             if shown.is_none()
                 && handovers.iter().any(|handover| handover.recovery().is_some())
                 && let Ok(Response::Tip(tip)) = self.ask(peer, Request::Tip).await

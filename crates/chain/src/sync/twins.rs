@@ -8,13 +8,17 @@ use super::{
     Peers, Request, Response,
     peers::{Attempt, Miss, Peer},
 };
-use crate::{Data, Handover};
+use crate::{Data, Handover, Result};
 use stepwise_types::{Header, Height, PublicKey};
 
 const GIVEN_UP: &str = "it is on a branch that a recovery gave up";
 
 /// A stamp that is this far ahead of the clock shows nothing, since the next may return to the true time.
 const WRONG_STAMP_MS: u64 = 60_000;
+
+fn is_true(header: &Header, now_ms: u64) -> bool {
+    header.time_ms < now_ms + WRONG_STAMP_MS
+}
 
 impl Data {
     /// Whether seals cannot show that a later block descends from the node's own, so that only its parents can.
@@ -26,11 +30,13 @@ impl Data {
     fn check_stamps(&self, tip: &Header, now_ms: u64) -> Attempt<()> {
         let history = self.history();
         let last = history.last().unwrap_or(0);
-        let is_true = |header: &Header| header.time_ms < now_ms + WRONG_STAMP_MS;
-        let has_outlived = |ours: &Header| ours != tip && ours.time_ms >= tip.time_ms && is_true(ours);
+        let has_outlived =
+            |ours: &Header| ours != tip && ours.time_ms >= tip.time_ms && is_true(ours, now_ms);
         match history.header(tip.height.min(last))? {
             Some(ours) if has_outlived(&ours) && self.may_have_twin() => Err(Miss::False(GIVEN_UP)),
-            None if is_true(tip) && history.header(last)?.is_some_and(|ours| ours.time_ms < tip.time_ms) => {
+            None if is_true(tip, now_ms)
+                && history.header(last)?.is_some_and(|ours| ours.time_ms < tip.time_ms) =>
+            {
                 Err(Miss::False(
                     "its last block is lower than ours and younger, so a recovery gave up this home",
                 ))
@@ -65,6 +71,29 @@ impl Peers {
             }
             other => Err(Miss::of(other, 0)),
         }
+    }
+
+    /// Checks that a peer may tell of new terms. An old home's handovers can be valid too, so its last block must be
+    /// as young as ours. That holds even where we have pruned its height.
+    pub(super) async fn check_is_no_older(&self, peer: Peer) -> Attempt<()> {
+        let Some(data) = self.data().filter(|data| data.may_have_twin()).cloned() else { return Ok(()) };
+        let theirs = match self.ask(peer, Request::Tip).await? {
+            Response::Tip(tip) => tip.map_or(0, |tip| tip.header.time_ms),
+            other => return Err(Miss::of(other, 0)),
+        };
+        let (history, now_ms) = (data.history(), self.host().now_ms());
+        let ours = self.blocking(move |_| history.header(history.last().unwrap_or(0))).await?;
+        match ours.is_some_and(|ours| is_true(&ours, now_ms) && ours.time_ms > theirs) {
+            true => Err(Miss::Behind),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether the headers that go with the peers' latest state descend from `ours`.
+    pub async fn window_follows(&self, ours: &Header) -> Result<bool> {
+        let Some(tip) = self.tip(self.reachable()).await?.sealed else { return Ok(false) };
+        let window = self.window_headers(tip.header.height, tip.header.hash()).await?;
+        Ok(window.iter().any(|header| header.parent == ours.hash()))
     }
 
     /// Checks the stamp of a peer's latest block, or of one just before it.

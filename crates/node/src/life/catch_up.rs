@@ -37,10 +37,12 @@ impl Node {
             let header = self.condition.lock().state.as_ref().map(|state| state.header().clone());
             if let Some(header) = header {
                 peers.note_final(self.condition.lock().network_height);
-                match self.apply_blocks(header, data, peers).await {
+                match self.apply_blocks(header.clone(), data, peers).await {
                     Ok(Stop::AtEnd) => break,
                     Ok(Stop::ForState(tip)) if self.give_up_state_below(tip).await => {}
-                    Err(Error::Pruned(height)) if data.may_have_twin() => {
+                    Err(Error::Pruned(height))
+                        if data.may_have_twin() && !peers.window_follows(&header).await.unwrap_or(false) =>
+                    {
                         if self.condition.lock().height() >= height {
                             continue;
                         }

@@ -164,6 +164,33 @@ fn a_home_of_the_first_of_two_equal_recoveries_of_0_5_0_is_not_heard() {
 }
 
 #[test]
+fn no_term_is_learnt_from_the_first_of_two_equal_recoveries_of_0_5_0() {
+    each_way(async |cluster, backups, length| {
+        lose(cluster, FOUNDERS, backups).await;
+        cluster.start_all(FOUNDERS).await;
+        recover(cluster, FOUNDERS, of_0_5_0).await;
+        let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
+        cluster.mark(&new).await;
+        cluster.change(all, &new, &[]).await;
+        cluster.crash(3).await;
+        let old = cluster.back_up(3);
+        cluster.start(3).await;
+        lose(cluster, all, backups).await;
+        cluster.start_all(FOUNDERS).await;
+        recover(cluster, FOUNDERS, of_0_5_0).await;
+        // The old handover lies above the live chain's tip, or at a height that it has pruned.
+        cluster.grow(if length > EXPIRY_WINDOW { length } else { 1 }).await;
+        cluster.crash_all(&[2, 3]).await;
+        cluster.put_back(3, &old, Provenance::Original);
+        cluster.start(3).await;
+        cluster.pass(10 * BLOCK_TIME).await;
+        assert_eq!([0, 1].map(|index| cluster.node(index).epochs().unwrap().term().epoch), [0, 0]);
+        cluster.start(2).await;
+        cluster.reach(cluster.held(0) + 3, &[0, 1, 2]).await;
+    });
+}
+
+#[test]
 fn after_a_loss_of_0_5_0_no_state_is_taken_that_cannot_be_linked_even_from_a_quorum() {
     each_way(async |cluster, backups, length| {
         let old = recover_twice_alike(cluster, backups, length).await;
