@@ -13,6 +13,9 @@ That is no more than one liar could do before.
 
 **Tests.** `a_validator_that_was_cut_off_for_forty_blocks_replays_them_within_its_budget`. Two cases in `silence.txt` demanded the full pace after 32 blocks. They now demand 75% of the budget, and one the full pace once the validator is back.
 
-**What is open.** After 32 blocks it no longer limits the calls. If it is slower than the others and their blocks are full, it replays those over its budget.
-A leader that has restarted cannot know how slow it was, so the only cure is to halve every block's calls while any validator is down. That would refuse payments for the sake of a node that does not vote yet.
-`known_issue_full_blocks_fit_a_slow_validator_that_has_been_away_for_long` shows it.
+**The calls too.** After 32 blocks it also stopped limiting the calls, so a slow validator replayed full blocks over its budget. It now limits them for good, by the median of how its last 12 reports compared with the leader's.
+The very last would not do: a machine that was slow just before it died would halve every block until it was removed. Blocks now stay as small as they were with it, where they grew.
+The tests are `full_blocks_fit_a_slow_validator_that_has_been_away_for_long`, which was expected to fail, and `a_validator_that_was_slow_only_just_before_it_died_does_not_keep_blocks_small`. This was not run on real nodes.
+
+**What is open.** A leader that has started since cannot know how slow it was, and after ten blocks takes it to be as fast as itself. The only cure is to halve those blocks' calls while any validator is unheard.
+That would refuse payments for the sake of a node that does not vote yet. `known_issue_full_blocks_fit_a_slow_validator_that_their_leader_has_never_heard` shows it.

@@ -12,7 +12,7 @@ pub type Ticket = u64;
 pub enum Event {
     /// The node continues from this durable state, and every fork is forgotten. The stager is of its store.
     Start(State, Stager),
-    /// The block of that state held so many calls. It is all that a restart leaves of the traffic before it.
+    /// One of the last blocks up to that state held so many calls. They are all that a restart leaves of the traffic before it.
     Carried(u32),
     /// The node has read its state into memory. After the first time it measures itself again.
     Warmed,

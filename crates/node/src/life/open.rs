@@ -9,7 +9,7 @@ use crate::{
 use std::time::Duration;
 use stepwise_chain::{Data, History, Peers, Result, Server};
 use stepwise_engine::{Stager, State};
-use stepwise_producer::Event;
+use stepwise_producer::{Event, pace::CARRIED_BLOCKS};
 use stepwise_types::{Height, limits::EXPIRY_WINDOW};
 
 /// The most blocks that are read for their outcomes at a start.
@@ -97,8 +97,10 @@ impl Node {
         drop(condition);
         // The producer starts last, so that no commit can come before the condition has this state.
         self.tell(Event::Start(state.clone(), Stager::new(data.store().expect("it has a state"))));
-        if let Ok(Some(receipts)) = data.history().receipts(state.height()) {
-            self.tell(Event::Carried(receipts.len() as u32));
+        for height in state.height().saturating_sub(CARRIED_BLOCKS as Height) + 1..=state.height() {
+            if let Ok(Some(receipts)) = data.history().receipts(height) {
+                self.tell(Event::Carried(receipts.len() as u32));
+            }
         }
         self.heights.send_replace(state.height());
         Ok(())

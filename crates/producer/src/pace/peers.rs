@@ -4,8 +4,11 @@ use super::{Capacity, Report, Staged};
 use std::collections::{BTreeMap, VecDeque};
 use stepwise_types::{Height, PublicKey, faults};
 
-/// A silent validator limits the calls for this long. It limits the steps for as long as it is a validator.
+/// For this long a silent validator is taken to be as fast as when it last reported, and then as it usually was.
 pub const MEMORY_BLOCKS: Height = 32;
+
+/// A validator's usual speed is the median of so many of its last blocks. The very last may show what stopped it.
+const USUAL_BLOCKS: usize = 12;
 
 /// A node is recovering for this long after a fault. After its start, it takes those that it has not heard for slow at calls.
 pub const RECOVERY_BLOCKS: Height = 10;
@@ -29,7 +32,7 @@ const STEPS_BOUND: u32 = 4;
 const STRETCH: u32 = 8;
 
 /// A leader remembers so many of its blocks that left no call waiting.
-const CARRIED_BLOCKS: usize = 4;
+pub const CARRIED_BLOCKS: usize = 4;
 
 /// With this many unfinalized ancestors, a block is left empty.
 const MAX_LAG: u64 = 8;
@@ -63,6 +66,8 @@ struct Peer {
     /// How its calls and its staging last compared with this node's.
     calls_percent: Option<u64>,
     rate_percent: Option<u64>,
+    /// The first of those in each of its last blocks, newest first.
+    calls_percents: VecDeque<(Height, u64)>,
 }
 
 /// What a leader puts in its block.
@@ -275,12 +280,12 @@ impl Peers {
                 }
                 _ if started_within(RECOVERY_BLOCKS) => add(&NOTHING, 100, 0, Basis::Assumed, unheard),
                 // However long it has been away, it may come back and replay this block.
-                _ if self.identity.is_some() => add(own, 100, 0, Basis::Assumed, unheard),
+                _ if self.identity.is_some() => add(own, peer.usual_percent(), 0, Basis::Assumed, unheard),
                 _ => {}
             }
         }
-        // Costs are least known after a start or a stall.
-        let carried = if started_within(RECOVERY_BLOCKS) || is_shaken { 0 } else { self.carried() };
+        // Costs are least known in the first blocks after a start or a stall.
+        let carried = if started_within(STALL_BLOCKS.into()) || is_shaken { 0 } else { self.carried() };
         let (full_floor, unstaged) = (self.full_floor, &self.unstaged);
         Limits { validators, faults: faults(self.others.len() + 1), carried, full_floor, unstaged }
     }
@@ -303,6 +308,13 @@ impl Peer {
         self.report.as_ref().is_some_and(|report| report.height.abs_diff(own.height) <= 1)
     }
 
+    /// Its usual speed at calls, in percent of this node's. One that was never heard is taken to be as fast.
+    fn usual_percent(&self) -> u64 {
+        let mut percents = Vec::from_iter(self.calls_percents.iter().map(|(_, percent)| *percent));
+        percents.sort_unstable();
+        percents.get(percents.len() / 2).map_or(100, |percent| (*percent).min(100))
+    }
+
     fn compare(&mut self, own: &Report, own_staged: Staged) {
         let percent = |theirs: u32, ours: u32| (u64::from(theirs) * 100).checked_div(ours.into());
         let Some(report) = self.report.as_ref().filter(|_| self.is_current(own)) else { return };
@@ -310,6 +322,11 @@ impl Peer {
         if report.height >= own.height || self.heard == Some(own.height) {
             self.heard = Some(own.height);
             self.calls_percent = percent(report.capacity.transactions, own.capacity.transactions);
+            if let Some(percent) = self.calls_percent {
+                self.calls_percents.retain(|(height, _)| *height != report.height);
+                self.calls_percents.push_front((report.height, percent));
+                self.calls_percents.truncate(USUAL_BLOCKS);
+            }
             let is_timed = |rate: &u32| *rate > 0 && own_staged.rate.max(*rate) < u32::MAX;
             let rate = self.staged.map(|it| it.rate).filter(is_timed);
             self.rate_percent = rate.and_then(|rate| percent(rate, own_staged.rate)).or(self.rate_percent);

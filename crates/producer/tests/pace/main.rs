@@ -248,10 +248,24 @@ fn the_first_block_of_a_fold_allows_for_calls_that_get_dearer_on_some_machines()
 }
 
 #[test]
+fn full_blocks_fit_a_slow_validator_that_has_been_away_for_long() {
+    check(
+        "machines 100 100 100 200 \n warm 16 90000 \n set 3 away \n warm 200 90000 \n expect percent=..100",
+    );
+}
+
+#[test]
+fn a_validator_that_was_slow_only_just_before_it_died_does_not_keep_blocks_small() {
+    check(
+        "warm 16 90000 \n set 3 slowness=400 \n warm 3 90000 \n set 3 away \n warm 32 90000 \n expect calls=..40000
+        warm 20 90000 \n expect calls=55000..",
+    );
+}
+
+#[test]
 #[should_panic(expected = "known issue: long-absence")]
-fn known_issue_full_blocks_fit_a_slow_validator_that_has_been_away_for_long() {
-    let first =
-        "machines 100 100 100 200 \n warm 16 90000 \n set 3 away \n warm 32 90000 \n expect percent=..100";
+fn known_issue_full_blocks_fit_a_slow_validator_that_their_leader_has_never_heard() {
+    let first = "machines 100 100 100 200 \n warm 16 90000 \n set 3 away \n leader 0 \n warm 10 90000 \n expect percent=..100";
     check(first);
     let played = play(&format!("{first} \n warm 1 90000 \n expect percent=..100"));
     assert!(!played.contains("BROKEN"), "known issue: long-absence: {played}");
@@ -284,14 +298,12 @@ fn behind_a_backlog_blocks_hold_the_traffic_that_they_carried_before() {
 
 /// What those blocks lack adds to the outage, and the oldest payments then run out of time.
 #[test]
-#[should_panic(expected = "known issue: outage-in-fold")]
-fn known_issue_soon_after_an_outage_blocks_hold_the_traffic_that_they_carried_before() {
+fn soon_after_an_outage_blocks_hold_the_traffic_that_they_carried_before() {
     let before = "machines 100 100 100 200 \n set all step_ms=10 \n warm 20 34000 \n warm 4 34000 \n expect calls=34000..";
     check(before);
     let after =
         "restart-cold all \n leader 0 \n stall \n warm 3 1000000 \n run 6 1000000 \n expect calls=34000..";
-    let played = play(&format!("{before} \n {after}"));
-    assert!(!played.contains("BROKEN"), "known issue: outage-in-fold: {played}");
+    check(&format!("{before} \n {after} percent=..90"));
 }
 
 #[test]

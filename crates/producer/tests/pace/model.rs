@@ -241,10 +241,11 @@ impl Network {
         }
     }
 
-    /// Has a leader take over that has heard nobody.
+    /// Has a leader take over that has heard nobody. Like a node that starts, it finds the last block's calls on disk.
     pub fn lead(&mut self, leader: usize) {
         (self.leader, self.peers) =
             (leader, Peers::new(Some(key(leader)), (0..self.machines.len()).map(key)));
+        self.peers.carry(self.machines[leader].calls);
     }
 
     pub fn stall(&mut self) {
