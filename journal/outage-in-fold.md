@@ -29,12 +29,34 @@ Letting in only the very oldest left the spare room to any age, and lost as many
 
 **What remains.** Where the slowest validator cannot run the traffic within its budget, payments are refused: the budget comes first. A payment that a killed node had accepted can then be among them.
 
-**The script then failed in seven runs of seven,** on a machine that was busy with other work. In three of the first five, blocks held less than the traffic of 2,000 calls, and 21,963 to 92,665 payments were never accepted. Up to 380 that had been accepted expired.
-In the other two, blocks held 2,061 and 2,377, and 8,152 and 123 were never accepted. The stop lasts 34 block times, and clients give up after 40. In the run that was traced, the first ten blocks held under half of the traffic, which used up the rest.
+## The script went on failing
 
-Those blocks are small because caches are cold, small blocks overstate what a call costs, and a leader that has just started does not stretch its blocks. The slow validator passed its budget in some of them even so, so larger ones were not tried.
-`known_issue_soon_after_an_outage_blocks_hold_the_traffic_that_they_carried_before` shows the last of these causes in the pace's model, where blocks hold 93% of the traffic.
+It failed in ten runs of ten on a busy machine, and blocks held as few as 1,192 calls even before the outage. One run of 0.5.0 held 2,011, so the fixes to the budget were suspected.
 
-**Three more runs failed** at `acf529d`, with homes on disk and one other cluster on other cores: 55,469, 31,312 and 10,806 payments were never accepted, and in the first 42 expired.
-Blocks held only 1,192, 1,502 and 1,210 calls *before* the outage. One run of 0.5.0 just afterwards held 2,011 before and 1,085 after, and never accepted 67,147.
-So the fixes to the budget may have cut what a fold's blocks carry beside a half-speed validator by a quarter or more. That was not traced, and is the next thing to try.
+**That was the machine.** In alternate runs, on ten cores of a machine whose others were busy, blocks held so many calls before the outage, of 2,000 that were sent:
+
+| Program | With the outage | Control |
+|---|---|---|
+| 0.5.0 | 986, 1,068 | 1,167 |
+| 0.6.0, before the fixes below | 791, 796, 1,976 | 1,367 |
+
+The spread hides any difference under a quarter. But a trace of each block showed no new rule binding after block H. What binds is the slow validator's own cost of a call and its commit, 160 to 330 µs in that run, and now and then the leader's deadline.
+Steps already yield: behind the backlog a block took one to three, in about 2 ms.
+
+**There is almost no slack.** The stop lasts 34 block times, and clients give up after 40 blocks. The first eight blocks together lack about four blocks of traffic. The clients' record showed where the rest went:
+
+| Cause | Fix | Test |
+|---|---|---|
+| New payments took over a quarter of the room, while the oldest were refused. Clients resend in lumps, and the oldest were given too short a queue to last until their next | Each block of age adds twice as much room, over five blocks. In such a queue a payment must outlive its wait twice, and not three times | `new_payments_do_not_take_the_room_between_the_resends_of_the_oldest`. Its model gave up 970 to 1,540 of 26,800 before |
+| A leader that had just started did not stretch its blocks for ten, and went by one stored block | It does from its fourth, and goes by four | `soon_after_an_outage_blocks_hold_the_traffic_that_they_carried_before`, where blocks held 93% |
+
+A few accepted payments also expired in these runs, for [another reason](early-resend-expires-others.md).
+
+**The first blocks stay small.** With 500 to 1,300 calls they took the slow validator 160 to 220 ms of 333, and the first with 1,750 took 322. Much of that is fixed, so small blocks do overstate a call. But the time is real, and there is little room to grow faster.
+
+**Cost.** After an outage, an accepted payment has less margin if blocks shrink. Blocks 4 to 10 after a start may be planned for 84% of the budget, where it was 75%.
+The pool's figures were chosen on its models, and are not robust: of the nearby ones that were tried, most did far better than the old, but gave up some payments in one test or another.
+
+**Wrong guesses.** Letting age decide from the first block gained little, and helped floods. Giving the outage's payments one long queue, and all others none, gained little too.
+
+**On real nodes.** The script has **not** held with these fixes. In every run of it, the blocks held less than the traffic, on a busy machine.

@@ -219,9 +219,13 @@ impl Lane {
             self.moved_forward += load;
             return FRONT;
         }
-        // While the oldest get in first, all that came later would overtake a young one.
-        let age = if self.seniority.has_elders() { MAX_HEAD_START } else { self.age(transaction) };
-        self.height.saturating_sub(age.min(MAX_HEAD_START)).max(FRONT + 1)
+        let head_start = self.age(transaction).clamp(self.least_head_start(), MAX_HEAD_START);
+        self.height.saturating_sub(head_start).max(FRONT + 1)
+    }
+
+    /// While the oldest get in first, all that came later would overtake one that had less than they.
+    pub fn least_head_start(&self) -> Height {
+        if self.seniority.has_elders() { MAX_HEAD_START } else { 0 }
     }
 
     /// The `since` of what starts to wait now.

@@ -1,7 +1,7 @@
 //! Transactions that cannot run yet. They are neither forwarded nor offered, so they take no time from a block.
 
 use super::{
-    lane::{Entry, Lane, Shelf, Turn},
+    lane::{Entry, FRONT, Lane, Shelf, Turn},
     room::LATE_BLOCKS,
 };
 use stepwise_types::{Hash, Height};
@@ -25,12 +25,17 @@ impl Lane {
     ///
     /// Leaders keep each node's order, so they set aside or never received whatever is before one that ran. But
     /// a resend that another node also holds may run long before its turn here. So one counts only if no more were
-    /// left out before it than ran, unless parked items can explain any number.
+    /// left out before it than ran past the first of those, unless parked items can explain any number.
     pub fn notice_left_out(&mut self, height: Height, mut ran: Vec<Turn>, has_parked_items: bool) {
         ran.sort_unstable();
         let own = self.shelf(Shelf::Own);
-        let mut left = own.values().filter(|entry| entry.is_fresh()).skip(1);
-        let is_in_turn = |turn: &Turn| has_parked_items || left.next().is_none_or(|left| left.turn > *turn);
+        let mut left = own.values().filter(|entry| entry.is_fresh());
+        let first_left = left.next().map(|entry| entry.turn);
+        let is_in_turn = |turn: &Turn| {
+            has_parked_items
+                || first_left.is_none_or(|first| first > *turn)
+                || left.next().is_none_or(|left| left.turn > *turn)
+        };
         let Some(last) = ran.into_iter().filter(is_in_turn).max() else { return };
         // One that arrived later may have come too late for the block.
         let earlier = own.range(..last).filter(|((_, number), _)| *number < last.1);
@@ -48,6 +53,7 @@ impl Lane {
     /// Notes that the block at `height` left a transaction out. The first time costs no wait, since a lost message
     /// looks the same.
     pub fn pass_over(&mut self, id: &Hash, height: Height) {
+        let head_start = self.least_head_start();
         self.change(id, |entry| {
             let rest = MAX_REST.min((1 << entry.passed_over.min(8)) - 1);
             entry.passed_over += 1;
@@ -55,7 +61,7 @@ impl Lane {
                 entry.wait = Some(Wait::Until(height + rest));
             }
             if rest > 0 {
-                entry.turn.0 = height + rest;
+                entry.turn.0 = (height + rest).saturating_sub(head_start).max(FRONT + 1);
             }
         });
     }

@@ -19,6 +19,9 @@ pub const LATE_BLOCKS: Height = 2;
 /// In an overload, a transaction must outlive its expected wait this many times, since blocks may shrink.
 const MARGIN: usize = 3;
 
+/// The same in a queue that is kept short for the oldest. They have few tries left, and a refusal then loses them too.
+const SHORT_MARGIN: usize = 2;
+
 /// Under a backlog, a transaction needs this many blocks wherever it is in the queue. Full blocks take each node's
 /// transactions in lumps, and leaders drop copies that they have no room for.
 const LEAST_BLOCKS: Height = 8;
@@ -144,10 +147,10 @@ impl Room {
     /// The blocks that a transaction must have left, to be accepted behind a backlog. A queue that is kept
     /// short for the oldest is judged by its flow, or the waits of an earlier, longer one would shut those out.
     pub fn blocks_needed(&self, backlog: usize, is_kept_short: bool) -> Height {
-        let rate = if is_kept_short { self.flow } else { self.share };
+        let (margin, rate) = if is_kept_short { (SHORT_MARGIN, self.flow) } else { (MARGIN, self.share) };
         match self.overloaded {
             0 => (backlog / self.capacity()) as Height + 1,
-            _ => (MARGIN * backlog / rate) as Height + LATE_BLOCKS + 1,
+            _ => (margin * backlog / rate) as Height + LATE_BLOCKS + 1,
         }
     }
 
@@ -157,9 +160,10 @@ impl Room {
     }
 
     /// The most that may wait before a transaction that is so many blocks older than others which wait to get in. The
-    /// youngest have just enough to keep this node's part of each block full, and each block adds a third of that part.
+    /// youngest have just enough to keep this node's part of each block full, and each block adds two thirds of that part.
+    /// Clients resend in lumps, so the oldest need enough to last until their next, or the young get the room in between.
     pub fn for_lead(&self, lead: Height) -> usize {
-        (3 * LATE_BLOCKS + lead) as usize * self.rate().max(self.carried * 3 / 4) / 3
+        (3 * LATE_BLOCKS + 2 * lead) as usize * self.rate().max(self.carried * 3 / 4) / 3
     }
 
     /// What may go to the front between two blocks: half of this node's share, so that the rest still moves.

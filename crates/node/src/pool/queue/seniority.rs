@@ -12,7 +12,7 @@ use std::{
 use stepwise_types::{Height, PublicKey, Transaction, limits::PROMISED_EXPIRY};
 
 /// A transaction is ahead if it expires under so many blocks after those that are being accepted.
-const SLACK_BLOCKS: Height = 4;
+const SLACK_BLOCKS: Height = 5;
 
 /// The blocks that are remembered. Clients rest between their tries, and room comes free in lumps.
 const MEMORY_BLOCKS: usize = 4;

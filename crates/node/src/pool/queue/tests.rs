@@ -155,6 +155,10 @@ fn a_flooding_member_leaves_room_for_others() {
 /// A block's worth of the payments that reach one node of four.
 const TRAFFIC: usize = 200;
 
+fn draw(seed: u64) -> u32 {
+    u32::from_be_bytes(Hash::of(&seed.to_le_bytes()).0.as_chunks().0[0])
+}
+
 #[test]
 fn every_payment_of_a_long_outage_gets_in_if_blocks_carry_the_traffic() {
     all_get_in_after(30, |_| (100, 105));
@@ -169,7 +173,6 @@ fn a_long_first_queue_after_an_outage_shuts_out_none_of_the_oldest() {
 /// Clients resend each refused payment every other block, in no order, until it has 10 blocks left. `percents` gives
 /// what the node expects of each block, and what that takes, in percent of the traffic.
 fn all_get_in_after(outage_blocks: usize, percents: fn(Height) -> (usize, usize)) {
-    let draw = |seed: u64| u32::from_be_bytes(Hash::of(&seed.to_le_bytes()).0.as_chunks().0[0]);
     // The members send alike, or the busiest hundreds of times as much as most.
     let members: [fn(u32) -> u8; 3] = [|_| 0, |it| (it % 30) as u8, |it| (it >> 8) as u8 >> (it % 8)];
     // What waited through the outage may come again in one lump.
@@ -196,6 +199,40 @@ fn all_get_in_after(outage_blocks: usize, percents: fn(Height) -> (usize, usize)
                     || !queue.insert(admitted(member(draw(number)), number, expires))
             });
             queue.take(TRAFFIC * taken / 100);
+        }
+    }
+}
+
+/// The first blocks after a restart hold as little as on real nodes, and the later ones just the traffic. New payments
+/// come all the time, and each client resends after two blocks, so those of the outage come in lumps.
+#[test]
+fn new_payments_do_not_take_the_room_between_the_resends_of_the_oldest() {
+    const TICKS: u64 = 4;
+    const STRANDED: u64 = 34 * TRAFFIC as u64;
+    for (kinds_of_member, lump_ticks) in [1, 8].into_iter().flat_map(|it| [(it, 1), (it, 3), (it, 6)]) {
+        let member = |number| (draw(number) >> 8) as u8 >> (draw(number) % kinds_of_member);
+        let (mut queue, mut numbers, mut forwarded) = (queue_among(4), STRANDED.., 0);
+        let mut unsent = Vec::from_iter((0..STRANDED).map(|it| (it, 50, it * lump_ticks / STRANDED)));
+        queue.note_outage();
+        for height in 0..100 {
+            let percent = [10, 25, 30, 45, 55, 65, 85, 80].get(height as usize).copied().unwrap_or(100);
+            queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC * percent.max(50) / 100) });
+            for tick in height * TICKS..(height + 1) * TICKS {
+                unsent.extend(
+                    numbers.by_ref().take(TRAFFIC / TICKS as usize).map(|it| (it, height + 50, tick)),
+                );
+                unsent.sort_by_cached_key(|(number, ..)| draw(number << 12 | tick));
+                unsent.retain(|&(number, expires, first)| {
+                    assert!(expires >= height + 10, "one that expires at {expires} was given up");
+                    let is_due = tick.checked_sub(first).is_some_and(|ticks| ticks % (2 * TICKS) == 0);
+                    !is_due || !queue.insert(admitted(member(number), number, expires))
+                });
+                // What comes in the second half of a slot misses its block.
+                if tick % TICKS == 1 {
+                    forwarded = queue.count();
+                }
+            }
+            queue.take(forwarded.min(TRAFFIC * percent / 100));
         }
     }
 }
@@ -512,6 +549,24 @@ fn what_has_rested_is_not_passed_over_by_the_backlog_in_front_of_it() {
 }
 
 #[test]
+fn while_the_oldest_get_in_first_what_has_rested_is_not_overtaken_by_later_ones() {
+    let (mut queue, mut numbers, mut rested) = (queue_among(4), 0.., None);
+    queue.note_outage();
+    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
+    for height in 0..50 {
+        for number in numbers.by_ref().take(2 * TRAFFIC).filter(|_| height <= 40) {
+            queue.insert(admitted((number % 30) as u8, number, 50));
+        }
+        if height == 20 {
+            let id = *rested.insert(queue.id(queue.offered()[0]));
+            (0..2).for_each(|_| queue.set_aside(&[id]));
+        }
+        queue.take(TRAFFIC);
+        assert!(height < 28 || !queue.contains(&rested.unwrap()));
+    }
+}
+
+#[test]
 fn transactions_that_cannot_run_do_not_close_the_door() {
     let mut queue = queue();
     (0..CAPACITY as u64).for_each(|number| assert!(queue.insert(admitted(0, number, 90))));
@@ -615,6 +670,16 @@ fn a_peers_copy_lapses_unless_a_client_sends_it_too() {
     queue.insert(admitted(0, 2, 50));
     (0..COPY_BLOCKS).for_each(|_| drop(queue.take(0)));
     assert_eq!((queue.sent(2), queue.count()), (vec![2], 1));
+}
+
+/// Each block takes the next 20, and a resend from about as far behind those.
+#[test]
+fn resends_that_run_a_block_before_their_turn_cost_no_other_its_place() {
+    let mut queue = queue();
+    assert!((0..100).all(|number| queue.pay(0, number)));
+    queue.run((0..20).chain([41]));
+    queue.run((20..40).chain([58]));
+    assert_eq!(queue.offered()[..2], [40, 42]);
 }
 
 #[test]
