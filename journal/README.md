@@ -114,7 +114,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [down-signals-other-namespace.md](down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
 | [draft-ignores-certificate.md](draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
 | [draft-offers-needless-loss.md](draft-offers-needless-loss.md) | `recover draft` offered a loss that waiting would have avoided |
-| [early-resend-expires-others.md](early-resend-expires-others.md) | A resend that ran early made other accepted payments expire |
+| [early-resend-expires-others.md](early-resend-expires-others.md) | A resend that ran early made other accepted payments expire (open in part) |
 | [expired-runs-after-accepted-loss.md](expired-runs-after-accepted-loss.md) | After an accepted loss, a payment that had expired ran by itself |
 | [failed-writes-end-the-process.md](failed-writes-end-the-process.md) | Writes that failed for a few seconds ended the node's process |
 | [false-handover-crashes-follower.md](false-handover-crashes-follower.md) | A false handover aborted whoever checked it |

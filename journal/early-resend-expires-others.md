@@ -1,4 +1,4 @@
-# A resend that ran early made other accepted payments expire
+# A resend that ran early made other accepted payments expire (open in part)
 
 Found in the clients' record of [the outage's script](outage-in-fold.md).
 
@@ -14,3 +14,5 @@ A rested payment also lost the head start that all others have while the oldest 
 **Tests.** `resends_that_run_a_block_before_their_turn_cost_no_other_its_place` and `while_the_oldest_get_in_first_what_has_rested_is_not_overtaken_by_later_ones`.
 
 **Cost.** Several calls in a row that a leader leaves out are noticed only once as many have run behind them.
+
+**What is open.** In one later run, 13 more expired. They and some 30 accepted beside them lost their place and nine blocks, and why was not found. An entry that was left out once no longer counts among those that wait, so a second time may need too little evidence.

@@ -59,4 +59,4 @@ The pool's figures were chosen on its models, and are not robust: of the nearby 
 
 **Wrong guesses.** Letting age decide from the first block gained little, and helped floods. Giving the outage's payments one long queue, and all others none, gained little too.
 
-**On real nodes.** The script has **not** held with these fixes. In every run of it, the blocks held less than the traffic, on a busy machine.
+**On real nodes.** With the pool's new figures the script held in the one run whose blocks held the traffic, 2,149 calls. In eight others, on a busier machine, they held 1,205 to 1,752, and 13,009 to 38,720 payments were never accepted.
