@@ -15,4 +15,4 @@ A rested payment also lost the head start that all others have while the oldest 
 
 **Cost.** Several calls in a row that a leader leaves out are noticed only once as many have run behind them.
 
-**What is open.** In one later run, 13 more expired. They and some 30 accepted beside them lost their place and nine blocks, and why was not found. An entry that was left out once no longer counts among those that wait, so a second time may need too little evidence.
+**What is open.** In one later run, 13 more expired. They and some 30 accepted beside them lost their place and nine blocks, and why was not found. An entry that was left out once no longer counts among those that wait, so a second time may need too little evidence. `known_issue_a_whole_request_that_runs_early_costs_no_other_its_place` shows that it can, but not that this was the cause.

@@ -683,6 +683,16 @@ fn resends_that_run_a_block_before_their_turn_cost_no_other_its_place() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: early-resend-expires-others")]
+fn known_issue_a_whole_request_that_runs_early_costs_no_other_its_place() {
+    let mut queue = queue();
+    assert!((0..100).all(|number| queue.pay(0, number)));
+    queue.run((0..20).chain(50..80));
+    queue.run((20..25).chain([80]));
+    assert_eq!(queue.offered()[0], 25, "known issue: early-resend-expires-others");
+}
+
+#[test]
 fn a_resend_that_runs_through_another_node_does_not_put_the_backlog_to_rest() {
     let (mut queue, mut numbers) = (queue(), 0..);
     for _ in 0..200 {
