@@ -16,15 +16,28 @@ struct Workload {
     name: &'static str,
     profile: Profile,
     accounts: u64,
-    code: &'static [u8],
+    /// The code that the first block enacts.
+    code: Option<&'static [u8]>,
     /// Transfers a second, at 6 s blocks.
     rate: u64,
 }
 
 const WORKLOADS: [Workload; 3] = [
-    Workload { name: "transfers", profile: Profile::Standin, accounts: 100_000, code: MARROW_V1, rate: 1000 },
-    Workload { name: "small items", profile: Profile::Standin, accounts: 250_000, code: MARROW_V2, rate: 0 },
-    Workload { name: "large items", profile: Profile::Marrow, accounts: 10_000, code: MARROW_V2, rate: 0 },
+    Workload { name: "transfers", profile: Profile::Standin, accounts: 100_000, code: None, rate: 1000 },
+    Workload {
+        name: "small items",
+        profile: Profile::Standin,
+        accounts: 250_000,
+        code: Some(MARROW_V2),
+        rate: 0,
+    },
+    Workload {
+        name: "large items",
+        profile: Profile::Marrow,
+        accounts: 10_000,
+        code: Some(MARROW_V2),
+        rate: 0,
+    },
 ];
 
 /// Beyond this many threads the data does not grow, which bounds the scratch space.
@@ -95,11 +108,14 @@ fn measure(workload: &Workload, options: &CalibrateOptions) -> Result<Speed, Err
     let old = snapshot.state_in(&store, snapshot.genesis())?;
 
     let params = Params::for_devnet(super::DEFAULT_BLOCK_TIME, threads);
-    let state = old.rehearsal(workload.code, Ceiling::default(), params)?.map_err(Error::Refused)?;
+    let state = match workload.code {
+        Some(code) => old.rehearsal(code, Ceiling::default(), params)?.map_err(Error::Refused)?,
+        None => old.unhindered(params)?,
+    };
     let mut calls = Calls::new(&old, None, workload.rate * scale, 1, params.block_time_ms)?;
     let history = History::open(scratch.disk("history")?, Retention::default())?;
     let mut validator = Validator::new(state, store, history)?;
-    crate::compile(workload.code)?;
+    crate::compile(workload.code.unwrap_or(MARROW_V1))?;
 
     let pool = super::thread_pool(options.threads)?;
     let (mut weight, mut wall_ms) = (0, 0.0);
