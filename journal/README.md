@@ -184,6 +184,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [load-blames-cancelled-roster.md](load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |
 | [load-blames-correction.md](load-blames-correction.md) | `load` blamed the nodes for what a correction did |
 | [load-blames-removed-member.md](load-blames-removed-member.md) | `load` blamed the nodes when the operators removed a member |
+| [load-calls-unswept-parked-lost.md](load-calls-unswept-parked-lost.md) | `load` called a transaction lost that waited for an unswept, failing item |
 | [load-excuses-loss-after-repair.md](load-excuses-loss-after-repair.md) | `load` passed lost payments of any account that had ever had a parked item |
 | [load-fails-after-lifted-hold.md](load-fails-after-lifted-hold.md) | `load` blamed a healthy chain after a long hold was lifted |
 | [load-lacks-genesis-currencies.md](load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
@@ -279,6 +280,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [slow-disk-serves-far-behind.md](slow-disk-serves-far-behind.md) | A validator on a slow disk served ever older answers |
 | [smaller-roster-damage-never-heals.md](smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
 | [smaller-roster-strands-validator.md](smaller-roster-strands-validator.md) | A validator that missed a removal waited for a quorum of the old roster |
+| [soak-ends-early.md](soak-ends-early.md) | `chaos --soak` passed a migration far shorter than asked |
 | [staged-damage.md](staged-damage.md) | Touching staged files just before a block overran the budget |
 | [staged-file-lost-wipes-node.md](staged-file-lost-wipes-node.md) | A lost staged file made a validator erase its state and history |
 | [stale-cancel.md](stale-cancel.md) | A late operator's cancellation spoiled the next one |

@@ -62,5 +62,5 @@ pub async fn run(options: &Options, program: &Path, dir: &Path) -> Result<Outcom
         route.follow(&Cluster::new(scene, &rig, &findings)?).await
     });
     let report = report.await?;
-    Ok(findings.conclude(report, options.soak.is_some()))
+    Ok(findings.conclude(report, options.soak))
 }

@@ -201,7 +201,7 @@ impl Findings {
         new.flat_map(|fault| fault.nodes.iter().map(|&node| (node, fault.height - 1, fault.fault))).collect()
     }
 
-    pub fn conclude(self, mut report: Report, is_soak: bool) -> Outcome {
+    pub fn conclude(self, mut report: Report, soak_blocks: Option<u64>) -> Outcome {
         let Found { mut faults, missed, problems, samples, .. } = self.0.into_inner();
         problems.into_iter().for_each(|(check, detail)| report.fail(check, detail));
         faults.iter_mut().for_each(|fault| fault.check_aim(&report));
@@ -209,6 +209,7 @@ impl Findings {
         let late: Vec<String> =
             late.map(|fault| fault.fault).chain(missed).map(|it| it.to_string()).collect();
         let void = (!late.is_empty()).then(|| format!("the migration finished before {}", late.join(", ")));
+        let void = void.or_else(|| shortfall(&report, soak_blocks?));
         report.passed &= void.is_none();
 
         let promises = Promise::all(&report, void.is_some());
@@ -218,9 +219,16 @@ impl Findings {
             catch_up_speed: faults.iter().filter_map(|fault| fault.catch_up_speed).reduce(f64::min),
             leader_delay_seconds: leaders.filter_map(|fault| fault.delay_seconds).reduce(f64::max),
         };
-        let soak = is_soak.then(|| Soak::of(&report, &samples));
+        let soak = soak_blocks.map(|_| Soak::of(&report, &samples));
         Outcome { report, void, promises, faults, recovery, soak }
     }
+}
+
+/// Why a soak was too short to count, if it was. It may lose a quarter, since traffic removes items too.
+fn shortfall(report: &Report, asked: u64) -> Option<String> {
+    let ran = (report.finish_height? + 1).saturating_sub(report.enactment_height?);
+    (ran < asked - asked / 4)
+        .then(|| format!("the migration took {ran} blocks, and the soak asked for {asked}"))
 }
 
 impl Display for Landed {
@@ -273,22 +281,31 @@ impl Display for Outcome {
 mod tests {
     use super::*;
 
-    fn conclude(aim: Aim, height: Height) -> Outcome {
+    fn conclude(aim: Aim, height: Height, soak_blocks: Option<u64>) -> Outcome {
         let findings = Findings::default();
         findings.add(Landed::new(Kind::Kill, aim, vec![1], height - 1, None));
         let report =
             Report { passed: true, enactment_height: Some(10), finish_height: Some(20), ..Report::default() };
-        findings.conclude(report, false)
+        findings.conclude(report, soak_blocks)
+    }
+
+    #[test]
+    fn a_soak_that_ends_far_too_early_is_void() {
+        for (asked, counts) in [(1, true), (11, true), (14, true), (15, false), (5000, false)] {
+            let outcome = conclude(Aim::LastStep, 20, Some(asked));
+            assert_eq!((outcome.report.passed, outcome.void.is_none()), (counts, counts), "{asked}");
+            assert_eq!(outcome.promises.iter().all(|promise| promise.verdict == Verdict::Held), counts);
+        }
     }
 
     #[test]
     fn a_fault_after_the_finish_voids_the_run_and_an_early_one_only_misses() {
         for (height, on_target) in [(19, false), (20, true)] {
-            let outcome = conclude(Aim::LastStep, height);
+            let outcome = conclude(Aim::LastStep, height, None);
             assert!(outcome.report.passed && outcome.void.is_none());
             assert_eq!(outcome.faults[0].on_target, on_target);
         }
-        let late = conclude(Aim::LastStep, 21);
+        let late = conclude(Aim::LastStep, 21, None);
         assert!(!late.report.passed && late.void.is_some());
         assert!(late.promises.iter().all(|promise| promise.verdict == Verdict::Unproven));
     }

@@ -11,7 +11,7 @@ use super::{
     sweep::Map,
 };
 use crate::demo::Stage;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use rand::{
     SeedableRng,
@@ -61,7 +61,11 @@ impl Route {
             ([], Some(_)) => &SOAK_KINDS,
             (kinds, _) => kinds,
         };
-        let top_pace = options.soak.map(|blocks| (map.items / blocks).max(1)).or(options.job.items_per_block);
+        let top_pace = options
+            .soak
+            .map(|blocks| soak_pace(map.items, blocks))
+            .transpose()?
+            .or(options.job.items_per_block);
         let allowance = FAULT_BLOCKS + FAULT_TIME.as_millis() as u64 / params.block_time_ms;
         let has_room =
             map.giant.end - map.giant.start >= BRAKING_BLOCKS && map.items - map.giant.start >= allowance;
@@ -209,6 +213,15 @@ impl Route {
     }
 }
 
+/// The pace that spreads `items` over at least `blocks`. No block sweeps less than one.
+fn soak_pace(items: u64, blocks: u64) -> Result<u64> {
+    ensure!(
+        items >= blocks,
+        "a soak of {blocks} blocks needs as many items, and the ledger has {items}; raise --accounts, or lower --soak"
+    );
+    Ok(items / blocks)
+}
+
 /// Waits until the operators have authorized the upgrade.
 async fn authorized_height(cluster: &Cluster<'_>) -> Result<Height> {
     loop {
@@ -216,5 +229,16 @@ async fn authorized_height(cluster: &Cluster<'_>) -> Result<Height> {
             return Ok(upgrade.terms.height);
         }
         sleep(POLL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_soak_needs_an_item_for_each_block() {
+        assert!(soak_pace(4999, 5000).is_err());
+        assert_eq!([5000, 14_999].map(|items| soak_pace(items, 5000).unwrap()), [1, 2]);
     }
 }

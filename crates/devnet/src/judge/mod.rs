@@ -11,7 +11,7 @@ mod parked;
 mod reads;
 mod rows;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod writes;
 
 use crate::{

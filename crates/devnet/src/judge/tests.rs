@@ -47,6 +47,11 @@ struct Block {
     results: Vec<(Transaction, bool)>,
 }
 
+/// The first line of the honest record.
+pub fn start() -> Start {
+    Run::honest().record().0
+}
+
 fn key() -> SecretKey {
     SecretKey::from_seed([7; 32])
 }

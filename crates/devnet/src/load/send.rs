@@ -135,7 +135,8 @@ pub async fn settle(session: &Session, give_up: impl Fn() -> bool) {
     while !waiting.is_empty() && !give_up() {
         tokio::time::sleep(Duration::from_millis(50)).await;
         let parked = if session.height() >= grace { session.parked.lock().clone() } else { BTreeSet::new() };
-        let is_excused = |open: &Open| !parked.is_empty() && needs(open).iter().any(|it| parked.contains(it));
+        let is_excused =
+            |open: &Open| !parked.is_empty() && needs(&open.signed).iter().any(|it| parked.contains(it));
         let open = session.open.lock();
         waiting.retain(|id| open.get(id).is_some_and(|open| !is_excused(open)));
     }
