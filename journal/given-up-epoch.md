@@ -23,4 +23,5 @@ That left two cases. Consensus still heard the old home, whose certificates are 
 - **Twins,** found by another model on real processes. An old home's handover was still learnt, which halted every validator. Terms now come only from peers whose last block is as young as the node's (`no_term_is_learnt_from_the_first_of_two_equal_recoveries_of_0_5_0`).
   And a survivor refused the state of a follower that was ten blocks ahead. The headers that go with a state now count as a link.
 - **What cannot be had.** A node with no block from after the loss has nothing to compare, and both histories verify from the genesis document. It follows the one that it hears first.
+- **Open.** Such an old home may never halt, so it goes on giving its blocks to those nodes. `known_issue_an_old_home_halts_after_a_loss_that_0_5_0_signed` shows it.
 - **Wrong guess.** That a running term would have to change its messages on all validators at once. Each can ask a peer by itself, with requests that 0.5.0 answers.

@@ -60,3 +60,6 @@ The pool's figures were chosen on its models, and are not robust: of the nearby 
 **Wrong guesses.** Letting age decide from the first block gained little, and helped floods. Giving the outage's payments one long queue, and all others none, gained little too.
 
 **On real nodes.** With the pool's new figures the script held in the one run whose blocks held the traffic, 2,149 calls. In eight others, on a busier machine, they held 1,205 to 1,752, and 13,009 to 38,720 payments were never accepted.
+
+**It is still open.** With all of these fixes, on a calmer machine, the script failed in two runs of two. Blocks held the traffic, and nothing expired, but 60 and 329 of about 188,000 payments were never accepted.
+`known_issue_every_payment_of_an_outage_gets_in_while_blocks_have_room_for_it` shows that in the pool's model.

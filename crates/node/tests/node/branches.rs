@@ -79,12 +79,10 @@ async fn outlive(cluster: &mut Cluster, (index, old): (usize, &Backup), others: 
     assert!(others.iter().all(is_well), "an old home stopped the chain");
     cluster.settle(others).await;
     assert_eq!((cluster.height(index), cluster.held(index)), (None, held.header.height));
+}
 
-    // Without a branch, nothing shows it for sure that it was given up.
-    if cluster.node(0).epochs().unwrap().branchless_loss().is_some() {
-        return;
-    }
-    // It halts, and then leads no new node astray.
+/// The old home halts, and then leads no new node astray.
+async fn see_it_halt(cluster: &mut Cluster, index: usize) {
     let halt = || recorded_halt(&cluster.sites[index].folders.home);
     cluster.until("the old home halted", || halt().is_some()).await;
     assert!(halt().unwrap().to_string().contains("A recovery gave up"));
@@ -96,7 +94,7 @@ async fn outlive(cluster: &mut Cluster, (index, old): (usize, &Backup), others: 
     assert_eq!(cluster.balance(follower, "a1").await, cluster.balance(0, "a1").await);
 }
 
-fn pass_a_given_up_change_again(amend: impl Fn(&mut Recovery)) {
+fn pass_a_given_up_change_again(amend: impl Fn(&mut Recovery), must_halt: bool) {
     each_way(async |cluster, backups, length| {
         let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
         cluster.mark(&new).await;
@@ -112,12 +110,15 @@ fn pass_a_given_up_change_again(amend: impl Fn(&mut Recovery)) {
         cluster.start(4).await;
         cluster.change(all, &new, &[]).await;
         outlive(cluster, (4, &old), FOUNDERS).await;
+        if must_halt {
+            see_it_halt(cluster, 4).await;
+        }
     });
 }
 
 #[test]
 fn an_epoch_that_was_given_up_does_not_replace_the_one_with_its_number() {
-    pass_a_given_up_change_again(|_| ());
+    pass_a_given_up_change_again(|_| (), true);
 }
 
 /// Makes a recovery as 0.5.0 drafts it.
@@ -127,7 +128,7 @@ fn of_0_5_0(recovery: &mut Recovery) {
 
 #[test]
 fn an_epoch_that_0_5_0_gave_up_is_not_heard() {
-    pass_a_given_up_change_again(of_0_5_0);
+    pass_a_given_up_change_again(of_0_5_0, false);
 }
 
 /// 0.5.0 recovers the same backups twice. It gives the homes of the first time, which is the longer.
@@ -145,6 +146,17 @@ async fn recover_twice_alike(cluster: &mut Cluster, backups: &[Backup], length: 
         }
     }
     old
+}
+
+/// Until it halts it gives its blocks to new nodes, which have none of their own to compare.
+#[test]
+#[should_panic(expected = "known issue: given-up-epoch")]
+fn known_issue_an_old_home_halts_after_a_loss_that_0_5_0_signed() {
+    each_way(async |cluster, backups, length| {
+        let old = recover_twice_alike(cluster, backups, length).await;
+        outlive(cluster, (3, &old[3]), &[0, 1, 2]).await;
+        assert!(recorded_halt(&cluster.sites[3].folders.home).is_some(), "known issue: given-up-epoch");
+    });
 }
 
 #[test]
@@ -241,6 +253,7 @@ fn the_same_backups_recovered_twice_give_two_branches() {
             cluster.start(3).await;
             go_back(cluster, FOUNDERS, backups).await;
             outlive(cluster, (3, &old), &[0, 1, 2]).await;
+            see_it_halt(cluster, 3).await;
         });
     }
 }

@@ -203,16 +203,27 @@ fn all_get_in_after(outage_blocks: usize, percents: fn(Height) -> (usize, usize)
     }
 }
 
-/// The first blocks after a restart hold as little as on real nodes, and the later ones just the traffic. New payments
-/// come all the time, and each client resends after two blocks, so those of the outage come in lumps.
 #[test]
 fn new_payments_do_not_take_the_room_between_the_resends_of_the_oldest() {
+    resend_in_lumps_after(34);
+}
+
+/// The 40 blocks before clients give up hold 35.95 blocks of traffic.
+#[test]
+#[should_panic(expected = "was given up")]
+fn known_issue_every_payment_of_an_outage_gets_in_while_blocks_have_room_for_it() {
+    resend_in_lumps_after(35);
+}
+
+/// The first blocks after a restart hold as little as on real nodes, and the later ones just the traffic. New payments
+/// come all the time, and each client resends after two blocks, so those of the outage come in lumps.
+fn resend_in_lumps_after(outage_blocks: u64) {
     const TICKS: u64 = 4;
-    const STRANDED: u64 = 34 * TRAFFIC as u64;
+    let stranded = outage_blocks * TRAFFIC as u64;
     for (kinds_of_member, lump_ticks) in [1, 8].into_iter().flat_map(|it| [(it, 1), (it, 3), (it, 6)]) {
         let member = |number| (draw(number) >> 8) as u8 >> (draw(number) % kinds_of_member);
-        let (mut queue, mut numbers, mut forwarded) = (queue_among(4), STRANDED.., 0);
-        let mut unsent = Vec::from_iter((0..STRANDED).map(|it| (it, 50, it * lump_ticks / STRANDED)));
+        let (mut queue, mut numbers, mut forwarded) = (queue_among(4), stranded.., 0);
+        let mut unsent = Vec::from_iter((0..stranded).map(|it| (it, 50, it * lump_ticks / stranded)));
         queue.note_outage();
         for height in 0..100 {
             let percent = [10, 25, 30, 45, 55, 65, 85, 80].get(height as usize).copied().unwrap_or(100);
