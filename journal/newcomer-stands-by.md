@@ -8,11 +8,14 @@ and gave itself birthmarks and a whole vote record. The new roster then began it
 **Cause.** "The height rose while the node was level" stood for "the chain is live, so my term has not begun".
 
 **Fix.** A newcomer sends a nonce to the present validators, and stands by once a quorum has answered it. One answers only if its muster is complete, and its certificates cannot reach the term's last block.
-0.5.0 ignores the question. The newcomer then enters its term by an ordinary roll call, and reports ready only if that can succeed: its home is an original, or f + 1 of the next roster stay and are ready.
+0.5.0 ignores the question. The newcomer then enters its term by an ordinary roll call, and reports ready only if that can succeed: its home is an original, or 2f + 1 of the next roster stay and are ready.
+
+**That was f + 1 at first,** which left no spare. A second such model replaced two 0.5.0 validators of four, and one crash then stopped the chain until that validator returned.
+The test that demanded this change now demands that it lapses, and that one newcomer joins. [A twin](joined-again-from-safe.md) of the first bug is open.
 
 **Tests.** `old_blocks_from_a_late_peer_make_no_original_of_a_remade_newcomer`, with one newcomer and with two, and the three after it in `node/tests/node/originals.rs`.
 
-**Cost.** Two new messages on the roll call's channel. Without a quorum on 0.6.0, a change lapses if the newcomers' homes are no originals and at most f validators stay. And a newcomer then has no record until its term begins,
+**Cost.** Two new messages on the roll call's channel. Without a quorum on 0.6.0, a change lapses if the newcomers' homes are no originals and at most 2f validators stay. And a newcomer then has no record until its term begins,
 so a change at which a validator is off waits 2 s for it, or the muster's full time if at most f stay.
 
 **Ways not taken.**

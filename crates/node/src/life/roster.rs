@@ -205,11 +205,11 @@ impl Node {
         if inquiry.is_none() || network.is_original() {
             return true;
         }
-        // Without answers it holds a roll call in the new term, which takes f + 1 originals.
+        // Without answers it holds a roll call in the new term, which takes f + 1 originals, and f may fail by then.
         let is_ready =
             |key: &PublicKey| state.system().pending_roster().is_some_and(|it| it.reports.is_ready(key));
         let staying = next.validators.iter().filter(|it| committee.has(&it.identity));
-        let needed = faults(next.validators.len()) + 1;
+        let needed = 2 * faults(next.validators.len()) + 1;
         if staying.clone().count() < needed && warn_at.take_if(|height| *height <= state.height()).is_some() {
             tracing::warn!(
                 "not ready for the change of validators: this home is no original, too few validators stay to make up \

@@ -20,36 +20,56 @@ fn is_original(cluster: &Cluster, index: usize) -> bool {
     cluster.sites[index].marks.as_ref().unwrap().provenance() == Provenance::Original
 }
 
+/// The homes of a new epoch are lost. Two are put back to before it, the newcomers are made again, and the old disks
+/// come back one by one. It gives the newcomers, and whether the chain stayed at the old epoch's end.
+async fn lose_an_epoch(cluster: &mut Cluster, count: usize, remade: Provenance) -> (Vec<usize>, bool) {
+    cluster.mark(FOUNDERS).await;
+    let new = copied_newcomers(cluster, count, true).await;
+    let last = cluster.schedule_in(40, 0, &new, &[3, 0][..count]).await;
+    cluster.reach(cluster.held(0) + 2, FOUNDERS).await;
+    let backups = [1, 2].map(|index| (index, cluster.back_up(index)));
+    cluster.reach(cluster.held(0) + 4, FOUNDERS).await;
+    cluster.crash(0).await;
+    cluster.start_all(&new).await;
+    cluster.until("ended", || cluster.held(3) >= last).await;
+    cluster.crash(3).await;
+    let lost = [&[1, 2], &new[..]].concat();
+    cluster.reach(last + 4, &lost).await;
+    cluster.crash_all(&lost).await;
+
+    backups.iter().for_each(|(index, backup)| cluster.put_back(*index, backup, Provenance::Copy));
+    for &index in &new {
+        cluster.remake(index, FOUNDERS);
+        cluster.sites[index].marks = Some(Marks::new(remade, 0));
+    }
+    for late in [&lost[..], &[0], &[3]] {
+        cluster.start_all(late).await;
+        cluster.pass(4 * BLOCK_TIME).await;
+    }
+    cluster.pass(30 * BLOCK_TIME).await;
+    (new, lost.iter().all(|&index| cluster.held(index) == last))
+}
+
 #[test]
 fn old_blocks_from_a_late_peer_make_no_original_of_a_remade_newcomer() {
     for count in [1, 2] {
         simulate(count as u64, async |cluster| {
-            cluster.mark(FOUNDERS).await;
-            let new = copied_newcomers(cluster, count, true).await;
-            let last = cluster.schedule_in(40, 0, &new, &[3, 0][..count]).await;
-            cluster.reach(cluster.held(0) + 2, FOUNDERS).await;
-            let backups = [1, 2].map(|index| (index, cluster.back_up(index)));
-            cluster.reach(cluster.held(0) + 4, FOUNDERS).await;
-            cluster.crash(0).await;
-            cluster.start_all(&new).await;
-            cluster.until("ended", || cluster.held(3) >= last).await;
-            cluster.crash(3).await;
-            let lost = [&[1, 2], &new[..]].concat();
-            cluster.reach(last + 4, &lost).await;
-            cluster.crash_all(&lost).await;
-
-            backups.iter().for_each(|(index, backup)| cluster.put_back(*index, backup, Provenance::Copy));
-            new.iter().for_each(|&index| cluster.remake(index, FOUNDERS));
-            for late in [&lost[..], &[0], &[3]] {
-                cluster.start_all(late).await;
-                cluster.pass(4 * BLOCK_TIME).await;
-            }
-            cluster.pass(30 * BLOCK_TIME).await;
+            let (new, has_stopped) = lose_an_epoch(cluster, count, Provenance::Replacement).await;
             assert!(new.iter().all(|&index| !is_original(cluster, index)));
-            assert!(lost.iter().all(|&index| cluster.held(index) == last), "the epoch began again");
+            assert!(has_stopped, "the epoch began again");
             assert!(cluster.draft(&[FOUNDERS, &new].concat()).await.loss().is_some());
         });
     }
+}
+
+/// A folder of keys makes an original if only a copy of it has joined before.
+#[test]
+#[should_panic(expected = "known issue: joined-again-from-safe")]
+fn known_issue_a_newcomer_that_joins_again_from_untouched_keys_does_not_begin_its_epoch_again() {
+    simulate(1, async |cluster| {
+        let (_, has_stopped) = lose_an_epoch(cluster, 1, Provenance::Original).await;
+        assert!(has_stopped, "known issue: joined-again-from-safe");
+    });
 }
 
 #[test]
@@ -63,7 +83,7 @@ fn newcomers_from_copied_keys_replace_every_validator() {
 
 #[test]
 fn newcomers_that_nobody_answers_join_if_they_are_originals_or_enough_validators_stay() {
-    for (count, provenance) in [(2, Provenance::Unmarked), (4, Provenance::Original)] {
+    for (count, provenance) in [(1, Provenance::Unmarked), (4, Provenance::Original)] {
         simulate(4, async |cluster| {
             let new = copied_newcomers(cluster, count, false).await;
             new.iter().for_each(|&index| cluster.sites[index].marks = Some(Marks::new(provenance, 0)));
@@ -77,13 +97,15 @@ fn newcomers_that_nobody_answers_join_if_they_are_originals_or_enough_validators
 
 #[test]
 fn a_change_lapses_if_the_next_roster_would_have_too_few_originals() {
-    simulate(5, async |cluster| {
-        let new = copied_newcomers(cluster, 3, false).await;
-        cluster.start_all(&new).await;
-        let last = cluster.schedule(0, &new, &[1, 2, 3]).await;
-        cluster.reach(last + 3, FOUNDERS).await;
-        assert_eq!(cluster.node(0).serving().unwrap().epoch().number, 0);
-    });
+    for count in [2, 3] {
+        simulate(5, async |cluster| {
+            let new = copied_newcomers(cluster, count, false).await;
+            cluster.start_all(&new).await;
+            let last = cluster.schedule(0, &new, &FOUNDERS[4 - count..]).await;
+            cluster.reach(last + 3, FOUNDERS).await;
+            assert_eq!(cluster.node(0).serving().unwrap().epoch().number, 0);
+        });
+    }
 }
 
 /// Stops all, and puts these back from older backups with marks that 0.5.0 made at this time, or else after the
