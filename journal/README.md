@@ -146,7 +146,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [import-padded-split-number.md](import-padded-split-number.md) | `genesis import` still read `1,000` as 1 after a space |
 | [interrupted-at-once.md](interrupted-at-once.md) | A command that was interrupted at once left its output folder |
 | [join-twice-never-starts.md](join-twice-never-starts.md) | Joining twice kept a new chain from starting |
-| [joined-again-from-safe.md](joined-again-from-safe.md) | A newcomer that joins again from its untouched keys can fork the chain (open) |
+| [joined-again-from-safe.md](joined-again-from-safe.md) | A newcomer that joined again from its untouched keys forked the chain |
 | [judge-passes-failed-run.md](judge-passes-failed-run.md) | `load --judge` passed the record of a run that had failed |
 | [judges-excuse-overruns.md](judges-excuse-overruns.md) | `load` and `chaos` passed runs that broke the budget or shut payments out |
 | [kept-block-not-spread.md](kept-block-not-spread.md) | A recovery spread without its kept block |

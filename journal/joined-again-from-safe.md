@@ -1,15 +1,15 @@
-# A newcomer that joins again from its untouched keys can fork the chain (open)
+# A newcomer that joined again from its untouched keys forked the chain
 
 **Found by** a model that wrote none of the code, on real processes, in two runs of two. Its control held.
 
-**How it shows.** A newcomer joins from a copy of its folder of keys. After the change of roster, three of four machines are lost. Two are put back from before the change, and the newcomer joins again from the folder itself.
-With one lagging original and the leaver, the new roster begins its epoch again with no command, and a final payment is gone.
+**How it showed.** A newcomer joined from a copy of its folder of keys. After the change of roster, three of four machines were lost. Two were put back from before the change, and the newcomer joined again from the folder itself.
+With one lagging original and the leaver, the new roster began its epoch again with no command, and a final payment was gone.
 
-**Cause.** `node join` makes an original from a true folder that names no earlier join, and the first join marked only the copy. An original with no record is doubtful only if it knows of a vote in that term, and nobody does.
+**Cause.** `node join` made an original from a true folder that named no earlier join, and the first join had marked only the copy. An original with no record is doubtful only if it knows of a vote in that term, and nobody did.
 
-**No fix has been tried yet.** One is to make an original with no record doubtful in any term after the first, or to let `node join` give no birthmarks, so that a newcomer earns them [by its inquiry](newcomer-stands-by.md).
-Either must keep a recovery's remade homes, and newcomers beside 0.5.0, able to start.
+**Fix.** `node join` gives no birthmarks. A newcomer earns them [by its inquiry](newcomer-stands-by.md), or by voting. Only the ceremony still gives them, since a founding has nobody to ask.
 
-**What avoids it.** Make a lost home again from a copy of the keys' backup, and not from the folder that `ceremony card` wrote.
+**Tests.** `a_validator_that_was_off_at_its_removal_may_stop_on_the_word_of_a_node_that_went_on` checks that a joined home has no birthmarks until it has earned them.
+`old_blocks_from_a_late_peer_make_no_original_of_a_remade_newcomer` plays the disaster with such a home. Given birthmarks, it forked.
 
-**Test.** `known_issue_a_newcomer_that_joins_again_from_untouched_keys_does_not_begin_its_epoch_again`, in `crates/node/tests/node/originals.rs`.
+**Cost.** Before a quorum runs 0.6.0, a change that keeps at most 2f validators lapses, unless the newcomers are vouched for.

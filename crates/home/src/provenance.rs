@@ -140,15 +140,20 @@ impl Home {
         touch(&self.served()).map_err(at(&self.dir))
     }
 
-    /// Tells a new home what the folder that its keys came from knows of their earlier homes. A copy of that
-    /// folder knows nothing, and neither does one that cannot be written to. It gives the home's provenance.
-    pub fn inherit_from(&self, keys: &Path) -> Result<Provenance, HomeError> {
+    /// Tells a new home and the folder that its keys came from of each other. It says whether the folder has noted this
+    /// as its first join. A copy of the folder may have joined all the same.
+    pub fn note_join(&self, keys: &Path) -> Result<bool, HomeError> {
         let joined = keys.join(format!("joined-{:.16}", self.genesis.chain_id()));
         if joined.exists() || self.examine()?.is_behind {
-            self.mark_served()?;
-        } else if touch(&joined).is_ok()
-            && Folder::of(keys).read().map_err(at(keys))?.0 == Provenance::Original
-        {
+            return self.mark_served().map(|()| false);
+        }
+        Ok(touch(&joined).is_ok())
+    }
+
+    /// Makes a founder's new home an original if its keys' folder is one, and has not joined before. A folder that
+    /// cannot be written to knows nothing. It gives the home's provenance.
+    pub fn inherit_from(&self, keys: &Path) -> Result<Provenance, HomeError> {
+        if self.note_join(keys)? && Folder::of(keys).read().map_err(at(keys))?.0 == Provenance::Original {
             self.mark_original(0)?;
         }
         Ok(self.examine()?.provenance)

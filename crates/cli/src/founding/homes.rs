@@ -155,7 +155,8 @@ async fn join(Join { home, keys, peers, chain_id, nodes, api }: Join) -> anyhow:
     let genesis = served_genesis(&nodes.for_reading(None)?, Some(chain_id)).await?;
     let config = Config { api, listen, peers: listed, ..Config::default() };
     let home = Home::create(&home, &config, &genesis, Some(&read_keys(&keys)?))?;
-    home.inherit_from(&keys)?;
+    // It may be the second home of these keys, so it has to earn its birthmarks from the running chain.
+    home.note_join(&keys)?;
     Ok(home)
 }
 

@@ -20,56 +20,36 @@ fn is_original(cluster: &Cluster, index: usize) -> bool {
     cluster.sites[index].marks.as_ref().unwrap().provenance() == Provenance::Original
 }
 
-/// The homes of a new epoch are lost. Two are put back to before it, the newcomers are made again, and the old disks
-/// come back one by one. It gives the newcomers, and whether the chain stayed at the old epoch's end.
-async fn lose_an_epoch(cluster: &mut Cluster, count: usize, remade: Provenance) -> (Vec<usize>, bool) {
-    cluster.mark(FOUNDERS).await;
-    let new = copied_newcomers(cluster, count, true).await;
-    let last = cluster.schedule_in(40, 0, &new, &[3, 0][..count]).await;
-    cluster.reach(cluster.held(0) + 2, FOUNDERS).await;
-    let backups = [1, 2].map(|index| (index, cluster.back_up(index)));
-    cluster.reach(cluster.held(0) + 4, FOUNDERS).await;
-    cluster.crash(0).await;
-    cluster.start_all(&new).await;
-    cluster.until("ended", || cluster.held(3) >= last).await;
-    cluster.crash(3).await;
-    let lost = [&[1, 2], &new[..]].concat();
-    cluster.reach(last + 4, &lost).await;
-    cluster.crash_all(&lost).await;
-
-    backups.iter().for_each(|(index, backup)| cluster.put_back(*index, backup, Provenance::Copy));
-    for &index in &new {
-        cluster.remake(index, FOUNDERS);
-        cluster.sites[index].marks = Some(Marks::new(remade, 0));
-    }
-    for late in [&lost[..], &[0], &[3]] {
-        cluster.start_all(late).await;
-        cluster.pass(4 * BLOCK_TIME).await;
-    }
-    cluster.pass(30 * BLOCK_TIME).await;
-    (new, lost.iter().all(|&index| cluster.held(index) == last))
-}
-
 #[test]
 fn old_blocks_from_a_late_peer_make_no_original_of_a_remade_newcomer() {
     for count in [1, 2] {
         simulate(count as u64, async |cluster| {
-            let (new, has_stopped) = lose_an_epoch(cluster, count, Provenance::Replacement).await;
+            cluster.mark(FOUNDERS).await;
+            let new = copied_newcomers(cluster, count, true).await;
+            let last = cluster.schedule_in(40, 0, &new, &[3, 0][..count]).await;
+            cluster.reach(cluster.held(0) + 2, FOUNDERS).await;
+            let backups = [1, 2].map(|index| (index, cluster.back_up(index)));
+            cluster.reach(cluster.held(0) + 4, FOUNDERS).await;
+            cluster.crash(0).await;
+            cluster.start_all(&new).await;
+            cluster.until("ended", || cluster.held(3) >= last).await;
+            cluster.crash(3).await;
+            let lost = [&[1, 2], &new[..]].concat();
+            cluster.reach(last + 4, &lost).await;
+            cluster.crash_all(&lost).await;
+
+            backups.iter().for_each(|(index, backup)| cluster.put_back(*index, backup, Provenance::Copy));
+            new.iter().for_each(|&index| cluster.remake(index, FOUNDERS));
+            for late in [&lost[..], &[0], &[3]] {
+                cluster.start_all(late).await;
+                cluster.pass(4 * BLOCK_TIME).await;
+            }
+            cluster.pass(30 * BLOCK_TIME).await;
             assert!(new.iter().all(|&index| !is_original(cluster, index)));
-            assert!(has_stopped, "the epoch began again");
+            assert!(lost.iter().all(|&index| cluster.held(index) == last), "the epoch began again");
             assert!(cluster.draft(&[FOUNDERS, &new].concat()).await.loss().is_some());
         });
     }
-}
-
-/// A folder of keys makes an original if only a copy of it has joined before.
-#[test]
-#[should_panic(expected = "known issue: joined-again-from-safe")]
-fn known_issue_a_newcomer_that_joins_again_from_untouched_keys_does_not_begin_its_epoch_again() {
-    simulate(1, async |cluster| {
-        let (_, has_stopped) = lose_an_epoch(cluster, 1, Provenance::Original).await;
-        assert!(has_stopped, "known issue: joined-again-from-safe");
-    });
 }
 
 #[test]
