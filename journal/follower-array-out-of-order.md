@@ -18,3 +18,6 @@ New payments went to whichever node had the relay's turn. A readiness check that
 **Cost.** A round trip for each 512 KiB of an array. An upstream node that accepts payments and cannot get them run delays each until the relay has sent it to another, which does so every two blocks.
 
 **Left as it is.** Payments that are sent one by one can still pass each other when a failure or a refusal turns the follower to another node. The API promises them no order.
+
+**Open.** With that fix another such model still saw 3 of 28 arrays run out of order through a follower of four validators, and none of 16 sent straight to one. It was not traced, and has no test.
+The tail seems to come from a second validator, to which the relay gives a copy every two blocks.

@@ -10,6 +10,6 @@ With one lagging original and the leaver, the new roster began its epoch again w
 **Fix.** `node join` gives no birthmarks. A newcomer earns them [by its inquiry](newcomer-stands-by.md), or by voting. Only the ceremony still gives them, since a founding has nobody to ask.
 
 **Tests.** `a_validator_that_was_off_at_its_removal_may_stop_on_the_word_of_a_node_that_went_on` checks that a joined home has no birthmarks until it has earned them.
-`old_blocks_from_a_late_peer_make_no_original_of_a_remade_newcomer` plays the disaster with such a home. Given birthmarks, it forked.
+`old_blocks_from_a_late_peer_make_no_original_of_a_remade_newcomer` plays the disaster with such a home. Given birthmarks, it forked. The finder's script and its control hold.
 
 **Cost.** Before a quorum runs 0.6.0, a change that keeps at most 2f validators lapses, unless the newcomers are vouched for.

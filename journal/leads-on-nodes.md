@@ -20,3 +20,5 @@ These were seen on real processes, and did no harm there. None was traced.
 | With `history_gib = 0` and a slow disk, an emptied validator synced nine times | It caught up after 135 s |
 | Twenty late followers of pruned nodes did not serve within 45 s, twice | Blocks came every 200 ms, on a very busy machine |
 | Restored founders that know no present peer log that the chain has stopped, while it runs | Listing a newcomer under `[peers]` cures it |
+| In a roll from 0.5.0 with faults, one of 2,411 timed blocks took 3.5 s | The machine was busy |
+| After an outage of 15 s at full load, one accepted payment expired | One run. At 85% of that load all 102,506 ran |

@@ -11,7 +11,7 @@ and gave itself birthmarks and a whole vote record. The new roster then began it
 0.5.0 ignores the question. The newcomer then enters its term by an ordinary roll call, and reports ready only if that can succeed: its home is an original, or 2f + 1 of the next roster stay and are ready.
 
 **That was f + 1 at first,** which left no spare. A second such model replaced two 0.5.0 validators of four, and one crash then stopped the chain until that validator returned.
-The test that demanded this change now demands that it lapses, and that one newcomer joins. [A twin](joined-again-from-safe.md) of the first bug was fixed later.
+The test that demanded this change now demands that it lapses, and that one newcomer joins. In the finder's script the change lapses, and the chain goes on. [A twin](joined-again-from-safe.md) of the first bug was fixed later.
 
 **Tests.** `old_blocks_from_a_late_peer_make_no_original_of_a_remade_newcomer`, with one newcomer and with two, and the three after it in `node/tests/node/originals.rs`.
 
