@@ -15,3 +15,16 @@
 
 A call costs 6% more, and a block of payments 10% more, by the medians. Protocol 3's check of `marrow-v1`'s totals is the likely cause, but no fix was timed by itself.
 The migration's time moves in steps of a 6 s block, so a smaller cost would not show. The fold was not timed this way.
+
+## After the later fixes
+
+`upgrade` ran again in the same way, with `f3ffbd9`. Every check held in every run.
+
+| Measure | 0.5.0 | With the fixes |
+|---|---|---|
+| H to F | 30, 24, 24 s | 30, 24, 30 s |
+| The slowest block | 745, 852, 796 ms | 714, 714, 799 ms |
+| Finality p99 in the migration | 7.33, 7.33, 7.21 s | 7.06, 7.13, 7.21 s |
+| The whole command's processor time | 425, 377, 376 s | 687, 714, 729 s |
+
+The median migration is one block longer, but both programs gave both times, so three runs do not settle that. The last row includes `verify`, which [now compares every record](verify-shares-the-conversion.md) and is the likely cause. `traffic` was not run again.
