@@ -47,4 +47,6 @@ Two of that seed's steps can take such a machine 87% of its budget at their usua
 Seed 1000037 fails in the same way, in a plain migration with a repair: its liar never catches up, and so never reports. It was the only failure in 1000000..1000600.
 Such a seed passes or fails with any change to a node, so `known_issue_a_silent_liar_leaves_a_migration_of_very_dear_steps_two_a_block` shows the cause in the pace's model.
 
-**Not traced.** On one build in the work on [outages](outage-in-fold.md), seed 206263 failed `budget`: a lagging validator took 345 ms of 333 for two unstaged steps. Unrelated changes then shifted the run, and the seed passes. Nothing was fixed for it, and no seed shows it now.
+**Not traced.** On one build in the work on [outages](outage-in-fold.md), seed 206263 failed `budget`: a lagging validator took 345 ms of 333 for two unstaged steps. Unrelated changes then shifted the run, and the seed passes. Nothing was fixed for it.
+
+Of 1,250 new seeds from 1100000 on, at `5b212a3`, three failed. In 1100806 a validator took 734 ms of 666, and in 1100866 391 ms of 333. `known_issue_two_more_seeds_keep_the_budget` runs those. Seed 1100788 fails `progress` beside a liar. None was traced.
