@@ -63,3 +63,4 @@ The pool's figures were chosen on its models, and are not robust: of the nearby 
 
 **It is still open.** With all of these fixes, on a calmer machine, the script failed in two runs of two. Blocks held the traffic, and nothing expired, but 60 and 329 of about 188,000 payments were never accepted.
 `known_issue_every_payment_of_an_outage_gets_in_while_blocks_have_room_for_it` shows that in the pool's model.
+On an otherwise idle machine it failed twice more, with 38 and 5,442 never accepted and none expired. Its control held.
