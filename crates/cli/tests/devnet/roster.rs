@@ -213,6 +213,15 @@ fn a_recovery_names_a_paused_node_and_keys_that_are_gone_and_changes_nothing() {
 }
 
 #[test]
+fn a_recovery_with_every_home_lost_is_refused_before_anything_is_started() {
+    let network = Network::up(50);
+    network.run("devnet down --dir net");
+    (0..4).for_each(|node| fs::remove_dir_all(network.home(node)).unwrap());
+    let refusal = network.start("devnet recover --dir net --accept-loss").wait().stderr;
+    assert!(refusal.contains("every home is lost") && !network.home(0).exists(), "{refusal}");
+}
+
+#[test]
 fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes() {
     let network = Network::up(50);
     let (chain, nodes) = (network.manifest["chain_id"].as_str().unwrap(), network.apis());

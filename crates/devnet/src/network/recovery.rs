@@ -51,6 +51,11 @@ impl Devnet {
                 self.key_backups().display()
             );
         }
+        ensure!(
+            !kept.is_empty(),
+            "every home is lost, so no node has a block to go on from. Put back a copy of a home, or found a new \
+             chain on a snapshot as docs/disaster-recovery.md describes"
+        );
         try_join_all(kept.into_iter().map(check_awake)).await?;
         for node in lost {
             eprintln!("Making {} again from the backup of its keys", node.home.display());
