@@ -13,7 +13,7 @@ mod validator;
 mod waits;
 
 pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
-pub(crate) use compare::{Comparison, Differences, gives_counts};
+pub(crate) use compare::{Comparison, Differences, gives_counts, shortened};
 pub(crate) use report::show_changes;
 pub use report::{BlockCost, Change, Outcomes, Reads, Rehearsal, Writes};
 pub use waits::Wait;
@@ -123,7 +123,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let mut comparison = Comparison::of(sides, &enacting, sample.calls, &options.accepted)?;
     outcomes.compared = comparison.calls;
     let Offline { conversion, at_finish, disagreement } =
-        run_offline(old, &logic, &last, &history, &scratch)?;
+        run_offline(&old.unhindered(params)?, &logic, &last, &history, &scratch)?;
     let ends = [&Supplies::of(old)?, &supplies];
     let money = at_finish
         .map(|after| Money::between(Totals { before: conversion.totals.after.clone(), after }, ends));

@@ -48,10 +48,11 @@ impl Pool {
         let Applied { state, receipts, .. } = applied;
         let mut instance = state.runtime()?.instance()?;
         for (transaction, receipt) in block.body.transactions.iter().zip(receipts) {
-            let Outcome::Failed(reason) = &receipt.outcome else { continue };
-            let reason = in_words(reason.clone());
+            let Outcome::Failed(stored) = &receipt.outcome else { continue };
+            let reason = in_words(stored.clone());
             self.writes.failed += 1;
-            if is_trap(&reason) {
+            // Only the host's reasons are coded, such as that a call would create money.
+            if is_trap(&reason) || reason != *stored {
                 let places = instance.prepare(&transaction.call)?.result.unwrap_or_default();
                 let account =
                     places.iter().map(|place| place.account.to_owned()).find(|account| !account.is_empty());

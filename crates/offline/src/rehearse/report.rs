@@ -81,7 +81,7 @@ pub struct Rehearsal {
     pub money: Option<Money>,
     /// For a module that converts to the snapshot's own layout: what the chain would use that conversion for.
     pub overruled: Option<Overruled>,
-    /// The calls on which the new logic trapped or ran out of gas.
+    /// The calls on which the new logic trapped, ran out of gas, or broke a rule of the host.
     pub traps: Findings,
     /// The one-shot conversion: totals, and the heaviest and failing items.
     #[serde(rename = "offline")]
@@ -220,7 +220,7 @@ pub fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String>
         report.different_answers.problem("answers that differ"),
         report.different_rows.problem("exported rows that differ"),
         report.different_outcomes.problem("calls that end differently"),
-        report.traps.problem("calls that trap"),
+        report.traps.problem("calls that trap, or that the host fails"),
         disagreement,
         (over_budget_blocks > 0)
             .then(|| format!("blocks over the budget of {budget_ms} ms: {over_budget_blocks}")),
@@ -323,7 +323,7 @@ impl fmt::Display for Rehearsal {
         self.different_answers.show(f, "answers that differ")?;
         self.different_rows.show(f, "exported rows that differ")?;
         self.different_outcomes.show(f, "calls that end differently")?;
-        self.traps.show(f, "calls that trap")?;
+        self.traps.show(f, "calls that trap, or that the host fails")?;
         show_changes(f, &self.changes)?;
         show_not_covered(f, &self.not_covered)?;
         self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;

@@ -322,6 +322,24 @@ const OVERDRAFT: &str = r#"{"transfer":{"from":"a1","to":"a2","amount":"99999999
 const PAYMENT: &str = r#"{"transfer":{"from":"a1","to":"a2","amount":"1"}}"#;
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_the_host_fails_is_a_problem_even_if_the_comparison_lets_it_pass() {
+    let mut chain = Chain::on_protocol(3);
+    chain.is_quiet = true;
+    chain.waiting.push(PAYMENT.replace(r#""1""#, r#""4242""#));
+    chain.block(Vec::new());
+    let run = |accepted| {
+        let options = RehearseOptions { rate: 0, recorded: Some(chain.node()), accepted, ..options() };
+        tokio::task::block_in_place(|| rehearse(&chain.ledger.path, &faulty("mint"), &options)).unwrap()
+    };
+    let report = run(run(Vec::new()).changes.into_keys().collect());
+    assert!(matches!(&report.problems[..], [only] if only.contains("would create MRW")), "{report}");
+    assert_eq!(
+        (report.traps.count, report.different_outcomes.count, report.offline_root_matches),
+        (1, 0, true)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn recorded_calls_are_compared_however_late_they_come() {
     for quiet in [1, 12] {
         let report = rehearse_recorded(Chain::new(), quiet, PAYMENT, &faulty("swap-owner")).await;
