@@ -6,8 +6,8 @@ use crate::{
     Fault,
     MessageError::{self, Early, Invalid, Stale},
     State, System,
-    calls::{Calls, Traced},
-    ledger::Stored,
+    calls::{Bodies, Calls, RecordName, Traced},
+    ledger::{Halted, Ledger, Stored},
     records,
 };
 use stepwise_state::Tree;
@@ -18,7 +18,7 @@ use stepwise_types::{
     limits::MAX_CALL_BYTES,
     reason::{Reason, in_words},
 };
-use stepwise_vm::{Block, Runtime, Signer};
+use stepwise_vm::{Block, Ledger as _, PlaceRef, Runtime, Signer};
 
 /// The depth of a tree with as many calls as can be counted.
 const MAX_PROOF: usize = u64::BITS as usize;
@@ -172,6 +172,24 @@ impl State {
             Outcome::Succeeded => Ok(calls.trace.into_iter().flatten().next().expect("it has succeeded")),
             Outcome::Failed(reason) => Err(in_words(reason)),
         }))
+    }
+
+    /// These records as a call would read them. Nothing if it would have to wait.
+    pub fn bodies<'a>(
+        &self,
+        names: impl IntoIterator<Item = &'a RecordName>,
+    ) -> Result<Option<Bodies>, Fault> {
+        let conversion = self.conversion()?;
+        let block = Block { height: self.height(), time_ms: self.header().time_ms };
+        let (mut ledger, mut bodies) = (Ledger::new(self.stored(conversion.as_ref()), block), Bodies::new());
+        for name @ (account, entry) in names {
+            let place = PlaceRef { account: &String::from_utf8_lossy(account), entry: entry.as_deref() };
+            let Ok(body) = ledger.get(place).map(|body| body.map(Vec::from)) else {
+                return if let Halted::Fault(fault) = ledger.halted() { Err(fault) } else { Ok(None) };
+            };
+            bodies.insert(name.clone(), body);
+        }
+        Ok(Some(bodies))
     }
 
     /// This state with the accounts that an operators' call would leave, for queries and further trials. Nothing if

@@ -46,7 +46,7 @@ pub mod weight;
 
 pub use admission::{Checked, Rejected};
 pub use ballots::{Ballots, OpenMotion};
-pub use calls::{CALLS_PER_THREAD, RecordName, Traced};
+pub use calls::{Bodies, CALLS_PER_THREAD, RecordName, Traced};
 pub use conversion::{Conversion, Converted, Converter};
 pub use correction::authorized_corrections;
 pub use draft::{Applied, Draft, Proposal, WriteLimit};

@@ -47,6 +47,7 @@ pub use rehearse::{
 };
 pub use verify::{
     Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, VerifyOptions, verify,
+    verify_to_tip,
 };
 
 use report::{Finding, Findings};

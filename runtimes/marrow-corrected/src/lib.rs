@@ -7,6 +7,8 @@
 //! | `v2-correction` | it takes the call `correct` |
 //! | `v2-half` | it takes that call, and cures the owners but not the memos |
 //! | `v2-no-merge` | it takes that call, but fails on an account that has changed since H |
+//! | `v2-idle` | it takes that call, and writes nothing |
+//! | `v2-careless` | it takes that call, leaves the owner of an account that has changed, and zeroes that of the account `quiet` |
 //! | `v3-wrong` | its fold counts a hold with an odd amount twice, and gives every account an empty hold |
 //! | `v3-correction` | it takes the call `correct` |
 //! | `v3-half` | it takes that call, and cures the empty hold but not the counts |
@@ -19,7 +21,14 @@ pub mod call;
 pub mod v2;
 pub mod v3;
 
-#[cfg(any(feature = "v2-wrong", feature = "v2-correction", feature = "v2-half", feature = "v2-no-merge"))]
+#[cfg(any(
+    feature = "v2-wrong",
+    feature = "v2-correction",
+    feature = "v2-half",
+    feature = "v2-no-merge",
+    feature = "v2-idle",
+    feature = "v2-careless"
+))]
 stepwise_sdk::export_runtime!(v2::Rules, converts);
 #[cfg(any(feature = "v3-wrong", feature = "v3-correction", feature = "v3-half"))]
 stepwise_sdk::export_runtime!(v3::Rules, folds);

@@ -10,6 +10,8 @@ use stepwise_sdk::{Text, Upgrade, Versions, require};
 
 const IS_WRONG: bool = cfg!(feature = "v2-wrong");
 const IS_HALF: bool = cfg!(feature = "v2-half");
+const IS_IDLE: bool = cfg!(feature = "v2-idle");
+const IS_CARELESS: bool = cfg!(feature = "v2-careless");
 const MERGES: bool = !cfg!(feature = "v2-no-merge");
 
 /// v2, with whatever the enabled feature changes.
@@ -17,6 +19,8 @@ pub struct Rules;
 
 impl Runtime for Rules {
     const NAME: &str = match (IS_WRONG, IS_HALF, MERGES) {
+        _ if IS_IDLE => "marrow-v2-idle",
+        _ if IS_CARELESS => "marrow-v2-careless",
         (true, ..) => "marrow-v2-wrong",
         (_, true, _) => "marrow-v2-half",
         (.., true) => "marrow-v2-correction",
@@ -37,6 +41,13 @@ impl Runtime for Rules {
     fn execute(ledger: &mut Ledger<LayoutV2>, signer: Signer, call: Self::Call) -> Result<()> {
         match call {
             Call::Usual(call) => MarrowV2::execute(ledger, signer, call),
+            Call::Correct(_) if IS_IDLE => Ok(()),
+            Call::Correct(call) if IS_CARELESS => {
+                call.execute::<Self>(ledger, signer)?;
+                let Some(mut bystander) = ledger.header("quiet")? else { return Ok(()) };
+                bystander.owner.0.fill(0);
+                ledger.set_header("quiet", &bystander)
+            }
             Call::Correct(call) => call.execute::<Self>(ledger, signer),
         }
     }
@@ -80,6 +91,9 @@ impl Correct for Rules {
     /// Payments have changed the balances, and those stand. No call sets an owner.
     fn correct_header(versions: Versions<Account>) -> Result<Account> {
         require(MERGES, "planted bug: the account has changed")?;
+        if IS_CARELESS {
+            return Ok(versions.now);
+        }
         Ok(Account { owner: versions.right.owner, ..versions.now })
     }
 

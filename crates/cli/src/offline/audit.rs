@@ -5,15 +5,9 @@ use crate::{
     files::read_code,
     output::{Exit, Output},
 };
-use futures::future::join_all;
 use serde::Serialize;
 use std::{fmt::Display, path::PathBuf};
-use stepwise_client::Client;
 use stepwise_offline::{RehearseOptions, Uncorrected, VerifyOptions};
-use stepwise_types::{Hash, Height};
-
-/// A node that is up to date may have run this many blocks whose seal it has yet to store.
-const UNSEALED_BLOCKS: Height = 3;
 
 #[derive(clap::Args)]
 pub struct Migrate {
@@ -67,54 +61,9 @@ pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
 }
 
 pub async fn verify(Verify { snapshot, nodes, options }: Verify, output: Output) -> anyhow::Result<()> {
-    // They are asked first, so that the last block that they then show is no older than their answer.
-    let served = if options.until.is_none() { Some(served_chains(&nodes).await?) } else { None };
-    let mut report = stepwise_offline::verify(&snapshot, nodes.sources(), &options).await?;
-    if let Some(served) = served {
-        let mut highest = None;
-        for (client, answer) in nodes.clients.iter().zip(served) {
-            let cause = match answer {
-                Ok((chain, height)) if chain == report.chain_id => {
-                    highest = highest.max(Some(height));
-                    continue;
-                }
-                Ok((chain, _)) => format!("it serves chain {chain}"),
-                Err(error) => error.to_string(),
-            };
-            report.warnings.push(format!("{} did not say how far the chain is: {cause}", client.url()));
-        }
-        if let Some(doubt) = doubt_about_tip(report.tip_height, highest) {
-            report.passed = false;
-            report.problems.push(format!(
-                "{doubt}, so the chain may have had further upgrades. Name a node that has the latest, or give --until {}",
-                report.tip_height
-            ));
-        }
-    }
+    let asked = (&nodes.for_reading(None)?, nodes.sources());
+    let report = stepwise_offline::verify_to_tip(&snapshot, asked, &options).await?;
     conclude(output, &report, report.passed, &report.problems)
-}
-
-/// The chain and height that each node is up to date with. A stale one still gives its blocks, and they do not show that
-/// more exist.
-async fn served_chains(
-    nodes: &NodeUrls,
-) -> anyhow::Result<Vec<Result<(Hash, Height), stepwise_client::Error>>> {
-    let chain = |client: Client| async move { client.governance().await.map(|it| (it.chain_id, it.height)) };
-    // One that has just started gets some time.
-    let patient = nodes.for_reading(None)?;
-    drop(patient.retry(chain).await);
-    Ok(join_all(patient.clients().iter().cloned().map(chain)).await)
-}
-
-/// Why the blocks up to `tip` may not be all, given the `highest` height that an up-to-date node has named.
-fn doubt_about_tip(tip: Height, highest: Option<Height>) -> Option<String> {
-    match highest {
-        None => Some("no named node is up to date".to_owned()),
-        Some(height) if height > tip + UNSEALED_BLOCKS => {
-            Some(format!("a node is at height {height}, but none gave a block after {tip}"))
-        }
-        Some(_) => None,
-    }
 }
 
 fn conclude(

@@ -44,9 +44,12 @@ pub(crate) struct Calls<'a> {
 pub struct Traced {
     /// Its text, if it was the operators'.
     pub operators_call: Option<String>,
-    /// The body that it left in each record, or nothing for a deletion, by account id and sub-key.
-    pub writes: BTreeMap<RecordName, Option<Vec<u8>>>,
+    /// What it left in each record that it wrote.
+    pub writes: Bodies,
 }
+
+/// Records' bodies, with nothing for one that is absent.
+pub type Bodies = BTreeMap<RecordName, Option<Vec<u8>>>;
 
 /// An account's id, and the sub-key if the record is an entry.
 pub type RecordName = (Vec<u8>, Option<Vec<u8>>);

@@ -16,7 +16,10 @@ use crate::{
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
-use stepwise_engine::item::Item;
+use stepwise_engine::{
+    RecordName,
+    item::{Item, SETTINGS},
+};
 use stepwise_state::Tree;
 use stepwise_types::correction::{CallTree, Leaves};
 use stepwise_vm::{Instance, Runtime};
@@ -63,6 +66,24 @@ impl Record {
     pub fn all_in(call: &str) -> Vec<Self> {
         let call: Value = serde_json::from_str(call).unwrap_or_default();
         Vec::deserialize(&call["correct"]["records"]).unwrap_or_default()
+    }
+
+    /// One that no call names: both conversions count as agreeing on what it is now.
+    pub fn needing_nothing((account, key): &RecordName, now: Option<&[u8]>) -> Self {
+        let [key, wrong, right] = [key.as_deref(), now, now].map(|it| it.map(|it| Bytes(it.to_vec())));
+        Self { account: String::from_utf8_lossy(account).into(), key, wrong, right, written: false }
+    }
+
+    pub fn name(&self) -> RecordName {
+        (self.account.clone().into_bytes(), self.key.as_ref().map(|key| key.0.clone()))
+    }
+
+    pub fn subject(&self) -> &'static str {
+        match self.key {
+            None => "header",
+            Some(_) if self.account == SETTINGS => "setting",
+            Some(_) => "entry",
+        }
     }
 
     pub fn text(&self) -> String {

@@ -3,6 +3,7 @@
 
 use super::{
     calls::{Bytes, Record, call_of},
+    effects::Effects,
     reads_marks,
 };
 use crate::{
@@ -14,7 +15,7 @@ use crate::{
 };
 use std::collections::{HashMap, HashSet};
 use stepwise_chain::Snapshot;
-use stepwise_engine::{Applied, Migration, State, Traced};
+use stepwise_engine::{Applied, Bodies, Migration, State, Traced};
 use stepwise_types::{Block, Hash, Height, correction::Correcting, encode, governance::Message};
 
 /// Stands for a record's name or its body. Millions are kept.
@@ -47,6 +48,7 @@ pub struct Authorized {
     pub spoiled: Findings,
     /// The rewritten headers that it took for untouched, under a module that cannot say if that mattered.
     pub unjudged: Findings,
+    pub effects: Effects,
 }
 
 impl Authorized {
@@ -122,9 +124,11 @@ impl History {
                     marked: HashSet::new(),
                     spoiled: Findings::default(),
                     unjudged: Findings::default(),
+                    effects: Effects::default(),
                 }),
             }
         }
+        let mut earlier = Bodies::new();
         for Traced { operators_call, writes } in &after.trace {
             let is_correction = |call: &&String| {
                 block
@@ -135,6 +139,12 @@ impl History {
             };
             let correction = operators_call.as_ref().filter(is_correction);
             correction.map(|call| self.check(before, call)).transpose()?;
+            if let Some((call, latest)) = correction.zip(self.corrections.last_mut()) {
+                latest.effects.add(Effects::of(call, writes, (before, &earlier), &after.state)?);
+            }
+            if operators_call.is_some() {
+                earlier.extend(writes.clone());
+            }
             for ((account, key), body) in writes {
                 let name = digest(&(account, key));
                 if correction.is_none() || self.written.contains_key(&name) {

@@ -2,6 +2,7 @@
 
 pub(crate) mod calls;
 mod counts;
+mod effects;
 pub(crate) mod history;
 #[cfg(test)]
 mod tests;
@@ -15,10 +16,12 @@ use crate::{
     migrate::overruled::Rivals,
     rehearse::gives_counts,
     remote::{Remote, Unusable},
-    report::show_verdict,
+    report::{show_not_covered, show_verdict},
+    verify::{Meaning, Modules},
 };
 use calls::Record;
 use counts::{Miscounts, share_an_account};
+use effects::Effects;
 use history::{History, state_at};
 use indicatif::HumanCount;
 use rayon::prelude::*;
@@ -26,7 +29,7 @@ use serde::Serialize;
 use std::{fmt, path::PathBuf, sync::Arc};
 use stepwise_chain::{Snapshot, Source};
 use stepwise_client::correction::{CorrectionWriter, Seen};
-use stepwise_engine::{State, authorized_corrections};
+use stepwise_engine::{Bodies, State, authorized_corrections};
 use stepwise_types::{
     Hash, Height,
     correction::{Correcting, Correction},
@@ -55,22 +58,29 @@ pub struct CorrectionOptions {
     /// Read no block after H-1, if no node has them any more. A record that calls have rewritten with its wrong bytes is then overwritten
     #[arg(long)]
     pub assume_untouched: bool,
+    /// A kind of change that the upgrade or this module is meant to bring, as the report names it. Repeat it for each
+    #[arg(long = "accept", value_name = "KIND")]
+    pub accepted: Vec<String>,
 }
 
 /// The report of [`prepare_correction`].
 #[derive(Clone, Debug, Serialize)]
 pub struct Prepared {
-    /// Whether there is something to correct, and no call failed. Otherwise nothing was written.
+    /// Whether there is something to correct, and every check held. Otherwise nothing was written.
     pub passed: bool,
     /// Why not.
     pub problems: Vec<String>,
     /// What could still make the correction inexact.
     pub warnings: Vec<String>,
+    /// What a pass says nothing about.
+    pub not_covered: Vec<String>,
     /// What the operators would authorize.
     pub terms: Correction,
     /// What its calls correct.
     #[serde(flatten)]
     pub wrong: WrongRecords,
+    /// The ledger of H-1 under the old code, against the same as the module converts it.
+    pub meaning: Meaning,
     /// The calls that fail on the recent snapshot, each under its first account.
     pub failing_calls: Findings,
     /// The calls that could not be tried, since they need an account that is parked or waits for its fold.
@@ -142,7 +152,8 @@ pub fn prepare_correction(
         waiting: Vec::new(),
         failing: Findings::default(),
         overlooked: Findings::default(),
-        untried: 0,
+        effects: Effects::default(),
+        tried: 0,
     };
     let (mut index, is_marked) = (0, |record: &Record| past.history.is_rewritten(record));
     let (tree, wrong) = calls::compute(before.tree(), &rivals, &right, &is_marked, |call| {
@@ -151,10 +162,12 @@ pub fn prepare_correction(
         if open.is_some_and(|open| open.has_run(index - 1)) { Ok(()) } else { trial.add(call) }
     })?;
     trial.run()?;
+    let meaning = Meaning::of(&before, &Modules::correcting(code, &right), &options.accepted)?;
+    let untried_calls = trial.effects.unread;
 
     let (tree, code_hash) = (tree.following(past.follows), right.hash());
     let terms = Correction { enactment_height, code_hash, root: tree.root(), calls: tree.calls() };
-    let problems = Vec::from_iter(
+    let mut problems = Vec::from_iter(
         [
             (terms.calls == 0)
                 .then(|| "the module converts every record as it stands, so it corrects none".into()),
@@ -173,6 +186,10 @@ pub fn prepare_correction(
                 )
             }),
             wrong.failing.problem("items that the module does not convert"),
+            (trial.tried == 0 && untried_calls > 0).then(|| {
+                "no call could be tried: each needs an account that is parked or waits for its fold. Use a snapshot \
+                 from after one is converted".into()
+            }),
             trial.failing.problem("calls that fail on the recent snapshot"),
             trial.miscounts.by_merging.problem("accounts that the module would leave miscounted").map(|found| {
                 format!("{found}. It must allow for entries that calls have removed: see `adjust_header` in the guide")
@@ -181,6 +198,10 @@ pub fn prepare_correction(
         .into_iter()
         .flatten(),
     );
+    problems.extend(meaning.problems("the module's conversion".into()));
+    problems.extend(trial.effects.problems("the module", &options.accepted));
+    let not_covered =
+        Vec::from_iter(meaning.not_covered.iter().cloned().chain(trial.effects.not_covered("the module")));
     let overlooked =
         trial.overlooked.problem("records that calls have rewritten since the correction was authorized");
     if problems.is_empty() {
@@ -188,7 +209,6 @@ pub fn prepare_correction(
         let seen = overlooked.is_none().then_some(Seen { height, decisions, is_held: now.holds().all });
         file.finish(&terms, past.follows, seen).map_err(failed())?;
     }
-    let (failing_calls, untried_calls) = (trial.failing, trial.untried);
     let warnings = [
         trial.miscounts.by_converting.problem("accounts that the module's own conversion miscounts").map(|found| {
             format!("`verify` fails until a further correction has run: {found}")
@@ -207,9 +227,11 @@ pub fn prepare_correction(
         passed: problems.is_empty(),
         problems,
         warnings,
+        not_covered,
         terms,
         wrong,
-        failing_calls,
+        meaning,
+        failing_calls: trial.failing,
         untried_calls,
     })
 }
@@ -307,7 +329,8 @@ struct Trial {
     failing: Findings,
     /// The records that lack a mark for what `later` shows.
     overlooked: Findings,
-    untried: u64,
+    effects: Effects,
+    tried: u64,
 }
 
 impl Trial {
@@ -324,7 +347,14 @@ impl Trial {
         if let Some(converted) = &self.converted {
             self.miscounts.look(&self.waiting, &self.state, converted)?;
         }
-        let outcomes = self.waiting.par_iter().map(|call| self.state.try_operators_call(call));
+        let state = &self.state;
+        let outcomes = self.waiting.par_iter().map(|call| match state.try_operators_call(call)? {
+            Some(Ok(traced)) => {
+                Effects::of(call, &traced.writes, (state, &Bodies::new()), state).map(|it| Some(Ok(it)))
+            }
+            Some(Err(reason)) => Ok(Some(Err(reason))),
+            None => Ok(None),
+        });
         for (outcome, call) in
             outcomes.collect::<Result<Vec<_>, _>>()?.into_iter().zip(self.waiting.drain(..))
         {
@@ -334,8 +364,9 @@ impl Trial {
                         .push(record.finding("it has its wrong bytes, and would be taken for untouched"));
                 }
             }
+            self.tried += u64::from(outcome.is_some());
             match outcome {
-                Some(Ok(_)) => {}
+                Some(Ok(effects)) => self.effects.add(effects),
                 Some(Err(reason)) => {
                     let account = Record::all_in(&call).swap_remove(0).account;
                     self.failing.push(Finding {
@@ -344,7 +375,7 @@ impl Trial {
                         reason,
                     });
                 }
-                None => self.untried += 1,
+                None => self.effects.unread += 1,
             }
         }
         Ok(())
@@ -368,6 +399,8 @@ impl fmt::Display for Prepared {
         }
         self.wrong.failing.show(f, "items that the module does not convert")?;
         self.failing_calls.show(f, "calls that fail")?;
+        write!(f, "{}", self.meaning)?;
+        show_not_covered(f, &self.not_covered)?;
         self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
         show_verdict(f, &self.problems)
     }

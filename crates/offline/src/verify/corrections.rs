@@ -48,7 +48,11 @@ pub fn audit(
             let follows = found.follows.filter(|_| tree.root() != terms.root);
             (audit.recomputed_root, audit.records) =
                 (Some(tree.following(follows).root()), wrong.records.count);
-            report.problems.extend(found.problem());
+            let whose = format!("the correction of height {}", found.height);
+            report
+                .problems
+                .extend(found.problem().into_iter().chain(found.effects.problems(&whose, accepted)));
+            report.not_covered.extend(found.effects.not_covered(&whose));
             report.warnings.extend(found.unjudged.problem(&format!(
                 "headers that the module of the correction of height {} is too old to judge",
                 found.height
@@ -60,10 +64,6 @@ pub fn audit(
             counts.every_count(&state)?;
             let what = format!("accounts that the correction of height {} leaves miscounted", last.height);
             report.problems.extend(counts.answers.problem(&what));
-            report.not_covered.push(format!(
-                "how the correction of height {} merged what calls had changed, but for money and counts of holds",
-                last.height
-            ));
         }
     }
     Ok(())

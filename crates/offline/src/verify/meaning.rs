@@ -16,7 +16,8 @@ use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
 use stepwise_chain::Snapshot;
 use stepwise_engine::State;
-use stepwise_types::{Hash, Height};
+use stepwise_types::Hash;
+use stepwise_vm::Runtime;
 
 /// The modules that give a migration's records their meaning.
 #[derive(Clone, Debug)]
@@ -35,11 +36,15 @@ impl Modules {
     /// Those of the latest migration in `state`. After a correction, its module's conversion is the one that stands.
     pub fn last(state: &State, corrected_by: Option<Hash>) -> Result<Self, Error> {
         let converters = match corrected_by {
-            // It reads the old layout's money itself only as a repair.
-            Some(hash) => vec![hash; 1 + usize::from(state.compiled(&hash)?.manifest().audits_previous)],
+            Some(hash) => vec![hash; attempts_of(&state.compiled(&hash)?)],
             None => state.system().migration.iter().flat_map(|it| it.converters.clone()).collect(),
         };
         Self::load(state, state.system().code_hash, &converters)
+    }
+
+    /// Those that would stand after a correction by `code`.
+    pub fn correcting(code: &[u8], compiled: &Runtime) -> Self {
+        Self { code: code.to_vec(), converters: vec![code.to_vec(); attempts_of(compiled)] }
     }
 
     fn load(state: &State, code: Hash, converters: &[Hash]) -> Result<Self, Error> {
@@ -49,6 +54,11 @@ impl Modules {
         };
         Ok(Self { code: load(&code)?, converters: converters.iter().map(load).collect::<Result<_, _>>()? })
     }
+}
+
+/// A module reads the old layout's money itself only as a repair.
+fn attempts_of(correcting: &Runtime) -> usize {
+    1 + usize::from(correcting.manifest().audits_previous)
 }
 
 /// How the records of H-1 read before and after their conversion.
@@ -68,12 +78,12 @@ pub struct Meaning {
     pub changes: BTreeMap<String, Change>,
     /// What could not be compared.
     #[serde(skip)]
-    not_covered: Vec<String>,
+    pub(crate) not_covered: Vec<String>,
 }
 
 impl Meaning {
     /// `before` is the state of H-1.
-    pub(super) fn of(before: &State, modules: &Modules, accepted: &[String]) -> Result<Self, Error> {
+    pub(crate) fn of(before: &State, modules: &Modules, accepted: &[String]) -> Result<Self, Error> {
         let mut comparison = Comparison::accepting(accepted);
         comparison.every_record(before, &before.read_by(&modules.code, &modules.converters)?)?;
         Ok(Self {
@@ -87,9 +97,10 @@ impl Meaning {
         })
     }
 
-    pub(super) fn problems(&self, enactment: Height) -> impl Iterator<Item = String> {
+    /// `whose` names the conversion.
+    pub(crate) fn problems(&self, whose: String) -> impl Iterator<Item = String> {
         let lists = [("answers", &self.different_answers), ("exported rows", &self.different_rows)];
-        let describe = move |what| format!("{what} that the conversion of height {enactment} changes");
+        let describe = move |what| format!("{what} that {whose} changes");
         lists.into_iter().filter_map(move |(what, found)| found.problem(&describe(what)))
     }
 
@@ -109,7 +120,7 @@ pub fn audit(
 ) -> Result<(), Unusable> {
     for migration in &mut report.migrations {
         let enactment = migration.enactment_height;
-        let is_open = migration.meaning.problems(enactment).next().is_some()
+        let is_open = migration.problems().next().is_some()
             || migration.conversions[0].failing.count > 0
             || report.corrections.iter().any(|it| it.progress.terms.enactment_height == enactment);
         if let Some(last) = migration.last_modules.take().filter(|it| is_open && !migration.meaning.is_by(it))
@@ -117,7 +128,7 @@ pub fn audit(
             let scratch = scratch()?;
             let before = state_at(enactment - 1, snapshot, || Ok(remote.clone()), &scratch)?;
             let earlier = std::mem::replace(&mut migration.meaning, Meaning::of(&before, &last, accepted)?);
-            let found = earlier.problems(enactment);
+            let found = earlier.problems(migration.conversion_in_words());
             report.warnings.extend(found.map(|it| format!("until later code replaced it, there were {it}")));
         }
         report.not_covered.extend(migration.meaning.not_covered.iter().cloned());

@@ -11,8 +11,10 @@ mod meaning;
 mod report;
 #[cfg(test)]
 mod tests;
+mod tip;
 
 pub use meaning::Meaning;
+pub(crate) use meaning::Modules;
 pub use report::{Audit, CorrectionAudit, Enactment, EnactmentKind, MigrationAudit};
 
 use crate::{
@@ -30,8 +32,10 @@ use std::{
     sync::Arc,
 };
 use stepwise_chain::{Snapshot, Source};
+use stepwise_client::Nodes;
 use stepwise_home::running_chains;
 use stepwise_types::{Hash, Header, Height, correction::Correction};
+use tip::Tips;
 
 /// The settings of [`verify`].
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -58,6 +62,19 @@ fn expected_change(text: &str) -> Result<(String, String), &'static str> {
     text.rsplit_once('=')
         .and_then(read)
         .ok_or("give an asset and a whole number of its smallest unit, as in MRW=-500")
+}
+
+/// As [`verify`], and unless `options` end it earlier, the blocks must reach as far as `nodes` say that the chain is.
+pub async fn verify_to_tip(
+    snapshot: &Path,
+    (nodes, sources): (&Nodes, Vec<Arc<dyn Source>>),
+    options: &VerifyOptions,
+) -> Result<Audit, Error> {
+    // They are asked first, so that the last block that they then show is no older than their answer.
+    let tips = if options.until.is_none() { Some(Tips::ask(nodes).await) } else { None };
+    let mut report = verify(snapshot, sources, options).await?;
+    tips.into_iter().for_each(|tips| tips.check(&mut report));
+    Ok(report)
 }
 
 /// Audits every upgrade after a snapshot. A failed check is in the report, and an error means that the
@@ -151,7 +168,7 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         .enumerate()
         .map(|(index, it)| it.problem(report.corrections.get(index + 1)));
     report.problems.extend(judged.flatten());
-    report.problems.extend(report.migrations.iter().flat_map(|it| it.meaning.problems(it.enactment_height)));
+    report.problems.extend(report.migrations.iter().flat_map(MigrationAudit::problems));
     let agrees = |migration: &MigrationAudit| {
         migration.offline_root.is_some() && migration.offline_root == migration.ledger_root
     };

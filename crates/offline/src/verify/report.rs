@@ -129,6 +129,17 @@ pub struct MigrationAudit {
     pub seal: Option<Seal>,
 }
 
+impl MigrationAudit {
+    pub(super) fn conversion_in_words(&self) -> String {
+        format!("the conversion of height {}", self.enactment_height)
+    }
+
+    /// How it changes what the old code gave.
+    pub(super) fn problems(&self) -> impl Iterator<Item = String> {
+        self.meaning.problems(self.conversion_in_words())
+    }
+}
+
 /// One correction, held against the ledger of H-1.
 #[derive(Clone, Debug, Serialize)]
 pub struct CorrectionAudit {

@@ -137,7 +137,14 @@ async fn without_the_blocks_since_h_nothing_is_prepared_unless_asked() {
     let out = chain.ledger.root.path().join("calls");
     let prepare = |assume_untouched| {
         let (before, snapshot, out) = (before.clone(), snapshot.clone(), out.clone());
-        let options = CorrectionOptions { before, snapshot, out, scratch: None, assume_untouched };
+        let options = CorrectionOptions {
+            before,
+            snapshot,
+            out,
+            scratch: None,
+            assume_untouched,
+            accepted: Vec::new(),
+        };
         let code = module("marrow-v2-correction");
         tokio::task::block_in_place(|| prepare_correction(&code, vec![node.clone()], &options))
     };

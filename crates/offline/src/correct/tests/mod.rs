@@ -1,3 +1,4 @@
+mod effects;
 mod history;
 mod model;
 mod unfinished;
@@ -15,11 +16,25 @@ use stepwise_types::{
     governance::{Action, Message},
 };
 
+/// It accepts what the modules that cure only half are known to leave.
 async fn try_preparing(chain: &Chain, code: &[u8]) -> Result<(Prepared, PathBuf), Error> {
+    let is_half = ["v2", "v3"].iter().any(|it| code == module(&format!("faulty/marrow-{it}-half")));
+    let left = ["exported-hold.memo", "hold.memo", "holds.memo", "hold_counts-miscounted"];
+    try_accepting(chain, code, if is_half { &left } else { &[] }).await
+}
+
+async fn try_accepting(chain: &Chain, code: &[u8], kinds: &[&str]) -> Result<(Prepared, PathBuf), Error> {
+    let accepted = Vec::from_iter(kinds.iter().map(|kind| kind.to_string()));
     let out = chain.ledger.root.path().join(format!("calls-{}", chain.state.height()));
     let (before, snapshot) = (chain.ledger.path.clone(), chain.save().await);
-    let options =
-        CorrectionOptions { before, snapshot, out: out.clone(), scratch: None, assume_untouched: false };
+    let options = CorrectionOptions {
+        before,
+        snapshot,
+        out: out.clone(),
+        scratch: None,
+        assume_untouched: false,
+        accepted,
+    };
     Ok((tokio::task::block_in_place(|| prepare_correction(code, vec![chain.node()], &options))?, out))
 }
 
