@@ -103,6 +103,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [catching-up-node-false-success.md](catching-up-node-false-success.md) | A hold through a node that was catching up reported success and held nothing |
 | [cleaner-falls-behind.md](cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
 | [correction-behind-a-lift.md](correction-behind-a-lift.md) | A correction was authorized just behind a lift, and overwrote a record |
+| [correction-writes-unchecked.md](correction-writes-unchecked.md) | `correction prepare` and `verify` passed a module that wrote the wrong values |
 | [cut-in-short-cut-erases-history.md](cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
 | [damaged-home-stops-deploy.md](damaged-home-stops-deploy.md) | One damaged home stopped `deploy up --genesis` for its whole machine |
 | [dead-newcomer-counts-as-ready.md](dead-newcomer-counts-as-ready.md) | A newcomer that had died still counted as ready |
@@ -110,6 +111,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [deploy-starts-backups.md](deploy-starts-backups.md) | `deploy up` started backups in place of their homes |
 | [devnet-recover-accepts-loss.md](devnet-recover-accepts-loss.md) | `devnet recover` signed away a final payment unasked |
 | [devnet-recover-races.md](devnet-recover-races.md) | `devnet recover` gave up while one node was a block behind |
+| [devnet-recover-waits-with-no-home.md](devnet-recover-waits-with-no-home.md) | `devnet recover` waited three minutes when every home was lost |
 | [digest-stores-password.md](digest-stores-password.md) | A URL's password reached digests and messages |
 | [down-signals-other-namespace.md](down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
 | [draft-ignores-certificate.md](draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
@@ -148,6 +150,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [join-twice-never-starts.md](join-twice-never-starts.md) | Joining twice kept a new chain from starting |
 | [joined-again-from-safe.md](joined-again-from-safe.md) | A newcomer that joined again from its untouched keys forked the chain |
 | [judge-passes-failed-run.md](judge-passes-failed-run.md) | `load --judge` passed the record of a run that had failed |
+| [judge-passes-thinned-record.md](judge-passes-thinned-record.md) | `load --judge` passed a record from which lines had been removed |
 | [judges-excuse-overruns.md](judges-excuse-overruns.md) | `load` and `chaos` passed runs that broke the budget or shut payments out |
 | [kept-block-not-spread.md](kept-block-not-spread.md) | A recovery spread without its kept block |
 | [kept-rival.md](kept-rival.md) | A loss named too few heights when it kept a block that never became final |
@@ -184,11 +187,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [left-behind-homes.md](left-behind-homes.md) | Homes that were left behind reverted a payment |
 | [load-blames-cancelled-roster.md](load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |
 | [load-blames-correction.md](load-blames-correction.md) | `load` blamed the nodes for what a correction did |
+| [load-blames-leading-zeros.md](load-blames-leading-zeros.md) | `load` failed a right chain over the amount "007" |
 | [load-blames-removed-member.md](load-blames-removed-member.md) | `load` blamed the nodes when the operators removed a member |
 | [load-calls-unswept-parked-lost.md](load-calls-unswept-parked-lost.md) | `load` called a transaction lost that waited for an unswept, failing item |
 | [load-excuses-loss-after-repair.md](load-excuses-loss-after-repair.md) | `load` passed lost payments of any account that had ever had a parked item |
 | [load-fails-after-lifted-hold.md](load-fails-after-lifted-hold.md) | `load` blamed a healthy chain after a long hold was lifted |
 | [load-lacks-genesis-currencies.md](load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
+| [load-passes-dead-nodes.md](load-passes-dead-nodes.md) | `load` passed though three of its four URLs were dead |
 | [load-passes-on-less-than-asked.md](load-passes-on-less-than-asked.md) | `load` passed runs that covered much less than was asked |
 | [locked-change-blocks-cancel.md](locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
 | [long-absence.md](long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget (open in part) |
@@ -243,6 +248,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [rehearse-counts-non-members.md](rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
 | [rehearse-genesis-runs-protocol-1.md](rehearse-genesis-runs-protocol-1.md) | On a genesis folder, `rehearse` admitted code by the rules of protocol 1 |
 | [rehearse-ignores-error-text.md](rehearse-ignores-error-text.md) | `rehearse` passed a module that changes an error's text |
+| [rehearse-misses-mint-after-sample.md](rehearse-misses-mint-after-sample.md) | `rehearse` passed a module that it had just seen try to create money |
 | [rehearse-on-archive-compares-new-with-new.md](rehearse-on-archive-compares-new-with-new.md) | On a snapshot of H-1, `rehearse` took the pending module for the old code |
 | [rehearse-passes-miscounting-repair.md](rehearse-passes-miscounting-repair.md) | In a fold, `rehearse` failed the right repair and then passed a wrong one |
 | [rehearse-passes-wrong-additions.md](rehearse-passes-wrong-additions.md) | `rehearse` passed wrong data that only the new code has |

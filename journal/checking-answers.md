@@ -91,7 +91,7 @@ the roots agreed, the offline root matched, and no answer was wrong or lost. The
 
 ## Planted bugs
 
-`crates/devnet/src/judge/tests.rs` alters an honest record, and demands that the matching check fails and no other.
+`crates/devnet/src/judge/tests/` alters an honest record, and demands that the matching check fails and no other.
 
 | Promise | Planted |
 |---|---|

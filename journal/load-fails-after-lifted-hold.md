@@ -8,4 +8,4 @@
 
 **Fix.** The judge goes by the same rest. Nothing changes for blocks of 500 ms or more.
 
-**Test.** `a_hold_explains_the_refusals_of_one_rest_after_its_end`, in `crates/devnet/src/judge/tests.rs`.
+**Test.** `a_hold_explains_the_refusals_of_one_rest_after_its_end`, in `crates/devnet/src/judge/tests/`.

@@ -13,4 +13,4 @@ Found by a model that wrote none of the code, on real processes.
 
 **Cost.** A script that sends a batch to `marrow-v2` on purpose now fails: the books do not know which calls a module has.
 
-**Left as it is.** A run passes with nodes that never answer, as tests of faults need. Its notes name each.
+Nodes that never answer have [their own entry](load-passes-dead-nodes.md).

@@ -14,8 +14,10 @@ Known from earlier trials.
 By arithmetic the largest account of the profile `marrow`, with 2 million holds of 900 bytes, needs about 8 GiB. A tool that is killed for memory gives no verdict, and changes no snapshot.
 A fix must sort a fold's new entries on disk, and pair old rows with new ones there. It was not tried. `test_known_issue_a_fold_needs_no_more_memory_for_one_large_account` shows it.
 
-**Open: the judge.** It keeps every transaction and read until the record ends, since the starting rows come last, and merged records come one after another. It took 133 MiB for 22,000 transactions, and 261 MiB for 89,000.
-A fix must look rows up as it goes, and interleave the records. It was not tried. `known_issue_the_judge_forgets_transactions_that_expired_long_ago` shows it.
+**Fixed: the judge.** It kept every transaction and read until the record ended, since the starting rows come last, and merged records come one after another.
+It now reads a record twice. The first reading takes all but the traffic. The second takes the records side by side, runs each block on the books, and forgets a transaction once it has expired.
+A fixed margin for late answers was rejected, since a request can be held up for any time. The first reading finds the latest read, and the transactions that are named after their expiry.
+The tests are `the_judge_forgets_transactions_that_expired_long_ago` and `what_is_said_long_after_a_block_is_still_checked`.
 
 **Fixed: a cut record.** `load --judge` refused a record whose last line was cut, as a kill leaves it, and so showed nothing of that run. It now judges the rest, and fails `coverage`.
 The test is `a_record_that_is_cut_inside_a_line_is_judged_and_fails`.

@@ -140,7 +140,8 @@ class Run(Network):
         if self.name == "half-speed":
             for core in self.validator_cores[-1]:
                 self.spawn([sys.executable, "-c", "while True: pass"], [core])
-        load = self.load(rate, 1, "--duration", "2h")
+        down = ["--down", self.apis[-1]] if self.name == "killed" else []
+        load = self.load(rate, 1, "--duration", "2h", *down)
         upgrade = self.authorize(self.code)
         extra_blocks, factor = EXTRAS.get(self.name, (0, 0))
         for block in self.blocks():

@@ -35,7 +35,8 @@ class Traffic(Network):
         self.rate = rate
         self.found()
         self.spawn_validators()
-        load = self.load(rate, 1, "--duration", "24h")
+        down = ["--down", self.apis[-1]] if event == "kill" else []
+        load = self.load(rate, 1, "--duration", "24h", *down)
         loaded = (block for block in self.blocks() if block["transactions"])
         for _ in range(WARM_BLOCKS):
             next(loaded)

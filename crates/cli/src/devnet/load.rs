@@ -34,7 +34,10 @@ fn pause(text: &str) -> Result<Pause> {
 
 pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
     if !arguments.judge.is_empty() {
-        return print_report(&load::judge_records(&arguments.judge, &arguments.paused)?, output);
+        return print_report(
+            &load::judge_records(&arguments.judge, &arguments.paused, &arguments.job.down)?,
+            output,
+        );
     }
     let mut interruptions = Interruptions::listen()?;
     let ((stop, stopped), (hurry, hurried)) = (oneshot::channel(), oneshot::channel());

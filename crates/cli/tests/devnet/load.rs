@@ -1,8 +1,9 @@
 //! Scripts, records, and traffic beside others'.
 
-use crate::harness::{Network, count, signal};
+use crate::harness::{Network, count, own_address, signal};
 use serde_json::{Value, json};
 use std::fs;
+use stepwise_devnet::record::{Event, Recorder};
 
 #[test]
 fn a_script_is_judged_beside_foreign_traffic_and_a_changed_record_fails() {
@@ -40,6 +41,38 @@ fn a_script_is_judged_beside_foreign_traffic_and_a_changed_record_fails() {
     fs::write(network.path().join("changed"), richer.collect::<String>()).unwrap();
     let judged = network.start("load --judge changed").wait();
     assert_eq!((judged.code, count(&judged.json["reads"]["wrong"])), (Some(3), 1));
+
+    for kind in ["read", "submitted"] {
+        let kept = record.split_inclusive('\n').filter(|line| !line.starts_with(&format!("{{\"{kind}\"")));
+        fs::write(network.path().join("thinned"), String::from_iter(kept)).unwrap();
+        let judged = network.start("load --judge thinned").wait();
+        assert!(
+            judged.code == Some(3) && judged.json["problems"].to_string().contains("not whole"),
+            "{kind}"
+        );
+    }
+}
+
+#[test]
+fn a_node_that_never_answers_fails_the_run_unless_it_is_down_on_purpose() {
+    let network = Network::up(50);
+    let dead = format!("http://{}", own_address());
+    let line = format!(
+        "load --node {},{dead} --keys genesis/keys --snapshot genesis --rate 10 --duration 1s",
+        network.apis()
+    );
+    let [unsaid, said] = ["--record record".to_owned(), format!("--down {dead}")]
+        .map(|more| network.start(&format!("{line} {more}")));
+    for ended in [unsaid.wait(), network.start("load --judge record").wait()] {
+        assert!(
+            ended.code == Some(3) && ended.json["problems"].to_string().contains(&format!("--down {dead}")),
+            "{}",
+            ended.json
+        );
+    }
+    said.wait().sound_report();
+    network.start(&format!("load --judge record --down {dead}")).wait().sound_report();
+    assert_eq!(network.start(&format!("{line} --down {}", own_address())).wait().code, Some(1));
 }
 
 #[test]
@@ -82,8 +115,10 @@ fn a_pause_excuses_only_the_node_and_the_blocks_that_the_tester_names() {
             *work_ms = if is_slow { 45_000 } else { 1 }.into();
         }
     }
-    fs::write(network.path().join("paused"), String::from_iter(events.iter().map(|it| format!("{it}\n"))))
-        .unwrap();
+    let (recorder, recording) = Recorder::start(fs::File::create(network.path().join("paused")).unwrap());
+    let events = events.into_iter().map(|event| serde_json::from_value(event).unwrap());
+    events.filter(|event| !matches!(event, Event::Checksum(_))).for_each(|event| recorder.add(event));
+    recording.close().unwrap();
 
     let judge = |url: &str, first: u64, last: u64| {
         network.start(&format!("load --judge paused --paused {url}={first}-{last}")).wait()

@@ -20,25 +20,30 @@ pub struct Blocks {
     heights: BTreeMap<Height, Seen>,
     pub decisions: Decisions,
     pub locked_in: Vec<Upgrade>,
-    /// Whether several machines made the record. One URL may then be another node on each.
-    is_merged: bool,
-    /// One for each record, in order.
+    /// One for each record, in order. One URL may be another node in each.
     watches: Vec<Watch>,
     /// Whether two headers were given for one height.
     split: bool,
 }
 
 /// What one machine asked of its nodes. What they told another does not make up for what they left out here.
+#[derive(Default)]
 struct Watch {
     nodes: Vec<usize>,
     after: Height,
     end: Option<Height>,
     timed: BTreeSet<(usize, Height)>,
+    /// The last block that each node showed.
+    highest: BTreeMap<usize, Height>,
+    /// The nodes that the tester has said may be down.
+    down: BTreeSet<usize>,
 }
 
 impl Watch {
-    fn new(nodes: Vec<usize>, after: Height) -> Self {
-        Self { nodes, after, end: None, timed: BTreeSet::new() }
+    /// Its last block, if it asked `node`, which showed neither that nor a later one.
+    fn missed_end(&self, node: usize) -> Option<Height> {
+        let shown = self.highest.get(&node).map_or(self.after, |height| self.after.max(*height));
+        self.end.filter(|end| self.nodes.contains(&node) && !self.down.contains(&node) && shown < *end)
     }
 
     fn lacks(&self, node: usize, height: Height) -> bool {
@@ -60,17 +65,15 @@ struct Sighting {
 }
 
 impl Blocks {
-    /// For one record, which watched `nodes` after block `height`.
-    pub fn watched_by(nodes: Vec<usize>, height: Height) -> Self {
-        Self { watches: vec![Watch::new(nodes, height)], ..Self::default() }
+    /// Begins a record, which watched `nodes` after block `after`.
+    pub fn begin_record(&mut self, nodes: Vec<usize>, after: Height) {
+        self.watches.push(Watch { nodes, after, ..Watch::default() });
     }
 
-    /// Takes the next of several records in its place.
-    pub fn begin_record(&mut self, nodes: Vec<usize>, height: Height) {
-        if !std::mem::replace(&mut self.is_merged, true) {
-            self.watches.clear();
-        }
-        self.watches.push(Watch::new(nodes, height));
+    /// Lets a node be down at the end of the latest record, or of every one.
+    pub fn let_be_down(&mut self, node: usize, is_for_all: bool) {
+        let count = if is_for_all { self.watches.len() } else { 1 };
+        self.watches.iter_mut().rev().take(count).for_each(|watch| _ = watch.down.insert(node));
     }
 
     pub fn end_record(&mut self, height: Height) {
@@ -104,8 +107,9 @@ impl Blocks {
         report: &mut Report,
     ) {
         let height = header.height;
-        if let Some(watch) = self.watches.last_mut().filter(|_| work_ms.is_some()) {
-            watch.timed.insert((node, height));
+        if let Some(watch) = self.watches.last_mut() {
+            watch.timed.extend(work_ms.map(|_| (node, height)));
+            watch.highest.entry(node).and_modify(|it| *it = height.max(*it)).or_insert(height);
         }
         let first = || Seen { header: header.clone(), first_at: None, by_node: BTreeMap::new() };
         let seen = self.heights.entry(height).or_insert_with(first);
@@ -113,7 +117,7 @@ impl Blocks {
         let (root, known) = (header.state_root(), seen.header.state_root());
         match seen.by_node.get_mut(&node) {
             Some(earlier) if earlier.header == header => {
-                if earlier.work_ms.is_none() || self.is_merged && work_ms > earlier.work_ms {
+                if earlier.work_ms.is_none() || self.watches.len() > 1 && work_ms > earlier.work_ms {
                     earlier.work_ms = work_ms;
                 }
             }
@@ -200,7 +204,9 @@ impl Blocks {
             report.items = header.migration;
             parent = header;
         }
-        report.roots_agree = !self.split && end > start.height;
+        let of_run = self.heights.range(start.height + 1..).take_while(|(height, _)| **height <= end);
+        let is_compared = of_run.map(|(_, seen)| seen).any(|seen| seen.by_node.len() > 1);
+        report.roots_agree = (self.split || is_compared).then_some(!self.split);
     }
 
     fn check_code(&self, start: &Start, parent: &Header, header: &Header, report: &mut Report) {
@@ -256,7 +262,10 @@ impl Blocks {
                     && (work_ms.iter().any(Option::is_some) || budget.is_away(node, *height))
             };
             let skipped = points.iter().filter(is_skipped);
-            budget.check_skipped(node, skipped.map(|it| it.height), |height| self.final_at(height), report);
+            if budget.check_skipped(node, skipped.map(|it| it.height), |height| self.final_at(height), report)
+            {
+                self.check_return(node, budget, report);
+            }
         }
         report.blocks = points;
         report.block_ms = Spread::of(samples);
@@ -268,6 +277,19 @@ impl Blocks {
                     "Node {node} ({url}) is not fully checked: {unchecked_blocks} blocks not shown, {untimed_blocks} not timed."
                 ));
             }
+        }
+    }
+
+    /// Headers are linked, so a node that was silent for a time is compared in full once it shows the last block.
+    fn check_return(&self, node: usize, budget: &Budget, report: &mut Report) {
+        let mut missed = self.watches.iter().filter_map(|watch| watch.missed_end(node));
+        if let Some(end) = missed.find(|end| !budget.is_away(node, *end)) {
+            let url = &report.nodes[node].url;
+            let detail = format!(
+                "node {node} did not show the run's last block, {end}, so its roots are not checked. If it was down \
+                 on purpose, give --down {url}"
+            );
+            report.fail(Check::Coverage, detail);
         }
     }
 }

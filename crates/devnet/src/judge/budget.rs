@@ -90,14 +90,14 @@ impl Budget {
     }
 
     /// A node that skips blocks hides its time on them, so only a fault excuses that. `final_at` gives when a
-    /// block of the run was first shown.
+    /// block of the run was first shown. True if all are excused.
     pub fn check_skipped(
         &self,
         node: usize,
         heights: impl Iterator<Item = Height>,
         final_at: impl Fn(Height) -> Option<Micros>,
         report: &mut Report,
-    ) {
+    ) -> bool {
         let mut blamed = Vec::new();
         for height in heights {
             let from = final_at(height.saturating_sub(RETURN_BLOCKS)).unwrap_or(0);
@@ -116,6 +116,7 @@ impl Budget {
                 format!("node {node} told no time on {count} blocks from {first} on, and no fault shows why");
             report.fail(Check::Budget, detail);
         }
+        blamed.is_empty()
     }
 
     pub fn is_away(&self, node: usize, height: Height) -> bool {

@@ -1,60 +1,102 @@
 //! The time from each transaction's scheduled send until a node showed its block as final.
 
-use super::{blocks::Blocks, rows::Name, writes::Writes};
-use crate::report::{Finality, Report, Spread};
+use super::{rows::Name, writes::Write};
+use crate::{
+    record::Micros,
+    report::{Finality, Report, Spread},
+};
+use std::collections::{BTreeMap, VecDeque};
+use stepwise_types::Height;
 
 const WINDOW_BLOCKS: usize = 10;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Period {
     Before,
     During,
     After,
 }
 
-struct Samples {
-    period: Period,
-    all: Vec<f64>,
-    giant: Vec<f64>,
+/// How many transactions took each whole number of milliseconds. It does not grow with their count.
+#[derive(Default)]
+struct Histogram(BTreeMap<u64, u64>);
+
+#[derive(Default)]
+pub struct Latency {
+    giant_account: Option<Name>,
+    /// By period.
+    all: [Histogram; 3],
+    giant: [Histogram; 3],
+    window: VecDeque<Vec<f64>>,
+    worst_window_p99: Option<f64>,
 }
 
-/// Fills in the report's finality, and that of each block in its series.
-pub fn measure(writes: &Writes, blocks: &Blocks, giant: Option<Name>, report: &mut Report) {
-    let mut series = Vec::new();
-    for point in &mut report.blocks {
+impl Latency {
+    pub fn new(giant_account: Option<Name>) -> Self {
+        Self { giant_account, ..Self::default() }
+    }
+
+    /// Takes the next block's transactions, and fills in its point of the series if it has one.
+    pub fn add<'a>(
+        &mut self,
+        height: Height,
+        writes: impl Iterator<Item = &'a Write>,
+        final_at: Option<Micros>,
+        report: &mut Report,
+    ) {
+        let Ok(index) = report.blocks.binary_search_by_key(&height, |point| point.height) else { return };
+        let point = &mut report.blocks[index];
         let period = match report.finish_height {
-            Some(finish) if point.height > finish => Period::After,
-            Some(finish) if point.height == finish => Period::During,
+            Some(finish) if height > finish => Period::After,
+            Some(finish) if height == finish => Period::During,
             _ if point.items.phase.is_open() => Period::During,
             _ => Period::Before,
         };
-        let mut samples = Samples { period, all: Vec::new(), giant: Vec::new() };
-        for write in writes.in_block(point.height) {
+        let mut samples = Vec::new();
+        for write in writes {
             point.transactions += 1;
-            let (Some(due), Some(at)) = (write.due, blocks.final_at(point.height)) else { continue };
+            let (Some(due), Some(at)) = (write.due, final_at) else { continue };
             let ms = at.saturating_sub(due) as f64 / 1000.0;
-            samples.all.push(ms);
-            samples.giant.extend(write.op.items().any(|item| Some(item.account) == giant).then_some(ms));
+            samples.push(ms);
+            self.all[period as usize].add(ms);
+            if write.op.items().any(|item| Some(item.account) == self.giant_account) {
+                self.giant[period as usize].add(ms);
+            }
         }
-        point.finality_ms = Spread::of(samples.all.clone());
-        series.push(samples);
+        point.finality_ms = Spread::of(samples.clone());
+        if self.window.len() == WINDOW_BLOCKS {
+            self.close_window();
+        }
+        self.window.push_back(samples);
     }
-    let during = |period| series.iter().filter(move |samples| samples.period == period);
-    let all = |period| p99(during(period).map(|samples| &samples.all));
-    let giant = |period| p99(during(period).map(|samples| &samples.giant));
-    let windows = series.windows(WINDOW_BLOCKS.min(series.len()).max(1));
-    report.finality_ms = Finality {
-        before_p99: all(Period::Before),
-        during_p99: all(Period::During),
-        after_p99: all(Period::After),
-        worst_window_p99: windows
-            .filter_map(|window| p99(window.iter().map(|samples| &samples.all)))
-            .reduce(f64::max),
-        giant_before_p99: giant(Period::Before),
-        giant_during_p99: giant(Period::During),
-    };
+
+    fn close_window(&mut self) {
+        let spread = Spread::of(self.window.iter().flatten().copied().collect());
+        self.worst_window_p99 =
+            spread.map(|it| it.p99).into_iter().chain(self.worst_window_p99).reduce(f64::max);
+        self.window.pop_front();
+    }
+
+    pub fn finish(mut self) -> Finality {
+        self.close_window();
+        let [before_p99, during_p99, after_p99] = self.all.map(Histogram::p99);
+        let [giant_before_p99, giant_during_p99, _] = self.giant.map(Histogram::p99);
+        let worst_window_p99 = self.worst_window_p99;
+        Finality { before_p99, during_p99, after_p99, worst_window_p99, giant_before_p99, giant_during_p99 }
+    }
 }
 
-fn p99<'a>(groups: impl Iterator<Item = &'a Vec<f64>>) -> Option<f64> {
-    Some(Spread::of(groups.flatten().copied().collect())?.p99)
+impl Histogram {
+    fn add(&mut self, ms: f64) {
+        *self.0.entry(ms.ceil() as u64).or_default() += 1;
+    }
+
+    fn p99(self) -> Option<f64> {
+        let mut left = (self.0.values().sum::<u64>() * 99).div_ceil(100);
+        let reaches = |(_, count): &(u64, u64)| {
+            left = left.saturating_sub(*count);
+            left == 0
+        };
+        Some(self.0.into_iter().find(reaches)?.0 as f64)
+    }
 }

@@ -1,37 +1,43 @@
 //! Judges a record against the five promises. It sees no clock, socket or runtime, so the same record
 //! always gets the same report, whatever happened to the nodes while it was made.
+//!
+//! It reads a record twice. The first reading takes all but the traffic, and the second the traffic, which it
+//! forgets as it goes.
 
 mod blocks;
 mod books;
 mod budget;
 mod calls;
 mod decisions;
+mod horizon;
 mod latency;
 mod parked;
 mod reads;
+mod replay;
 mod rows;
 #[cfg(test)]
 pub(crate) mod tests;
 mod writes;
 
 use crate::{
-    record::{Answer, Event, Start},
+    record::{Answer, Event, FORMAT, Part, Start},
     report::{Check, NodeCoverage, Report},
 };
-use anyhow::Context;
+use anyhow::{Context, Result};
 use blocks::Blocks;
 use books::Books;
 use budget::{Absence, Budget};
 use calls::Op;
+use horizon::Horizon;
 use parked::Parked;
-use reads::{Attempt, Reads};
 use rows::{Issuance, Item, Name, Names, Row};
 use serde::Deserialize;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_offline::MARROW_V1;
-use stepwise_types::{Hash, Height, governance::Action};
-use writes::Writes;
+use stepwise_types::{Height, Transaction};
+
+const NO_CHECKSUM: &str = "A release before 0.6.0 wrote a record, with no checksum. So nothing shows whether reads, \
+                           statuses or submissions were removed from it: the verdict is of those that it has.";
 
 /// Takes a record's events, then gives its report.
 pub struct Judge {
@@ -39,8 +45,10 @@ pub struct Judge {
     names: Names,
     books: Books,
     blocks: Blocks,
-    writes: Writes,
-    reads: Reads,
+    horizon: Horizon,
+    /// What the traffic names.
+    items: BTreeSet<Item>,
+    currencies: BTreeSet<Name>,
     parked: Parked,
     /// The accounts that each block's calls of a correction wrote.
     corrected: BTreeMap<Height, Vec<Name>>,
@@ -60,38 +68,52 @@ pub struct Pause {
 }
 
 impl Judge {
-    /// A judge for the run that began with `start`.
-    pub fn new(start: Start) -> Self {
+    /// The first reading of the records that began with `start`.
+    pub fn read(start: Start, records: Vec<Part<impl Iterator<Item = Result<Event>>>>) -> Result<Self> {
         let coverage = |url: &String| NodeCoverage { url: url.clone(), ..NodeCoverage::default() };
         let nodes = start.nodes.iter().map(coverage).collect();
-        Self {
-            report: Report { passed: true, budget_ms: start.params.budget_ms, nodes, ..Report::default() },
-            blocks: Blocks::watched_by((0..start.nodes.len()).collect(), start.height),
+        let notes = Vec::from_iter((start.format < FORMAT).then(|| NO_CHECKSUM.to_owned()));
+        let mut judge = Self {
+            report: Report {
+                passed: true,
+                budget_ms: start.params.budget_ms,
+                nodes,
+                notes,
+                ..Report::default()
+            },
             start,
             names: Names::default(),
             books: Books::default(),
-            writes: Writes::default(),
-            reads: Reads::default(),
+            blocks: Blocks::default(),
+            horizon: Horizon::default(),
+            items: BTreeSet::new(),
+            currencies: BTreeSet::new(),
             parked: Parked::default(),
             corrected: BTreeMap::new(),
             budget: Budget::default(),
+        };
+        for Part { nodes, height, events } in records {
+            judge.blocks.begin_record(nodes, height);
+            judge.horizon.begin_record();
+            for event in events {
+                judge.observe(event?);
+            }
         }
+        Ok(judge)
     }
 
-    /// Takes the next event. Only a transaction's signing must come before its other events.
+    /// Takes an event of the first reading. Only a transaction's signing must come before its other events.
     pub fn observe(&mut self, event: Event) {
+        self.horizon.observe(&self.start.chain_id, &event);
         if !self.count_answer(&event) {
             return self.report.fail(Check::Coverage, "the record names a node that its first line lacks");
         }
-        let Self { start, names, blocks, writes, reads, report, .. } = self;
+        let Self { names, blocks, report, .. } = self;
         match event {
             Event::Start(_) => report.fail(Check::Coverage, "the record starts twice"),
-            Event::Signed { due, transaction } => writes.add(&start.chain_id, &transaction, Some(due), names),
-            Event::Submitted { node, ids, answer, .. } => writes.submitted(node, &ids, &answer, report),
-            Event::Read { number, node, floor, request, answer, .. } => {
-                reads.attempt(Attempt { number, node, floor, request, answer }, names, report);
-            }
-            Event::Status { node, floor, id, answer, .. } => writes.status(node, floor, id, answer, report),
+            Event::Signed { transaction, .. } => self.touch(&transaction),
+            Event::Read { request, .. } => self.items.extend(Item::parse(&request, names)),
+            Event::Submitted { .. } | Event::Status { .. } | Event::Checksum(_) => {}
             Event::Block { at, node, floor, height, answer } => match answer {
                 Answer::Given(shown) => blocks.answer(node, floor, height, shown, at, report),
                 Answer::Rejected(why) => {
@@ -99,10 +121,9 @@ impl Judge {
                 }
                 Answer::Refused(_) | Answer::Silent(_) => {}
             },
-            Event::Order { node, header, results, foreign } => {
-                foreign.iter().for_each(|transaction| writes.add(&start.chain_id, transaction, None, names));
-                writes.order(&header, results, report);
+            Event::Order { node, header, foreign, .. } => {
                 blocks.show(node, *header, None, None, report);
+                foreign.iter().for_each(|transaction| self.touch(transaction));
             }
             // Records of 0.4.0 have no number, and there it equals the sequence.
             Event::Decided(decision) => {
@@ -131,6 +152,7 @@ impl Judge {
             Event::Away { node, first, last, was_paused } => {
                 self.budget.absences.push(Absence { node, blocks: first..=last, was_paused })
             }
+            Event::Down { node } => self.let_be_down(node, false),
             Event::Recovered { node, height, ms } => _ = self.budget.recovery_ms.insert((node, height), ms),
             Event::Replayed { node, height } => _ = self.budget.replayed.insert((node, height)),
             Event::Corrected { height, accounts } => {
@@ -139,7 +161,14 @@ impl Judge {
             Event::Interrupted => report.notes.push("The run was stopped early by a signal.".to_owned()),
             Event::CutShort(why) => report.fail(Check::Coverage, format!("the run was cut short: {why}")),
             Event::End { height, .. } => blocks.end_record(height),
+            Event::Flaw(what) => report.fail(Check::Coverage, format!("the record is not whole: {what}")),
         }
+    }
+
+    fn touch(&mut self, transaction: &Transaction) {
+        let op = Op::parse(&transaction.call, &mut self.names);
+        self.items.extend(op.items());
+        self.currencies.extend(op.other_currencies());
     }
 
     /// Takes the snapshot's answer to a query, if it can read it.
@@ -156,21 +185,30 @@ impl Judge {
         Some(())
     }
 
-    /// Says that the next events are those of one of several machines, which watched `nodes` after block `height`.
-    /// One URL may be another node on each.
-    pub fn begin_record(&mut self, nodes: Vec<usize>, height: Height) {
-        self.blocks.begin_record(nodes, height);
-    }
-
     /// Takes a pause as it would one of `chaos`'s own faults, and says so in the report.
-    pub fn excuse(&mut self, &Pause { ref url, first, last }: &Pause) -> anyhow::Result<()> {
-        let node = self.start.nodes.iter().position(|known| known == url);
-        let node = node.with_context(|| format!("the record has no node {url}"))?;
+    pub fn excuse(&mut self, &Pause { ref url, first, last }: &Pause) -> Result<()> {
+        let node = self.node(url)?;
         self.report.notes.push(format!(
             "By the tester's word, node {node} ({url}) was paused or behind in blocks {first} to {last}."
         ));
         self.observe(Event::Away { node, first, last, was_paused: true });
         Ok(())
+    }
+
+    /// Takes the tester's word that a node need not have shown the last block of any record.
+    pub fn excuse_absence(&mut self, url: &str) -> Result<()> {
+        self.node(url).map(|node| self.let_be_down(node, true))
+    }
+
+    fn let_be_down(&mut self, node: usize, is_for_all: bool) {
+        self.blocks.let_be_down(node, is_for_all);
+        let url = &self.start.nodes[node];
+        self.report.notes.push(format!("By the tester's word, node {node} ({url}) may be down."));
+    }
+
+    fn node(&self, url: &str) -> Result<usize> {
+        let node = self.start.nodes.iter().position(|known| known == url);
+        node.with_context(|| format!("the record has no node {url}"))
     }
 
     /// Counts a node's silence. False if the event names no node of this run.
@@ -185,6 +223,7 @@ impl Judge {
             | Event::Status { node, .. }
             | Event::Block { node, .. }
             | Event::Order { node, .. }
+            | Event::Down { node }
             | Event::Recovered { node, .. } => (node, None),
             _ => return true,
         };
@@ -196,21 +235,19 @@ impl Judge {
     /// The queries whose answers at the opening block the books still lack. The books hold only what
     /// the run touched, so their size follows the traffic and not the ledger.
     pub fn missing_openings(&self) -> Vec<String> {
-        let touched: BTreeSet<Item> = self.writes.items().chain(self.reads.items()).collect();
-        let missing = touched.into_iter().filter(|item| self.books.row(*item).is_none());
-        let currencies = BTreeSet::from_iter(self.writes.currencies()).into_iter();
-        let currencies = currencies.filter(|currency| !self.books.has_currency(*currency));
+        let missing = self.items.iter().filter(|item| self.books.row(**item).is_none());
+        let currencies = self.currencies.iter().filter(|currency| !self.books.has_currency(**currency));
         missing
             .map(|item| item.request(&self.names))
             .chain(currencies.map(|it| it.currency_query(&self.names)))
             .collect()
     }
 
-    /// Replays the finalized order on the books, and checks everything against them.
-    pub fn finish(mut self) -> Report {
+    /// Checks everything, with the same `records` from their start again.
+    pub fn finish(mut self, records: Vec<Part<impl Iterator<Item = Result<Event>>>>) -> Result<Report> {
         let end = self.blocks.end().unwrap_or_else(|| {
             self.report.fail(Check::Coverage, "the record ends before the run did");
-            self.writes.last_height().unwrap_or(self.start.height)
+            self.horizon.last_order.unwrap_or(self.start.height)
         });
         self.blocks.check_chain(&self.start, end, &mut self.report);
         self.blocks.check_work(&self.start, end, &self.budget, &mut self.report);
@@ -218,36 +255,9 @@ impl Judge {
         {
             self.report.nodes[node].recovery_ms += ms;
         }
-        let reached = self.replay(end);
-        let Self { start, names, blocks, writes, reads, parked, mut report, .. } = self;
-        writes.close(reached, &start.params, &parked, &blocks, &mut report);
-        writes.check_rejections(blocks.last_with(Hash::of(MARROW_V1), &start), &names, &mut report);
-        reads.close(&mut report);
-        let giant = start.giant.as_ref().and_then(|giant| names.find(giant));
-        latency::measure(&writes, &blocks, giant, &mut report);
-        conclude(&mut report);
-        report
-    }
-
-    /// Gives the last height that the books reached.
-    fn replay(&mut self, end: Height) -> Height {
-        let Self { start, names, books, blocks, writes, reads, corrected, report, .. } = self;
-        let opening = start.opening.height;
-        let mut calls = blocks.decisions.values().filter(|decision| decision.refusal.is_none()).peekable();
-        for height in opening..=end {
-            while let Some(decision) = calls.next_if(|decision| decision.height <= height) {
-                if let Action::Call(call) = &decision.motion.action {
-                    books.decree(&Op::parse(call, names), decision.height > opening);
-                }
-            }
-            books.correct(corrected.remove(&height).unwrap_or_default());
-            if height > opening && !writes.run(height, books, names, report) {
-                report.fail(Check::Coverage, format!("the order of block {height} is not in the record"));
-                return height - 1;
-            }
-            reads.check(height, books, names, report);
-        }
-        end
+        self.replay(records.into_iter().map(|record| record.events), end)?;
+        conclude(&mut self.report);
+        Ok(self.report)
     }
 }
 

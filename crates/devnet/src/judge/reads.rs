@@ -61,10 +61,6 @@ impl Reads {
         report.fail(Check::Answers, format!("node {node} {complaint}"));
     }
 
-    pub fn items(&self) -> impl Iterator<Item = Item> {
-        self.by_height.values().flatten().map(|read| read.item)
-    }
-
     /// Checks the answers that name `height`, at which the books now stand.
     pub fn check(&mut self, height: Height, books: &Books, names: &Names, report: &mut Report) {
         for Answered { node, item, row } in self.by_height.remove(&height).unwrap_or_default() {
@@ -88,6 +84,11 @@ impl Reads {
                 report.fail(Check::Answers, detail);
             }
         }
+    }
+
+    #[cfg(test)]
+    pub fn held(&self) -> usize {
+        self.by_height.values().flatten().count()
     }
 
     pub fn close(self, report: &mut Report) {

@@ -9,6 +9,9 @@ const ORIGINAL_CURRENCY: &str = "MRW";
 const MAX_ID_BYTES: usize = 128;
 const MAX_NUMBER: u128 = i64::MAX as u128;
 
+/// Whether a call with more is admitted depends on gas, which the books do not know.
+const MAX_DIGITS: usize = 200;
+
 /// Stands for an account id or a currency code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name(u32);
@@ -50,21 +53,26 @@ impl Names {
     }
 }
 
-/// A decimal string, or an integer that every JSON parser keeps exact.
+/// A decimal string, or an integer that every JSON parser keeps exact. Only a request may have leading zeros.
 #[derive(Clone, Copy)]
-pub struct Number(pub u128);
+pub struct Number<const IS_ANSWER: bool = false>(pub u128);
 
-impl<'de> Deserialize<'de> for Number {
+type Answered = Number<true>;
+
+impl<'de, const IS_ANSWER: bool> Deserialize<'de> for Number<IS_ANSWER> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let number = match Value::deserialize(deserializer)? {
-            Value::String(text) => text.parse().ok().filter(|number: &u128| number.to_string() == text),
+            Value::String(text) => text.parse().ok().filter(|number: &u128| match IS_ANSWER {
+                true => number.to_string() == text,
+                false => text.len() <= MAX_DIGITS && !text.starts_with('+'),
+            }),
             other => other.as_u64().filter(|number| *number < 1 << 53).map(u128::from),
         };
         number.map(Self).ok_or_else(|| D::Error::custom("not a whole number"))
     }
 }
 
-impl Number {
+impl<const IS_ANSWER: bool> Number<IS_ANSWER> {
     pub fn hold(self) -> Option<u64> {
         (self.0 <= MAX_NUMBER).then_some(self.0 as u64)
     }
@@ -149,7 +157,7 @@ impl Name {
 #[derive(Deserialize)]
 pub struct Issuance {
     pub issuer: PublicKey,
-    pub supply: Number,
+    pub supply: Answered,
 }
 
 /// What an item holds.
@@ -189,7 +197,7 @@ pub struct Hold {
 struct AccountText {
     account: String,
     owner: PublicKey,
-    balance: Number,
+    balance: Answered,
     #[serde(default)]
     currencies: Vec<PurseText>,
 }
@@ -197,18 +205,18 @@ struct AccountText {
 #[derive(Deserialize)]
 struct PurseText {
     currency: String,
-    available: Number,
-    held: Number,
+    available: Answered,
+    held: Answered,
 }
 
 #[derive(Deserialize)]
 struct HoldText {
     account: String,
-    hold: Number,
-    amount: Number,
+    hold: Answered,
+    amount: Answered,
     memo: String,
     currency: Option<String>,
-    units: Option<Number>,
+    units: Option<Answered>,
 }
 
 impl Row {

@@ -6,27 +6,41 @@ use super::{
     calls::Op,
     decisions::{GRACE_BLOCKS, is_removed, kept_out, was_removed},
     parked::Parked,
-    rows::{Item, Name, Names},
+    rows::Names,
 };
 use crate::{
     record::{Answer, LAST_OFFER_BLOCKS, Micros, Status, longest_rest},
     report::{Check, Report},
 };
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet, hash_map::Entry};
 use stepwise_types::{
     Hash, Header, Height, Outcome, Params, PublicKey, Receipt, Transaction, api::Cause,
     limits::PROMISED_EXPIRY, receipts_hash,
 };
 
+/// The transactions that are not settled yet.
 #[derive(Default)]
 pub struct Writes {
-    all: Vec<Write>,
-    by_id: HashMap<Hash, usize>,
-    /// Each block's transactions, with whether the chain says that they succeeded.
-    orders: BTreeMap<Height, Vec<(usize, bool)>>,
-    statuses: Vec<Claim>,
-    /// Each node that said that a valid transaction's signer is no member, with the transaction and its words.
-    disowned: Vec<(usize, usize, String)>,
+    all: HashMap<Hash, Write>,
+    by_expiry: BTreeMap<Height, Vec<Hash>>,
+    /// Those that have expired, and are still to be named by a record.
+    lingering: Vec<Hash>,
+    /// Each block's transactions until it is run, with whether the chain says that they succeeded.
+    orders: BTreeMap<Height, Vec<(Hash, bool)>>,
+    /// How many no node accepted, for no reason that the record shows.
+    shut_out: u64,
+}
+
+/// What a transaction's fate is held against.
+pub struct Circumstances<'a> {
+    /// The last block that the books run.
+    pub end: Height,
+    /// The last block that is known to have run `marrow-v1`.
+    pub last_of_v1: Option<Height>,
+    pub params: &'a Params,
+    pub parked: &'a Parked,
+    pub blocks: &'a Blocks,
+    pub names: &'a Names,
 }
 
 pub struct Write {
@@ -45,14 +59,15 @@ pub struct Write {
     is_faulted: bool,
     /// Its block, and whether it succeeded.
     ran: Option<(Height, bool)>,
+    claims: Vec<(usize, Claim)>,
 }
 
-/// What a node said of a transaction once it had shown block `floor`.
-struct Claim {
-    node: usize,
-    floor: Height,
-    write: usize,
-    status: Status,
+/// What a node said of a transaction, which only its fate can show to be wrong.
+enum Claim {
+    /// It had shown block `floor` by then.
+    Status { floor: Height, status: Status },
+    /// That its signer is no member, in these words.
+    Disowned(String),
 }
 
 impl Writes {
@@ -65,39 +80,40 @@ impl Writes {
     ) {
         let Transaction { signer, expires, ref call, .. } = *transaction;
         let id = transaction.id(chain_id);
-        let index = *self.by_id.entry(id).or_insert_with(|| {
-            let op = Op::parse(call, names);
-            self.all.push(Write {
-                id,
-                signer,
-                expires,
-                op,
-                due,
-                attempts: 0,
-                accepted: false,
-                refused: false,
-                rejected: false,
-                is_faulted: false,
-                ran: None,
-            });
-            self.all.len() - 1
-        });
-        // In merged records, one machine's transaction is a stranger's to the others.
-        self.all[index].due = self.all[index].due.or(due);
+        match self.all.entry(id) {
+            // In merged records, one machine's transaction is a stranger's to the others.
+            Entry::Occupied(mut known) => known.get_mut().due = known.get().due.or(due),
+            Entry::Vacant(place) => {
+                self.by_expiry.entry(expires).or_default().push(id);
+                place.insert(Write {
+                    id,
+                    signer,
+                    expires,
+                    op: Op::parse(call, names),
+                    due,
+                    attempts: 0,
+                    accepted: false,
+                    refused: false,
+                    rejected: false,
+                    is_faulted: false,
+                    ran: None,
+                    claims: Vec::new(),
+                });
+            }
+        }
     }
 
-    fn find(&self, id: &Hash, report: &mut Report) -> Option<usize> {
-        let index = self.by_id.get(id).copied();
-        if index.is_none() {
+    fn find(&mut self, id: &Hash, report: &mut Report) -> Option<&mut Write> {
+        let write = self.all.get_mut(id);
+        if write.is_none() {
             report.fail(Check::Coverage, format!("the text of transaction {id} is not in the record"));
         }
-        index
+        write
     }
 
     pub fn submitted(&mut self, node: usize, ids: &[Hash], answer: &Answer<()>, report: &mut Report) {
         for id in ids {
-            let Some(index) = self.find(id, report) else { continue };
-            let write = &mut self.all[index];
+            let Some(write) = self.find(id, report) else { continue };
             write.attempts += 1;
             write.accepted |= matches!(answer, Answer::Given(()));
             write.refused |= matches!(answer, Answer::Refused(_) | Answer::Rejected(_));
@@ -108,7 +124,7 @@ impl Writes {
                 && write.op.is_valid_everywhere()
             {
                 match why.starts_with(Cause::NotMember.describe().2) {
-                    true => self.disowned.push((node, index, why.clone())),
+                    true => write.claims.push((node, Claim::Disowned(why.clone()))),
                     false => write.blame(node, why, report),
                 }
             }
@@ -124,7 +140,9 @@ impl Writes {
         report: &mut Report,
     ) {
         match (answer, self.find(&id, report)) {
-            (Answer::Given(status), Some(write)) => self.statuses.push(Claim { node, floor, write, status }),
+            (Answer::Given(status), Some(write)) => {
+                write.claims.push((node, Claim::Status { floor, status }))
+            }
             (Answer::Rejected(why), _) => report.fail(Check::Answers, format!("node {node} on {id}: {why}")),
             _ => {}
         }
@@ -134,10 +152,10 @@ impl Writes {
     pub fn order(&mut self, header: &Header, results: Vec<(Hash, Option<String>)>, report: &mut Report) {
         let (mut order, mut receipts) = (Vec::new(), Vec::new());
         for (id, error) in results {
-            let Some(index) = self.find(&id, report) else { return };
-            order.push((index, error.is_none()));
+            let Some(write) = self.find(&id, report) else { return };
+            order.push((id, error.is_none()));
             let outcome = error.map_or(Outcome::Succeeded, Outcome::Failed);
-            receipts.push(Receipt { id, expires: self.all[index].expires, outcome });
+            receipts.push(Receipt { id, expires: write.expires, outcome });
         }
         if receipts_hash(&receipts) != header.receipts_hash {
             report.fail(
@@ -148,29 +166,18 @@ impl Writes {
         self.orders.entry(header.height).or_insert(order);
     }
 
-    pub fn last_height(&self) -> Option<Height> {
-        self.orders.keys().next_back().copied()
-    }
-
-    pub fn items(&self) -> impl Iterator<Item = Item> {
-        self.orders.values().flatten().flat_map(|&(index, _)| self.all[index].op.items())
-    }
-
-    pub fn currencies(&self) -> impl Iterator<Item = Name> {
-        self.orders.values().flatten().flat_map(|&(index, _)| self.all[index].op.other_currencies())
-    }
-
-    /// The transactions of one block.
-    pub fn in_block(&self, height: Height) -> impl Iterator<Item = &Write> {
-        self.orders.get(&height).into_iter().flatten().map(|&(index, _)| &self.all[index])
-    }
-
-    /// Runs one block on the books. False if its order is unknown.
-    pub fn run(&mut self, height: Height, books: &mut Books, names: &Names, report: &mut Report) -> bool {
-        let Some(order) = self.orders.get(&height) else { return false };
-        for &(index, succeeded) in order {
-            let write = &mut self.all[index];
-            let (id, ours) = (write.id, write.due.is_some());
+    /// Runs one block on the books, and gives its transactions, if its order is known.
+    pub fn run<'a>(
+        &'a mut self,
+        height: Height,
+        books: &mut Books,
+        names: &Names,
+        report: &mut Report,
+    ) -> Option<impl Iterator<Item = &'a Write> + use<'a>> {
+        let order = self.orders.remove(&height)?;
+        for &(id, succeeded) in &order {
+            let Some(write) = self.find(&id, report) else { continue };
+            let ours = write.due.is_some();
             if let Some((first, _)) = write.ran {
                 report.fail(
                     Check::Finality,
@@ -213,97 +220,122 @@ impl Writes {
             report.foreign_transactions += u64::from(!ours);
             report.other_currency_writes += u64::from(ours && succeeded && write.op.uses_other_currency());
         }
-        true
+        Some(order.into_iter().filter_map(|(id, _)| self.all.get(&id)))
     }
 
-    /// A well-formed call that never got in was rightly rejected only if the code lacks it. The books know that of v1 alone,
-    /// whose last block was `last_of_v1`.
-    pub fn check_rejections(&self, last_of_v1: Option<Height>, names: &Names, report: &mut Report) {
-        for Write { id, op, expires, .. } in
-            self.all.iter().filter(|it| it.is_faulted && !it.accepted && it.ran.is_none())
-        {
-            let may_have_met_v1 = last_of_v1.is_some_and(|last| *expires <= last + 1 + PROMISED_EXPIRY);
-            if !op.is_valid_everywhere() && op.is_valid_later(names) && !may_have_met_v1 {
-                let call = op.describe(names);
-                report.fail(
-                    Check::Coverage,
-                    format!("{call} was rejected, and the books cannot tell that the code lacks it ({id})"),
-                );
+    /// Accounts for the transactions that cannot run after block `height`, and forgets them.
+    pub fn settle(
+        &mut self,
+        height: Height,
+        stragglers: &HashSet<Hash>,
+        known: &Circumstances,
+        report: &mut Report,
+    ) {
+        while let Some(expired) = self.by_expiry.first_entry().filter(|it| *it.key() <= height) {
+            for id in expired.remove() {
+                if stragglers.contains(&id) {
+                    self.lingering.push(id);
+                } else if let Some(write) = self.all.remove(&id) {
+                    self.shut_out += u64::from(write.settle(known, report));
+                }
             }
         }
     }
 
-    /// Accounts for each of our transactions, once the books have run every block up to `end`.
-    pub fn close(&self, end: Height, params: &Params, parked: &Parked, blocks: &Blocks, report: &mut Report) {
-        let decisions = &blocks.decisions;
-        let was_removed = |write: &Write| was_removed(decisions, &write.signer, write.expires);
-        for (node, write, why) in self.disowned.iter().filter(|(_, write, _)| !was_removed(&self.all[*write]))
-        {
-            self.all[*write].blame(*node, why, report);
-        }
-        for Write { id, signer, ran, .. } in &self.all {
-            if let Some((height, _)) = ran.filter(|(height, _)| is_removed(decisions, signer, *height)) {
-                let detail =
-                    format!("transaction {id} ran in block {height}, though its signer was no member");
-                report.fail(Check::Answers, detail);
-            }
-        }
-        // With short blocks, a rest may begin under a hold and outlast the grace after it.
-        let rest_blocks = longest_rest(params).div_duration_f64(params.block_time()).ceil() as Height;
-        let unoffered = rest_blocks.saturating_sub(GRACE_BLOCKS);
-        let mut shut_out = 0;
-        for write in self.all.iter().filter(|write| write.due.is_some()) {
-            let (counts, excused) = (&mut report.writes, &mut report.excused);
-            counts.submitted += 1;
-            counts.refused += u64::from(write.refused);
-            counts.resent += u64::from(write.attempts > 1);
-            let last_offer = write.expires.saturating_sub(LAST_OFFER_BLOCKS).min(end);
-            let last_chance = if write.accepted { write.expires.min(end) } else { last_offer };
-            if let Some((_, succeeded)) = write.ran {
-                counts.finalized += 1;
-                counts.failed += u64::from(!succeeded);
-            } else if parked.kept_out(&write.op, last_chance, blocks) {
-                counts.set_aside += 1;
-                excused.on_parked_account += 1;
-            } else if was_removed(write) {
-                counts.set_aside += 1;
-                excused.of_removed_member += 1;
-            } else if !write.accepted {
-                counts.never_accepted += 1;
-                let was_held = (0..=unoffered)
-                    .any(|back| kept_out(decisions, &write.op, (last_offer + 1).saturating_sub(back)));
-                excused.refused_under_hold += u64::from(was_held);
-                shut_out += u64::from(!was_held && !write.rejected);
-            } else if write.expires > end {
-                counts.unresolved += 1;
-            } else if kept_out(decisions, &write.op, write.expires) {
-                counts.set_aside += 1;
-                excused.expired_under_hold += 1;
-            } else {
-                counts.lost += 1;
-                report.fail(Check::Finality, format!("transaction {} was accepted and never ran", write.id));
-            }
-        }
-        if shut_out > 0 {
-            report.fail(
-                Check::Capacity,
-                format!("no node accepted {shut_out} transactions before they were given up"),
-            );
-        }
-        for Claim { node, floor, write, status } in &self.statuses {
-            let write = &self.all[*write];
-            if !write.allows(*status, *floor, end) {
-                let (id, ran) = (write.id, write.ran);
-                let detail = format!(
-                    "node {node}, past block {floor}, said {status:?} of {id}; the order says {ran:?}"
-                );
-                report.fail(Check::Finality, detail);
-            }
+    #[cfg(test)]
+    pub fn held(&self) -> usize {
+        self.all.len() + self.orders.len()
+    }
+
+    /// Accounts for the rest, once the books have run every block that they can.
+    pub fn close(mut self, known: &Circumstances, report: &mut Report) {
+        self.by_expiry.entry(0).or_default().append(&mut self.lingering);
+        self.settle(Height::MAX, &HashSet::new(), known, report);
+        if self.shut_out > 0 {
+            let detail = format!("no node accepted {} transactions before they were given up", self.shut_out);
+            report.fail(Check::Capacity, detail);
         }
     }
 }
 
 impl Write {
+    /// Checks and counts it, now that nothing more can become of it. True if it was shut out.
+    fn settle(&self, known: &Circumstances, report: &mut Report) -> bool {
+        let (Self { id, signer, ran, .. }, decisions) = (self, &known.blocks.decisions);
+        if let Some((height, _)) = ran.filter(|(height, _)| is_removed(decisions, signer, *height)) {
+            let detail = format!("transaction {id} ran in block {height}, though its signer was no member");
+            report.fail(Check::Answers, detail);
+        }
+        for (node, claim) in &self.claims {
+            match *claim {
+                Claim::Disowned(ref why) if !was_removed(decisions, signer, self.expires) => {
+                    self.blame(*node, why, report)
+                }
+                Claim::Status { floor, status } if !self.allows(status, floor, known.end) => {
+                    let detail = format!(
+                        "node {node}, past block {floor}, said {status:?} of {id}; the order says {ran:?}"
+                    );
+                    report.fail(Check::Finality, detail);
+                }
+                _ => {}
+            }
+        }
+        self.check_rejection(known, report);
+        self.due.is_some() && self.count(known, report)
+    }
+
+    /// A well-formed call that never got in was rightly rejected only if the code lacks it. The books know that of v1 alone.
+    fn check_rejection(&self, &Circumstances { last_of_v1, names, .. }: &Circumstances, report: &mut Report) {
+        let Self { id, op, expires, .. } = self;
+        let is_rejected = self.is_faulted && !self.accepted && self.ran.is_none();
+        let may_have_met_v1 = last_of_v1.is_some_and(|last| *expires <= last + 1 + PROMISED_EXPIRY);
+        if is_rejected && !op.is_valid_everywhere() && op.is_valid_later(names) && !may_have_met_v1 {
+            let call = op.describe(names);
+            report.fail(
+                Check::Coverage,
+                format!("{call} was rejected, and the books cannot tell that the code lacks it ({id})"),
+            );
+        }
+    }
+
+    /// Counts one of ours by its fate. True if it was shut out.
+    fn count(&self, known: &Circumstances, report: &mut Report) -> bool {
+        let &Circumstances { end, params, parked, blocks, .. } = known;
+        let (counts, excused, decisions) = (&mut report.writes, &mut report.excused, &blocks.decisions);
+        counts.submitted += 1;
+        counts.refused += u64::from(self.refused);
+        counts.resent += u64::from(self.attempts > 1);
+        let last_offer = self.expires.saturating_sub(LAST_OFFER_BLOCKS).min(end);
+        let last_chance = if self.accepted { self.expires.min(end) } else { last_offer };
+        if let Some((_, succeeded)) = self.ran {
+            counts.finalized += 1;
+            counts.failed += u64::from(!succeeded);
+        } else if parked.kept_out(&self.op, last_chance, blocks) {
+            counts.set_aside += 1;
+            excused.on_parked_account += 1;
+        } else if was_removed(decisions, &self.signer, self.expires) {
+            counts.set_aside += 1;
+            excused.of_removed_member += 1;
+        } else if !self.accepted {
+            counts.never_accepted += 1;
+            // With short blocks, a rest may begin under a hold and outlast the grace after it.
+            let rest_blocks = longest_rest(params).div_duration_f64(params.block_time()).ceil() as Height;
+            let was_held = (0..=rest_blocks.saturating_sub(GRACE_BLOCKS))
+                .any(|back| kept_out(decisions, &self.op, (last_offer + 1).saturating_sub(back)));
+            excused.refused_under_hold += u64::from(was_held);
+            return !was_held && !self.rejected;
+        } else if self.expires > end {
+            counts.unresolved += 1;
+        } else if kept_out(decisions, &self.op, self.expires) {
+            counts.set_aside += 1;
+            excused.expired_under_hold += 1;
+        } else {
+            counts.lost += 1;
+            report.fail(Check::Finality, format!("transaction {} was accepted and never ran", self.id));
+        }
+        false
+    }
+
     fn blame(&self, node: usize, why: &str, report: &mut Report) {
         report.fail(Check::Answers, format!("node {node} rejected the valid transaction {}: {why}", self.id));
     }

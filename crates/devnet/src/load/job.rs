@@ -27,6 +27,9 @@ pub struct Job {
     /// Take the nodes and keys of this devnet, unless they are given
     #[arg(long, value_name = "DIR")]
     pub dir: Option<PathBuf>,
+    /// This node is down on purpose, so the run passes though it does not show the last block. Repeat it, or use commas
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    pub down: Vec<Client>,
     /// Members' private keys: a folder or one file. Without any, the run only reads
     #[arg(long, value_name = "DIR")]
     pub keys: Option<PathBuf>,
@@ -71,6 +74,11 @@ impl Job {
         let mut stop = std::pin::pin!(stop);
         let scratch = tempfile::Builder::new().prefix("stepwise-load-").tempdir()?;
         let (clients, keys) = self.nodes_and_keys()?;
+        let place = |down: &Client| {
+            let node = clients.iter().position(|client| client.url() == down.url());
+            node.with_context(|| format!("--down names {}, which is no node of this run", down.url()))
+        };
+        let down = self.down.iter().map(place).collect::<Result<Vec<_>>>()?;
         let name = format!("load-{}.jsonl", SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
         let record = self.record.clone().unwrap_or_else(|| self.dir.clone().unwrap_or_default().join(name));
         let prepare = async {
@@ -92,6 +100,7 @@ impl Job {
             prepared = prepare => prepared?,
             () = &mut stop => anyhow::bail!("interrupted"),
         };
+        down.into_iter().for_each(|node| load.session.recorder.add(Event::Down { node }));
         if let Some(dir) = self.dir.clone().filter(|_| self.node.is_empty()) {
             load.follow_devnet(dir);
         }

@@ -36,7 +36,7 @@ use std::{
 };
 use stepwise_client::{Client, Nodes};
 use stepwise_engine::State;
-use stepwise_types::{Genesis, Header, Height, Phase, PublicKey, SecretKey};
+use stepwise_types::{Genesis, Header, Height, Phase, PublicKey, SecretKey, api::Condition};
 use tokio::{
     sync::watch::Receiver,
     task::{JoinHandle, JoinSet},
@@ -46,7 +46,7 @@ use tokio::{
 /// The limit on one request. After it, the same bytes go to another node.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// How long the end of a run waits for a node that is away.
+/// How long the end of a run waits for a node that is silent or has halted.
 const ABSENCE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The blocks that each node is asked for again at the end.
@@ -281,8 +281,16 @@ impl Load {
     async fn take_leave(&self, node: usize, end: Height) {
         let (session, target) = (&self.session, &self.session.nodes[node]);
         let began = std::time::Instant::now();
-        let patience = || if target.serving.load(Relaxed) { session.patience() } else { ABSENCE_PATIENCE };
-        while target.floor.load(Relaxed) < end && end > self.first_height && began.elapsed() < patience() {
+        let is_coming = async || {
+            began.elapsed() < ABSENCE_PATIENCE
+                || target.serving.load(Relaxed)
+                || target.client().node().await.is_ok_and(|it| it.condition != Condition::Halted)
+        };
+        while target.floor.load(Relaxed) < end
+            && end > self.first_height
+            && began.elapsed() < session.patience()
+            && is_coming().await
+        {
             sleep(Duration::from_millis(50)).await;
         }
         let first = (self.first_height + 1).max(end.saturating_sub(RECHECKED_BLOCKS));

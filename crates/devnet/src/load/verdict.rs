@@ -2,7 +2,7 @@
 
 use crate::{
     judge::{Judge, Pause},
-    record::{self, Event, Part, Recorder},
+    record::{self, Event, Recorder},
     report::Report,
 };
 use anyhow::{Context, Result};
@@ -11,34 +11,26 @@ use std::{
     fs::File,
     path::{Path, PathBuf},
 };
+use stepwise_client::Client;
 use stepwise_engine::State;
 use stepwise_offline::look_up;
 
 /// Judges the records of runs on one chain that have ended, as if one client had made them all.
-pub fn judge_records(paths: &[PathBuf], pauses: &[Pause]) -> Result<Report> {
-    let mut judge = read_records(paths)?;
+/// `down` has the URLs of the nodes that need not have shown the last block.
+pub fn judge_records(paths: &[PathBuf], pauses: &[Pause], down: &[Client]) -> Result<Report> {
+    let (start, records) = record::read(paths)?;
+    let mut judge = Judge::read(start, records)?;
     pauses.iter().try_for_each(|pause| judge.excuse(pause))?;
-    Ok(judge.finish())
-}
-
-fn read_records(paths: &[PathBuf]) -> Result<Judge> {
-    let (start, parts) = record::read(paths)?;
-    let mut judge = Judge::new(start);
-    for Part { nodes, height, events } in parts {
-        if paths.len() > 1 {
-            judge.begin_record(nodes, height);
-        }
-        for event in events {
-            judge.observe(event?);
-        }
-    }
-    Ok(judge)
+    down.iter().try_for_each(|node| judge.excuse_absence(node.url()))?;
+    judge.finish(record::read(paths)?.1)
 }
 
 /// Judges a run that has just ended. It looks up the starting row of everything that the run touched, and
 /// adds those to the record, which then stands alone.
 pub fn judge_run(record: &Path, opening: &State) -> Result<Report> {
-    let mut judge = read_records(&[record.to_owned()])?;
+    let paths = [record.to_owned()];
+    let (start, records) = record::read(&paths)?;
+    let mut judge = Judge::read(start, records)?;
     let starting_row = |request: &String| {
         let Some(row) = look_up(opening, request).context("cannot read the snapshot")? else {
             return Ok(None);
@@ -54,5 +46,5 @@ pub fn judge_run(record: &Path, opening: &State) -> Result<Report> {
         }
     }
     recording.close()?;
-    Ok(judge.finish())
+    judge.finish(record::read(&paths)?.1)
 }

@@ -42,6 +42,7 @@ pub fn read(paths: &[PathBuf]) -> Result<(Start, Vec<Part<impl Iterator<Item = R
         );
         ensure!(start.began.is_some() || paths.len() == 1, "{path} does not say when it began");
         let time = start.began.unwrap_or(0).saturating_sub(merged.began.unwrap_or(0));
+        merged.format = merged.format.min(start.format);
         merged.height = merged.height.min(start.height);
         let nodes = Vec::from_iter(start.nodes.iter().map(|url| index_of(url, &mut merged.nodes)));
         let shift = Shift { nodes: nodes.clone(), time, reads: number * READS_PER_RECORD };
@@ -72,6 +73,7 @@ impl Shift {
             Event::Order { node, .. }
             | Event::Usage { node, .. }
             | Event::Away { node, .. }
+            | Event::Down { node }
             | Event::Recovered { node, .. }
             | Event::Replayed { node, .. } => (None, Some(node)),
             _ => (None, None),

@@ -14,8 +14,8 @@ use stepwise_types::{
     governance::{Decision, Upgrade},
 };
 
-/// The version of the format, in the first event.
-pub const FORMAT: u32 = 1;
+/// The version of the format, in the first event. Format 1 has no checksum.
+pub const FORMAT: u32 = 2;
 
 /// Microseconds since the run began.
 pub type Micros = u64;
@@ -76,6 +76,8 @@ pub enum Event {
         #[serde(default)]
         was_paused: bool,
     },
+    /// The tester has said that this node may be down when the run ends.
+    Down { node: usize },
     /// A block waited this long for staging, which the node puts down to a fault and leaves out of its time.
     Recovered { node: usize, height: Height, ms: f64 },
     /// The node ran this block while it was catching up.
@@ -88,6 +90,11 @@ pub enum Event {
     CutShort(String),
     /// The run is over, and everything up to this height should have been seen.
     End { at: Micros, height: Height },
+    /// Of the lines since the last one. Each writing of a record ends with one.
+    Checksum(Hash),
+    /// No line, but the reader's word that the file is not as it was written.
+    #[serde(skip)]
+    Flaw(String),
 }
 
 /// What a run was pointed at.

@@ -40,8 +40,8 @@ pub struct Report {
     pub writes: Writes,
     /// The run's reads.
     pub reads: Reads,
-    /// Whether the nodes gave one header, and so one root, for each height.
-    pub roots_agree: bool,
+    /// Whether the nodes gave one header, and so one root, for each height. It takes two nodes.
+    pub roots_agree: Option<bool>,
     /// Whether the offline migration reached the finalized ledger root.
     pub offline_root_matches: Option<bool>,
     /// The ledger root at the finish height.

@@ -46,11 +46,14 @@ impl Report {
             lines.push(("Upgrade", format!("enacted at height {start}, {end}")));
         }
         lines.extend((self.items.total > 0).then(|| ("Items", counters(&self.items))));
-        let agreement = if self.roots_agree { "one root at each height" } else { "NOT SHOWN TO AGREE" };
-        lines.push((
-            "Roots",
-            format!("{agreement} ({} blocks, {} nodes)", self.blocks.len(), self.nodes.len()),
-        ));
+        let agreement = match self.roots_agree {
+            Some(true) => "one root at each height",
+            Some(false) => "DO NOT AGREE",
+            None => "NOT COMPARED, since that takes two nodes",
+        };
+        let (blocks, seen) =
+            (self.blocks.len(), self.nodes.iter().filter(|it| it.checked_blocks > 0).count());
+        lines.push(("Roots", format!("{agreement} ({blocks} blocks, {seen} of {} nodes)", self.nodes.len())));
         if let Some(matches) = self.offline_root_matches {
             let root = self.ledger_root.map(|root| format!(" {root}")).unwrap_or_default();
             let verdict = if matches { "matches" } else { "DOES NOT MATCH" };

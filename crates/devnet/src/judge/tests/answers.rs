@@ -1,0 +1,133 @@
+//! Outcomes and reads against the books.
+
+use super::*;
+
+#[test]
+fn a_currency_from_before_the_opening_has_the_snapshots_issuer_and_supply() {
+    let founded_with = |supply: u128| {
+        after(|run| {
+            run.decisions.pop();
+            let row = json!({"currency": "GOLD", "decimals": 3, "issuer": key().public(), "supply": supply.to_string()});
+            run.extra
+                .push(Event::Opening { request: json!({"currency": {"currency": "GOLD"}}).to_string(), row });
+        })
+    };
+    assert!(founded_with(u128::MAX - 9).passed, "{}", founded_with(0));
+    caught(founded_with(u128::MAX - 8), Check::Answers, "no right to issue that much");
+    caught(after(|run| drop(run.decisions.pop())), Check::Answers, "no right to issue");
+}
+
+#[test]
+fn what_a_correction_may_have_changed_is_unproven_and_no_other_answer_is() {
+    let corrected = |height, id: &str| Event::Corrected { height, accounts: vec![id.to_owned()] };
+    assert!(with(corrected(2, "a")).passed);
+    let misread = |event| after(|run| run.extra.extend([event, read_a(3, account("a", 46))]));
+    assert_eq!(caught(misread(corrected(3, "a")), Check::Coverage, "a correction").reads.wrong, 0);
+    for event in [corrected(4, "a"), corrected(3, "b")] {
+        caught(misread(event), Check::Answers, "answered");
+    }
+    let refused = after(|run| {
+        run.blocks[4].results[1].1 = false;
+        run.extra.splice(3.., [corrected(4, "a")]);
+    });
+    assert_eq!(caught(refused, Check::Coverage, "a correction").writes.wrong, 0);
+}
+
+#[test]
+fn a_slow_block_or_a_wrong_answer_breaks_the_fourth_promise() {
+    let slow = caught(showing(3, |_, work_ms| *work_ms = Some(1000.1)), Check::Budget, "node 1 spent");
+    assert_eq!(slow.over_budget_blocks, 1);
+
+    // Each was true at another height, or is true but for one field.
+    let mut other_owner = account("a", 40);
+    other_owner["owner"] = json!(V1);
+    for (height, result) in [
+        (3, account("a", 40)),
+        (2, Value::Null),
+        (2, other_owner),
+        (4, account("b", 0)),
+        (5, account("a", 0)),
+    ] {
+        assert_eq!(caught(with(read_a(height, result)), Check::Answers, "answered").reads.wrong, 1);
+    }
+    caught(with(read_a(0, account("a", 100))), Check::Answers, "after it had shown block 1");
+
+    let hold = |row| read(5, json!({"hold": {"account": "a", "hold": 8}}), row);
+    let row = |cents, memo| json!({"account": "a", "hold": "8", "amount": cents, "memo": memo, "currency": "GOLD", "units": "4"});
+    assert!(with(hold(row("0", "m"))).passed);
+    caught(with(hold(row("4", "m"))), Check::Answers, "answered");
+    caught(with(hold(row("0", "n"))), Check::Answers, "memo hash");
+
+    caught(
+        after(|run| run.blocks[1].results[0].1 = true),
+        Check::Answers,
+        "succeeded despite too little money",
+    );
+    caught(after(|run| run.blocks[0].results[0].1 = false), Check::Answers, "failed, against the books");
+    let rejection = Event::Submitted {
+        at: 0,
+        node: 1,
+        ids: vec![transfer(60).id(&CHAIN)],
+        answer: Answer::Rejected("no".into()),
+    };
+    caught(with(rejection), Check::Answers, "rejected the valid");
+}
+
+#[test]
+fn a_retryable_refusal_is_counted_and_is_no_fault() {
+    let report = after(|run| {
+        let (ids, request) =
+            (vec![transfer(60).id(&CHAIN)], json!({"account": {"account": "a"}}).to_string());
+        run.extra.push(Event::Submitted { at: 0, node: 1, ids, answer: Answer::Refused("busy".into()) });
+        run.extra.insert(
+            0,
+            Event::Read {
+                number: 2,
+                at: 0,
+                node: 1,
+                floor: 0,
+                request,
+                answer: Answer::Refused("busy".into()),
+            },
+        );
+    });
+    assert!(report.passed);
+    assert_eq!((report.writes.refused, report.reads.refused, report.reads.unanswered), (1, 1, 0));
+}
+
+#[test]
+fn a_batch_runs_in_order_and_whole_or_not_at_all() {
+    // `a` has 45 and `b` has 60 before block 4, whose one transfer moves those 45.
+    let with_batch = |amounts: [u64; 2], succeeded| {
+        let [out, back] = amounts;
+        let transfers =
+            json!([{"from": "a", "to": "b", "amount": out}, {"from": "b", "to": "a", "amount": back}]);
+        after(|run| {
+            run.blocks[3].results.insert(0, (signed(json!({"batch": {"transfers": transfers}})), succeeded))
+        })
+    };
+    for report in [with_batch([45, 45], true), with_batch([45, 106], false)] {
+        assert!(report.passed && report.reads.unchecked + report.writes.unchecked == 0, "{report}");
+    }
+    caught(with_batch([46, 46], true), Check::Answers, "succeeded despite too little money");
+    caught(with_batch([45, 105], false), Check::Answers, "a batch that starts with a transfer of 45");
+    caught(with_batch([45, 46], true), Check::Answers, "at block 5");
+}
+
+#[test]
+fn leading_zeros_are_ignored_in_a_request_and_wrong_in_an_answer() {
+    let paying = |amount: &str| {
+        after(|run| {
+            let call = signed(json!({"transfer": {"from": "a", "to": "b", "amount": amount}}));
+            (run.sent[0].1, run.blocks[0].results[0].0) = (call.clone(), call);
+            let hold = json!({"account": "a", "hold": "7", "amount": "5", "memo": ""});
+            run.extra.push(read(1, json!({"hold": {"account": "a", "hold": "007"}}), hold));
+        })
+    };
+    let report = paying("0060");
+    assert!(report.passed && report.reads.unchecked + report.writes.unchecked == 0, "{report}");
+    caught(paying("0061"), Check::Answers, "answered");
+    caught(paying("+60"), Check::Coverage, "is unchecked");
+    let padded = json!({"account": "a", "owner": key().public(), "balance": "040"});
+    caught(with(read_a(2, padded)), Check::Answers, "answered");
+}

@@ -1,0 +1,61 @@
+//! Roots, the code that runs, and the migration's counters.
+
+use super::*;
+
+#[test]
+fn two_roots_at_one_height_break_the_second_promise() {
+    let report =
+        caught(showing(4, |header, _| header.ledger_root.0[0] ^= 1), Check::Agreement, "another block 4");
+    assert_eq!(report.roots_agree, Some(false));
+}
+
+#[test]
+fn early_late_or_unauthorized_code_breaks_the_third_promise() {
+    // With no counters, only the code is out of place.
+    let running = |codes: [Hash; 5]| {
+        after(|run| {
+            run.blocks
+                .iter_mut()
+                .zip(codes)
+                .for_each(|(block, code)| (block.code, block.items) = (code, Progress::default()))
+        })
+    };
+    assert!(running([V1, V1, V2, V2, V2]).passed);
+    caught(running([V1, V2, V2, V2, V2]), Check::Enactment, "began at block 2");
+    caught(running([V1, V1, V1, V2, V2]), Check::Enactment, "began at block 4");
+    caught(running([V1; 5]), Check::Enactment, "not the locked-in");
+    caught(running([V1, V1, CHAIN, CHAIN, CHAIN]), Check::Enactment, "without authority");
+    caught(running([V1, V1, V2, V2, V1]), Check::Enactment, "began at block 5");
+    caught(after(|run| run.decisions.insert(1, (2, Action::Cancel))), Check::Enactment, "without authority");
+}
+
+#[test]
+fn a_cancellation_withdraws_the_latest_change_that_is_still_open() {
+    let roster = |height| Action::Roster(RosterChange { height, ..RosterChange::default() });
+    let code = || Action::Upgrade(upgrade(V2, 3));
+    let deciding =
+        |decisions: &[(Height, Action)]| after(|run| drop(run.decisions.splice(..1, decisions.to_vec())));
+    let withdraw = |change, decision| Action::Withdraw(Authorization { change, decision });
+    for cancel in [Action::Cancel, withdraw(ChangeKind::Roster, 1)] {
+        let report = deciding(&[(1, code()), (1, roster(9)), (1, cancel)]);
+        assert!(report.passed, "{report}");
+    }
+    for decisions in [
+        &[(1, roster(9)), (1, code()), (1, Action::Cancel)][..],
+        &[(1, code()), (1, roster(9)), (1, Action::Cancel), (1, Action::Cancel)],
+        &[(1, code()), (1, roster(9)), (1, withdraw(ChangeKind::Upgrade, 0))],
+        &[(0, code()), (0, roster(2)), (1, Action::Cancel)],
+    ] {
+        caught(deciding(decisions), Check::Enactment, "without authority");
+    }
+}
+
+#[test]
+fn an_item_counted_twice_skipped_or_converted_again_breaks_the_fifth_promise() {
+    caught(after(|run| run.blocks[2].items.on_access = 1), Check::Migration, "do not add up");
+    caught(after(|run| run.blocks[2].items.phase = Phase::Finished), Check::Migration, "old items left");
+    let restarted = |run: &mut Run| {
+        run.blocks[3..].iter_mut().for_each(|block| (block.items.swept, block.items.on_access) = (0, 2))
+    };
+    caught(after(restarted), Check::Migration, "went back");
+}
