@@ -6,7 +6,7 @@ use crate::{
     correct::unfinished,
     folder::Folder,
     ledger::{reader::Logic, scan::ledger_bytes},
-    migrate::one_shot,
+    migrate::{one_shot, overruled::Overruled},
 };
 use indicatif::HumanCount;
 use serde::Serialize;
@@ -95,6 +95,14 @@ pub fn from_snapshot(
         }
         Some(_) => return Err(Error::Refused("no migration is open, so there is nothing to repair".into())),
     };
+    if repair.is_some()
+        && let Some(found) = Overruled::of(state, &logic.current)?
+        && let Some(problem) = found.problem().or(found.warning().filter(|_| options.correction.is_none()))
+    {
+        return Err(Error::Refused(format!(
+            "{problem}. Nothing was written, since a new chain cannot correct the old one's conversion"
+        )));
+    }
 
     let folder = Folder::output(out)?;
     folder.require_space(ledger_bytes(state.tree()))?;

@@ -10,6 +10,20 @@ fn next_layout(chain: &Chain) -> Action {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_successor_is_refused_a_module_whose_conversion_it_would_not_use() {
+    let mut chain = after_a_wrong_conversion();
+    chain.decide(Action::Pause);
+    let snapshot = Snapshot::open(chain.save().await, crate::runtimes()).unwrap();
+    let out = chain.ledger.root.path().join("successor");
+    let options = SuccessorOptions { drop: vec![Dropped::Pause], ..Default::default() };
+    for code in [faulty("repair"), module("marrow-v2-correction")] {
+        let refusal = from_snapshot(&snapshot, Some(&code), &options, &out).unwrap_err().to_string();
+        assert!(refusal.contains("converts differently") && !out.exists(), "{refusal}");
+    }
+    assert!(from_snapshot(&snapshot, Some(&faulty("wrong")), &options, &out).unwrap().converted > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_change_of_layout_cuts_a_correction_short() {
     for protocol in [2, 3] {
         let mut chain = quiet_after(V2_WRONG, protocol);
