@@ -12,7 +12,8 @@ use stepwise_chain::{Difference, Differences, Disks, Peers};
 use stepwise_engine::item::ENTRY_PREFIX_BYTES;
 use stepwise_host::Host;
 use stepwise_node::{Halt, recorded_differences, recorded_halt};
-use stepwise_state::{OsDisk, Range};
+use stepwise_offline::Meter;
+use stepwise_state::{Fault, OsDisk, Range};
 use stepwise_types::Height;
 
 #[derive(clap::Args)]
@@ -35,6 +36,8 @@ struct Report {
     recorded_at_halt: bool,
     /// Why the node could not reproduce a block, with each field of the header that differs.
     disagreement: Option<String>,
+    /// What is wrong with the folder's own pages. The comparison reads none whose stored hash is the node's.
+    damage: Option<String>,
     complete: bool,
     differences: Vec<Line>,
 }
@@ -58,6 +61,9 @@ impl Diff {
         };
         let report = Report { disagreement, ..self.compare().await? };
         output.print(&report, &report)?;
+        if let Some(damage) = report.damage {
+            return Err(Exit::CheckFailed(damage).into());
+        }
         if !report.complete || !report.differences.is_empty() {
             return Err(Exit::CheckFailed("the states differ".into()).into());
         }
@@ -81,7 +87,13 @@ impl Diff {
         let genesis = served_genesis(&self.nodes.for_reading(None)?, chain_id).await?;
         let peers = Peers::new(Host::current(), &genesis, self.nodes.sources())?;
         let attempt = async || peers.differences(&tree, header.height, self.limit as usize).await;
-        Ok(Report::of(header.height, persevere(attempt).await?))
+        let report = Report::of(header.height, persevere(attempt).await?);
+        let meter =
+            Meter::of_bytes("checking", Range::ALL.iter().map(|range| tree.totals(*range).bytes).sum());
+        match tree.check(&|bytes| meter.add(bytes)) {
+            Err(damage @ Fault::Damaged(_)) => Ok(Report { damage: Some(damage.to_string()), ..report }),
+            checked => Ok(checked.map(|()| report)?),
+        }
     }
 }
 
@@ -92,6 +104,7 @@ impl Report {
             node_height: found.height,
             recorded_at_halt: false,
             disagreement: None,
+            damage: None,
             complete: found.is_complete,
             differences: found.listed.into_iter().map(Line::of).collect(),
         }
@@ -119,6 +132,9 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(reason) = &self.disagreement {
             writeln!(f, "The node halted: {reason}.")?;
+        }
+        if let Some(damage) = &self.damage {
+            writeln!(f, "This folder's pages do not all match their hashes: {damage}.")?;
         }
         for line in &self.differences {
             let how = match (&line.local, &line.node) {

@@ -1,7 +1,7 @@
 //! Three of four homes that are put back, made again or moved, with the tools that operators use.
 
 use crate::harness::{Network, Running, eventually};
-use std::process::Command;
+use std::{fs, process::Command};
 
 /// Runs a script once for each of the first three homes, whose name is `$node`.
 fn for_three(network: &Network, script: &str) {
@@ -30,6 +30,32 @@ fn run_a_while(network: &Network) -> (u64, String) {
     let status = network.status_when(3, "more blocks", |status| status.height > height + 3);
     network.run("devnet down --dir net");
     (status.height, status.node.identity.unwrap().to_string())
+}
+
+#[test]
+fn a_diff_finds_damage_under_a_hash_that_is_the_nodes() {
+    let network = Network::up(200);
+    network.status_when(0, "a block", |status| status.height > 0);
+    assert!(
+        Command::new("cp")
+            .args(["-r", "genesis", "copy"])
+            .current_dir(network.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    let diff = || network.start(&format!("snapshot diff --home copy --node {}", network.api(0))).wait();
+    let intact = diff().json;
+    assert!(intact["differences"].is_array() && intact["damage"].is_null(), "{intact}");
+    for file in fs::read_dir(network.path().join("copy/state")).unwrap().map(|entry| entry.unwrap().path()) {
+        let mut bytes = fs::read(&file).unwrap();
+        if let Some(at) = bytes.windows(18).position(|window| window == b"100000000000000123") {
+            bytes[at + 10] ^= 1;
+            fs::write(file, bytes).unwrap();
+        }
+    }
+    let damaged = diff();
+    assert!(damaged.code == Some(3) && damaged.json["damage"].is_string(), "{}", damaged.stderr);
 }
 
 #[test]
