@@ -112,6 +112,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [devnet-recover-accepts-loss.md](devnet-recover-accepts-loss.md) | `devnet recover` signed away a final payment unasked |
 | [devnet-recover-races.md](devnet-recover-races.md) | `devnet recover` gave up while one node was a block behind |
 | [devnet-recover-waits-with-no-home.md](devnet-recover-waits-with-no-home.md) | `devnet recover` waited three minutes when every home was lost |
+| [diff-passes-damaged-state.md](diff-passes-damaged-state.md) | `snapshot diff` passed a folder with a damaged record |
 | [digest-stores-password.md](digest-stores-password.md) | A URL's password reached digests and messages |
 | [down-signals-other-namespace.md](down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
 | [draft-ignores-certificate.md](draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
@@ -137,6 +138,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [founding-on-damaged-genesis.md](founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |
 | [from-snapshot-drops-correction.md](from-snapshot-drops-correction.md) | A successor chain dropped an unfinished correction |
 | [from-snapshot-drops-voted-block.md](from-snapshot-drops-voted-block.md) | A successor chain dropped a block that a named node held |
+| [from-snapshot-ignores-fixed-module.md](from-snapshot-ignores-fixed-module.md) | `genesis from-snapshot --code` took a fixed module, and converted with the wrong one |
 | [gap-fills-disk.md](gap-fills-disk.md) | Blocks fetched beside a state could leave it no room |
 | [given-up-epoch.md](given-up-epoch.md) | An epoch that a recovery gave up replaced the chain |
 | [governance-believes-one-node.md](governance-believes-one-node.md) | Governance commands believed one node |

@@ -12,11 +12,23 @@ Known from earlier trials.
 | | 1,000 accounts | 225 MiB | 277 MiB |
 
 By arithmetic the largest account of the profile `marrow`, with 2 million holds of 900 bytes, needs about 8 GiB. A tool that is killed for memory gives no verdict, and changes no snapshot.
-A fix must sort a fold's new entries on disk, and pair old rows with new ones there. It was not tried. `test_known_issue_a_fold_needs_no_more_memory_for_one_large_account` shows it.
+
+**An attempt removed the copies, but not the account.** The new entries were copied out of the fold's buffer, and again on their way to the store, and both buffers grew by doubling. Now one buffer is sized once and shared. For one account, in one run each:
+
+| Holds | `migrate` | `rehearse --rate 0` |
+|---|---|---|
+| A million short ones | 563 MiB, then 455 | 941 MiB, then 951 |
+| 16,000 long ones | 1,215 MiB, then 620 | 1,457 MiB, then 1,191 |
+
+`test_migrate_holds_a_large_account_only_as_it_was_and_as_it_becomes` keeps that. The comparison in `rehearse`, `verify` and `correction prepare` also holds both sides' rows, and answers queries from the account in memory.
+A fix must sort a fold's new entries on disk, pair old rows with new ones there, and answer from a store. That rewrites the comparison behind every verdict, to cure a crash that gives no false one, so it was not begun.
+`test_known_issue_a_fold_needs_no_more_memory_for_one_large_account` shows what is left.
 
 **Fixed: the judge.** It kept every transaction and read until the record ended, since the starting rows come last, and merged records come one after another.
 It now reads a record twice. The first reading takes all but the traffic. The second takes the records side by side, runs each block on the books, and forgets a transaction once it has expired.
 A fixed margin for late answers was rejected, since a request can be held up for any time. The first reading finds the latest read, and the transactions that are named after their expiry.
+For records of 111,000 and 444,000 transactions on 20,000 accounts it took 185 and 325 MiB, and now takes 171 and 182, with the same verdicts and counts. It needs about 2.5 times the processor time, cannot read a pipe, and rounds a period's p99 up to whole milliseconds.
+It still keeps each block's header, and a row for each account and hold that the run has named.
 The tests are `the_judge_forgets_transactions_that_expired_long_ago` and `what_is_said_long_after_a_block_is_still_checked`.
 
 **Fixed: a cut record.** `load --judge` refused a record whose last line was cut, as a kill leaves it, and so showed nothing of that run. It now judges the rest, and fails `coverage`.

@@ -29,8 +29,19 @@ def peak_of_a_fold(folder, accounts):
     return usage.ru_maxrss
 
 
+@pytest.fixture(scope="module")
+def excess(tmp_path_factory):
+    """How many KiB more the fold takes if one account has all the holds."""
+    folder = tmp_path_factory.mktemp("folds")
+    spread, gathered = (peak_of_a_fold(folder / str(accounts), accounts) for accounts in [1000, 1])
+    return gathered - spread
+
+
+def test_migrate_holds_a_large_account_only_as_it_was_and_as_it_becomes(excess):
+    assert excess < 3 * 125_000
+
+
 @pytest.mark.xfail(strict=True, raises=MemoryError, reason="journal/tools-memory.md")
-def test_known_issue_a_fold_needs_no_more_memory_for_one_large_account(tmp_path):
-    spread, gathered = (peak_of_a_fold(tmp_path / str(accounts), accounts) for accounts in [1000, 1])
-    if gathered > spread + (64 << 10):
-        raise MemoryError(f"{gathered} KiB for one account, and {spread} KiB for many")
+def test_known_issue_a_fold_needs_no_more_memory_for_one_large_account(excess):
+    if excess > 64 << 10:
+        raise MemoryError(f"{excess} KiB more for one account than for many")

@@ -62,7 +62,7 @@ pub struct Folded {
     /// The header's stored value.
     pub header: Vec<u8>,
     /// The entries' keys and stored values, in order.
-    pub entries: Vec<(Vec<u8>, Vec<u8>)>,
+    pub entries: Vec<(Vec<u8>, Bytes)>,
 }
 
 /// The same with its entries in one buffer.
@@ -90,11 +90,14 @@ impl Converter {
         entries: &[(Vec<u8>, Bytes)],
         limit: u64,
     ) -> Result<(u64, Result<Folded, Unfolded>), Fault> {
-        let (weight, packed) =
-            self.fold_packed(header, entries.iter().map(|(key, value)| (&key[..], &value[..])), limit)?;
+        let entries = entries.iter().map(|(key, value)| (&key[..], &value[..]));
+        // A buffer that grows leaves its earlier sizes behind, and room that stays unused costs no memory.
+        let room = 2 * entries.clone().map(|(key, value)| key.len() + value.len()).sum::<usize>();
+        let output = Output { entries: Batch::with_capacity(room), ..Output::new(header)? };
+        let (weight, packed) = self.fold_into(output, header, entries, limit)?;
         let unpack = |Packed { header, entries, .. }| Folded {
             header: header.into_vec(),
-            entries: owned(&entries).collect(),
+            entries: entries.into_items().collect(),
         };
         Ok((weight, packed.map(unpack)))
     }
@@ -105,7 +108,17 @@ impl Converter {
         entries: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
         limit: u64,
     ) -> Result<(u64, Result<Packed, Unfolded>), Fault> {
-        let (mut output, mut reason) = (Output::new(header)?, String::new());
+        self.fold_into(Output::new(header)?, header, entries, limit)
+    }
+
+    fn fold_into<'a>(
+        &mut self,
+        mut output: Output,
+        header: &Item<'_>,
+        entries: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
+        limit: u64,
+    ) -> Result<(u64, Result<Packed, Unfolded>), Fault> {
+        let mut reason = String::new();
         for converter in 0..self.converters() {
             match self.fold_with(converter, header, entries.clone(), limit, &mut output) {
                 Ok(folded) => return Ok((output.weight, folded.ok_or(Unfolded::Large))),

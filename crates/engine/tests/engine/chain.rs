@@ -282,7 +282,7 @@ fn convert_all(old: &Tree, conversion: &Conversion) -> Tree {
             let entries: Vec<_> = entries.take_while(|entry| entry.0.starts_with(&key)).collect();
             let header = Item::parse(Range::Headers, &key, &value).unwrap();
             let folded = converter.fold(&header, &entries, u64::MAX).unwrap().1.unwrap();
-            let entries = folded.entries.into_iter().map(|(key, value)| (key, Some(value))).collect();
+            let entries = folded.entries.into_iter().map(|(key, value)| (key, Some(value.into()))).collect();
             tree = tree.apply(Range::Entries, entries).unwrap();
             tree = tree.apply(Range::Headers, vec![(key, Some(folded.header))]).unwrap();
         }

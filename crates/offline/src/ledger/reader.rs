@@ -91,7 +91,6 @@ pub fn convert(converter: &mut Converter, unit: &Unit) -> Result<(u64, Result<Un
     let (weight, result) = converter.fold(&first, entries, u64::MAX)?;
     let result = match result {
         Ok(Folded { header, entries }) => {
-            let entries = entries.into_iter().map(|(key, value)| (key, value.into())).collect();
             Ok(Unit { range: *range, first: (key.clone(), header.into()), entries: Some(entries) })
         }
         Err(Unfolded::Failed(reason)) => Err(stepwise_types::reason::in_words(reason)),

@@ -6,7 +6,7 @@
 use crate::{
     Error, Finding, Findings, Totals,
     ledger::{
-        parallel::Items,
+        parallel::{Items, PART_BYTES},
         reader::{self, Logic, Names},
         scan::{Stretch, Unit, ledger_items, part, scan_stretches, scan_units},
     },
@@ -76,8 +76,12 @@ impl Converted {
 pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Converted), Error> {
     let meter = Meter::new("converting", ledger_items(tree), "items");
     let (mut builder, mut report) = (store.builder(), Converted::default());
-    let collect = |(items, batch): (Items, Converted)| {
-        items.feed(|range, key, value| builder.push(range, key, value))?;
+    let collect = |(pieces, batch): (Vec<Piece>, Converted)| {
+        for (items, account) in pieces {
+            items.feed(|range, key, value| builder.push(range, key, value))?;
+            let mut stored = account.iter().flat_map(Unit::stored);
+            stored.try_for_each(|(range, (key, value))| builder.push(range, key, value))?;
+        }
         meter.add(batch.items);
         report.merge(batch);
         Ok(())
@@ -85,7 +89,7 @@ pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Conve
     if logic.folds() {
         let work = |accounts: Vec<Unit>| {
             let mut batch = Batch::new(tree, logic)?;
-            accounts.iter().try_for_each(|account| batch.account(account)).map(|()| batch.finish())
+            accounts.into_iter().try_for_each(|account| batch.account(account)).map(|()| batch.finish())
         };
         scan_units(tree, true, work, collect)?;
     } else {
@@ -97,6 +101,9 @@ pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Conve
     }
     Ok((builder.finish()?, report))
 }
+
+/// New items, and then an account that is too large to copy.
+type Piece = (Items, Option<Unit>);
 
 type Borrowed<'a> = (Range, &'a [u8], &'a [u8]);
 
@@ -119,6 +126,8 @@ struct Batch<'a> {
     /// Whether the last lone item was old and light, since a run gives up on a heavy one.
     is_light: bool,
     value: Vec<u8>,
+    /// What comes before `out`.
+    pieces: Vec<Piece>,
     out: Items,
     /// The money in the items that stay as they are.
     kept: Sums,
@@ -137,6 +146,7 @@ impl<'a> Batch<'a> {
             migration: logic.migration.as_ref().map(instances).transpose()?,
             is_light: false,
             value: Vec::new(),
+            pieces: Vec::new(),
             out: Items::default(),
             kept: Sums::default(),
             report: Converted::default(),
@@ -191,21 +201,33 @@ impl<'a> Batch<'a> {
         self.note(&item, converted.weight, failure, || (part(item.entry), value.len()))
     }
 
-    fn account(&mut self, unit: &Unit) -> Result<(), Error> {
+    fn account(&mut self, unit: Unit) -> Result<(), Error> {
+        let unit = self.fold(&unit)?.unwrap_or(unit);
+        if unit.stored().map(|(_, (key, value))| key.len() + value.len()).sum::<usize>() > PART_BYTES {
+            self.pieces.push((std::mem::take(&mut self.out), Some(unit)));
+        } else {
+            unit.stored().for_each(|(range, (key, value))| self.out.push(range, key, value));
+        }
+        Ok(())
+    }
+
+    /// Counts an account, and gives it in the new layout unless it stays as it is.
+    fn fold(&mut self, unit: &Unit) -> Result<Option<Unit>, Error> {
         let header = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
         self.report.items += unit.len() as u64;
         let Some((old, converter)) = self.migration.as_mut().filter(|_| header.layout != self.layout) else {
-            return self.current.keep(unit, &mut self.kept, &mut self.out);
+            return self.current.add_all(unit, &mut self.kept).map(|()| None);
         };
         let (weight, result) = reader::convert(converter, unit)?;
         match &result {
-            Err(_) => old.keep(unit, &mut self.kept, &mut self.out)?,
+            Err(_) => old.add_all(unit, &mut self.kept)?,
             // The fold has found the old account's holdings equal to these.
-            Ok(new) => self.current.keep(new, &mut self.report.moved, &mut self.out)?,
+            Ok(new) => self.current.add_all(new, &mut self.report.moved)?,
         }
         self.report.converted += if result.is_ok() { unit.len() as u64 } else { 0 };
         let bytes = || unit.stored().map(|(_, (_, value))| value.len()).sum();
-        self.note(&header, weight, result.err(), || (unit.part(), bytes()))
+        self.note(&header, weight, result.as_ref().err().cloned(), || (unit.part(), bytes()))?;
+        Ok(result.ok())
     }
 
     /// Lists a conversion if it failed or is among the heaviest. `describe` gives its name and its bytes.
@@ -228,10 +250,11 @@ impl<'a> Batch<'a> {
         Ok(())
     }
 
-    fn finish(mut self) -> (Items, Converted) {
+    fn finish(mut self) -> (Vec<Piece>, Converted) {
         self.kept.merge(&self.report.moved);
         self.report.totals = Totals { before: self.kept.clone(), after: self.kept };
-        (self.out, self.report)
+        self.pieces.push((self.out, None));
+        (self.pieces, self.report)
     }
 }
 
@@ -265,9 +288,7 @@ impl Counter {
         Ok(counted.max(1))
     }
 
-    /// Counts a unit's items, and passes them on.
-    fn keep(&mut self, unit: &Unit, sums: &mut Sums, out: &mut Items) -> Result<(), Error> {
-        unit.stored().for_each(|(range, (key, value))| out.push(range, key, value));
+    fn add_all(&mut self, unit: &Unit, sums: &mut Sums) -> Result<(), Error> {
         unit.items().try_for_each(|item| self.add(&item?, sums))
     }
 }

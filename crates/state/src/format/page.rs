@@ -5,6 +5,7 @@
 
 use std::ops::Range as Span;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 use stepwise_types::Hash;
 
@@ -185,6 +186,21 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// With room for `bytes` of keys and values.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), starts: Vec::new() }
+    }
+
+    /// Each key and value. The values are not copied, and share the one buffer.
+    pub fn into_items(self) -> impl Iterator<Item = (Vec<u8>, Bytes)> {
+        let (bytes, starts) = (Bytes::from(self.bytes), self.starts);
+        (0..starts.len()).map(move |index| {
+            let ((key, value), end) =
+                (starts[index], starts.get(index + 1).map_or(bytes.len(), |next| next.0));
+            (bytes[key..value].to_vec(), bytes.slice(value..end))
+        })
+    }
+
     /// Adds an item at the end.
     #[inline]
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
