@@ -15,7 +15,7 @@ It comes back after its peers have dropped its key, so it reaches nobody. That i
 
 **Fix.** The refusal names that cause, and `--witness URL` asks another node of the chain. The answer is yes if that node is further on, seats it neither now nor by a pending change, and has a block of its roster.
 
-At first the witness was asked only for a node with no link at all. A model that wrote none of the code saw that two which were removed together reach each other, so it is now asked after any no. That case has no test.
+At first the witness was asked only for a node with no link at all. A model that wrote none of the code saw that two which were removed together reach each other, so it is now asked after any no. `test_validators_that_were_removed_together_while_off_may_stop_on_the_word_of_a_witness`, in `tests/test_health.py`, shows that case.
 
 **Tests.** `a_validator_that_was_off_at_its_removal_may_stop_on_the_word_of_a_node_that_went_on`, on real processes, and `a_witness_frees_only_a_validator_that_the_chain_neither_seats_nor_awaits`.
 

@@ -1,6 +1,9 @@
 """What a node says about who votes, by every way of asking."""
 
 import json
+import os
+import resource
+import time
 from contextlib import ExitStack
 
 import urllib3
@@ -74,6 +77,61 @@ def test_two_operators_cannot_both_get_leave_to_stop_and_a_stranger_cannot_ask(d
         return "leave to stop" in said and said
 
     assert "node0" in eventually("a refusal that names the cause", refusal)
+
+
+def test_the_leave_of_a_halted_validator_holds_after_it_has_mended_itself(devnet):
+    def condition():
+        return json.loads(fetch(f"{devnet.apis[0]}/v1/node") or "{}").get("condition")
+
+    def leave_in_a_halt():
+        eventually("it to serve", lambda: condition() == "serving")
+        resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (1, resource.RLIM_INFINITY))
+        eventually("a failed write", lambda: condition() != "serving")
+        asked, (code, said) = time.monotonic(), ask(devnet.homes[0], "may-stop")
+        resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+        return code == 0 and "halted" in said and asked
+
+    def refusal():
+        code, said = ask(devnet.homes[1], "may-stop")
+        assert code == 3 or time.monotonic() > asked + 120, said
+        return code == 0 or "leave to stop" in said
+
+    stop(devnet.homes[0])
+    # Python ignores the signal for a file that is too large, so the node's write fails instead.
+    with running([PROGRAM, "node", "--home", devnet.homes[0]], os.devnull, restore_signals=False) as node:
+        asked = eventually("leave in a halt", leave_in_a_halt)
+        devnet.status_when("its votes", lambda status: status["node"]["voting"])
+        eventually("a refusal that names the cause", refusal)
+
+
+def test_validators_that_were_removed_together_while_off_may_stop_on_the_word_of_a_witness(tmp_path):
+    with Devnet(tmp_path, accounts=50, validators=7) as devnet, ExitStack() as removed:
+        keys = [json.loads(fetch(f"{api}/v1/node"))["identity"] for api in devnet.apis[5:]]
+        witness = ["--witness", devnet.apis[0]]
+
+        def is_removed():
+            # On a slow machine a change may lapse, which changes nothing.
+            removals = [f"--remove-validator={key}" for key in keys]
+            devnet.run("upgrade", "roster", "--height=+40", *removals, "--key=net/operators")
+            ending = eventually("its end", lambda: devnet.run("upgrade", "status")["roster_change"]["ending"])
+            return ending == "enacted"
+
+        for home in devnet.homes[5:]:
+            stop(home)
+        code, said = ask(devnet.homes[1], "may-stop", *witness)
+        assert code == 3 and "does not show that it was removed" in said, said
+        eventually("the removal", is_removed)
+        height = devnet.status_when("a status", bool)["height"]
+        devnet.status_when("their peers to drop them", lambda status: status["height"] > height + 20)
+        for home in devnet.homes[5:]:
+            removed.enter_context(running([PROGRAM, "node", "--home", home], home / "own.log"))
+        eventually(
+            "their link",
+            lambda: json.loads(fetch(f"{devnet.apis[5]}/v1/node") or "{}").get("connected_peers"),
+        )
+        code, said = ask(devnet.homes[5], "may-stop")
+        assert code == 3 and "--witness" in said, said
+        assert ask(devnet.homes[5], "may-stop", *witness)[0] == 0
 
 
 def test_names_come_from_the_home_and_a_bad_one_is_refused(devnet):

@@ -60,8 +60,24 @@ impl Node {
         staying
     }
 
+    /// Hands what is left of its leave to a process that starts itself `again`. None is given meanwhile.
+    pub fn pass_on_leave<T>(&self, again: impl FnOnce(Duration) -> T) -> T {
+        let until = self.leave.until.lock();
+        again(until.saturating_sub(self.host.elapsed()))
+    }
+
+    /// Takes over what [`Node::pass_on_leave`] gave. The operator who got that leave has yet to stop the node.
+    pub fn resume_leave(&self, left: Duration) {
+        *self.leave.until.lock() = self.host.elapsed().saturating_add(left);
+    }
+
     /// Asks the other validators whether they stay.
     pub async fn staying(&self) -> Staying {
+        // It needs the leave all the same, since most halts end by themselves.
+        if matches!(self.serving(), Err(Unavailable::Halted(_))) {
+            let reason = Some("it has halted, and does not vote".to_owned());
+            return Staying { voters: BTreeSet::new(), may_stop: true, reason };
+        }
         let (Some(exchange), Some(own)) = (self.leave.exchange.get(), self.identity) else {
             return Staying::default();
         };

@@ -61,7 +61,8 @@ pub fn node(app: &App) -> api::NodeStatus {
 /// The node as it stands if only those count as voters that have just said that they stay.
 pub async fn after_asking_leave(app: &App, dry_run: bool) -> api::NodeStatus {
     let node = without_notices(app);
-    if !node.voters.as_ref().map_or_else(|| app.node.lacks_seat(), |voters| voters.may_stop) {
+    let is_out = || node.condition == Condition::Halted || app.node.lacks_seat();
+    if !node.voters.as_ref().map_or_else(is_out, |voters| voters.may_stop) {
         return node;
     }
     let Staying { voters, may_stop, reason } =

@@ -65,7 +65,7 @@ pub async fn ask(
     dry_run: bool,
 ) -> anyhow::Result<(bool, String)> {
     let (may_stop, reason) = verdict(node);
-    let is_open = if node.voters.is_some() { may_stop } else { !may_stop };
+    let is_open = may_stop || node.voters.is_none();
     let Some(keys) = home.keys().filter(|_| is_open) else {
         return Ok((may_stop, reason));
     };
@@ -81,6 +81,9 @@ pub async fn ask(
     Ok(match (verdict(&asked), &asked.voters, &asked.leave) {
         ((true, reason), Some(_), _) | ((true, reason), _, Some(_)) if !dry_run => {
             (true, format!("{reason}. Stop it within {LEAVE_SECONDS} s, or ask again"))
+        }
+        _ if asked.condition == Condition::Halted && asked.leave.is_none() => {
+            (false, "it may NOT stop now: its halt has just ended".to_owned())
         }
         ((false, reason), Some(_), None) => {
             let absent = "has leave to stop, gives no answer or lacks links to the others";
@@ -125,8 +128,8 @@ pub async fn own_node(home: &Home, client: &Client) -> anyhow::Result<NodeStatus
 pub fn verdict(node: &NodeStatus) -> (bool, String) {
     let (may_stop, reason) = match &node.voters {
         _ if node.identity.is_none() => (true, "a follower does not vote".to_owned()),
-        _ if node.condition == Condition::Halted => (true, "it has halted, and does not vote".to_owned()),
         _ if let Some(leave) = &node.leave => (leave.may_stop, leave.reason.clone()),
+        _ if node.condition == Condition::Halted => (true, "it has halted, and does not vote".to_owned()),
         Some(voters) => (voters.may_stop, status::voters(voters)),
         None if UNCOUNTING.contains(&node.version.as_str()) => {
             let advice = "stop it only while /readyz succeeds on every other validator";

@@ -46,6 +46,7 @@ fn serve(home: &Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<(
     let api_threads = ManuallyDrop::new(api_threads);
     Host::run(HostConfig { directory: home.consensus_dir(), threads }, async |host| {
         let node = Node::new(host.clone(), home.genesis().clone(), home.identity(), home.storage()?);
+        restart::adopt(&node);
         let api = home.config().api;
         let listener = api_threads
             .spawn(TcpListener::bind(api))

@@ -26,6 +26,9 @@ const PANICS: &str = "STEPWISE_CONSENSUS_PANICS";
 /// Tells the next run that this one could not start.
 const FAILED_START: &str = "STEPWISE_FAILED_START";
 
+/// Tells the next run how many milliseconds are left of a leave to stop.
+const LEAVE: &str = "STEPWISE_LEAVE_MS";
+
 /// A run that lasts this long ends the row.
 const HEALTHY_RUN: Duration = Duration::from_secs(600);
 
@@ -86,9 +89,15 @@ fn stand_down(reason: String) {
     }
 }
 
-/// Notes the node, and when it first votes.
-pub async fn watch_votes(node: Node) {
+/// Notes this run's node, and gives it the leave to stop that the last run had.
+pub fn adopt(node: &Node) {
+    let left = env::var(LEAVE).ok().and_then(|millis| millis.parse().ok()).unwrap_or(0);
+    node.resume_leave(Duration::from_millis(left));
     NODE.get_or_init(|| node.clone());
+}
+
+/// Notes when the node first votes.
+pub async fn watch_votes(node: Node) {
     let mut heights = node.heights();
     while heights.changed().await.is_ok() {
         if node.health().voting {
@@ -172,7 +181,11 @@ fn replace(panics: u32, has_failed_start: bool) -> io::Error {
     let Some(program) = arguments.next() else { return io::ErrorKind::NotFound.into() };
     let mut command = Command::new(program);
     command.args(arguments).env(PANICS, panics.to_string()).env_remove(FAILED_START);
-    command.envs(has_failed_start.then_some((FAILED_START, "1"))).exec()
+    command.envs(has_failed_start.then_some((FAILED_START, "1")));
+    match NODE.get() {
+        Some(node) => node.pass_on_leave(|left| command.env(LEAVE, left.as_millis().to_string()).exec()),
+        None => command.exec(),
+    }
 }
 
 #[cfg(test)]
