@@ -140,6 +140,42 @@ def test_operators_who_each_give_a_relative_height_join_and_the_late_one_starts_
     assert not chain["pending"] and not chain["motions"]
 
 
+def test_a_late_repeat_of_a_relative_height_signs_nothing(net):
+    changes = {"upgrade": ["propose", V2], "roster": ["roster", "--add-operator", net.new_key()]}
+    if net.founder != PROGRAM:
+        changes["protocol"] = ["protocol"]
+    for change in changes.values():
+        net.run("upgrade", *change, "--height=+5000", ALL)
+
+    def is_late(view):
+        view["height"] += 3000
+
+    def is_late_and_busy(view):
+        is_late(view)
+        view["decisions"] = []
+
+    for forge, change in itertools.product([is_late, is_late_and_busy], changes.values()):
+        with lying(net, forge) as late:
+            ended = net.upgrade(*change, "--height=+5000", ALL, "--timeout=60s", nodes=late)
+        assert ended.returncode == 0 and "decided already" in ended.stderr, ended.stderr
+    for kind, change in changes.items():
+        ended = net.upgrade(*change, "--height=+50000", ALL)
+        assert ended.returncode == 1 and "cancel it first" in ended.stderr, ended.stderr
+        net.run("upgrade", "cancel", f"--change={kind}", ALL)
+
+
+def test_a_relative_height_joins_no_motion_from_before_a_cancellation(net):
+    net.run("upgrade", "propose", V2, "--height=+5000", ALL)
+    later = net.chain()["height"] + 4000
+    for key in (0, 1):
+        net.run("upgrade", "propose", V2, f"--height={later}", f"--key=net/operators/{key}.key")
+    net.run("upgrade", "cancel", ALL)
+    assert net.run("upgrade", "propose", V2, "--height=+5000", "--key=net/operators/2.key")["approvals"] == 1
+    assert net.each("propose", V2, "--height=+5000") == [0] * 4
+    assert net.chain()["pending"]["terms"]["height"] > later
+    net.run("upgrade", "cancel", ALL)
+
+
 def test_a_relative_height_does_not_join_a_motion_for_a_much_earlier_one(net):
     net.run("upgrade", "propose", V2, "--height=+5000", "--key=net/operators/0.key")
     ended = net.upgrade("propose", V2, "--height=+50000", ALL)

@@ -4,7 +4,7 @@ use super::{Failure, Plan, Tally, drafting::joinable, nothing_pending};
 use stepwise_types::{
     Height,
     api::{Ending, Governance, PendingUpgrade, Scheduled},
-    governance::{Action, Authorization, ChangeKind, Motion},
+    governance::{Action, Authorization, ChangeKind, Decision, Motion},
 };
 
 /// Waiting for the present, and then for the approvals, can take this many blocks.
@@ -20,6 +20,12 @@ struct Change {
 impl Change {
     fn can_be_cancelled(&self, chain: &Governance) -> bool {
         self.ending.is_none() && chain.height < self.lock_height
+    }
+
+    /// The latest listed decision that can have withdrawn it.
+    fn cancellation<'a>(&self, chain: &'a Governance) -> Option<&'a Decision> {
+        let cancels = |action: &Action| *action == Action::Cancel || *action == Action::Withdraw(self.name);
+        chain.decisions.iter().find(|it| it.refusal.is_none() && cancels(&it.motion.action))
     }
 }
 
@@ -47,6 +53,28 @@ fn changes(chain: &Governance) -> Vec<Change> {
 /// How the change that this decision authorized has ended, if the chain still shows it. A pending one has no ending.
 pub(super) fn ending_of(chain: &Governance, decision: u64) -> Option<Option<Ending>> {
     changes(chain).into_iter().find(|change| change.name.decision == decision).map(|change| change.ending)
+}
+
+/// The latest change of the kind that `action` would authorize.
+fn latest_like(chain: &Governance, action: &Action) -> Option<Change> {
+    let kind = match action {
+        Action::Upgrade(_) => ChangeKind::Upgrade,
+        Action::Protocol(_) => ChangeKind::Protocol,
+        Action::Roster(_) => ChangeKind::Roster,
+        _ => return None,
+    };
+    changes(chain).into_iter().find(|change| change.name.change == kind)
+}
+
+/// The number of the decision that authorized it, if it is pending.
+pub(super) fn pending_like(chain: &Governance, action: &Action) -> Option<u64> {
+    latest_like(chain, action).filter(|change| change.ending.is_none()).map(|change| change.name.decision)
+}
+
+/// Whether a change of the motion's kind has been cancelled since it was drafted.
+pub(super) fn is_before_cancellation(chain: &Governance, motion: &Motion) -> bool {
+    let cancelled = latest_like(chain, &motion.action).filter(|it| it.ending == Some(Ending::Cancelled));
+    cancelled.and_then(|change| change.cancellation(chain)).is_some_and(|it| it.number >= motion.sequence)
 }
 
 /// Whether the latest change that can be cancelled locks in too soon for any wait. If the view is older than that, the
@@ -107,10 +135,7 @@ fn too_late(chain: &Governance, named: &[&Change]) -> Result<Plan, Failure> {
     let Some(latest) = named.first() else {
         return Err(Failure::RuledOut("no such change is pending".into()));
     };
-    let is_cancellation =
-        |action: &Action| *action == Action::Cancel || *action == Action::Withdraw(latest.name);
-    let cancelled =
-        chain.decisions.iter().find(|it| it.refusal.is_none() && is_cancellation(&it.motion.action));
+    let cancelled = latest.cancellation(chain);
     let went_ahead =
         |height| named.iter().any(|it| it.ending == Some(Ending::Enacted) && it.lock_height >= height);
     match cancelled.filter(|it| latest.ending == Some(Ending::Cancelled) && !went_ahead(it.height)) {

@@ -74,6 +74,14 @@ pub async fn plan(nodes: &Nodes, chain: &Governance, wish: &Wish, blocks: u64) -
         let oldest = same.map(|open| open.motion.sequence).min().unwrap_or(u64::MAX);
         recall(nodes, &mut chain, oldest).await?;
     }
+    if let Wish::Exactly(action) | Wish::Ahead(action, _) = wish
+        && action.height().is_some()
+    {
+        let alike = chain.motions.iter().filter(|open| is_alike(action, &open.motion.action));
+        let pending = cancelling::pending_like(&chain, action);
+        let oldest = alike.map(|open| open.motion.sequence).chain(pending).min().unwrap_or(u64::MAX);
+        recall(nodes, &mut chain, oldest).await?;
+    }
     plan_on(&chain, wish, blocks)
 }
 
@@ -118,18 +126,29 @@ async fn check_repeat(
 }
 
 fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure> {
-    let (action, slack) = match wish {
+    let (action, ahead) = match wish {
         Wish::Cancel(kind) => return cancelling::plan(chain, *kind),
-        Wish::Exactly(action) | Wish::Again(action, _) | Wish::Held(action, _) => (action, 0),
-        Wish::Ahead(action, ahead) => (action, ahead / 2),
+        Wish::Exactly(action) | Wish::Again(action, _) | Wish::Held(action, _) => (action, None),
+        Wish::Ahead(action, ahead) => (action, Some(*ahead)),
     };
-    // Whoever gave the same number of blocks a little earlier got a lower height.
-    let is_meant = |other: &Action| {
-        let earlier_by = action.height().unwrap_or(0).checked_sub(other.height().unwrap_or(0));
-        is_alike(action, other) && earlier_by.is_some_and(|blocks| blocks <= slack)
+    // Whoever gave the same number of blocks a little before the height `asked` got a lower one.
+    let is_meant_at = |asked: Height, other: &Action| match ahead.zip(other.height()) {
+        Some((ahead, height)) => {
+            let earlier_by = asked.saturating_add(ahead).checked_sub(height);
+            is_alike(action, other) && earlier_by.is_some_and(|blocks| blocks <= ahead / 2)
+        }
+        None => action == other,
     };
-    if let Some(decision) = standing(chain, is_meant) {
+    let is_meant = |other: &Action| is_meant_at(chain.height, other);
+    let is_done = |it: &Decision| is_meant(&it.motion.action) || is_meant_at(it.height, &it.motion.action);
+    if let Some(decision) = standing(chain, is_done) {
         return Ok(Plan::Done(Tally::decided(decision.clone(), chain.threshold)));
+    }
+    let pending = standing(chain, |it| ahead.is_some() && is_alike(action, &it.motion.action));
+    if let Some(height) = pending.and_then(|it| it.motion.action.height()) {
+        return Err(Failure::Declined(format!(
+            "the same change is pending for height {height}, so nothing was signed. To move it, cancel it first"
+        )));
     }
     let earliest = earliest_height(chain, action);
     if let Some(height) = action.height().filter(|height| *height < earliest) {
@@ -138,10 +157,14 @@ fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure
         )));
     }
     let is_timely = |other: &Action| other.height().is_none_or(|height| height >= earliest);
-    if let Some(open) = joinable(chain, |other| is_meant(&other.action) && is_timely(&other.action)) {
+    // A repeat's approvals must not help to bring back what the operators have cancelled since.
+    let is_live = |other: &Motion| {
+        is_timely(&other.action) && !(ahead.is_some() && cancelling::is_before_cancellation(chain, other))
+    };
+    if let Some(open) = joinable(chain, |other| is_meant(&other.action) && is_live(other)) {
         return Ok(Plan::Approve(open));
     }
-    let rival = joinable(chain, |other| is_alike(action, &other.action) && is_timely(&other.action));
+    let rival = joinable(chain, |other| is_alike(action, &other.action) && is_live(other));
     if let (Wish::Ahead(..), Some(height)) = (wish, rival.and_then(|open| open.action.height())) {
         return Err(Failure::Declined(format!(
             "an open motion differs only in its height. Join it with --height {height}, or give another height \
@@ -172,10 +195,10 @@ fn earliest_height(chain: &Governance, action: &Action) -> Height {
     chain.height + 1 + chain.notice_blocks.max(full)
 }
 
-/// The recent decision for an action that `is_meant`, if what it did is still so.
-fn standing(chain: &Governance, is_meant: impl Fn(&Action) -> bool) -> Option<&Decision> {
+/// The recent decision that `is_meant`, if what it did is still so.
+fn standing(chain: &Governance, is_meant: impl Fn(&Decision) -> bool) -> Option<&Decision> {
     let carried_out = Vec::from_iter(chain.decisions.iter().filter(|it| it.refusal.is_none()));
-    let index = carried_out.iter().position(|it| is_meant(&it.motion.action))?;
+    let index = carried_out.iter().position(|it| is_meant(it))?;
     let (decision, migration, correction) = (carried_out[index], &chain.migration, chain.correction.as_ref());
     let action = &decision.motion.action;
     let stands = match action {
