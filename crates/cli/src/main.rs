@@ -1,6 +1,6 @@
 //! The `stepwise` command.
 //!
-//! [`arguments`], [`files`] and [`output`] serve every command. Each other folder is a family of commands,
+//! [`arguments`], [`files`], [`histories`] and [`output`] are shared. Each other folder is a family of commands,
 //! and those do not use each other, except that `node` lists the subcommands that write a home.
 
 mod arguments;
@@ -8,6 +8,7 @@ mod client;
 mod devnet;
 mod files;
 mod founding;
+mod histories;
 mod memory;
 mod node;
 mod offline;

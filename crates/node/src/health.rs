@@ -52,7 +52,7 @@ pub enum Halt {
 }
 
 /// Every release's record of a halt over [`stepwise_chain::Error::Conflict`] has these words.
-const TWO_HISTORIES: &str = "the validators have sealed two histories";
+pub const TWO_HISTORIES: &str = "the validators have sealed two histories";
 
 /// The same for one in which a recovery ends the other history below the node's block.
 pub(crate) const GIVEN_UP: &str = "A recovery gave up the branch that this home is on";

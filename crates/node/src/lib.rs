@@ -23,7 +23,7 @@ mod readiness;
 
 pub use driver::Staging;
 pub use gossip::{Reply, Upstream};
-pub use health::{Failure, Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable};
+pub use health::{Failure, Halt, Health, Refused, TWO_HISTORIES, TransactionStatus, Unanswered, Unavailable};
 pub use leave::Staying;
 pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences, recorded_halt, remove_record};
 pub use node::Node;

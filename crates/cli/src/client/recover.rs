@@ -3,6 +3,7 @@
 use crate::{
     arguments::NodeUrls,
     files::write_json,
+    histories::{self, Holder},
     output::{Exit, Output},
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +15,7 @@ use std::{
 };
 use stepwise_client::{files::read_text, keys};
 use stepwise_consensus::{Ending, Loss, Objection, Recovery, RecoveryFile, Testimony};
-use stepwise_types::{Hash, api::MAX_RECOVERY_BYTES, quorum};
+use stepwise_types::{Hash, Header, api::MAX_RECOVERY_BYTES, quorum};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -95,6 +96,16 @@ async fn testimonies(nodes: &NodeUrls, chain_id: Hash) -> Result<Vec<Testimony>>
     Ok(testimonies)
 }
 
+/// Refuses nodes of another history than `end`, and says which cannot be compared with it.
+async fn compare_histories(nodes: &NodeUrls, testimonies: &[Testimony], end: &Header) -> Result<Vec<String>> {
+    let mut holders = Vec::new();
+    for (client, word) in nodes.clients.iter().zip(testimonies) {
+        holders.push(Holder::running(client, &word.last).await?);
+    }
+    holders.iter().try_for_each(Holder::check_met_no_fork)?;
+    histories::compare(end, &holders).await
+}
+
 async fn draft(nodes: &NodeUrls, chain_id: Hash, accept_loss: bool) -> Result<RecoveryFile> {
     let testimonies = testimonies(nodes, chain_id).await?;
     for (client, testimony) in nodes.clients.iter().zip(&testimonies) {
@@ -102,7 +113,8 @@ async fn draft(nodes: &NodeUrls, chain_id: Hash, accept_loss: bool) -> Result<Re
         eprintln!("{} holds block {}, and {record} vote record", client.url(), testimony.last.height);
     }
     let refused = |error: stepwise_consensus::Error| Exit::CheckFailed(error.to_string());
-    let ending = Ending::of(&testimonies).map_err(refused)?;
+    let mut ending = Ending::of(&testimonies).map_err(refused)?;
+    ending.doubts.extend(compare_histories(nodes, &testimonies, &ending.highest.last).await?);
     let file = ending.draft().map_err(refused)?;
     ending.doubts.iter().for_each(|doubt| eprintln!("In doubt: {doubt}"));
     match ending.advice() {
@@ -121,6 +133,8 @@ async fn apply(files: &[PathBuf], nodes: &NodeUrls) -> Result<RecoveryFile> {
     let missing = file.missing();
     ensure!(missing == 0, Exit::CheckFailed(format!("{missing} more operators must sign it")));
     let testimonies = testimonies(nodes, file.signed.recovery.chain_id).await?;
+    // The operators have weighed the doubts.
+    compare_histories(nodes, &testimonies, &file.signed.recovery.last).await?;
     let verdicts = testimonies.iter().map(|word| foresee(word, &file)).collect::<Result<Vec<_>>>()?;
     let mut willing = Vec::new();
     for (client, verdict) in nodes.clients.iter().zip(&verdicts) {
@@ -147,8 +161,15 @@ async fn apply(files: &[PathBuf], nodes: &NodeUrls) -> Result<RecoveryFile> {
 fn foresee(word: &Testimony, file: &RecoveryFile) -> Result<Result<(), Objection>> {
     let recovery = &file.signed.recovery;
     let (theirs, ours) = ((word.epoch, word.recoveries), (recovery.epoch, recovery.number));
+    let has_taken = word.recovery == Some(recovery.hash());
     Ok(match word.weigh(recovery, file.basis()?) {
-        _ if word.recovery == Some(recovery.hash()) => word.identity.map(drop).ok_or(Objection::NoValidator),
+        _ if has_taken && word.is_stopped && word.last.height > recovery.end() => {
+            Err(Objection::Ahead(format!(
+                "this is an earlier recovery, and the chain has gone on to block {} since",
+                word.last.height
+            )))
+        }
+        _ if has_taken => word.identity.map(drop).ok_or(Objection::NoValidator),
         _ if theirs >= ours => Err(Objection::Ahead("it is in another or a later term".to_owned())),
         Ok(()) if !word.term.is_some_and(|term| recovery.follows(&term)) => {
             Err(Objection::Behind(recovery.last.height))

@@ -3,6 +3,7 @@
 use crate::{
     arguments::{NodeUrls, Trust, served_genesis},
     files::{read_code, read_genesis, write_json},
+    histories::{self, Holder},
     output::{Exit, Output},
 };
 use anyhow::{Context, Result, ensure};
@@ -89,8 +90,10 @@ impl FromSnapshot {
         let stopped = self.homes.iter().map(|home| Witness::stopped(home, chain_id));
         let witnesses = running.chain(stopped).collect::<Result<Vec<_>>>()?;
         let cuts = cuts_of(snapshot.genesis(), snapshot.handovers())?;
-        let End { kept, known_height, doubts, advice } =
+        let rivals = runtime.block_on(self.compare_histories(&header, &witnesses))?;
+        let End { kept, known_height, mut doubts, advice } =
             End::after(&header, &cuts, &witnesses).map_err(|error| Exit::CheckFailed(error.to_string()))?;
+        doubts.extend(rivals);
         let mut results = Vec::new();
         for block in &kept {
             results.extend(snapshot.run(block)?.into_iter().map(|receipt| {
@@ -127,6 +130,15 @@ impl FromSnapshot {
         }
         output.print(&successor, &successor)
     }
+
+    async fn compare_histories(&self, end: &Header, witnesses: &[Witness]) -> Result<Vec<String>> {
+        let folders = [&self.snapshot].into_iter().chain(&self.homes);
+        let mut holders = Vec::from_iter(folders.map(|folder| Holder::stored(folder)));
+        for (client, word) in self.nodes.iter().zip(witnesses.iter().flat_map(|it| &it.testimony)) {
+            holders.push(Holder::running(client, &word.last).await?);
+        }
+        histories::compare(end, &holders).await
+    }
 }
 
 impl End {
@@ -150,9 +162,9 @@ impl End {
         }
         let mut doubts = Vec::new();
         for Witness { name, sealed, testimony, doubt, .. } in witnesses {
-            let own = sealed.iter().map(|it| &it.header).chain(testimony.iter().map(|it| &it.last));
-            let has_rival = own.into_iter().any(|own| own.height == height && own != header);
-            ensure!(!has_rival, "{name} holds another block {height} than the snapshot");
+            let had_rival =
+                sealed.as_ref().is_some_and(|it| it.header.height == height && it.header != *header);
+            ensure!(!had_rival, "{name} has held another block {height} than the snapshot");
             ensure!(
                 testimony.as_ref().is_none_or(|it| it.is_stopped),
                 "{name} does not find that the chain has stopped, so it may yet get a later block. Ask again"

@@ -1,0 +1,126 @@
+"""The commands for a stopped chain, given a node or a file that belongs to another history."""
+
+import json
+import shutil
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from subprocess import CompletedProcess
+
+import pytest
+from harness import PROGRAM, Devnet, attempt, eventually, fetch, follower, plant_disagreement, running, stop
+
+
+class Site(Devnet):
+    """A devnet whose nodes a test starts one by one."""
+
+    def __init__(self, folder: Path, stack: ExitStack) -> None:
+        super().__init__(folder, accounts=50)
+        self.stack = stack
+        self.chain_id = self.run("status")["chain_id"]
+
+    def start(self, *homes: Path) -> None:
+        for home in homes:
+            self.stack.enter_context(running([PROGRAM, "node", "--home", home], home / "own.log"))
+
+    def go_on(self, node: int, past: int = 0) -> int:
+        """Waits for some more blocks, and gives the height."""
+        height = max(past, self.status_when("a status", bool, node)["height"])
+        return int(self.status_when("more blocks", lambda it: it["height"] > height + 3, node)["height"])
+
+    def ask(self, *command: str, apis: list[str]) -> CompletedProcess[str]:
+        """Repeats a command until the nodes answer it."""
+
+        def answered() -> CompletedProcess[str] | None:
+            ended = attempt(*command, "--node", ",".join(apis), cwd=self.folder)
+            return ended if ended.returncode != 4 else None
+
+        ended: CompletedProcess[str] = eventually("an answer", answered)
+        return ended
+
+    def draft(self, apis: list[str]) -> CompletedProcess[str]:
+        return self.ask(
+            "recover", "draft", "--chain-id", self.chain_id, "--out=draft", "--accept-loss", apis=apis
+        )
+
+    def succeed(self, *options: str) -> CompletedProcess[str]:
+        return attempt("genesis", "from-snapshot", "last", "--out=successor", *options, cwd=self.folder)
+
+
+@pytest.fixture
+def site(tmp_path: Path) -> Iterator[Site]:
+    with ExitStack() as stack, Site(tmp_path, stack) as network:
+        yield network
+
+
+def height_of(api: str) -> int:
+    return int(json.loads(fetch(f"http://{api}/v1/node") or "{}").get("applied_height", 0))
+
+
+def has_stopped(api: str) -> bool:
+    return bool(json.loads(fetch(f"{api}/v1/recovery") or "{}").get("is_stopped"))
+
+
+def test_a_named_node_below_the_end_must_be_on_its_history(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    folder, live = site.folder, site.apis[1:]
+    behind, rival = (follower(site, folder / name) for name in ("behind", "rival"))
+    site.start(folder / "behind")
+    eventually("its first block", lambda: height_of(behind))
+    stop(folder / "behind")
+    site.run("devnet", "down", "--dir=net")
+    shutil.copytree(folder / "net", folder / "backup")
+    site.run("devnet", "up", "--dir=net")
+    site.start(folder / "rival")
+    height = site.go_on(0)
+    eventually("the first history", lambda: height_of(rival) >= height)
+    site.run("devnet", "down", "--dir=net")
+    stop(folder / "rival")
+
+    # Backups that are vouched for on other machines fork the chain. The followers' upstream node stays off.
+    (folder / "memory").mkdir()
+    monkeypatch.setenv("STEPWISE_MEMORY_DIR", str(folder / "memory"))
+    backups = [folder / f"backup/node{index}" for index in (1, 2, 3)]
+    for home in backups:
+        site.run("node", "vouch", "--home", home)
+    site.start(*backups, folder / "rival", folder / "behind")
+    site.go_on(1, past=eventually("its height", lambda: height_of(rival)))
+    site.run("snapshot", "save", "--node", live[0], "--out=last")
+
+    for ended in [site.draft([*live, rival]), site.succeed("--node", rival, "--accept-loss")]:
+        assert ended.returncode == 3 and f"{rival} and block" in ended.stderr, ended.stderr
+    ended = site.draft([*live, behind])
+    assert "history" not in ended.stderr and "histories" not in ended.stderr, ended.stderr
+    for name in ("rival", "behind"):
+        stop(folder / name)
+    ended = site.succeed("--home=rival", "--accept-loss")
+    assert ended.returncode == 3 and "rival and block" in ended.stderr, ended.stderr
+
+    # One that is on this history may still have seen the other.
+    plant_disagreement(folder / "behind", "the validators have sealed two histories: block 9 is 00 here")
+    ended = site.succeed("--home=behind")
+    assert ended.returncode == 3 and "behind has halted on two histories" in ended.stderr, ended.stderr
+    site.start(folder / "behind")
+    ended = site.draft([*live, behind])
+    assert ended.returncode == 3 and f"{behind} has halted on two histories" in ended.stderr, ended.stderr
+    assert not (folder / "draft").exists() and not (folder / "successor").exists()
+
+
+def test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop(site: Site) -> None:
+    site.go_on(0)
+    site.run("devnet", "down", "--dir=net")
+    for home in site.homes[2:]:
+        shutil.rmtree(home / "consensus")
+    site.start(*site.homes)
+    eventually("a draft", lambda: site.draft(site.apis).returncode == 0)
+    site.run("recover", "sign", "draft", "--key=net/operators", "--out=signed", "--accept-loss")
+    assert site.ask("recover", "apply", "signed", apis=site.apis).returncode == 0
+    site.go_on(0, past=site.go_on(1))
+    eventually("a repeat", lambda: site.ask("recover", "apply", "signed", apis=site.apis).returncode == 0)
+
+    for home in site.homes[2:]:
+        stop(home)
+    eventually("the second stop", lambda: has_stopped(site.apis[0]))
+    ended = site.ask("recover", "apply", "signed", apis=site.apis[:2])
+    assert ended.returncode == 3 and "an earlier recovery" in ended.stderr, ended.stderr
