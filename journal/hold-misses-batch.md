@@ -13,4 +13,7 @@ contains another.
 
 **Cost.** Such chains can hold only everything, short of `--any-kind`.
 
-This release enacts no such module, so the script that found it was rerun with 0.5.0 founding the chain and enacting the modules.
+**Twin, found by reading.** Such a module could still be enacted over the hold, if 0.5.0's command had proposed it. Validators are now not ready for it while
+single kinds are held, and nodes refuse such a hold once it is uploaded. `test_code_that_could_hide_a_held_call_is_not_enacted_under_a_hold_on_one_kind` shows both.
+
+This release proposes no such module, so the script that found it was rerun with 0.5.0 founding the chain and enacting the modules.

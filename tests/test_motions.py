@@ -17,6 +17,7 @@ from harness import (
     RUNTIMES,
     Devnet,
     attempt,
+    eventually,
     fetch,
     own_ports,
     released,
@@ -398,6 +399,24 @@ def test_a_hold_on_one_kind_is_refused_if_the_code_could_hide_it_in_a_batch(net)
     net.await_phase("finished")
     ended = net.upgrade("hold", "--kind=transfer", ALL)
     assert ended.returncode == 1 and "inside a batch" in ended.stderr, ended.stderr
+
+
+def test_code_that_could_hide_a_held_call_is_not_enacted_under_a_hold_on_one_kind(old_net):
+    code, node = f"--code={ROOT}/runtimes/released/marrow-v2.wasm", f"--node={old_net.apis[0]}"
+    old_net.run("upgrade", "hold", "--kind=transfer", ALL)
+    old_net.by_founder("upgrade", "propose", code, "--height=9000", ALL, node)
+    old_net.run("upgrade", "upload", code)
+
+    def reports():
+        validators = old_net.chain()["pending"]["validators"]
+        return all(it["ready"] or it["obstacle"] for it in validators) and validators
+
+    assert all("inside a batch" in (it["obstacle"] or "") for it in eventually("the reports", reports))
+    old_net.run("upgrade", "lift", ALL)
+    old_net.run("upgrade", "ready", "--wait")
+    ended = old_net.upgrade("hold", "--kind=transfer", ALL)
+    assert ended.returncode == 1 and "inside a batch" in ended.stderr, ended.stderr
+    old_net.run("upgrade", "hold", ALL)
 
 
 def test_a_call_runs_once_however_often_it_is_asked_for_unless_the_operators_say_again(net):

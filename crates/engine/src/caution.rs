@@ -26,6 +26,8 @@ const REPORT_BYTES: usize = 40 + MAX_ERROR_BYTES;
 const SMALL_MOTION_BYTES: usize = 256;
 const SMALL_MOTIONS_ROOM: usize = 128 << 10;
 
+const HIDES_CALLS: &str = "the pending code does not say which calls contain others, so a hold on one kind would miss those inside a batch";
+
 /// Whether a valid message is also harmless. `decision` gives each decision that `system` has counted.
 pub(crate) fn caution(
     system: &System,
@@ -115,6 +117,34 @@ fn check_room(system: &System, approval: &Approval) -> Result<(), MessageError> 
 }
 
 impl State {
+    /// Why this validator is not ready for the pending code: held calls could run inside others under it.
+    pub fn obstacle_of_holds(&self) -> Result<Option<String>, Fault> {
+        let holds = self.holds();
+        let is_missed = !holds.all && !holds.is_empty() && self.pending_code_hides_calls()?;
+        Ok(is_missed.then(|| format!("{HIDES_CALLS}. Lift the hold on single kinds, or hold all calls")))
+    }
+
+    /// Refuses such a hold once the code is on chain, since no validator can take back its report.
+    pub(crate) fn check_hold(&self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
+        let is_partial =
+            matches!(message, Message::Approval(it) if matches!(it.motion.action, Action::Hold(Some(_))));
+        Ok(match is_partial && self.pending_code_hides_calls()? {
+            true => Err(Invalid(format!("{HIDES_CALLS}. Hold all calls, or cancel the upgrade"))),
+            false => Ok(()),
+        })
+    }
+
+    fn pending_code_hides_calls(&self) -> Result<bool, Fault> {
+        let Some(pending) = self.system().pending.as_ref().filter(|it| it.code_stored) else {
+            return Ok(false);
+        };
+        match self.compiled(&pending.upgrade.code_hash) {
+            // No validator is ready for it.
+            Err(Fault::Vm(_)) => Ok(false),
+            code => Ok(!code?.manifest().names_kinds),
+        }
+    }
+
     /// What only a pool refuses, since deciding it would change nothing: a leftover cancellation, and a mistyped key
     /// that would pass for removed.
     pub(crate) fn check_admission(&self, message: &Message) -> Result<(), MessageError> {

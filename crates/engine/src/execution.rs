@@ -178,7 +178,8 @@ impl<'a> Execution<'a> {
         let mut accepted = Vec::new();
         for message in messages {
             let decision = |number| self.changes.decision_over(self.parent.tree(), number);
-            if caution(&self.system, decision, &message)?.is_ok() && self.message(&message)?.is_ok() {
+            let harmless = caution(&self.system, decision, &message)?.and(self.parent.check_hold(&message)?);
+            if harmless.is_ok() && self.message(&message)?.is_ok() {
                 accepted.push(message);
             }
         }

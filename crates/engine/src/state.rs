@@ -305,7 +305,7 @@ impl State {
             return Ok(Err(refusal));
         }
         let harmless = crate::caution::caution(&self.system, |number| self.decision(number), message)?;
-        Ok(harmless.and_then(|()| self.check_admission(message)))
+        Ok(harmless.and(self.check_hold(message)?).and_then(|()| self.check_admission(message)))
     }
 
     /// Has the runtime answer a request, from the fully converted state.

@@ -38,7 +38,9 @@ impl Node {
                 tried = Some((pending.sequence, obstacle));
             }
             if let (Some(identity), Some((_, obstacle)), Ok(_)) = (identity, &tried, self.serving()) {
-                let obstacle = obstacle.clone().or_else(|| self.lack_of_room(&state, &pending));
+                // The trial has compiled the code.
+                let Ok(held) = state.obstacle_of_holds().map_err(|fault| self.fault(fault)) else { continue };
+                let obstacle = obstacle.clone().or(held).or_else(|| self.lack_of_room(&state, &pending));
                 let report = Readiness::sign(&self.chain_id, identity, pending.sequence, obstacle);
                 // The engine refuses a report that adds nothing to what is on chain.
                 let _ = self.admit_message(&state, Message::Readiness(report), true);
