@@ -82,7 +82,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [accept-loss-cannot-pass-lost-blocks.md](accept-loss-cannot-pass-lost-blocks.md) | Accepting a loss did not get past blocks that were gone |
 | [again-after-any-number.md](again-after-any-number.md) | `--again-after` with a wrong number ran a call each time |
 | [aged-0.5-homes.md](aged-0.5-homes.md) | Original homes of 0.5.0 counted as old images |
+| [apply-of-old-recovery-exits-0.md](apply-of-old-recovery-exits-0.md) | `recover apply` with an earlier recovery's file exited with 0 |
 | [apply-to-follower-exits-0.md](apply-to-follower-exits-0.md) | A recovery applied to a follower reached no validator |
+| [approvals-count-after-loss.md](approvals-count-after-loss.md) | After an accepted loss, approvals from the lost blocks counted again |
 | [archive-copies-damage.md](archive-copies-damage.md) | A follower archived a damaged state in silence |
 | [archive-damage-halts-follower.md](archive-damage-halts-follower.md) | A read of a damaged archive halted its follower |
 | [archive-serves-lost-branch.md](archive-serves-lost-branch.md) | An archive served blocks that a recovery had given up |
@@ -182,6 +184,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [lagging-validator-runs-out-of-files.md](lagging-validator-runs-out-of-files.md) | A validator that lagged kept every block of the lag in consensus's storage |
 | [last-block-without-seal.md](last-block-without-seal.md) | A crash of all at an epoch's last block left the chain stopped |
 | [lasting-overload-expires-accepted.md](lasting-overload-expires-accepted.md) | In a lasting overload, accepted payments expired |
+| [late-relative-height-revives.md](late-relative-height-revives.md) | A late repeat of `--height +N` signed a second motion, which revived a cancelled upgrade |
 | [leading-zeros-run-out-of-gas.md](leading-zeros-run-out-of-gas.md) | An amount with 100,000 leading zeros was admitted, and failed with an unlisted error |
 | [leads-on-nodes.md](leads-on-nodes.md) | Leads on nodes that led to no change |
 | [leave-and-leave-behind.md](leave-and-leave-behind.md) | One leave to stop, a change of roster and `--leave-behind` together stopped the chain |
@@ -206,6 +209,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [lying-leader.md](lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
 | [may-stop-counts-stuck-validator.md](may-stop-counts-stuck-validator.md) | `node may-stop` counted a validator that a change of protocol had left behind |
 | [may-stop-counts-syncing-validator.md](may-stop-counts-syncing-validator.md) | `node may-stop` counted a validator that was far behind |
+| [may-stop-halted-reserves-nothing.md](may-stop-halted-reserves-nothing.md) | A halted validator's yes from `node may-stop` reserved nothing |
 | [may-stop-ignores-roster-change.md](may-stop-ignores-roster-change.md) | `node may-stop` said yes across a change of roster, and the chain stopped |
 | [may-stop-misses-broken-link.md](may-stop-misses-broken-link.md) | `node may-stop` said yes while two other validators could not reach each other |
 | [may-stop-never-after-removal.md](may-stop-never-after-removal.md) | A removed validator never got a yes from `node may-stop` |
@@ -216,6 +220,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [move-with-slow-clock.md](move-with-slow-clock.md) | A second move, to a machine whose clock was behind, was ignored |
 | [moved-newcomer-unknown-to-latecomer.md](moved-newcomer-unknown-to-latecomer.md) | A move was dropped by a validator that did not know the mover yet |
 | [moved-validators-cannot-meet.md](moved-validators-cannot-meet.md) | Validators that had moved could not meet after a restart |
+| [named-node-on-rival-history-passes.md](named-node-on-rival-history-passes.md) | A recovery and a successor passed, though a named node was on another history |
 | [new-holds-starve-the-sweep.md](new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending (open) |
 | [new-home-shut-out.md](new-home-shut-out.md) | A machine's memory of a given-up term kept its new home from voting |
 | [newcomer-stands-by.md](newcomer-stands-by.md) | A remade newcomer took old blocks for new ones, and became an original |

@@ -2,13 +2,27 @@
 
 import json
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 from subprocess import CompletedProcess
 
 import pytest
-from harness import PROGRAM, Devnet, attempt, eventually, fetch, follower, plant_disagreement, running, stop
+from harness import (
+    PROGRAM,
+    RUNTIMES,
+    Devnet,
+    attempt,
+    eventually,
+    fetch,
+    follower,
+    plant_disagreement,
+    running,
+    stop,
+)
+
+ALL = "--key=net/operators"
+V2 = f"--code={RUNTIMES}/marrow-v2.wasm"
 
 
 class Site(Devnet):
@@ -42,6 +56,15 @@ class Site(Devnet):
         return self.ask(
             "recover", "draft", "--chain-id", self.chain_id, "--out=draft", "--accept-loss", apis=apis
         )
+
+    def recover(self) -> bool:
+        """Takes every step once, and leaves the file `signed`. A node that settles may still outdate the draft."""
+        for name in ("draft", "signed"):
+            (self.folder / name).unlink(missing_ok=True)
+        if self.draft(self.apis).returncode != 0:
+            return False
+        self.run("recover", "sign", "draft", ALL, "--out=signed", "--accept-loss")
+        return self.ask("recover", "apply", "signed", apis=self.apis).returncode == 0
 
     def succeed(self, *options: str) -> CompletedProcess[str]:
         return attempt("genesis", "from-snapshot", "last", "--out=successor", *options, cwd=self.folder)
@@ -107,15 +130,73 @@ def test_a_named_node_below_the_end_must_be_on_its_history(
     assert not (folder / "draft").exists() and not (folder / "successor").exists()
 
 
+def lose_the_blocks_of(site: Site, work: Callable[[], object]) -> None:
+    """Has the operators do some `work`, and then accept the loss of its blocks."""
+    site.go_on(0)
+    site.run("devnet", "down", "--dir=net")
+    for home in site.homes:
+        shutil.copytree(home, site.folder / "backup" / home.name)
+    site.run("devnet", "up", "--dir=net")
+    work()
+    site.run("devnet", "down", "--dir=net")
+    site.start(*(site.folder / "backup" / home.name for home in site.homes))
+    eventually("a recovery", site.recover)
+    site.go_on(0)
+    assert site.run("upgrade", "status")["sequence"] == 0
+
+
+def test_approvals_from_blocks_that_were_given_up_do_not_count_again(site: Site) -> None:
+    call = json.dumps({"transfer": {"from": "a", "to": "b", "amount": "1"}})
+
+    def sign(name: str, *command: str) -> None:
+        site.run("upgrade", *command, f"--out={name}")
+        site.run("upgrade", "approve", name, ALL, f"--out={name}.signed")
+        attempt("upgrade", "submit", f"{name}.signed", "--node", site.apis[0], cwd=site.folder)
+
+    def work() -> None:
+        site.run("upgrade", "propose", V2, "--height=9000", ALL)
+        sign("cancel", "cancel")
+        sign("call", "call", call)
+        assert site.run("upgrade", "status")["sequence"] == 3
+
+    lose_the_blocks_of(site, work)
+    # The operators decide the call again, and another upgrade gets the number of the one that they had cancelled.
+    site.run("upgrade", "propose", V2, "--height=9500", ALL)
+    sign("again", "call", call)
+    before = site.run("upgrade", "status")
+    assert before["sequence"] == 2
+    for name in ["call", "cancel"]:
+        expires = json.loads((site.folder / name).read_text())["expires"]
+        if expires % 100 != before.get("expiry_mark"):
+            ended = site.ask("upgrade", "submit", f"{name}.signed", apis=site.apis)
+            assert ended.returncode == 3 and "gave up" in ended.stderr, ended.stdout + ended.stderr
+    site.run("upgrade", "cancel", ALL)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/approvals-count-after-loss.md")
+def test_known_issue_no_cancellation_from_blocks_that_were_given_up_counts_again(site: Site) -> None:
+    def work() -> None:
+        site.run("upgrade", "propose", V2, "--height=9000", ALL)
+        # Protocols 1 and 2 have only this form.
+        motion = site.run("upgrade", "cancel", "--out=named") | {"action": "cancel"}
+        (site.folder / "cancel").write_text(json.dumps(motion))
+        site.run("upgrade", "approve", "cancel", ALL, "--out=cancel.signed")
+        site.run("upgrade", "submit", "cancel.signed")
+
+    lose_the_blocks_of(site, work)
+    site.run("upgrade", "propose", V2, "--height=9500", ALL)
+    site.ask("upgrade", "submit", "cancel.signed", apis=site.apis)
+    if not site.run("upgrade", "status")["pending"]:
+        pytest.fail("it cancelled another upgrade")
+
+
 def test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop(site: Site) -> None:
     site.go_on(0)
     site.run("devnet", "down", "--dir=net")
     for home in site.homes[2:]:
         shutil.rmtree(home / "consensus")
     site.start(*site.homes)
-    eventually("a draft", lambda: site.draft(site.apis).returncode == 0)
-    site.run("recover", "sign", "draft", "--key=net/operators", "--out=signed", "--accept-loss")
-    assert site.ask("recover", "apply", "signed", apis=site.apis).returncode == 0
+    eventually("a recovery", site.recover)
     site.go_on(0, past=site.go_on(1))
     eventually("a repeat", lambda: site.ask("recover", "apply", "signed", apis=site.apis).returncode == 0)
 

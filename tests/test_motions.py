@@ -159,7 +159,7 @@ def test_a_late_repeat_of_a_relative_height_signs_nothing(net):
         with lying(net, forge) as late:
             ended = net.upgrade(*change, "--height=+5000", ALL, "--timeout=60s", nodes=late)
         assert ended.returncode == 0 and "decided already" in ended.stderr, ended.stderr
-    for kind, change in changes.items():
+    for kind, change in reversed(changes.items()):
         ended = net.upgrade(*change, "--height=+50000", ALL)
         assert ended.returncode == 1 and "cancel it first" in ended.stderr, ended.stderr
         net.run("upgrade", "cancel", f"--change={kind}", ALL)

@@ -6,6 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// A drafted motion expires at a multiple of this, unless its action's height comes first, or it is [`Motion::marked`].
+pub const ROUND_BLOCKS: u64 = 100;
+
 /// One governance entry of a block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -318,6 +321,28 @@ impl Motion {
     /// the last decision that authorized any change.
     pub fn plainly_cancels(&self, target: Authorization, deadline: Height, latest: u64) -> bool {
         latest == target.decision || self.sequence == target.decision + 1 || self.expires == deadline
+    }
+
+    /// This motion, open for a few more blocks if its expiry must end in a `mark`.
+    ///
+    /// After an accepted loss, decisions' numbers are used again, so what was signed for the lost blocks could count
+    /// once more. The mark sets later motions apart from those. A cancellation without a target takes none, since its
+    /// expiry names that target.
+    pub fn marked(mut self, mark: Option<u64>) -> Self {
+        self.expires = self.expires.saturating_add(self.blocks_to(mark));
+        self
+    }
+
+    /// Whether it is as [`Self::marked`] leaves it.
+    pub fn is_marked(&self, mark: Option<u64>) -> bool {
+        self.blocks_to(mark) == 0
+    }
+
+    fn blocks_to(&self, mark: Option<u64>) -> u64 {
+        let mark = mark.filter(|_| self.action != Action::Cancel);
+        mark.map_or(0, |mark| {
+            (ROUND_BLOCKS + mark % ROUND_BLOCKS - self.expires % ROUND_BLOCKS) % ROUND_BLOCKS
+        })
     }
 
     /// Approves the motion with an operator's key.

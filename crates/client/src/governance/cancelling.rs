@@ -124,7 +124,7 @@ pub(super) fn plan(chain: &Governance, kind: Option<ChangeKind>) -> Result<Plan,
     };
     // It is worth nothing after the lock height. By then only another cancellation can have ended its target.
     let new = Motion { chain_id: chain.chain_id, sequence, expires: target.lock_height, action };
-    Ok(Plan::Approve(joinable(chain, is_meant).unwrap_or(new)))
+    Ok(Plan::Approve(joinable(chain, is_meant).unwrap_or(new.marked(chain.expiry_mark))))
 }
 
 /// With nothing left to cancel, a request is a repeat only if nothing that it could mean went ahead.

@@ -14,7 +14,7 @@ use stepwise_engine::{MessageError, State};
 use stepwise_types::{
     Epoch, Hash, Protocol, PublicKey,
     correction::WINDOW,
-    governance::{Action, Message},
+    governance::{Action, Message, ROUND_BLOCKS},
     limits::MAX_OPEN_APPROVALS,
     quorum,
 };
@@ -115,6 +115,13 @@ fn share(message: &Message) -> (Discriminant<Message>, Option<PublicKey>) {
 }
 
 impl Node {
+    /// What [`stepwise_types::governance::Motion::marked`] takes since the last accepted loss. It is never 0, which motions
+    /// have before the first. The commands that go with a loss that 0.5.0 signed know of no mark.
+    pub fn expiry_mark(&self) -> Option<u64> {
+        let loss = self.epochs().ok()?.losses().last().filter(|it| it.begins_branch())?.hash();
+        Some(1 + u64::from_be_bytes(*loss.0.first_chunk()?) % (ROUND_BLOCKS - 1))
+    }
+
     /// Checks a message against `state`, and holds it.
     pub(crate) fn admit_message(
         &self,
@@ -122,6 +129,10 @@ impl Node {
         message: Message,
         is_local: bool,
     ) -> Result<Hash, Refused> {
+        if matches!(&message, Message::Approval(approval) if !approval.motion.is_marked(self.expiry_mark())) {
+            let reason = "it may have been signed for blocks that the operators gave up; draft it again with this release";
+            return Err(Refused::Stale(reason.to_owned()));
+        }
         state.check_message(&message).map_err(|fault| self.fault(fault))?.map_err(|error| match error {
             MessageError::Invalid(reason) => Refused::Rejected(reason),
             MessageError::Early(reason) => Refused::Early(reason),
