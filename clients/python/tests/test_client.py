@@ -73,6 +73,14 @@ def test_a_forked_process_waits_for_no_lock_that_a_thread_of_its_parent_held(nod
     assert child.exitcode == 0
 
 
+def test_a_read_is_no_older_than_a_payment_that_a_forked_process_settled(nodes):
+    client = connect(nodes)
+    child = multiprocessing.get_context("fork").Process(target=client.settle, args=[payment()])
+    child.start()
+    child.join(HANG_SECONDS)
+    assert (child.exitcode, client.height) == (0, 200)
+
+
 def test_another_payments_outcome_is_not_taken(nodes):
     failed = {"id": payment().id, "status": "failed", "height": 200, "error": "insufficient funds"}
     nodes[0].faults["GET /v1/transactions/"] = (200, failed, {})

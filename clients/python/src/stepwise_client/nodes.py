@@ -12,6 +12,7 @@ from urllib.parse import urlencode
 import urllib3
 
 from .answers import Json, T
+from .seen import SeenHeight
 
 PROBLEM = "urn:stepwise:"
 # These concern one item, height or signer. They must not hold up other requests to the node.
@@ -79,7 +80,7 @@ class _Node:
 
 
 class Nodes:
-    """Keeps to one node until it fails. `height` is the highest that any answer has shown.
+    """Keeps to one node until it fails.
 
     `witnesses` is how many nodes must agree where one's lie could cost money.
     """
@@ -95,7 +96,7 @@ class Nodes:
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("give a list of URLs, each starting with http:// or https://")
-        self.height = height
+        self._seen = SeenHeight(height)
         self._nodes = [_Node(url) for url in dict.fromkeys(url.rstrip("/") for url in urls)]
         self.witnesses = len(self._nodes) // 3 + 1 if witnesses is None else witnesses
         if not 1 <= self.witnesses <= len(self._nodes):
@@ -103,15 +104,20 @@ class Nodes:
         self._chain_id, self._patience, self._http = chain_id, patience, http
         self._lock, self._pid = threading.Lock(), os.getpid()
 
+    @property
+    def height(self) -> int:
+        """The highest that any answer has shown, in this process or one that shares it by a fork."""
+        return self._seen.get()
+
     def saw(self, height: int) -> None:
         """Notes that a block is final."""
         with self._lock:
-            self.height = max(self.height, height)
+            self._seen.raise_to(height)
 
     def gave_up_after(self, height: int) -> None:
         """Notes that a recovery gave up the later blocks, whose heights are used again."""
         with self._lock:
-            self.height = min(self.height, height)
+            self._seen.lower_to(height)
 
     def move_on(self, node: _Node | None = None) -> None:
         """Puts a node, or else the preferred one, last in line."""
