@@ -22,7 +22,7 @@ mod priority;
 mod readiness;
 
 pub use driver::Staging;
-pub use gossip::{Reply, Upstream};
+pub use gossip::{Reply, Upstream, handovers_in};
 pub use health::{Failure, Halt, Health, Refused, TWO_HISTORIES, TransactionStatus, Unanswered, Unavailable};
 pub use leave::Staying;
 pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences, recorded_halt, remove_record};

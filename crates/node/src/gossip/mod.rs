@@ -6,7 +6,7 @@ mod relay;
 mod upstream;
 
 pub use exchange::Exchange;
-pub use upstream::{Reply, Turns, Upstream, Vouching};
+pub use upstream::{Reply, Turns, Upstream, Vouching, handovers_in};
 
 use crate::Node;
 use stepwise_host::Traffic;

@@ -8,8 +8,8 @@ use futures::{
 };
 use parking_lot::Mutex;
 use std::{mem, sync::Arc, time::Duration};
-use stepwise_chain::{Request, Response, Source, SourceError};
-use stepwise_consensus::Term;
+use stepwise_chain::{Epochs, Handover, Request, Response, Source, SourceError};
+use stepwise_consensus::{Recovery, Term};
 use stepwise_host::Host;
 use stepwise_types::{Hash, Transaction, api::MAX_BATCH, governance::Message};
 
@@ -36,6 +36,22 @@ pub trait Upstream: Source {
 
     /// Hands over a governance message.
     fn govern(&self, message: Message) -> BoxFuture<'_, Result<(), SourceError>>;
+
+    /// The oldest of its handovers after a term. There are none only if it says so.
+    fn handovers(
+        &self,
+        Term { epoch, recoveries }: Term,
+    ) -> BoxFuture<'_, Result<Vec<Handover>, SourceError>> {
+        self.ask(Request::Handovers { epoch, recoveries }).map(|answer| handovers_in(answer?)).boxed()
+    }
+}
+
+/// Reads the answer to [`Request::Handovers`].
+pub fn handovers_in(answer: Response) -> Result<Vec<Handover>, SourceError> {
+    match answer {
+        Response::Handovers(handovers) => Ok(handovers),
+        _ => Err(SourceError("it did not give its handovers".to_owned())),
+    }
 }
 
 /// What an upstream node did with a transaction.
@@ -82,6 +98,8 @@ impl Source for Vouching {
 /// Transactions on their way upstream.
 struct Errand<'a> {
     transactions: &'a [&'a Transaction],
+    /// If they have waited on this node, the terms in which they did.
+    waited_in: Option<&'a Epochs>,
     replies: Vec<Reply>,
     /// The places of those that another node is to be asked about.
     open: Vec<usize>,
@@ -135,31 +153,25 @@ impl<'a> Turns<'a> {
         self.pass_from(index);
     }
 
-    /// Whether the node whose turn it is has a recovery after this term, or is silent. If so, the turn passes.
-    pub async fn may_have_recovery_after(&self, Term { epoch, recoveries }: Term) -> bool {
-        let Some(index) = self.target(&[]).await else { return true };
-        let may_have = match self.upstream[index].ask(Request::Handovers { epoch, recoveries }).await {
-            Ok(Response::Handovers(later)) => later.iter().any(|handover| handover.recovery().is_some()),
-            // A node of 0.4.0 does not know the question.
-            _ => self.upstream[index].ready().await.is_err(),
-        };
-        if may_have {
-            self.pass_from(index);
-        }
-        may_have
-    }
-
-    /// Hands over a governance message, and says whether that is done with.
-    pub async fn govern(&self, message: Message) -> bool {
+    /// Hands over governance messages that have waited in these terms, and says whether they are done with.
+    pub async fn govern(&self, messages: Vec<Message>, waited_in: &Epochs) -> bool {
         let Some(index) = self.target(&[]).await else { return false };
-        self.upstream[index].govern(message).await.inspect_err(|error| self.failed(index, error)).is_ok()
+        let send = async {
+            self.check_terms(index, waited_in).await?;
+            for message in messages {
+                self.upstream[index].govern(message).await?;
+            }
+            Ok(())
+        };
+        send.await.inspect_err(|error| self.failed(index, error)).is_ok()
     }
 
-    /// Hands over transactions, and gives a reply for each. What one node leaves unsure goes to the next.
-    pub async fn submit(&self, transactions: &[&Transaction]) -> Vec<Reply> {
+    /// Hands over transactions that are new, or have waited in these terms, and gives a reply for each. What one node
+    /// leaves unsure goes to the next.
+    pub async fn submit(&self, transactions: &[&Transaction], waited_in: Option<&Epochs>) -> Vec<Reply> {
         let end = self.host.elapsed() + DETOURS;
         let (replies, open) = (vec![Reply::Unsure; transactions.len()], (0..transactions.len()).collect());
-        let mut errand = Errand { transactions, replies, open, asked: Vec::new() };
+        let mut errand = Errand { transactions, waited_in, replies, open, asked: Vec::new() };
         if self.offer(&mut errand).await {
             let left = end.saturating_sub(self.host.elapsed());
             self.host.timeout(left, async { while self.offer(&mut errand).await {} }).await;
@@ -179,7 +191,7 @@ impl<'a> Turns<'a> {
         while !unsent.is_empty() {
             let request = next_request(unsent.iter().map(|&place| errand.transactions[place]));
             let count = request.len();
-            let replies = self.ask(index, request).await;
+            let replies = self.ask(index, request, errand.waited_in).await;
             if replies.len() != count {
                 break;
             }
@@ -192,10 +204,21 @@ impl<'a> Turns<'a> {
     }
 
     /// One node's replies, or none if it fails.
-    async fn ask(&self, index: usize, transactions: Vec<Transaction>) -> Vec<Reply> {
+    async fn ask(
+        &self,
+        index: usize,
+        transactions: Vec<Transaction>,
+        waited_in: Option<&Epochs>,
+    ) -> Vec<Reply> {
+        let send = async {
+            if let Some(ours) = waited_in {
+                self.check_terms(index, ours).await?;
+            }
+            self.upstream[index].submit(transactions).await
+        };
         let answer = tokio::select! {
             biased;
-            answer = self.upstream[index].submit(transactions) => answer,
+            answer = send => answer,
             error = self.falls_silent(index) => Err(error),
         };
         let replies = answer.inspect_err(|error| self.failed(index, error)).unwrap_or_default();
@@ -203,6 +226,29 @@ impl<'a> Turns<'a> {
             self.pass_from(index);
         }
         replies
+    }
+
+    /// Fails unless a node shows that it has no later term than `ours`, and no other loss. A payment that waited here
+    /// may have expired in lost blocks, and been signed afresh.
+    ///
+    /// It asks from the first term on, since a loss may have given up the term that this node is in.
+    async fn check_terms(&self, index: usize, ours: &Epochs) -> Result<(), SourceError> {
+        let is_known = |loss: &Recovery| {
+            ours.losses().iter().any(|own| *own == loss || own.last == loss.last && own.number > loss.number)
+        };
+        let mut term = Term { epoch: 0, recoveries: 0 };
+        loop {
+            let handovers = self.upstream[index].handovers(term).await?;
+            let Some(last) = handovers.last().map(Handover::term) else { return Ok(()) };
+            let mut recoveries = handovers.iter().filter_map(Handover::recovery).map(|it| &it.recovery);
+            if last <= term
+                || last > ours.term()
+                || recoveries.any(|it| it.may_lose_payments && !is_known(it))
+            {
+                return Err(SourceError("it has a term that this node lacks".to_owned()));
+            }
+            term = last;
+        }
     }
 
     /// A busy node or a slow link may need long for a large request, so a small one tells those from a silent node.

@@ -8,7 +8,7 @@ use stepwise_consensus::{Birthmarks, Provenance, Recovery};
 use stepwise_node::recorded_halt;
 use stepwise_types::{Protocol, limits::EXPIRY_WINDOW};
 
-const FOUNDERS: &[usize] = &[0, 1, 2, 3];
+pub const FOUNDERS: &[usize] = &[0, 1, 2, 3];
 
 /// Runs a story on the newest protocol, and on the second with a given-up branch whose older blocks are pruned.
 fn each_way(story: impl AsyncFn(&mut Cluster, &[Backup], u64)) {
@@ -30,7 +30,7 @@ fn each_way(story: impl AsyncFn(&mut Cluster, &[Backup], u64)) {
 }
 
 /// The homes of `running` are lost, and the founders go on from their backups.
-async fn go_back(cluster: &mut Cluster, running: &[usize], backups: &[Backup]) {
+pub async fn go_back(cluster: &mut Cluster, running: &[usize], backups: &[Backup]) {
     lose(cluster, running, backups).await;
     cluster.start_all(FOUNDERS).await;
     recover(cluster, FOUNDERS, |_| ()).await;

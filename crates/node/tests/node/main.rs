@@ -20,6 +20,7 @@ mod originals;
 mod overload;
 mod races;
 mod recoveries;
+mod relayed_loss;
 mod restores;
 mod rosters;
 mod serving;
