@@ -19,5 +19,18 @@ New payments went to whichever node had the relay's turn. A readiness check that
 
 **Left as it is.** Payments that are sent one by one can still pass each other when a failure or a refusal turns the follower to another node. The API promises them no order.
 
-**Open.** With that fix another such model still saw 3 of 28 arrays run out of order through a follower of four validators, and none of 16 sent straight to one. It was not traced, and has no test.
-The tail seems to come from a second validator, to which the relay gives a copy every two blocks.
+## The relay's copy
+
+With that fix another such model still saw 3 of 28 arrays run out of order through a follower of four validators, and none of 16 sent straight to one.
+
+**Cause.** Every two blocks the relay gave all that waited to the next validator, even an array that had just been taken, or that blocks were working through. A leader files each transaction under the validator that
+sent it first, and takes from the validators in turn. So it ran the array's head and tail interleaved: 2874, 1851, 2875, 1852.
+
+**Fix.** What was taken together is sent again only once it has waited three blocks, and a whole round has run none of it.
+
+**Test.** `an_array_that_takes_several_blocks_runs_in_its_order_through_a_follower`, in the same file.
+
+**Cost.** A payment whose validator stops or is cut off goes to the next after three or four blocks, where it took up to two.
+
+**What is promised.** No order, and docs/api.md now says that this holds within an array too. An array still reaches two validators if its client resends it, or if it stands still behind a backlog.
+And a node moves forward what is near its expiry, or from a modest member. Mending the first two would take a leader that keeps each transaction's place with every sender.

@@ -6,16 +6,21 @@
 use super::{Batch, Owner, Recipient, can_follow, intake::Judged};
 use crate::{Node, Refused, Reply, driver::Head, gossip::Turns};
 use std::{collections::HashSet, sync::Arc};
-use stepwise_engine::Checked;
-use stepwise_types::{Hash, Transaction};
+use stepwise_engine::{Checked, State};
+use stepwise_types::{Hash, Height, Transaction};
+
+/// What a validator takes runs within so many blocks of a follower's height, unless there is a backlog.
+const DUE_BLOCKS: Height = 3;
 
 /// What a follower has sent upstream of its queue. Neither set is iterated.
 #[derive(Default)]
 pub struct Asked {
     /// The transactions that have no reply yet.
     pub open: HashSet<Hash>,
-    /// Those that were taken in this `round` of the relay.
-    taken: HashSet<Hash>,
+    /// What still waits of those that were taken together, with the height at which they were.
+    groups: Vec<(Height, Vec<Arc<Checked>>)>,
+    /// Those that are not sent again in this `round` of the relay.
+    spared: HashSet<Hash>,
     round: u64,
 }
 
@@ -23,7 +28,7 @@ impl Node {
     /// Asks upstream about the new transactions of some submissions, and answers their clients.
     pub(super) async fn ask_upstream(&self, turns: &Turns<'_>, submissions: Vec<Judged>) {
         let new = Vec::from_iter(submissions.iter().flat_map(|it| &it.new).map(|(_, it)| it.clone()));
-        let replies = turns.submit(&Vec::<&Transaction>::from_iter(new.iter().map(|it| &***it))).await;
+        let replies = turns.submit(&Vec::<&Transaction>::from_iter(new.iter().map(|it| &***it)), None).await;
         let settle = move |owner: &mut Owner, node: &Node| {
             owner.settle(node, &new, &replies);
             replies
@@ -50,25 +55,38 @@ impl Owner {
             let id = checked.id();
             self.asked.open.remove(&id);
             match reply {
-                Reply::Taken => accepted.extend(self.queue.contains(&id).then_some((id, checked.expires))),
+                Reply::Taken => accepted.extend(self.queue.contains(&id).then(|| checked.clone())),
                 Reply::Full | Reply::Unsure => self.queue.withdraw(checked),
             }
         }
-        self.asked.taken.extend(accepted.iter().map(|(id, _)| *id));
-        node.pool.statuses.lock().accepted(accepted);
+        node.pool.statuses.lock().accepted(Vec::from_iter(accepted.iter().map(|it| (it.id(), it.expires))));
+        self.asked.spared.extend(accepted.iter().map(|it| it.id()));
+        let height = self.state.as_ref().map_or(0, State::height);
+        self.asked.groups.extend((!accepted.is_empty()).then_some((height, accepted)));
     }
 
-    /// The next batch of what was accepted before this round of the relay, and `head` has not run.
+    /// The next batch of what is overdue, and `head` has not run.
+    ///
+    /// A group is spared while blocks take from it. A leader mixes what two validators hold, so a second copy
+    /// would cost an array its order.
     pub fn resends(&mut self, round: u64, head: &Head) -> Batch {
-        let Asked { open, taken, round: last } = &mut self.asked;
+        let Asked { open, groups, spared, round: last } = &mut self.asked;
         if *last != round {
-            (*last, *taken) = (round, HashSet::new());
+            (*last, *spared) = (round, HashSet::new());
             self.queue.turn_to(round);
+            groups.retain_mut(|(taken, group)| {
+                let has_moved = group.iter().any(|it| head.state.has_run(&it.id(), it.expires));
+                group.retain(|it| can_follow(it, &head.state) && self.queue.contains(&it.id()));
+                if has_moved || head.state.height() < *taken + DUE_BLOCKS {
+                    spared.extend(group.iter().map(|it| it.id()));
+                }
+                !group.is_empty()
+            });
         }
         let can_run = &|checked: &Checked| {
             can_follow(checked, &head.state)
                 && !open.contains(&checked.id())
-                && !taken.contains(&checked.id())
+                && !spared.contains(&checked.id())
         };
         self.queue.outgoing(Recipient { number: round, is_leader: false, head: head.hash, can_run })
     }

@@ -1,6 +1,6 @@
 //! A follower accepts only what a validator has, and keeps that until it has run.
 
-use super::{BLOCK, Clients, VALIDATORS};
+use super::{BLOCK, Clients, PADDING, VALIDATORS};
 use crate::cluster::{
     BLOCK_TIME, Cluster, Folders, genesis_of, simulate, simulate_from, simulate_with, transfer,
 };
@@ -136,6 +136,27 @@ fn a_large_array_reaches_one_upstream_node_in_its_order() {
         let sent = Vec::from_iter((0..30).map(|_| cluster.sign(expires, call.clone() + &" ".repeat(40_000))));
         assert!(follower.submit(sent.clone()).await.iter().all(Result::is_ok));
         assert!(upstream.iter().any(|node| *node.sent.lock() == sent));
+    });
+}
+
+/// Each array takes several blocks, and they come at different moments of the relay's rounds. A second validator
+/// would get the transactions one by one, so that a leader finds the first with it and the later with the other.
+#[test]
+fn an_array_that_takes_several_blocks_runs_in_its_order_through_a_follower() {
+    simulate(9, async |cluster| {
+        let (follower, _) = follow(cluster).await;
+        for array in 0..4 {
+            let first = follower.serving().unwrap().height() + 1;
+            let call = transfer("a0", "a1", 1).to_string() + &" ".repeat(PADDING);
+            let sent = Vec::from_iter((0..200).map(|_| cluster.sign(first + 49, &call)));
+            let ids = Vec::from_iter(follower.submit(sent).await.into_iter().flatten());
+            cluster.until("all have run", || ids.iter().all(|id| has_run(&follower, id))).await;
+            let (last, history) = (follower.serving().unwrap().height(), follower.history().unwrap());
+            let receipts = (first..=last).flat_map(|height| history.receipts(height).unwrap().unwrap());
+            assert!(last > first + 3, "array {array} took only blocks {first} to {last}");
+            assert!(receipts.map(|receipt| receipt.id).eq(ids), "array {array} ran out of order");
+            cluster.pass(BLOCK_TIME * array / 2).await;
+        }
     });
 }
 
