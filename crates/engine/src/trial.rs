@@ -15,7 +15,7 @@ use stepwise_types::{
     Genesis, Hash, Layout, Params, Protocol, account_in_words,
     governance::{Ceiling, Upgrade},
 };
-use stepwise_vm::Instance;
+use stepwise_vm::{Instance, limits::NATIVE_STACK_BYTES};
 
 /// The sample takes this many items of each range at each of 256 points in the key space.
 const SAMPLE_RUN: usize = 8;
@@ -27,8 +27,15 @@ impl State {
         let Some(pending) = self.system.pending.as_ref().filter(|pending| pending.code_stored) else {
             return Ok(Some("the code is not on chain".to_owned()));
         };
-        if let Err(fault) = self.compiled(&pending.upgrade.code_hash) {
-            return if let Fault::Vm(reason) = fault { Ok(Some(clipped(reason))) } else { Err(fault) };
+        let runtime = match self.compiled(&pending.upgrade.code_hash) {
+            Err(Fault::Vm(reason)) => return Ok(Some(clipped(reason))),
+            compiled => compiled?,
+        };
+        if let Some(bytes) = runtime.native_stack_bytes().filter(|bytes| *bytes > NATIVE_STACK_BYTES as u64) {
+            let (needed, limit) = (bytes >> 10, NATIVE_STACK_BYTES >> 10);
+            return Ok(Some(format!(
+                "a call of the code might take {needed} KiB of stack, and gets {limit}"
+            )));
         }
         let mut system = (*self.system).clone();
         system.enact_code(pending.upgrade.height, 1);

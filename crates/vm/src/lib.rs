@@ -25,6 +25,7 @@ mod outcome;
 mod places;
 mod run;
 mod runtime;
+mod stack;
 mod totals;
 mod write_set;
 

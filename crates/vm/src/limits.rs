@@ -72,8 +72,8 @@ pub const MAX_WRITES: usize = 256;
 /// The sum of the frames on the call stack, as [`gas::frame_bytes`](crate::gas::frame_bytes) counts them.
 pub const STACK_BYTES: u64 = 512 << 10;
 
-/// The native stack that a call may use. Passing it is a `Fault`, so our counter must trip first. The
-/// worst known module takes six times what it is counted.
+/// The native stack that a call may use. Passing it is a `Fault`, so no validator is ready for a
+/// module that [could](crate::Runtime::native_stack_bytes). The worst known one takes seven times what it is counted.
 pub const NATIVE_STACK_BYTES: usize = 12 * STACK_BYTES as usize;
 
 /// The stack of a thread that calls a module: a call, a conversion of what it reads, and the host's own frames.

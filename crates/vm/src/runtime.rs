@@ -4,7 +4,7 @@ use crate::host::{self, Host};
 use crate::limits::NATIVE_STACK_BYTES;
 use crate::machine::Machine;
 use crate::totals::buckets_of;
-use crate::{Fault, Instance, Manifest, Refusal, check, instrument};
+use crate::{Fault, Instance, Manifest, Refusal, check, instrument, stack};
 use parking_lot::Mutex;
 use std::fmt;
 use std::sync::Arc;
@@ -35,6 +35,7 @@ struct Compiled {
     manifest: Manifest,
     buckets: Option<Vec<Bucket>>,
     module: InstancePre<Host>,
+    native_stack: Option<u64>,
     image: Arc<[u8]>,
     idle: Mutex<Vec<Machine>>,
 }
@@ -43,13 +44,15 @@ impl Runtime {
     /// Checks, instruments and compiles a module, on the calling thread alone.
     pub fn compile(code: &[u8]) -> Result<Self, CompileError> {
         let (manifest, outline) = check::outline(code)?;
-        let instrumented = instrument::instrument(&outline).map_err(|error| Fault(error.to_string()))?;
+        let (instrumented, frames) =
+            instrument::instrument(&outline).map_err(|error| Fault(error.to_string()))?;
         let module = link(&instrumented).map_err(Fault::of)?;
+        let native_stack = stack::native_bound(module.module(), &frames);
         let first = Machine::new(&module, None)?;
         let (image, idle) = (first.image(), Mutex::new(vec![first]));
         let hash = Hash::of(code);
         let buckets = buckets_of(&hash, &manifest);
-        Ok(Self(Arc::new(Compiled { hash, manifest, buckets, module, image, idle })))
+        Ok(Self(Arc::new(Compiled { hash, manifest, buckets, module, native_stack, image, idle })))
     }
 
     /// The SHA-256 of the module as it was given.
@@ -60,6 +63,11 @@ impl Runtime {
     /// What the module says about itself.
     pub fn manifest(&self) -> &Manifest {
         &self.0.manifest
+    }
+
+    /// The most native stack that any call can use, if that is known. It is on x86-64.
+    pub fn native_stack_bytes(&self) -> Option<u64> {
+        self.0.native_stack
     }
 
     /// How its buckets add up, if the host can check its totals.

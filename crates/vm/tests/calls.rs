@@ -9,7 +9,7 @@ use common::{Items, instance, reply, run, trapped, worded};
 use std::borrow::Cow;
 use stepwise_vm::limits::*;
 use stepwise_vm::{
-    Abort, Failure, Holding, Ledger, Metered, Place, PlaceRef, Signer, Stop, decode_holdings, gas,
+    Abort, Failure, Holding, Ledger, Metered, Place, PlaceRef, Runtime, Signer, Stop, decode_holdings, gas,
 };
 
 /// The account `a` is at 0, and the sub-keys `1` to `5` are at 1 to 5. Byte 6 is not UTF-8.
@@ -112,6 +112,55 @@ fn our_counter_stops_recursion_before_the_native_stack_ends() {
         }
     };
     std::thread::Builder::new().stack_size(THREAD_STACK_BYTES).spawn(overflow_all).unwrap().join().unwrap();
+}
+
+/// Notes how deep the thread's stack is at each read.
+struct Depths(Vec<usize>);
+
+impl Ledger for Depths {
+    fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
+        self.0.push(std::hint::black_box(&raw const place).addr());
+        Ok(None)
+    }
+
+    fn next_entry(&mut self, _: &str, _: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
+        Ok(None)
+    }
+}
+
+/// The frames are of each size for which the compiler writes another prologue.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn the_bound_on_the_native_stack_is_just_above_what_a_recursion_takes() {
+    let with_products = |count: usize| {
+        let store = |n| {
+            format!(
+                "(i64.store offset={} (i32.const 8) (i64.mul (local.get 0) (i64.const {})))",
+                8 * n,
+                3 + 2 * n
+            )
+        };
+        let products: String = (0..count).map(store).collect();
+        // The padding ends the recursion before the limit on reads does.
+        format!("(func $f (param i64) {} {products} (call $f (local.get 0)) {products})", "nop ".repeat(30))
+    };
+    let measure = |function: String| {
+        let read = call("get", &[0, 1, 0, 0, 100_000]);
+        let function = function.replace("(call $f ", &format!("{read} (call $f "));
+        let main = format!("{read} (call $f (i64.const 1)) (i64.const 0)");
+        let text = common::text(&format!("{NAMES} {function}"), &main);
+        let (runtime, mut depths) = (Runtime::compile(&common::assemble(&text)).unwrap(), Depths(Vec::new()));
+        let outcome = runtime.instance().unwrap().execute(Signer::Operators, "", &mut depths).unwrap();
+        assert_eq!(worded(outcome.result), trapped("the call stack is too deep"));
+        let frame = depths.0[0] - depths.0[1];
+        let (taken, bound) = (frame * (depths.0.len() - 1), runtime.native_stack_bytes().unwrap() as usize);
+        assert!(taken < bound && bound < taken + 2 * frame + (200 << 10), "it took {taken} of {bound}");
+        frame
+    };
+    let thread = std::thread::Builder::new().stack_size(THREAD_STACK_BYTES);
+    let functions = [with_products(4), large_frame::function(), with_products(4200)];
+    let [small, _, large] = thread.spawn(move || functions.map(measure)).unwrap().join().unwrap();
+    assert!(small < 128 && large > 32 << 10, "{small} and {large}");
 }
 
 #[test]

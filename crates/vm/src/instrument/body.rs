@@ -17,12 +17,13 @@ struct Instruction<'a> {
     height: usize,
 }
 
+/// Gives the function, and the bytes that its frame counts.
 pub(super) fn rewrite(
     original: &crate::check::Function,
     signature: &FuncType,
     memory_pages: usize,
     counters: Counters,
-) -> wasmparser::Result<Function> {
+) -> wasmparser::Result<(Function, u64)> {
     let instructions = read(original)?;
     let mut locals = Vec::new();
     for group in original.body.get_locals_reader()? {
@@ -75,7 +76,7 @@ pub(super) fn rewrite(
     }
     release_frame(&mut function);
     function.instructions().end();
-    Ok(function)
+    Ok((function, frame as u64))
 }
 
 fn read<'a>(function: &crate::check::Function<'a>) -> wasmparser::Result<Vec<Instruction<'a>>> {

@@ -37,15 +37,19 @@ struct Counters {
     stack: u32,
 }
 
-/// Gives a module whose entry points have the type `(address, length, gas) -> (reply, gas left)`.
-pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<Vec<u8>> {
+/// Gives a module whose entry points have the type `(address, length, gas) -> (reply, gas left)`, and the bytes that
+/// each of its own functions counts on the stack.
+pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<(Vec<u8>, Vec<u64>)> {
     let own_globals = outline.globals.len() as u32;
     let counters = Counters { gas: own_globals, stack: own_globals + 1 };
     let mut functions = FunctionSection::new();
-    let mut code = CodeSection::new();
+    let (mut code, mut frames) = (CodeSection::new(), Vec::new());
     for (index, function) in (outline.imports..).zip(&outline.functions) {
         functions.function(outline.function_types[index as usize]);
-        code.function(&body::rewrite(function, outline.type_of(index), outline.memory_pages, counters)?);
+        let (function, frame) =
+            body::rewrite(function, outline.type_of(index), outline.memory_pages, counters)?;
+        code.function(&function);
+        frames.push(frame);
     }
 
     let mut exports = ExportSection::new();
@@ -79,7 +83,7 @@ pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<Vec<u8>> {
     copy(&mut module, SectionId::Element);
     module.section(&code);
     copy(&mut module, SectionId::Data);
-    Ok(module.finish())
+    Ok((module.finish(), frames))
 }
 
 /// Resets every global, which a trap may have left anywhere, and calls `target`.
