@@ -317,6 +317,36 @@ mod tests {
         }
     }
 
+    /// Once a sum is (0, 0, 0) it stays so, and the other signatures no longer matter. So each odd encoding stands
+    /// beside a forgery. A `y` with one bit set or clear meets every limb's edges, and about half are no point.
+    #[test]
+    fn no_encoding_of_a_point_hides_a_forgery_beside_it() {
+        let with_bit = |rest: u8, bit: usize| {
+            std::array::from_fn(|index| if index == bit / 8 { rest ^ 1 << (bit % 8) } else { rest })
+        };
+        let mut encodings: Vec<[u8; 32]> =
+            (0..256).flat_map(|bit| [0, 0xff].map(|it| with_bit(it, bit))).collect();
+        // Zero, and from just below the field's order on.
+        encodings.push([0; 32]);
+        encodings
+            .extend((0xec..=0xff).map(|low| std::array::from_fn(|at| [low, 0xff, 0x7f][at.div_ceil(30)])));
+        for (count, step) in [(9, 1), (300, 16)] {
+            let mut forged = transactions(20 + count).split_off(20);
+            forged[0].expires += 1;
+            for (turn, encoding) in encodings.iter().enumerate().step_by(step) {
+                for (is_key, is_nonce) in [(true, false), (false, true), (true, true)] {
+                    let mut batch = forged.clone();
+                    let Transaction { signer, signature, .. } = &mut batch[1 + turn % (count - 1)];
+                    signer.0 = if is_key { *encoding } else { signer.0 };
+                    if is_nonce {
+                        signature.0 = [*encoding, [0; 32]].concat().try_into().unwrap();
+                    }
+                    assert!(!is_signed(&CHAIN, &Vec::from_iter(&batch), true), "{encoding:?}");
+                }
+            }
+        }
+    }
+
     /// Ed25519 libraries differ on points of small order, on unreduced coordinates and on unreduced scalars.
     #[test]
     fn a_batch_agrees_with_single_checks_on_odd_points_and_scalars() {
