@@ -50,4 +50,4 @@ Five tests of sending in `crates/client/tests/retry.rs` scripted one node's answ
 
 A liar that answers each request just within the timeout slows the Python client's search of 100 blocks. Reads and the feed believe one node, and a liar's height can make a Python client refuse the others' reads.
 
-A nonce that a bank chose itself names no chain. If it keeps repeating such a command after a successor is founded, the call is signed for that chain, and runs once its height nears the old expiry. `tx sign` names the chain.
+A nonce that a bank chose itself names no chain. That was [mended later](own-nonce-on-successor.md).

@@ -48,9 +48,13 @@ def send(nodes, key, *options):
     return attempt("tx", "send", CALL, "--key", key, named(nodes), *options)
 
 
+def own_nonce(expires, nonce):
+    return [f"--expires={expires}", "--nonce", nonce, "--chain-id", CHAIN_ID]
+
+
 def repeat_of(ended):
     """The options that a run printed for its repeat, if it came as far as sending."""
-    printed = re.search(r"\((--expires \d+ --nonce \w+)\)", ended.stderr)
+    printed = re.search(r"\((--expires \d+ --nonce [^)]+)\)", ended.stderr)
     return printed[1].split() if printed else []
 
 
@@ -125,7 +129,7 @@ def test_a_failure_to_print_changes_no_exit_code(nodes, key, options):
         assert code("send", CALL, "--key", key, *options, stderr=subprocess.PIPE) == 0
         (paid,) = nodes[0].ran
         assert (code("status", paid), code("status", "00" * 32)) == (0, 4)
-        assert code("send", CALL, "--key", key, "--expires=250", "--nonce", "00" * 16, *options) == 0
+        assert code("send", CALL, "--key", key, *own_nonce(250, "00" * 16), *options) == 0
         assert len(nodes[0].ran) == 2
 
 
@@ -134,6 +138,18 @@ def test_a_payment_whose_nonce_cannot_be_printed_is_not_sent(nodes, key):
         command = [PROGRAM, "tx", "send", CALL, "--key", key, named(nodes)]
         ended = subprocess.run(command, stderr=full, timeout=HANG_SECONDS, check=False)
     assert (ended.returncode, nodes[0].asked(SEND)) == (1, [])
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+def test_an_unknown_outcome_shows_its_nonce_though_stderr_is_closed(nodes, key, options):
+    nodes[0].faults[ASK] = LOST
+    command = [PROGRAM, "tx", "send", CALL, "--key", key, named(nodes), "--timeout=1s", *options]
+    closed = ["sh", "-c", 'exec "$@" 2>&-', "sh", *command]
+    ended = subprocess.run(closed, capture_output=True, text=True, timeout=HANG_SECONDS, check=False)
+    assert ended.returncode == 4
+    nodes[0].faults = {}
+    repeat = re.findall(r"(--expires|--nonce) (\w+)", ended.stdout)
+    assert (send(nodes, key, *map("=".join, repeat)).returncode, len(nodes[0].ran)) == (0, 1)
 
 
 def test_a_flaw_is_refused_before_the_signature_is_sent(nodes, key):
@@ -163,7 +179,7 @@ def test_a_refusal_after_a_lost_answer_does_not_hide_that_it_ran(nodes, key, los
     signed = Key(SEED).sign(CALL, CHAIN_ID, 250)
     nodes[0].ran[signed.id] = 200
     nodes[0].faults = {SEND: [lost] + [problem(403, "not-member")] * 99, ASK: [LOST]}
-    ended = send(nodes, key, "--json", "--expires=250", "--nonce", signed.nonce, *options)
+    ended = send(nodes, key, "--json", *own_nonce(250, signed.nonce), *options)
     assert (ended.returncode, json.loads(ended.stdout)["status"]) == (0, "succeeded")
 
 
@@ -199,7 +215,7 @@ def test_a_node_that_takes_forgets_and_then_refuses_it_settles_nothing(nodes, ke
 @pytest.mark.parametrize("faults", [{CHECK: problem(403, "not-member")}, {"": (404, b"<html>", {})}])
 def test_a_repeat_never_says_that_no_node_took_it(nodes, key, faults):
     nodes[0].faults, nodes[0].cut_off = faults, True
-    repeat = ["--timeout=1s", "--expires=250", "--nonce", "22" * 16]
+    repeat = ["--timeout=1s", *own_nonce(250, "22" * 16)]
     assert send(nodes, key, *repeat).returncode == send(nodes, "missing.key", *repeat).returncode == 4
 
 
@@ -215,8 +231,16 @@ def test_the_blocks_decide_once_it_is_too_late_to_send(
         nodes[0].faults["GET /v1/status"] = [(200, status | {"height": 149}, {})] * 4
     signed = Key(SEED).sign(CALL, CHAIN_ID, 150)
     nodes[0].ran[signed.id], nodes[0].first_block, nodes[0].forgetful = ran_at, first_block, True
-    assert send(nodes, key, "--expires=150", "--nonce", signed.nonce).returncode == code
+    assert send(nodes, key, *own_nonce(150, signed.nonce)).returncode == code
     assert bool(nodes[0].asked(SEND)) == expires_on_the_way
+
+
+def test_an_old_homes_block_does_not_show_that_a_payment_never_ran(nodes, key):
+    signed = Key(SEED).sign(CALL, CHAIN_ID, 150)
+    (file := key.with_name("old.json")).write_text(signed.to_json())
+    nodes[0].ran[signed.id], nodes[0].forgetful = 120, True
+    nodes[0].faults["GET /v1/blocks/120/"] = [(200, {"height": 120, "results": [], "stale": True}, {})]
+    assert attempt("tx", "send", "--signed", file, named(nodes)).returncode == 0
 
 
 def test_a_repeat_is_not_signed_for_another_chain(nodes, key, tmp_path):
@@ -229,6 +253,16 @@ def test_a_repeat_is_not_signed_for_another_chain(nodes, key, tmp_path):
     assert not nodes[0].asked(SEND)
 
 
+def test_a_nonce_that_names_no_chain_is_not_signed_for_whichever_answers(nodes, key):
+    ended = send(nodes, key, "--expires=250", "--nonce", "00" * 16)
+    assert (ended.returncode, "--chain-id" in ended.stderr, nodes[0].asked(SEND)) == (4, True, [])
+    repeat = repeat_of(send(nodes, key, *own_nonce(250, "00" * 16)))
+    assert (send(nodes, key, *repeat).returncode, len(nodes[0].ran)) == (0, 1)
+    nodes[0].chain_id, nodes[0].requests = OTHER_CHAIN, []
+    ended = send(nodes, key, *repeat)
+    assert (ended.returncode, "another chain" in ended.stderr, nodes[0].asked(SEND)) == (4, True, [])
+
+
 def test_a_repeat_is_not_signed_with_another_key(nodes, key, tmp_path):
     seeds = [SEED, bytes(32)]
     for index, seed in enumerate(seeds):
@@ -238,7 +272,7 @@ def test_a_repeat_is_not_signed_with_another_key(nodes, key, tmp_path):
     nodes[0].row["owner"] = Key(seeds[1]).public
     assert (send(nodes, tmp_path, *repeat).returncode, len(nodes[0].ran)) == (0, 1)
     assert send(nodes, tmp_path / "1.key", *repeat).returncode == 4
-    own = send(nodes, tmp_path, "--expires=250", "--nonce", "00" * 16)
+    own = send(nodes, tmp_path, *own_nonce(250, "00" * 16))
     assert (own.returncode, "name one key file" in own.stderr, len(nodes[0].ran)) == (4, True, 1)
 
 

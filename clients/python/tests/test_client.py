@@ -367,6 +367,24 @@ def test_a_url_that_comes_to_serve_another_chain_is_left(nodes, drops_headers, a
     assert client.height == 200
 
 
+@pytest.mark.parametrize("drops_headers", [False, True])
+@pytest.mark.parametrize("refusal", [problem(400, "malformed"), problem(410, "pruned")])
+def test_another_chains_refusal_does_not_count(nodes, drops_headers, refusal):
+    client = connect(nodes[:1], timeout=2)
+    client.account("ann")
+    nodes[0].chain_id, nodes[0].drops_headers = "33" * 32, drops_headers
+    nodes[0].faults["GET /v1/feed"] = refusal
+    with pytest.raises(Unavailable):
+        client.feed(5)
+
+
+def test_an_old_homes_block_does_not_show_that_a_payment_never_ran(nodes):
+    sent, node = payment(expires=150), nodes[0]
+    node.ran[sent.id], node.forgetful = 120, True
+    node.faults["GET /v1/blocks/120/"] = [(200, {"height": 120, "results": [], "stale": True}, {})]
+    assert connect([node]).settle(sent) == Succeeded(120)
+
+
 @pytest.mark.parametrize("text", ['{"open": 1,}', "[" * 100_000, "9" * 5000], ids=["comma", "deep", "long"])
 def test_the_feed_passes_a_call_that_does_not_parse(nodes, text):
     call = {"height": 5, "index": 0, "time_ms": 1, "id": "44" * 32, "signer": None, "call": text}

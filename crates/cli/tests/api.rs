@@ -305,6 +305,7 @@ fn a_stale_node_refuses_and_says_why(net: &Net) {
     assert_eq!((problem.get("height"), &problem["node"]["condition"]), (None, &json!("stale")));
     net.get("/readyz").refused(503, "stale");
     net.get("/v1/blocks/999999").refused(503, "stale");
+    assert_eq!(net.get("/v1/blocks/1/results").json(200)["stale"], true);
     net.get(&format!("/v1/transactions/{}", Hash::default())).refused(503, "stale");
     net.post("/v1/query", &json!({ "account": { "account": "nobody" } })).refused(503, "stale");
     net.post("/v1/transactions", &json!([0])).refused(503, "stale");

@@ -100,10 +100,11 @@ impl Nodes {
         let id = sent.id(&chain_id);
         let mut verdict = Ok(TransactionStatus::not_run(id, Fate::Expired));
         for height in sent.expires.saturating_sub(EXPIRY_WINDOW).max(1)..=sent.expires {
-            match self
-                .retry(async |client: Client| client.on_chain(chain_id).results(height, POLL).await)
-                .await
-            {
+            let read = async |client: Client| match client.on_chain(chain_id).results(height, POLL).await? {
+                block if block.stale => Err(not_yet("its blocks may have been given up".to_owned())),
+                block => Ok(block),
+            };
+            match self.retry(read).await {
                 Ok(block) => {
                     if let Some(status) = block.results.into_iter().find(|status| status.id == id) {
                         return Ok(comparable(id, status));

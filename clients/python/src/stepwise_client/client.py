@@ -214,6 +214,8 @@ class Client:
         gone = None
 
         def find(block: Json) -> Outcome | None:
+            if block.get("stale"):
+                raise Behind("its blocks may have been given up")
             return next(
                 (self._outcome(result) for result in block["results"] if result["id"] == wanted), None
             )

@@ -217,13 +217,17 @@ class Nodes:
             body, named = self._exchange(node, request, deadline)
             if request == STATUS:
                 self._compare_chain(node, body["chain_id"])
-            elif named is None:  # A proxy may drop the header.
-                self._check_chain(node, deadline)
             else:
-                self._compare_chain(node, named)
+                self._confirm_chain(node, named, deadline)
             return parse(body)
-        except (ValueError, LookupError, TypeError, OverflowError, RecursionError) as error:
+        except (ValueError, LookupError, TypeError, AttributeError, OverflowError, RecursionError) as error:
             raise _Setback(f"its answer is of no use: {error!r}") from error
+
+    def _confirm_chain(self, node: _Node, named: str | None, deadline: float) -> None:
+        if named is None:  # A proxy may drop the header.
+            self._check_chain(node, deadline)
+        else:
+            self._compare_chain(node, named)
 
     def _check_chain(self, node: _Node, deadline: float) -> None:
         try:
@@ -260,9 +264,14 @@ class Nodes:
             )
         except urllib3.exceptions.HTTPError as error:
             raise _Setback(str(error)) from error
-        if answer.status not in (200, 202, 204):
-            raise _problem(answer)
-        return None if answer.status == 204 else json.loads(answer.data), answer.headers.get("Stepwise-Chain")
+        named = answer.headers.get("Stepwise-Chain")
+        if answer.status in (200, 202, 204):
+            return None if answer.status == 204 else json.loads(answer.data), named
+        problem = _problem(answer)
+        # These are verdicts, which another chain's node must not give.
+        if request != STATUS and (isinstance(problem, Refused) or problem.type == PROBLEM + "pruned"):
+            self._confirm_chain(node, named, deadline)
+        raise problem
 
 
 def _problem(answer: urllib3.BaseHTTPResponse) -> Refused | _Setback:

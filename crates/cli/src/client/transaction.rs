@@ -54,8 +54,11 @@ pub struct Send {
     /// 32 hex digits. With the same call, key and expiry, the transaction runs at most once [default: random]
     #[arg(long, requires = "expires")]
     nonce: Option<Nonce>,
+    /// Sign for no other chain than this. A nonce that `tx send` did not choose needs it
+    #[arg(long, value_name = "HASH")]
+    chain_id: Option<Hash>,
     /// Send a transaction that `tx sign` printed
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["call", "expires", "nonce"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["call", "expires", "nonce", "chain_id"])]
     signed: Option<PathBuf>,
     /// Print the id as soon as a node has taken the transaction
     #[arg(long)]
@@ -79,8 +82,8 @@ impl Send {
         };
         let (id, nodes) = (transaction.id(chain_id), self.connection.for_writing()?);
         // Said before sending, so that even Ctrl-C leaves a way to learn the outcome.
-        let (expires, nonce) = (transaction.expires, transaction.nonce);
-        let said = writeln!(io::stderr(), "sending {id} (--expires {expires} --nonce {nonce})");
+        let repeat = repeat_options(chain_id, transaction);
+        let said = writeln!(io::stderr(), "sending {id} ({repeat})");
         if is_first_copy {
             said.context("nothing was sent, since the options that repeat it safely cannot be printed")?;
         }
@@ -96,13 +99,13 @@ impl Send {
             }
             Ok(status) => report(&status, output),
             Err(error) => {
-                output.announce(
-                    &TransactionStatus::not_run(id, Fate::Unknown),
-                    format!("{id} outcome unknown"),
-                );
+                // Writing to a closed stderr succeeds, so the caller may not have seen them there.
+                let mut document = json!(TransactionStatus::not_run(id, Fate::Unknown));
+                document["repeat"] = repeat.as_str().into();
+                output.announce(&document, format!("{id} outcome unknown ({repeat})"));
                 bail!(Exit::Retryable(format!(
                     "outcome unknown ({}). Do not sign the call afresh. To learn the outcome, send it again \
-                     with --expires {expires} --nonce {nonce}, or from its file",
+                     with {repeat}, or from its file",
                     text::plain(&error.to_string())
                 )))
             }
@@ -123,9 +126,11 @@ impl Send {
             (None, Some(call), Some(path)) => {
                 let keys = keys::read(path)?;
                 let (tip, key) = match self.nonce {
-                    Some(nonce) => find_first_signer(&nodes, nonce, keys, path).await?,
+                    Some(nonce) => find_first_signer(&nodes, nonce, self.chain_id, keys, path).await?,
                     None => {
-                        let tip = nodes.tip(|_| true).await?;
+                        let tip = nodes
+                            .tip(|chain_id| self.chain_id.is_none_or(|named| named == *chain_id))
+                            .await?;
                         (tip, find_key(&self.connection.for_reading()?, tip, keys, path, call).await?)
                     }
                 };
@@ -165,14 +170,28 @@ fn suits(nonce: Nonce, chain_id: &Hash, key: &SecretKey) -> bool {
     nonce.0.strip_prefix(&NONCE_MARK).is_none_or(|rest| rest[..4] == binding(chain_id, key))
 }
 
+/// What makes `tx send` sign the very same transaction again, given its call and key.
+fn repeat_options(chain_id: &Hash, Transaction { expires, nonce, .. }: &Transaction) -> String {
+    let options = format!("--expires {expires} --nonce {nonce}");
+    if nonce.0.starts_with(&NONCE_MARK) { options } else { format!("{options} --chain-id {chain_id}") }
+}
+
 /// Finds the chain and the key of what may be a repeat. The account's owner may have changed since the first copy.
 async fn find_first_signer(
     nodes: &Nodes,
     nonce: Nonce,
+    named: Option<Hash>,
     mut keys: Vec<SecretKey>,
     path: &Path,
 ) -> anyhow::Result<(Tip, SecretKey)> {
-    let tip = nodes.tip(|chain_id| keys.iter().any(|key| suits(nonce, chain_id, key))).await;
+    ensure!(
+        named.is_some() || nonce.0.starts_with(&NONCE_MARK),
+        "the nonce does not say which chain it is for; give --chain-id, with the chain of the first try"
+    );
+    let is_wanted = |chain_id: &Hash| {
+        named.is_none_or(|named| named == *chain_id) && keys.iter().any(|key| suits(nonce, chain_id, key))
+    };
+    let tip = nodes.tip(is_wanted).await;
     let tip =
         tip.with_context(|| format!("cannot find a chain that suits the nonce and {}", path.display()))?;
     keys.retain(|key| suits(nonce, &tip.chain_id, key));

@@ -66,10 +66,11 @@ pub async fn results(
     Parameters(Waiting { wait }): Parameters<Waiting>,
 ) -> Result<Response, Refusal> {
     let history = reach(&app, height, wait).await?;
+    let stale = app.node.serving().is_err();
     // A full block's answer has tens of megabytes, and writing it would stall this thread's other clients.
     let answer = move |receipts: Vec<Receipt>| {
         let results = receipts.into_iter().map(|it| TransactionStatus::ran(it.id, height, it.outcome));
-        Json(BlockResults { height, results: results.collect() }).into_response()
+        Json(BlockResults { height, results: results.collect(), stale }).into_response()
     };
     let read = move || history.receipts(height).map(|receipts| receipts.map(answer));
     app.blocks.read(&app.node, read).await?.ok_or_else(|| pruned(height))

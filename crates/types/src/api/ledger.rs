@@ -184,4 +184,7 @@ pub struct BlockResults {
     pub height: Height,
     /// Its transactions, in the order in which they ran.
     pub results: Vec<TransactionStatus>,
+    /// Whether the node is syncing, stale or halted. The block may then be one that a recovery gave up.
+    #[serde(default)]
+    pub stale: bool,
 }
