@@ -104,6 +104,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [cancelled-change-reported-decided.md](cancelled-change-reported-decided.md) | A cancelled change was reported as decided |
 | [catching-up-node-false-success.md](catching-up-node-false-success.md) | A hold through a node that was catching up reported success and held nothing |
 | [cleaner-falls-behind.md](cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
+| [closed-stderr-hides-nonce.md](closed-stderr-hides-nonce.md) | With stderr closed, `tx send` sent a payment and showed no nonce |
 | [correction-behind-a-lift.md](correction-behind-a-lift.md) | A correction was authorized just behind a lift, and overwrote a record |
 | [correction-writes-unchecked.md](correction-writes-unchecked.md) | `correction prepare` and `verify` passed a module that wrote the wrong values |
 | [cut-in-short-cut-erases-history.md](cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
@@ -135,6 +136,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [follower-pair-freezes.md](follower-pair-freezes.md) | Two followers that listed each other froze |
 | [follower-serves-far-behind.md](follower-serves-far-behind.md) | A follower served without bound behind an upstream node that said `syncing` |
 | [forked-client-crosses-answers.md](forked-client-crosses-answers.md) | A Python client that was used after a fork took another payment's outcome |
+| [forked-client-misses-own-write.md](forked-client-misses-own-write.md) | A Python client that forked processes shared did not read its own writes |
 | [former-quorum-feeds-lagging-node.md](former-quorum-feeds-lagging-node.md) | Removed validators could feed their own blocks to a node that knew of their removal |
 | [former-quorum-halts-follower.md](former-quorum-halts-follower.md) | Removed validators halted a follower that had seen their removal |
 | [founding-on-damaged-genesis.md](founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |
@@ -176,6 +178,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [known29-damaged-blocks-on-all.md](known29-damaged-blocks-on-all.md) | With recent blocks damaged on all validators, no recovery could start |
 | [known30-missed-founding.md](known30-missed-founding.md) | A validator that misses the founding cannot stand in for one that stops |
 | [known33-handshakes-from-many-addresses.md](known33-handshakes-from-many-addresses.md) | Several addresses could take every place for handshakes |
+| [known34-identity-of-zeros.md](known34-identity-of-zeros.md) | The wide signature library takes (0, 0, 0) for the identity |
+| [known35-native-stack.md](known35-native-stack.md) | Nothing proved that a module's calls fit the native stack |
 | [known37-honest-peer-ignored.md](known37-honest-peer-ignored.md) | An honest validator was ignored for forwarding 65 invalid calls |
 | [known37-relay-starts-over.md](known37-relay-starts-over.md) | A follower's relay started over at any 429 |
 | [lacks-protocol-aborts-in-migration.md](lacks-protocol-aborts-in-migration.md) | In a migration, a node that lacked the next protocol aborted |
@@ -235,6 +239,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [one-upstream-erases-follower.md](one-upstream-erases-follower.md) | One upstream's word made a follower erase its state and history |
 | [open-motions-halt.md](open-motions-halt.md) | Open motions outgrew the system record |
 | [outage-in-fold.md](outage-in-fold.md) | After an outage, a quarter of the payments never got in (open in part) |
+| [own-nonce-on-successor.md](own-nonce-on-successor.md) | A repeat with the bank's own nonce paid again on a successor chain |
 | [pending-on-a-node-that-never-took-it.md](pending-on-a-node-that-never-took-it.md) | A node said `pending` of a call that it never took |
 | [program-needs-the-builders-processor.md](program-needs-the-builders-processor.md) | The program needed its builder's processor |
 | [protocol-approval-after-rollback.md](protocol-approval-after-rollback.md) | One approval stopped a validator that had just gone back to 0.4.0 |
@@ -246,6 +251,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [python-reads-another-chain.md](python-reads-another-chain.md) | The Python client used a node of another chain |
 | [python-search-stuck-on-dead-url.md](python-search-stuck-on-dead-url.md) | One dead URL kept the Python client from finding an old payment |
 | [python-stuck-after-accepted-loss.md](python-stuck-after-accepted-loss.md) | After an accepted loss, the Python client read nothing |
+| [python-takes-other-chains-refusal.md](python-takes-other-chains-refusal.md) | The Python client took another chain's refusal |
 | [ready-answers-for-another-follower.md](ready-answers-for-another-follower.md) | `node ready` passed a follower's home that had never run |
 | [ready-ignores-memory-limit.md](ready-ignores-memory-limit.md) | `node ready` did not see a container's memory limit |
 | [ready-strict-after-restart.md](ready-strict-after-restart.md) | `node ready` failed a node for one late block after a restart |
@@ -263,6 +269,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [rehearse-reports-false-damage.md](rehearse-reports-false-damage.md) | `rehearse` reported damage on an intact small ledger |
 | [rehearse-skips-held-calls.md](rehearse-skips-held-calls.md) | `rehearse` compared no held call |
 | [relative-height-never-joins.md](relative-height-never-joins.md) | Operators who each gave `--height +N` never joined one motion |
+| [relay-after-accepted-loss.md](relay-after-accepted-loss.md) | A follower relayed an expired payment after an accepted loss |
 | [released-phantom-hold.md](released-phantom-hold.md) | The example correction miscounted a hold that only the wrong fold had made |
 | [remade-home-releases-backups.md](remade-home-releases-backups.md) | A home that was made again released a quorum of backups |
 | [remade-never-level.md](remade-never-level.md) | Homes at different blocks before a lost change of roster never get level (open) |
@@ -286,6 +293,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [roster-needed-miscounts.md](roster-needed-miscounts.md) | A change of roster showed the wrong number of validators as needed |
 | [same-recovery-twice.md](same-recovery-twice.md) | Two recoveries from the same backups signed alike |
 | [saved-proof-lacks-handovers.md](saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
+| [search-believes-old-home.md](search-believes-old-home.md) | The search for an expired payment could read an old home's blocks |
 | [second-recovery-drops-kept-block.md](second-recovery-drops-kept-block.md) | A second recovery dropped the block that the first one kept |
 | [several-flooders.md](several-flooders.md) | Several floods kept the other members' payments out (open in part) |
 | [short-notice-in-migration.md](short-notice-in-migration.md) | Changes of roster and protocol got a repair's short notice |

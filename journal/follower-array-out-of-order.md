@@ -30,6 +30,8 @@ sent it first, and takes from the validators in turn. So it ran the array's head
 
 **Test.** `an_array_that_takes_several_blocks_runs_in_its_order_through_a_follower`, in the same file.
 
+**On real nodes.** Of arrays of 3,000 through a follower, 4 of 30 ran out of order before, and none of 60 after. None of 30 did that went straight to a validator. Most took two to four blocks.
+
 **Cost.** A payment whose validator stops or is cut off goes to the next after three or four blocks, where it took up to two.
 
 **What is promised.** No order, and docs/api.md now says that this holds within an array too. An array still reaches two validators if its client resends it, or if it stands still behind a backlog.

@@ -14,6 +14,8 @@
 
 **Tests.** `crates/node/tests/node/relayed_loss.rs` has one for each cause, and a control. The three failed before. The answer of 0.4.0 has no test, and was tried on real processes.
 
+**On real processes.** The same case then relayed nothing, in one run.
+
 **Cost.** One more request for each resend, or two and the handovers' bytes on a chain that has had any.
 
 **What a follower cannot close.** The question and the payment are two requests, so a follower that is paused between them can still send one batch late. A follower of 0.5.0 asks nothing. Only the validators can refuse those.
