@@ -1,4 +1,4 @@
-# A resend that ran early made other accepted payments expire (open in part)
+# A resend that ran early made other accepted payments expire
 
 Found in the clients' record of [the outage's script](outage-in-fold.md).
 
@@ -15,4 +15,7 @@ A rested payment also lost the head start that all others have while the oldest 
 
 **Cost.** Several calls in a row that a leader leaves out are noticed only once as many have run behind them.
 
-**What is open.** In one later run, 13 more expired. They and some 30 accepted beside them lost their place and nine blocks, and why was not found. An entry that was left out once no longer counts among those that wait, so a second time may need too little evidence. `known_issue_a_whole_request_that_runs_early_costs_no_other_its_place` shows that it can, but not that this was the cause.
+**It came back.** In one later run, 13 more expired. They and some 30 accepted beside them lost their place and nine blocks, and why was not found. An entry that was left out once no longer counts among those that wait, so a second time may need too little evidence. 
+
+**Second fix.** The second time now counts only if the block ran nothing from before the entry, as when a leader has really passed it. `a_whole_request_that_runs_early_costs_no_other_its_place` and `two_whole_requests_that_run_early_cost_no_other_its_place` failed without that.
+Counting such entries among those that wait, as was suspected, would not stop the second case. That this caused the 13 was never shown.

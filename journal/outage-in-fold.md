@@ -1,4 +1,4 @@
-# After an outage, a quarter of the payments never got in (open in part)
+# After an outage, a quarter of the payments never got in
 
 Found by a model that wrote none of the code, on 0.5.0.
 
@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 | Cause | Fix | Test |
 |---|---|---|
-| Room went to whoever asked next, so a quarter of the outage's payments never drew a place. Under 28 blocks from their expiry they also needed a shorter queue than new ones kept up | While most members are resending, the oldest get in first (`crates/node/src/pool/queue/seniority.rs`) | `every_payment_of_a_long_outage_gets_in_if_blocks_carry_the_traffic`. Without the fix 1,893 to 3,119 of 26,000 were given up |
+| Room went to whoever asked next, so a quarter of the outage's payments never drew a place. Under 28 blocks from their expiry they also needed a shorter queue than new ones kept up | While most members are resending, the oldest get in first | `every_payment_of_a_long_outage_gets_in_if_blocks_carry_the_traffic`. Without the fix 1,893 to 3,119 of 26,000 were given up |
 | Behind the long queue of the first blocks, only new payments of modest members got in, so nothing showed the old ones outside. Its waits then made a short queue look three times as long to those. With the fix above alone, 4,624 were never accepted in one run of two | The queue's own ages count, and a queue that is kept short is judged by how fast it moves | `a_long_first_queue_after_an_outage_shuts_out_none_of_the_oldest`, where about 1,000 of 27,000 were given up |
 | A block took up to an eighth more calls than fit only if that left none waiting. So traffic in that eighth was never carried again after any backlog | Behind a backlog a block holds what such blocks held, within the same eighth. A restart takes that from the last stored block | `behind_a_backlog_blocks_hold_the_traffic_that_they_carried_before` |
 | A restarted node sized its pool by the block's weight, and then by a probe that runs no module. Four nodes took 14,000 payments where blocks held 500 to 1,100, and some waited 35 blocks. Those that the kill had dropped were refused when they came again, and expired | It goes by its pace from the start. Until a block has shown what calls cost, it counts on half of that, and on no more than the last stored block held | `a_node_that_has_seen_no_block_since_its_start_accepts_by_its_pace`, `until_a_block_shows_what_calls_cost_a_pool_counts_on_less` |
@@ -61,6 +61,5 @@ The pool's figures were chosen on its models, and are not robust: of the nearby 
 
 **On real nodes.** With the pool's new figures the script held in the one run whose blocks held the traffic, 2,149 calls. In eight others, on a busier machine, they held 1,205 to 1,752, and 13,009 to 38,720 payments were never accepted.
 
-**It is still open.** With all of these fixes, on a calmer machine, the script failed in two runs of two. Blocks held the traffic, and nothing expired, but 60 and 329 of about 188,000 payments were never accepted.
-`known_issue_every_payment_of_an_outage_gets_in_while_blocks_have_room_for_it` shows that in the pool's model.
-On an otherwise idle machine it failed twice more, with 38 and 5,442 never accepted and none expired. Its control held.
+**It stayed open.** With all of these fixes, on a calmer machine, the script failed in two runs of two. Blocks held the traffic, and nothing expired, but 60 and 329 of about 188,000 payments were never accepted.
+On an otherwise idle machine it failed twice more, with 38 and 5,442 never accepted and none expired. Its control held. [The rule on age was then replaced](outage-line.md).

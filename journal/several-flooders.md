@@ -1,4 +1,4 @@
-# Several floods kept the other members' payments out (open in part)
+# Several floods kept the other members' payments out
 
 Found by reading, after [the same fault with one flooder](outage-in-fold.md).
 
@@ -19,6 +19,6 @@ The longest refusal is then 10 blocks beside three flooders, and 20 beside twent
 **Wrong guesses.** A threshold alone seemed enough. After an outage the busiest members hold up to two thirds of the queue, so at a third or a half their payments were given up. At two thirds the floods still kept others out for 29 to 55 blocks.
 The rule on one flooder cannot go too: after an outage of 20 blocks, 180 of the others' payments were then given up.
 
-**What is open.** Several floods that went on through an outage of 15 blocks or more leave a backlog like that of busy members, and age decides. After 20 blocks, 17 of the others' 21,000 payments were given up beside three flooders, and 919 beside twenty.
+**What stayed open.** Several floods that went on through an outage of 15 blocks or more leave a backlog like that of busy members, and age decides. After 20 blocks, 17 of the others' 21,000 payments were given up beside three flooders, and 919 beside twenty.
 Only the number of refused payments tells the two apart, and those are not checked, so anybody could make it up.
-`known_issue_several_floods_that_went_on_through_an_outage_do_not_keep_the_others_out` shows it.
+[A checked sample of them](outage-line.md) now does.

@@ -31,3 +31,9 @@ Each follower took a validator's share, and no node can count them. [A follower 
 
 **Still open.** A flood of calls that are slow for their weight can be accepted in its first two blocks and expire. Only the slowest validator's time on them would show it.
 `known_issue_nothing_expires_in_a_sudden_flood_that_no_node_can_measure` shows a node whose share is a fifth of what it can know.
+
+Two fixes were considered for that, and dropped:
+
+- **Timing the trials.** On real nodes in a fold, on a busy machine, 3,000 trials of standard traffic took 1.1 times their weight in nanoseconds at the first decile, 3.5 times at the median and 6.4 at the last decile. One in a hundred took over 9 times, and on a half-speed validator over 240.
+  So the noise is as wide as the fivefold cost that it should show, and a trial has no commit. It would refuse traffic that blocks carry.
+- **A smaller first room.** The test needs a node to take 250 calls at most, where `a_flooding_member_leaves_room_for_others` needs it to take 300 of the same calls in the same state. Any room fails for a call that is slow enough.

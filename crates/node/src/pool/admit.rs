@@ -18,7 +18,8 @@ pub enum Admission {
 }
 
 impl Owner {
-    /// Refuses what has no room or no time left before paying for its signature, unless it is a repeat.
+    /// Refuses what has no room or no time left before paying for its signature, unless it is a repeat, or one of
+    /// the few that show what waits outside.
     pub(super) fn admit(
         &mut self,
         node: &Node,
@@ -29,14 +30,14 @@ impl Owner {
         // From the middle of its time on, the next block's leader may have chosen what goes in.
         let middle = state.header().time_ms.saturating_add(node.genesis.params.block_time_ms / 2);
         let closed = state.height() + Height::from(node.until(middle).is_zero());
-        let is_repeat = |transaction: &Transaction| {
-            let id = transaction.id(&node.chain_id);
-            self.queue.contains(&id) || state.has_run(&id, transaction.expires)
-        };
         let is_wanted = |transaction: &Transaction| {
-            transaction.expires > closed && self.queue.has_room(transaction, None)
-                || transaction.expires <= state.height()
-                || is_repeat(transaction)
+            let has_time = transaction.expires > closed;
+            if has_time && self.queue.has_room(transaction, None) || transaction.expires <= state.height() {
+                return true;
+            }
+            let id = transaction.id(&node.chain_id);
+            let is_repeat = self.queue.contains(&id) || state.has_run(&id, transaction.expires);
+            is_repeat || has_time && self.queue.refuse(transaction, &id)
         };
         let wanted = Vec::from_iter(transactions.iter().map(is_wanted));
         let transactions = transactions.into_iter().zip(&wanted).filter(|(_, is_wanted)| **is_wanted);

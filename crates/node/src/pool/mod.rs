@@ -46,6 +46,7 @@ pub struct Pool {
     statuses: Statuses,
     /// Told when peers have sent a whole batch.
     batch_due: Notify,
+    salt: [u8; 16],
 }
 
 impl Pool {
@@ -58,6 +59,7 @@ impl Pool {
             gauges: watch::Sender::default(),
             statuses: Statuses::new(Outcomes::new(salt, OUTCOME_BYTES)),
             batch_due: Notify::new(),
+            salt,
         }
     }
 

@@ -49,7 +49,7 @@ impl Node {
     pub(super) async fn own_pool(&self) -> Infallible {
         let mut mailbox = self.pool.mailbox.lock().await;
         let mut owner = Owner {
-            queue: Queue::new(),
+            queue: Queue::new(self.pool.salt),
             forwarded: Forwarded::default(),
             waits: Waits::default(),
             asked: Asked::default(),

@@ -18,18 +18,26 @@ impl Shares {
         self.held.get(key).is_none_or(|held| 4 * held * self.held.len() < self.bytes)
     }
 
-    /// Whether one key holds over six times the average, and over a third of all.
-    pub fn is_dominated(&self) -> bool {
-        let is_most = |held: &usize| held * self.held.len() > 6 * self.bytes && 3 * held > self.bytes;
-        self.holders.keys().next_back().is_some_and(is_most)
+    /// Whether a key holds over six times the average, and over a third of all.
+    pub fn is_dominant(&self, key: &PublicKey) -> bool {
+        let held = self.held_by(key);
+        held * self.count() > 6 * self.bytes && 3 * held > self.bytes
+    }
+
+    /// Whether a key holds over a quarter as much as the largest holder.
+    pub fn is_large(&self, key: &PublicKey) -> bool {
+        4 * self.held_by(key) > self.largest()
+    }
+
+    fn largest(&self) -> usize {
+        self.holders.last_key_value().map_or(1, |(held, _)| *held)
     }
 
     /// Whether some of `room` is left for a key. Anyone may fill three quarters. Of the rest, the largest holder gets
     /// nothing, one with half as much gets half, and so on. So the more a key holds, the sooner it is refused.
     pub fn leaves(&self, key: &PublicKey, room: usize) -> bool {
-        let largest = self.holders.last_key_value().map_or(1, |(held, _)| *held);
         let [bytes, room, held, largest] =
-            [self.bytes, room, self.held_by(key), largest].map(|it| it as u128);
+            [self.bytes, room, self.held_by(key), self.largest()].map(|it| it as u128);
         4 * bytes * largest < room * (4 * largest - held)
     }
 
@@ -57,6 +65,11 @@ impl Shares {
         if after > 0 {
             *self.holders.entry(after).or_default() += 1;
         }
+    }
+
+    /// How many keys hold any.
+    pub fn count(&self) -> usize {
+        self.held.len()
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {

@@ -130,6 +130,32 @@ fn a_node_that_has_seen_no_block_since_its_start_accepts_by_its_pace() {
     });
 }
 
+/// New transfers come first to the room that each block frees, and are as many as it holds.
+#[test]
+fn after_a_start_the_oldest_of_what_is_refused_get_in_first() {
+    simulate_with(VALIDATORS, 13, async |cluster| {
+        let call = transfer("a0", "a1", 1).to_string() + &" ".repeat(PADDING);
+        let sign = |cluster: &mut Cluster, count| {
+            let expires = cluster.height(0).unwrap() + 50;
+            Vec::from_iter((0..count).map(|_| cluster.sign(expires, &call)))
+        };
+        let (mut old, mut new_taken) = (sign(cluster, 25 * BLOCK), 0);
+        loop {
+            let height = cluster.height(0).unwrap();
+            assert!(old[0].expires >= height + 10, "{} were given up", old.len());
+            let mut verdicts = cluster.node(0).submit(old.clone()).await.into_iter();
+            old.retain(|_| verdicts.next().unwrap().is_err());
+            if old.is_empty() {
+                break;
+            }
+            cluster.reach(height + 1, &[0]).await;
+            let new = sign(cluster, BLOCK);
+            new_taken += cluster.node(0).submit(new).await.into_iter().flatten().count();
+        }
+        assert!(new_taken < 4 * BLOCK, "{new_taken} new ones went first");
+    });
+}
+
 /// Like nodes that have restarted or were cut off, they have no backlog to go by, and refused clients find them.
 #[test]
 fn nothing_expires_at_nodes_that_clients_reach_only_late_in_an_overload() {

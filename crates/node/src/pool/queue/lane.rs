@@ -2,11 +2,11 @@
 
 use super::{
     Admitted, COMMON_BYTES,
+    line::{Line, Rank},
     outbox::Outbox,
     rest::Wait,
     room::{Drained, LATE_BLOCKS, Room},
     samples::Samples,
-    seniority::Seniority,
     size,
 };
 use crate::pool::shares::{Shares, subtract};
@@ -22,10 +22,6 @@ pub const FRONT: Height = 0;
 
 /// The most blocks by which a near expiry moves a transaction forward. Clients choose their expiry.
 pub const MAX_HEAD_START: Height = 8;
-
-/// Age decides only within so many blocks of an outage, or of the last block in which it decided. An outage's payments
-/// count as old after 10. Those that only grow old in a flood's queue take longer, and flooders always have older ones.
-const AFTERMATH_BLOCKS: Height = 14;
 
 /// The blocks for which a peer's copy is kept.
 pub const COPY_BLOCKS: Height = 3;
@@ -69,9 +65,8 @@ pub struct Lane {
     pub height: Height,
     pub room: Room,
     pub samples: Samples,
-    seniority: Seniority,
-    /// The last height of an outage, or of the backlog of old transactions that it left.
-    pub outage: Option<Height>,
+    /// What waits outside since an outage.
+    pub line: Option<Line>,
     /// The bound on clients' transactions in memory.
     pub max_bytes: usize,
     /// By recipient.
@@ -100,8 +95,7 @@ impl Lane {
             height: 0,
             room: Room::new(),
             samples: Samples::default(),
-            seniority: Seniority::default(),
-            outage: None,
+            line: None,
             max_bytes: 0,
             outboxes: BTreeMap::new(),
             shelves: Default::default(),
@@ -140,32 +134,40 @@ impl Lane {
         self.queued.bytes()
     }
 
-    /// The blocks for which a client has had the transaction, if it signed the furthest expiry that is always taken.
-    fn age(&self, transaction: &Transaction) -> Height {
-        (self.height + PROMISED_EXPIRY).saturating_sub(transaction.expires)
+    /// The blocks for which a client has had a transaction, if it signed the furthest expiry that is always taken.
+    fn age(&self, expires: Height) -> Height {
+        (self.height + PROMISED_EXPIRY).saturating_sub(expires)
     }
 
     /// Whether a client's transaction would be taken now.
     pub fn has_room(&self, transaction: &Transaction) -> bool {
         let (backlog, signer) = (self.backlog(), &transaction.signer);
         let blocks_left = transaction.expires.saturating_sub(self.height);
-        let fits_behind = || {
-            blocks_left >= self.room.blocks_needed(backlog, self.seniority.has_elders())
-                && self.queued.leaves(signer, self.room.size(self.age(transaction), blocks_left))
+        let fits = match self.rank(transaction) {
+            Some(rank) => backlog < self.room.for_rank(&rank),
+            None => {
+                blocks_left >= self.room.blocks_needed(backlog)
+                    && self.queued.leaves(signer, self.room.size(self.age(transaction.expires), blocks_left))
+                    || self.goes_to_front(transaction)
+            }
         };
-        let yields = self
-            .seniority
-            .lead(transaction, &self.queued)
-            .is_some_and(|lead| backlog >= self.room.for_lead(lead));
-        !yields
-            && !self.room.is_too_late(blocks_left)
-            && self.members.leaves(signer, self.max_bytes)
-            && (fits_behind() || self.goes_to_front(transaction))
+        fits && !self.room.is_too_late(blocks_left) && self.members.leaves(signer, self.max_bytes)
+    }
+
+    /// The line, while the oldest get in first.
+    fn ordered_line(&self) -> Option<&Line> {
+        self.line.as_ref().filter(|line| line.first().is_some() && self.room.is_overloaded())
+    }
+
+    /// Where a transaction stands, if its age decides.
+    fn rank(&self, transaction: &Transaction) -> Option<Rank> {
+        self.ordered_line()?.rank(transaction, &self.queued)
     }
 
     /// A modest member passes a backlog, however long, unless too many have done so already.
     fn goes_to_front(&self, transaction: &Transaction) -> bool {
         self.backlog() > self.room.rate()
+            && self.rank(transaction).is_none()
             && self.moved_forward < self.room.front_allowance()
             && self.members.is_modest(&transaction.signer)
             && transaction.expires > self.height + LATE_BLOCKS
@@ -188,13 +190,15 @@ impl Lane {
         let since = match forwarded {
             Some((peer, since)) if self.has_room_for_copy(&peer, since) => since,
             None if self.has_room(&checked) => self.since(&checked, load),
-            _ => return false,
+            None => {
+                self.line.iter_mut().for_each(|line| line.join(&checked));
+                return false;
+            }
+            Some(_) => return false,
         };
         self.take(&checked.id());
         let peer = forwarded.map(|(peer, _)| peer);
-        if peer.is_none() && self.room.is_overloaded() {
-            self.seniority.accept(&checked);
-        }
+        self.line.iter_mut().for_each(|line| line.leave(&checked.id()));
         self.put(Entry {
             checked,
             load,
@@ -212,20 +216,21 @@ impl Lane {
     fn since(&mut self, transaction: &Transaction, load: usize) -> Height {
         // On an idle node, an expiry this near is the client's habit and no sign of age.
         let is_idle = self.backlog() <= self.room.rate() && !self.room.is_overloaded();
-        if self.age(transaction) > MAX_HEAD_START && is_idle {
+        if self.age(transaction.expires) > MAX_HEAD_START && is_idle {
             return self.now();
         }
         if self.goes_to_front(transaction) {
             self.moved_forward += load;
             return FRONT;
         }
-        let head_start = self.age(transaction).clamp(self.least_head_start(), MAX_HEAD_START);
+        let head_start = self.age(transaction.expires).clamp(self.least_head_start(), MAX_HEAD_START);
         self.height.saturating_sub(head_start).max(FRONT + 1)
     }
 
     /// While the oldest get in first, all that came later would overtake one that had less than they.
     pub fn least_head_start(&self) -> Height {
-        if self.seniority.has_elders() { MAX_HEAD_START } else { 0 }
+        let first = self.ordered_line().and_then(Line::first);
+        first.map_or(0, |expires| self.age(expires).min(MAX_HEAD_START))
     }
 
     /// The `since` of what starts to wait now.
@@ -249,7 +254,7 @@ impl Lane {
         let mut gone = self.advance(height);
         let waited = self.fresh.keys().next().map_or(0, |arrived| height.saturating_sub(*arrived));
         // While the young yield, the queue is too short to show the backlog that waits outside.
-        let is_kept_short = self.seniority.has_elders() && self.backlog() >= load;
+        let is_kept_short = self.ordered_line().is_some() && self.backlog() >= load;
         let waited = if is_kept_short { waited.max(LATE_BLOCKS) } else { waited };
         self.room.observe(Drained { own: load, calls: receipts.len(), waited });
         if self.backlog() == 0 {
@@ -258,21 +263,15 @@ impl Lane {
         if is_crowded && ran.is_empty() {
             self.room.suspect_overload(receipts.len() * COMMON_BYTES);
         }
-        let outage = self.outage.filter(|last| height <= last + AFTERMATH_BLOCKS);
-        self.outage = outage.map(|last| if self.seniority.has_elders() { height } else { last });
-        let queue = self.shelves[Shelf::Own as usize].values().filter(|entry| entry.is_fresh());
-        match self.outage.is_some() && self.room.is_overloaded() && !self.is_flooded() {
-            true => self.seniority.advance(height, queue.map(|entry| &**entry.checked), &self.queued),
-            false => self.seniority = Seniority::default(),
+        if let Some(mut line) = self.line.take() {
+            receipts.iter().for_each(|receipt| line.leave(&receipt.id));
+            if is_crowded {
+                line.see_backlog();
+            }
+            self.line = line.advance(height, self.room.block(), self.room.wait(self.backlog()));
         }
         gone.extend(ran.into_iter().map(|entry| entry.checked));
         gone
-    }
-
-    /// A flooder always has the oldest, so age must then not override the shares. Several that hold much are taken
-    /// for the busiest members, whose payments would expire if all others went first.
-    fn is_flooded(&self) -> bool {
-        self.queued.is_dominated() && self.backlog() > self.room.for_lead(0)
     }
 
     /// Moves to a height, and gives clients' transactions that expire by it. It looks only if something lapses.

@@ -4,17 +4,18 @@
 //! and half of a full block. So no flood of one size delays the other.
 
 mod lane;
+mod line;
 mod order;
 mod outbox;
 mod rest;
 mod room;
 mod samples;
-mod seniority;
 
 pub use lane::FRONT;
 pub use outbox::{BATCH_COUNT, Batch, Recipient};
 
 use lane::{BLOCKS_IN_MEMORY, Entry, Lane};
+use line::Line;
 use rest::Wait;
 use std::sync::Arc;
 use stepwise_engine::{Checked, weight};
@@ -57,6 +58,7 @@ pub struct Queue {
     /// Small transactions, and large ones.
     lanes: [Lane; 2],
     next_number: u64,
+    salt: [u8; 16],
 }
 
 pub fn is_large(transaction: &Transaction) -> bool {
@@ -68,9 +70,9 @@ fn size(transaction: &Transaction) -> usize {
 }
 
 impl Queue {
-    /// It takes nothing until it is told what to [`expect`](Self::expect).
-    pub fn new() -> Self {
-        Self { lanes: [Lane::new(), Lane::new()], next_number: 0 }
+    /// It takes nothing until it is told what to [`expect`](Self::expect). The `salt` must be secret.
+    pub fn new(salt: [u8; 16]) -> Self {
+        Self { lanes: [Lane::new(), Lane::new()], next_number: 0, salt }
     }
 
     /// Sizes the room for the coming blocks.
@@ -87,7 +89,7 @@ impl Queue {
 
     /// Notes that clients may have been unable to get anything in until now.
     pub fn note_outage(&mut self) {
-        self.lanes.iter_mut().for_each(|lane| lane.outage = Some(lane.height));
+        self.lanes.iter_mut().for_each(|lane| lane.line = Some(Line::after(lane.height, self.salt)));
     }
 
     pub fn contains(&self, id: &Hash) -> bool {
@@ -144,6 +146,12 @@ impl Queue {
         let lane = &self.lanes[usize::from(is_large(transaction))];
         forwarded
             .map_or_else(|| lane.has_room(transaction), |(peer, since)| lane.has_room_for_copy(&peer, since))
+    }
+
+    /// Notes that a client's transaction finds no room. It says whether to check it and [`insert`](Self::insert) it
+    /// all the same, since a few must show what waits outside.
+    pub fn refuse(&mut self, transaction: &Transaction, id: &Hash) -> bool {
+        self.lane_mut(transaction).line.as_mut().is_some_and(|line| line.refuse(id, transaction.expires))
     }
 
     /// Has `weigh` try a few of the new transactions from clients that there is room for. The dearer those are, the

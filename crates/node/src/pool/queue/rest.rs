@@ -26,6 +26,9 @@ impl Lane {
     /// Leaders keep each node's order, so they set aside or never received whatever is before one that ran. But
     /// a resend that another node also holds may run long before its turn here. So one counts only if no more were
     /// left out before it than ran past the first of those, unless parked items can explain any number.
+    ///
+    /// A second time costs a transaction its place. So it counts only once the queue has passed it, which a block
+    /// shows by running nothing from before it.
     pub fn notice_left_out(&mut self, height: Height, mut ran: Vec<Turn>, has_parked_items: bool) {
         ran.sort_unstable();
         let own = self.shelf(Shelf::Own);
@@ -36,10 +39,13 @@ impl Lane {
                 || first_left.is_none_or(|first| first > *turn)
                 || left.next().is_none_or(|left| left.turn > *turn)
         };
+        let first = ran.iter().copied().find(|(since, _)| *since != FRONT);
         let Some(last) = ran.into_iter().filter(is_in_turn).max() else { return };
         // One that arrived later may have come too late for the block.
         let earlier = own.range(..last).filter(|((_, number), _)| *number < last.1);
-        for id in Vec::from_iter(earlier.map(|(_, entry)| entry.checked.id())) {
+        let is_passed =
+            |entry: &Entry| entry.passed_over != 1 || first.is_none_or(|first| entry.turn < first);
+        for id in ids(earlier.map(|(_, entry)| entry), is_passed) {
             self.pass_over(&id, height);
         }
     }

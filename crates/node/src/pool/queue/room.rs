@@ -3,6 +3,7 @@
 //! A node sees only its own backlog. But the shares of all nodes add up to one block, so together they hold
 //! a few whole blocks, however many they are. Sizes are loads: bytes, of which a dear call counts more than it has.
 
+use super::line::Rank;
 use std::collections::VecDeque;
 use stepwise_types::{Height, limits::PROMISED_EXPIRY};
 
@@ -19,12 +20,15 @@ pub const LATE_BLOCKS: Height = 2;
 /// In an overload, a transaction must outlive its expected wait this many times, since blocks may shrink.
 const MARGIN: usize = 3;
 
-/// The same in a queue that is kept short for the oldest. They have few tries left, and a refusal then loses them too.
+/// The same while the oldest get in first. They have few tries left, and a refusal then loses them too.
 const SHORT_MARGIN: usize = 2;
+
+/// A transaction behind this percent of the line gets half of the room that age decides on.
+const HALF_RANK: usize = 5;
 
 /// Under a backlog, a transaction needs this many blocks wherever it is in the queue. Full blocks take each node's
 /// transactions in lumps, and leaders drop copies that they have no room for.
-const LEAST_BLOCKS: Height = 8;
+pub const LEAST_BLOCKS: Height = 8;
 
 /// What a finalized block did for this node's clients.
 pub struct Drained {
@@ -144,13 +148,11 @@ impl Room {
         blocks as usize * self.carried.max(self.block.div_ceil(self.validators))
     }
 
-    /// The blocks that a transaction must have left, to be accepted behind a backlog. A queue that is kept
-    /// short for the oldest is judged by its flow, or the waits of an earlier, longer one would shut those out.
-    pub fn blocks_needed(&self, backlog: usize, is_kept_short: bool) -> Height {
-        let (margin, rate) = if is_kept_short { (SHORT_MARGIN, self.flow) } else { (MARGIN, self.share) };
+    /// The blocks that a transaction must have left, to be accepted behind a backlog.
+    pub fn blocks_needed(&self, backlog: usize) -> Height {
         match self.overloaded {
             0 => (backlog / self.capacity()) as Height + 1,
-            _ => (margin * backlog / rate) as Height + LATE_BLOCKS + 1,
+            _ => (MARGIN * backlog / self.share) as Height + LATE_BLOCKS + 1,
         }
     }
 
@@ -159,11 +161,21 @@ impl Room {
         self.is_backlogged() && blocks_left < LEAST_BLOCKS
     }
 
-    /// The most that may wait before a transaction that is so many blocks older than others which wait to get in. The
-    /// youngest have just enough to keep this node's part of each block full, and each block adds two thirds of that part.
-    /// Clients resend in lumps, so the oldest need enough to last until their next, or the young get the room in between.
-    pub fn for_lead(&self, lead: Height) -> usize {
-        (3 * LATE_BLOCKS + 2 * lead) as usize * self.rate().max(self.carried * 3 / 4) / 3
+    /// The blocks for which a transaction waits behind a backlog, up to the room.
+    pub fn wait(&self, backlog: usize) -> Height {
+        (backlog / self.flow).min(BLOCKS_HELD) as Height
+    }
+
+    /// The most that may wait before a transaction of this rank. The line's first must find a queue that they can
+    /// outlive, so none may make it longer, and the further back one stands, the shorter a queue it needs.
+    ///
+    /// It goes by the flow, or the waits of a long first queue would shut the oldest out.
+    pub fn for_rank(&self, rank: &Rank) -> usize {
+        let blocks = rank.blocks_left.saturating_sub(LATE_BLOCKS) as usize;
+        let most = (blocks * self.flow / SHORT_MARGIN).min(BLOCKS_HELD * self.flow * 3 / 4);
+        // This just keeps the node's part of each block full.
+        let least = (3 * self.flow / 2).min(most);
+        least + (most - least) * HALF_RANK / (HALF_RANK + rank.percent)
     }
 
     /// What may go to the front between two blocks: half of this node's share, so that the rest still moves.

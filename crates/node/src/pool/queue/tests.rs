@@ -46,7 +46,7 @@ fn queue() -> Queue {
 }
 
 fn queue_among(validators: usize) -> Queue {
-    let mut queue = Queue::new();
+    let mut queue = Queue::new([0; 16]);
     queue.expect(BlockSize { validators, ..blocks_of(CAPACITY) });
     queue.run([]);
     queue
@@ -210,8 +210,7 @@ fn new_payments_do_not_take_the_room_between_the_resends_of_the_oldest() {
 
 /// The 40 blocks before clients give up hold 35.95 blocks of traffic.
 #[test]
-#[should_panic(expected = "was given up")]
-fn known_issue_every_payment_of_an_outage_gets_in_while_blocks_have_room_for_it() {
+fn every_payment_of_an_outage_gets_in_while_blocks_have_room_for_it() {
     resend_in_lumps_after(35);
 }
 
@@ -248,6 +247,24 @@ fn resend_in_lumps_after(outage_blocks: u64) {
     }
 }
 
+/// The others have run the outage's payments for 18 blocks. New ones come first to the room that each block frees.
+#[test]
+fn a_node_that_comes_back_late_lets_the_oldest_in_first() {
+    let (mut queue, mut numbers) = (queue_among(4), 0..);
+    queue.note_outage();
+    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
+    let receipt = Receipt { id: Hash::default(), expires: 51, outcome: Outcome::Succeeded };
+    (2..20).for_each(|height| drop(queue.finalized(height, &vec![receipt.clone(); 4 * TRAFFIC], false)));
+    let (mut old, mut new) = (Vec::from_iter(numbers.by_ref().take(20 * TRAFFIC)), Vec::new());
+    while !old.is_empty() {
+        assert!(queue.height() <= 41, "{} were given up", old.len());
+        new.extend(numbers.by_ref().take(TRAFFIC).map(|number| (number, queue.height() + 50)));
+        new.retain(|&(number, expires)| !queue.insert(admitted(draw(number) as u8, number, expires)));
+        old.retain(|&number| !queue.insert(admitted(draw(number) as u8, number, 51)));
+        queue.take(TRAFFIC);
+    }
+}
+
 #[test]
 fn the_age_of_one_members_flood_does_not_put_it_before_the_others() {
     for calm_blocks in [0, 11] {
@@ -280,10 +297,14 @@ fn several_floods_right_after_an_outage_do_not_keep_the_others_out() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: several-flooders")]
-fn known_issue_several_floods_that_went_on_through_an_outage_do_not_keep_the_others_out() {
-    let longest = longest_refusal_beside(3, 20, 0);
-    assert!(longest <= 20, "known issue: several-flooders: a payment was refused for {longest} blocks");
+fn several_floods_that_went_on_through_an_outage_do_not_keep_the_others_out() {
+    for (flooders, outage_blocks) in [(3, 20), (20, 20), (10, 30)] {
+        let longest = longest_refusal_beside(flooders, outage_blocks, 0);
+        assert!(
+            longest <= outage_blocks as Height,
+            "beside {flooders}, a payment was refused for {longest} blocks"
+        );
+    }
 }
 
 /// So many members together send eight times what blocks take, and the others three quarters of it. They start some
@@ -301,7 +322,7 @@ fn longest_refusal_beside(flooders: u64, outage_blocks: usize, calm_blocks: usiz
         flood.extend(numbers.by_ref().take(blocks * 8 * TRAFFIC).map(|number| (number, height)));
         others.extend(numbers.by_ref().take(blocks * TRAFFIC * 3 / 4).map(|number| (number, height)));
         others.retain(|&(number, signed)| {
-            !queue.insert(admitted(1 + ((number * 7919 % 251) as u8 >> (number % 6)), number, signed + 50))
+            !queue.insert(admitted(1 + ((number * 7919 % 233) as u8 >> (number % 6)), number, signed + 50))
         });
         let flooder = |number| ((number % flooders) as u8).wrapping_neg();
         flood.retain(|&(number, signed)| !queue.insert(admitted(flooder(number), number, signed + 50)));
@@ -309,6 +330,31 @@ fn longest_refusal_beside(flooders: u64, outage_blocks: usize, calm_blocks: usiz
         queue.take(TRAFFIC);
     }
     longest
+}
+
+/// Three members flood from a start on, and come first to free room. Their floods fit a whole block, and they sign for
+/// the usual expiry, for a near one, or for that of the outage.
+#[test]
+fn floods_gain_nothing_by_their_expiry_after_an_outage() {
+    let expiries: [fn(Height) -> Height; 3] = [|it| it + 50, |it| it + 14, |it| (it + 12).max(51)];
+    for (case, expiry) in expiries.into_iter().enumerate() {
+        let (mut queue, mut numbers, mut longest) = (queue_among(4), 0.., 0);
+        queue.note_outage();
+        queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
+        let (mut flood, mut others) = (Vec::new(), Vec::new());
+        for _ in 0..100 {
+            let height = queue.height();
+            flood.retain(|(_, expires)| *expires >= height + 10);
+            flood.extend(numbers.by_ref().take(2 * TRAFFIC).map(|number| (number, expiry(height))));
+            flood.retain(|&(number, expires)| !queue.insert(admitted(number as u8 % 3, number, expires)));
+            others.extend(numbers.by_ref().take(TRAFFIC / 2).map(|number| (number, height)));
+            let member = |number| 3 + (draw(number) % 200) as u8;
+            others.retain(|&(number, signed)| !queue.insert(admitted(member(number), number, signed + 50)));
+            longest = others.iter().map(|(_, signed)| height + 1 - signed).fold(longest, Height::max);
+            queue.take(TRAFFIC);
+        }
+        assert!(longest <= 25, "in case {case}, a payment was refused for {longest} blocks");
+    }
 }
 
 /// Most of the members that the node hears from are flooding it, and resend.
@@ -694,13 +740,21 @@ fn resends_that_run_a_block_before_their_turn_cost_no_other_its_place() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: early-resend-expires-others")]
-fn known_issue_a_whole_request_that_runs_early_costs_no_other_its_place() {
+fn a_whole_request_that_runs_early_costs_no_other_its_place() {
     let mut queue = queue();
     assert!((0..100).all(|number| queue.pay(0, number)));
     queue.run((0..20).chain(50..80));
     queue.run((20..25).chain([80]));
-    assert_eq!(queue.offered()[0], 25, "known issue: early-resend-expires-others");
+    assert_eq!(queue.offered()[0], 25);
+}
+
+#[test]
+fn two_whole_requests_that_run_early_cost_no_other_its_place() {
+    let mut queue = queue_among(4);
+    assert!((0..200).all(|number| queue.pay(0, number)));
+    queue.run((0..20).chain(50..80));
+    queue.run((20..25).chain(80..110));
+    assert_eq!(queue.offered()[0], 25);
 }
 
 #[test]
