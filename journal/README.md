@@ -239,6 +239,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [one-upstream-erases-follower.md](one-upstream-erases-follower.md) | One upstream's word made a follower erase its state and history |
 | [open-motions-halt.md](open-motions-halt.md) | Open motions outgrew the system record |
 | [outage-in-fold.md](outage-in-fold.md) | After an outage, a quarter of the payments never got in (open in part) |
+| [outage-line.md](outage-line.md) | After an outage, a node could not see what it kept out |
 | [own-nonce-on-successor.md](own-nonce-on-successor.md) | A repeat with the bank's own nonce paid again on a successor chain |
 | [pending-on-a-node-that-never-took-it.md](pending-on-a-node-that-never-took-it.md) | A node said `pending` of a call that it never took |
 | [program-needs-the-builders-processor.md](program-needs-the-builders-processor.md) | The program needed its builder's processor |

@@ -12,4 +12,4 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **On real nodes.** All 500 were taken in three runs of three, where 0.5.0 took 120.
 
-**A wrong guess.** The first fix only took such calls out of the backlog, and left them on offer. On real nodes, twelve blocks then came out empty. By reading, the burst filled each leader's offer, and the others no longer went to the front. `what_needs_a_repair_takes_no_place_in_a_block_until_then` in `crates/node/src/pool/queue/tests.rs` pins that they are not offered.
+**A wrong guess.** The first fix only took such calls out of the backlog, and left them on offer. On real nodes, twelve blocks then came out empty. By reading, the burst filled each leader's offer, and the others no longer went to the front. `what_needs_a_repair_takes_no_place_in_a_block_until_then` in `crates/node/src/pool/queue/tests/` pins that they are not offered.

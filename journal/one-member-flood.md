@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Fix.** A member's part of that quarter goes by how much less it holds than the *largest* holder, which gets none. The same rule divides memory, and a leader's room for its peers. Calls that cannot run yet count for memory only.
 
-**Test.** `a_flood_is_refused_before_members_that_are_only_busy` in `crates/node/src/pool/queue/tests.rs`. A busy member's payment was refused for up to 42 blocks, and is for one.
+**Test.** `a_flood_is_refused_before_members_that_are_only_busy` in `crates/node/src/pool/queue/tests/`. A busy member's payment was refused for up to 42 blocks, and is for one.
 
 **On real nodes.** In one run each on a shared machine, all of the others' 166,649 payments ran, 1,681 after a refusal, with a p99 of 16 s. On 0.5.0, 288 never ran and 20,366 were refused.
 

@@ -80,7 +80,7 @@ congestion, or one parked account would close the door to everyone.
 ## Who lost in the fifth run
 
 [That run](wide-area-faults.md#the-fifth-run) had 1,637 payments that never ran. Its client did not note a 202, so the causes below are our reading. Each is now
-set up in a test that fails without its fix, in `pool/queue/tests.rs` or `node/tests/node/overload.rs`.
+set up in a test that fails without its fix, in `pool/queue/tests/` or `node/tests/node/overload.rs`.
 
 | Seen | Cause | Fix |
 |---|---|---|

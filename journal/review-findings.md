@@ -308,7 +308,7 @@ These come from reading, and were not reproduced.
 | Changed test or judge | Judgement |
 |---|---|
 | The simulation's excuse for a stall | Stricter: it has one more condition |
-| What was held back is sent again (`pool/queue/tests.rs`) | As strict, but only together with `a_transaction_that_has_rested_runs_in_the_next_block`. The going back has moved to `gossip`, and with it removed only that test fails |
+| What was held back is sent again (`pool/queue/tests/`) | As strict, but only together with `a_transaction_that_has_rested_runs_in_the_next_block`. The going back has moved to `gossip`, and with it removed only that test fails |
 | The node tests' cluster can lose a forwarded transaction | Unchanged for the tests that name none |
 | The chunk lane, the founding and the pace | Only new tests. No limit changed |
 | The judge's foreign traffic, and its coverage | Stricter: a run that passed must now fail. A gap goes unreported only if a wrong answer has failed the run already |

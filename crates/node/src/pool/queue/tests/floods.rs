@@ -1,0 +1,186 @@
+//! What a flood leaves for the other members.
+
+use super::*;
+
+#[test]
+fn a_flooding_member_leaves_room_for_others() {
+    let mut queue = queue_among(4);
+    let taken = (0..10_000).filter(|&number| queue.pay(0, number)).count();
+    assert!((3 * CAPACITY..4 * CAPACITY).contains(&taken), "{taken}");
+    let others = (1..=255).filter(|&member| queue.pay(member, 10_000 + u64::from(member)));
+    assert_eq!(others.count(), taken / 3);
+}
+
+#[test]
+fn the_age_of_one_members_flood_does_not_put_it_before_the_others() {
+    for calm_blocks in [0, 11] {
+        let longest = longest_refusal_beside(1, 0, calm_blocks);
+        assert!(longest <= 15, "a payment was refused for {longest} blocks");
+    }
+}
+
+/// The others' payments of the outage alone fill 15 blocks.
+#[test]
+fn one_flood_that_went_on_through_an_outage_does_not_keep_the_others_out() {
+    let longest = longest_refusal_beside(1, 20, 0);
+    assert!(longest <= 20, "a payment was refused for {longest} blocks");
+}
+
+#[test]
+fn the_age_of_several_equal_floods_does_not_put_them_before_the_others() {
+    for flooders in [2, 3, 4, 6, 10, 20] {
+        let longest = longest_refusal_beside(flooders, 0, 11);
+        assert!(longest <= 20, "beside {flooders}, a payment was refused for {longest} blocks");
+    }
+}
+
+#[test]
+fn several_floods_right_after_an_outage_do_not_keep_the_others_out() {
+    for flooders in [3, 20] {
+        let longest = longest_refusal_beside(flooders, 0, 0);
+        assert!(longest <= 20, "beside {flooders}, a payment was refused for {longest} blocks");
+    }
+}
+
+#[test]
+fn several_floods_that_went_on_through_an_outage_do_not_keep_the_others_out() {
+    for (flooders, outage_blocks) in [(3, 20), (20, 20), (10, 30)] {
+        let longest = longest_refusal_beside(flooders, outage_blocks, 0);
+        assert!(
+            longest <= outage_blocks as Height,
+            "beside {flooders}, a payment was refused for {longest} blocks"
+        );
+    }
+}
+
+/// So many members together send eight times what blocks take, and the others three quarters of it. They start some
+/// blocks after an outage, or have sent through so many blocks of it. The first queue is so long that the others'
+/// payments grow old in it.
+fn longest_refusal_beside(flooders: u64, outage_blocks: usize, calm_blocks: usize) -> Height {
+    let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
+    queue.note_outage();
+    (0..calm_blocks).for_each(|_| drop(queue.run([])));
+    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
+    let (mut others, mut longest) = (Vec::new(), 0);
+    for blocks in iter::once(1 + outage_blocks).chain([1; 99]) {
+        let height = queue.height();
+        flood.retain(|(_, signed)| signed + 40 >= height);
+        flood.extend(numbers.by_ref().take(blocks * 8 * TRAFFIC).map(|number| (number, height)));
+        others.extend(numbers.by_ref().take(blocks * TRAFFIC * 3 / 4).map(|number| (number, height)));
+        others.retain(|&(number, signed)| {
+            !queue.insert(admitted(1 + ((number * 7919 % 233) as u8 >> (number % 6)), number, signed + 50))
+        });
+        let flooder = |number| ((number % flooders) as u8).wrapping_neg();
+        flood.retain(|&(number, signed)| !queue.insert(admitted(flooder(number), number, signed + 50)));
+        longest = others.iter().map(|(_, signed)| height + 1 - signed).fold(longest, Height::max);
+        queue.take(TRAFFIC);
+    }
+    longest
+}
+
+/// Three members flood from a start on, and come first to free room. Their floods fit a whole block, and they sign for
+/// the usual expiry, for a near one, or for that of the outage.
+#[test]
+fn floods_gain_nothing_by_their_expiry_after_an_outage() {
+    let expiries: [fn(Height) -> Height; 3] = [|it| it + 50, |it| it + 14, |it| (it + 12).max(51)];
+    for (case, expiry) in expiries.into_iter().enumerate() {
+        let (mut queue, mut numbers, mut longest) = (queue_among(4), 0.., 0);
+        queue.note_outage();
+        queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
+        let (mut flood, mut others) = (Vec::new(), Vec::new());
+        for _ in 0..100 {
+            let height = queue.height();
+            flood.retain(|(_, expires)| *expires >= height + 10);
+            flood.extend(numbers.by_ref().take(2 * TRAFFIC).map(|number| (number, expiry(height))));
+            flood.retain(|&(number, expires)| !queue.insert(admitted(number as u8 % 3, number, expires)));
+            others.extend(numbers.by_ref().take(TRAFFIC / 2).map(|number| (number, height)));
+            let member = |number| 3 + (draw(number) % 200) as u8;
+            others.retain(|&(number, signed)| !queue.insert(admitted(member(number), number, signed + 50)));
+            longest = others.iter().map(|(_, signed)| height + 1 - signed).fold(longest, Height::max);
+            queue.take(TRAFFIC);
+        }
+        assert!(longest <= 25, "in case {case}, a payment was refused for {longest} blocks");
+    }
+}
+
+/// Most of the members that the node hears from are flooding it, and resend.
+#[test]
+fn old_floods_do_not_keep_out_a_member_that_sends_less() {
+    const TAKEN: usize = 200;
+    let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
+    queue.note_outage();
+    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TAKEN) });
+    for _ in 0..100 {
+        let height = queue.height();
+        flood.retain(|(_, expires)| *expires >= height + 10);
+        flood.extend(numbers.by_ref().take(2 * TAKEN).map(|number| (number, height + 50)));
+        flood.retain(|&(number, expires)| !queue.insert(admitted(number as u8 % 3, number, expires)));
+        assert!(numbers.by_ref().take(15).all(|number| queue.pay(9, number)), "refused in block {height}");
+        queue.take(TAKEN);
+    }
+}
+
+/// The flooder comes first to the room that a block has freed, and quiet members keep the average holding low.
+/// Everybody resends what was refused, oldest first, until it has 10 blocks left.
+#[test]
+fn a_flood_is_refused_before_members_that_are_only_busy() {
+    const TAKEN: usize = 200;
+    let (mut queue, mut numbers, mut longest) = (queue_among(4), 0.., 0);
+    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TAKEN) });
+    let (mut flood, mut others) = (Vec::new(), Vec::new());
+    for _ in 0..100 {
+        let height = queue.height();
+        let mut sign = |member| (member, numbers.next().unwrap(), height);
+        flood.retain(|(_, _, signed)| signed + 40 >= height);
+        flood.extend(iter::repeat_n(0, TAKEN).map(&mut sign));
+        others.extend((10..60).chain([1, 2, 3].into_iter().cycle().take(45)).map(&mut sign));
+        for unsent in [&mut flood, &mut others] {
+            unsent.retain(|&(member, number, signed)| !queue.insert(admitted(member, number, signed + 50)));
+        }
+        longest = others.iter().map(|(_, _, signed)| height + 1 - signed).fold(longest, Height::max);
+        queue.take(TAKEN);
+    }
+    assert!(flood.len() > 10 * TAKEN, "the flood was taken");
+    assert!(longest <= 2, "a payment was refused for {longest} blocks");
+}
+
+/// The flood is six times what blocks take of it, and its members hold equal shares.
+#[test]
+fn a_quiet_members_payment_makes_the_next_block_in_any_flood() {
+    for (flooders, bytes, taken) in [(1, MEMO, 4), (200, MEMO, 4), (1, 2, 20), (5, 2, 20), (5, 900, 8)] {
+        let (mut queue, mut numbers, mut refused) = (queue(), 0.., 0);
+        for view in 0..100 {
+            for number in numbers.by_ref().take(6 * taken) {
+                let flood = sized(1 + (number % flooders) as u8, number, queue.height() + 50, bytes);
+                refused += usize::from(!queue.insert(flood));
+            }
+            queue.turn_to(view);
+            queue.sent(view);
+            let payment = numbers.next().unwrap();
+            assert!(queue.pay(0, payment));
+            assert_eq!(queue.sent(view), [payment]);
+            assert!(queue.take(taken).contains(&payment), "{flooders} of {bytes} bytes, view {view}");
+        }
+        assert!(refused > 0);
+    }
+}
+
+#[test]
+fn a_flood_of_either_size_leaves_half_of_a_block_to_the_other() {
+    let mut queue = queue_among(4);
+    (0..300).for_each(|number| assert!(queue.pay(0, number)));
+    (1000..1040).for_each(|number| assert!(queue.insert(sized(0, number, 50, MEMO))));
+    let memos = queue.offered().into_iter().enumerate().filter(|(_, number)| *number >= 1000);
+    assert_eq!(Vec::from_iter(memos.map(|(place, _)| place).take(3)), [64, 129, 195]);
+}
+
+#[test]
+fn modest_members_cannot_starve_what_was_accepted_before() {
+    let (mut queue, mut numbers) = (queue(), 1000..);
+    (0..100).for_each(|number| assert!(queue.pay(0, number)));
+    for _ in 0..10 {
+        numbers.by_ref().take(60).for_each(|number| _ = queue.pay(1 + (number % 250) as u8, number));
+        queue.take(20);
+    }
+    assert!(queue.offered().iter().all(|number| *number >= 1000));
+}

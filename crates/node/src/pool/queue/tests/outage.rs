@@ -1,0 +1,109 @@
+//! What gets in after an outage.
+
+use super::*;
+
+#[test]
+fn every_payment_of_a_long_outage_gets_in_if_blocks_carry_the_traffic() {
+    all_get_in_after(30, |_| (100, 105));
+}
+
+/// The node accepts over 40 of its first blocks' worth at once, and those wait long.
+#[test]
+fn a_long_first_queue_after_an_outage_shuts_out_none_of_the_oldest() {
+    all_get_in_after(35, |height| (if height < 3 { 150 } else { 100 }, if height < 10 { 70 } else { 120 }));
+}
+
+/// Clients resend each refused payment every other block, in no order, until it has 10 blocks left. `percents` gives
+/// what the node expects of each block, and what that takes, in percent of the traffic.
+fn all_get_in_after(outage_blocks: usize, percents: fn(Height) -> (usize, usize)) {
+    // The members send alike, or the busiest hundreds of times as much as most.
+    let members: [fn(u32) -> u8; 3] = [|_| 0, |it| (it % 30) as u8, |it| (it >> 8) as u8 >> (it % 8)];
+    // What waited through the outage may come again in one lump.
+    for (member, lump) in members.into_iter().flat_map(|it| [(it, 0), (it, (outage_blocks * TRAFFIC) as u64)])
+    {
+        let (mut queue, mut numbers) = (queue_among(4), 0u64..);
+        let mut sign =
+            |count, height| Vec::from_iter(numbers.by_ref().take(count).map(|it| (it, height + 50)));
+        let mut unsent = sign(outage_blocks * TRAFFIC, queue.height());
+        queue.note_outage();
+        for _ in 0..100 {
+            let height = queue.height();
+            let (expected, taken) = percents(height);
+            queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC * expected / 100) });
+            unsent.extend(sign(TRAFFIC, height));
+            unsent.sort_by_cached_key(|(number, _)| draw(number << 8 | height));
+            unsent.retain(|&(number, expires)| {
+                assert!(
+                    expires >= height + 10,
+                    "one of member {} was given up in block {height}",
+                    member(draw(number))
+                );
+                (number.max(lump) + height) % 2 == 0
+                    || !queue.insert(admitted(member(draw(number)), number, expires))
+            });
+            queue.take(TRAFFIC * taken / 100);
+        }
+    }
+}
+
+#[test]
+fn new_payments_do_not_take_the_room_between_the_resends_of_the_oldest() {
+    resend_in_lumps_after(34);
+}
+
+/// The 40 blocks before clients give up hold 35.95 blocks of traffic.
+#[test]
+fn every_payment_of_an_outage_gets_in_while_blocks_have_room_for_it() {
+    resend_in_lumps_after(35);
+}
+
+/// The first blocks after a restart hold as little as on real nodes, and the later ones just the traffic. New payments
+/// come all the time, and each client resends after two blocks, so those of the outage come in lumps.
+fn resend_in_lumps_after(outage_blocks: u64) {
+    const TICKS: u64 = 4;
+    let stranded = outage_blocks * TRAFFIC as u64;
+    for (kinds_of_member, lump_ticks) in [1, 8].into_iter().flat_map(|it| [(it, 1), (it, 3), (it, 6)]) {
+        let member = |number| (draw(number) >> 8) as u8 >> (draw(number) % kinds_of_member);
+        let (mut queue, mut numbers, mut forwarded) = (queue_among(4), stranded.., 0);
+        let mut unsent = Vec::from_iter((0..stranded).map(|it| (it, 50, it * lump_ticks / stranded)));
+        queue.note_outage();
+        for height in 0..100 {
+            let percent = [10, 25, 30, 45, 55, 65, 85, 80].get(height as usize).copied().unwrap_or(100);
+            queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC * percent.max(50) / 100) });
+            for tick in height * TICKS..(height + 1) * TICKS {
+                unsent.extend(
+                    numbers.by_ref().take(TRAFFIC / TICKS as usize).map(|it| (it, height + 50, tick)),
+                );
+                unsent.sort_by_cached_key(|(number, ..)| draw(number << 12 | tick));
+                unsent.retain(|&(number, expires, first)| {
+                    assert!(expires >= height + 10, "one that expires at {expires} was given up");
+                    let is_due = tick.checked_sub(first).is_some_and(|ticks| ticks % (2 * TICKS) == 0);
+                    !is_due || !queue.insert(admitted(member(number), number, expires))
+                });
+                // What comes in the second half of a slot misses its block.
+                if tick % TICKS == 1 {
+                    forwarded = queue.count();
+                }
+            }
+            queue.take(forwarded.min(TRAFFIC * percent / 100));
+        }
+    }
+}
+
+/// The others have run the outage's payments for 18 blocks. New ones come first to the room that each block frees.
+#[test]
+fn a_node_that_comes_back_late_lets_the_oldest_in_first() {
+    let (mut queue, mut numbers) = (queue_among(4), 0..);
+    queue.note_outage();
+    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
+    let receipt = Receipt { id: Hash::default(), expires: 51, outcome: Outcome::Succeeded };
+    (2..20).for_each(|height| drop(queue.finalized(height, &vec![receipt.clone(); 4 * TRAFFIC], false)));
+    let (mut old, mut new) = (Vec::from_iter(numbers.by_ref().take(20 * TRAFFIC)), Vec::new());
+    while !old.is_empty() {
+        assert!(queue.height() <= 41, "{} were given up", old.len());
+        new.extend(numbers.by_ref().take(TRAFFIC).map(|number| (number, queue.height() + 50)));
+        new.retain(|&(number, expires)| !queue.insert(admitted(draw(number) as u8, number, expires)));
+        old.retain(|&number| !queue.insert(admitted(draw(number) as u8, number, 51)));
+        queue.take(TRAFFIC);
+    }
+}

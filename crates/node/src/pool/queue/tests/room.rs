@@ -1,0 +1,203 @@
+//! How much a node accepts, and that all of it runs in time.
+
+use super::*;
+
+/// Every node is flooded at once, and each gets an even share of the blocks.
+#[test]
+fn nothing_that_is_accepted_before_an_overload_shows_expires() {
+    for (validators, blocks_left) in [(4, 50), (20, 50), (100, 50), (20, 20)] {
+        let mut queue = queue_among(validators);
+        let expires = queue.height() + blocks_left;
+        let taken = (0..2000).filter(|&number| queue.insert(admitted(number as u8, number, expires))).count();
+        assert!(taken >= 10 * CAPACITY / validators, "only {taken} were taken");
+        while queue.count() > 0 {
+            queue.take(CAPACITY / validators);
+        }
+    }
+}
+
+/// Blocks hold a fifth of what their size suggests.
+#[test]
+fn nothing_expires_in_a_sudden_flood_of_dear_calls() {
+    let mut queue = queue_among(4);
+    (0..2000).for_each(|number| _ = queue.pay_dearly(0, number, 5));
+    while queue.count() > 0 {
+        let expired = queue.run_beside(queue.offered().into_iter().take(CAPACITY / 20), CAPACITY / 5, false);
+        assert!(expired.is_empty(), "{} expired", expired.len());
+    }
+}
+
+/// Its calls are slow for their weight. So the node's share is a fifth of an even one.
+#[test]
+#[should_panic(expected = "known issue: sudden-overload-expires-accepted")]
+fn known_issue_nothing_expires_in_a_sudden_flood_that_no_node_can_measure() {
+    let mut queue = queue_among(4);
+    (0..2000).for_each(|number| _ = queue.pay(0, number));
+    while queue.count() > 0 {
+        let expired = queue.run(queue.offered().into_iter().take(CAPACITY / 20));
+        assert!(expired.is_empty(), "known issue: sudden-overload-expires-accepted: {expired:?}");
+    }
+}
+
+/// The flood follows common traffic that fills most of each block, or an overload of that. In one case only every
+/// other call is dear.
+#[test]
+fn nothing_expires_when_calls_suddenly_get_dear() {
+    const CALLS: usize = 8000;
+    for (validators, times, every, before) in [(4, 10, 1, 1), (4, 30, 2, 1), (20, 10, 1, 1), (4, 10, 1, 3)] {
+        let (mut queue, mut numbers, share) = (queue_among(validators), 0.., CALLS / validators);
+        queue.expect(BlockSize { validators, ..blocks_of(CALLS) });
+        for _ in 0..12 {
+            numbers.by_ref().take(before * share).for_each(|number| _ = queue.pay(0, number));
+            queue.take(share);
+        }
+        let first = numbers.start;
+        let cost = |number: u64| if number >= first && number.is_multiple_of(every) { times } else { 1 };
+        numbers.take(5 * CALLS).for_each(|number| _ = queue.pay_dearly(0, number, cost(number)));
+        let mut ran = 0;
+        while queue.count() > 0 {
+            let mut spent = 0;
+            let fits = |number: &u64| (spent += cost(*number), spent <= share as u64).1;
+            let count = queue.offered().into_iter().take_while(fits).count();
+            ran += queue.take(count).iter().filter(|number| **number >= first).count();
+        }
+        assert!(ran * times as usize >= share, "only {ran} were taken");
+    }
+}
+
+/// The pace has seen the calls by then, so it expects few of them.
+#[test]
+fn dear_calls_that_blocks_carry_are_not_refused() {
+    let (mut queue, mut numbers) = (queue_among(4), 0..);
+    for calls in [8000, 8000, 1000, 1000, 1000, 1000] {
+        queue.expect(BlockSize { validators: 4, ..blocks_of(calls) });
+        assert!(numbers.by_ref().take(900).all(|number| queue.pay_dearly(0, number, 8)));
+        queue.take(900);
+    }
+}
+
+#[test]
+fn a_node_that_carries_the_whole_load_has_its_full_room_after_one_block() {
+    let (mut queue, mut numbers) = (queue_among(100), 0..);
+    let mut flood =
+        |queue: &mut Queue| numbers.by_ref().take(1000).filter(|&number| queue.pay(0, number)).count();
+    let first = flood(&mut queue);
+    queue.run(queue.offered());
+    assert_eq!((first, flood(&mut queue)), (27, 375));
+}
+
+#[test]
+fn bytes_are_bounded() {
+    let mut queue = queue();
+    queue.expect(BlockSize { validators: 4, ..blocks_of(1_000_000) });
+    for number in 0..2000 {
+        queue.insert(sized(number as u8, number, 50, 100_000));
+    }
+    assert!((2 * MAX_BYTES..=4 * MAX_BYTES + 100_124).contains(&queue.bytes()));
+}
+
+/// The refusals and the longest wait, while each block takes so many of this node's transactions, of so many
+/// that it was expected to hold in all. None may expire.
+fn refusals(offered_each: usize, blocks: impl IntoIterator<Item = (usize, usize)>) -> (usize, Height) {
+    let (mut queue, mut numbers, mut refused, mut longest) = (queue(), 0.., 0, 0);
+    for (taken, expected) in blocks {
+        queue.hold(expected);
+        refused += numbers.by_ref().take(offered_each).filter(|&number| !queue.pay(0, number)).count();
+        queue.take(taken);
+        let waits = queue.lanes[0].shelf(Shelf::Own).values().map(|entry| queue.height() + 1 - entry.arrived);
+        longest = waits.fold(longest, Height::max);
+    }
+    (refused, longest)
+}
+
+#[test]
+fn nothing_accepted_expires_when_this_node_gets_a_twentieth_of_each_full_block() {
+    assert!(refusals(CAPACITY / 2, [(CAPACITY / 20, CAPACITY); 300]).0 > 0);
+}
+
+#[test]
+fn the_door_stays_open_while_blocks_grow_after_a_start() {
+    let blocks = [2, 4, 4, 6, 8, 10, 12, 15, 15, 15].map(|taken| (taken, taken * VALIDATORS));
+    assert_eq!(refusals(10, blocks).0, 0);
+}
+
+#[test]
+fn the_door_closes_two_blocks_into_an_overload_and_bounds_every_wait() {
+    assert_eq!(refusals(10, [(2, CAPACITY); 2]).0, 0);
+    assert_eq!(refusals(10, [(2, CAPACITY); 3]).0, 10);
+    let (_, longest) = refusals(10, [(2, CAPACITY); 100]);
+    assert!(longest <= 10, "one waited {longest} blocks");
+}
+
+#[test]
+fn nothing_accepted_expires_when_full_blocks_shrink_fourfold() {
+    for expected in [CAPACITY / 4, CAPACITY] {
+        assert!(refusals(30, [(8, CAPACITY); 30].into_iter().chain([(2, expected); 70])).0 > 0);
+    }
+}
+
+#[test]
+fn refuses_what_would_expire_in_the_queue() {
+    let mut queue = queue_among(1);
+    (0..2 * CAPACITY as u64).for_each(|number| assert!(queue.pay(0, number)));
+    assert!(!queue.insert(admitted(1, 1000, queue.height() + 2)));
+    assert!(queue.insert(admitted(1, 1000, queue.height() + 3)));
+}
+
+/// Members with nothing waiting go to the front. The next four blocks take one of this node's transactions each.
+#[test]
+fn under_a_backlog_what_could_not_outlive_a_few_lean_blocks_is_refused() {
+    let (mut queue, mut numbers) = (queue_among(4), 0..);
+    for _ in 0..10 {
+        numbers.by_ref().take(CAPACITY).for_each(|number| _ = queue.pay(0, number));
+        queue.take(CAPACITY / 4);
+    }
+    let offer = |left: &Height| queue.insert(admitted(*left as u8, 5000 + left, queue.height() + left));
+    assert_eq!(Vec::from_iter((1..=10).rev().filter(offer)), [10, 9, 8]);
+    [1, 1, 1, 1, CAPACITY / 4].into_iter().for_each(|count| drop(queue.take(count)));
+}
+
+#[test]
+fn a_retry_near_its_expiry_is_refused_when_other_nodes_fill_the_blocks() {
+    let (mut queue, mut numbers, mut accepted) = (queue(), 1.., 0);
+    for round in 0..200 {
+        for number in numbers.by_ref().take(CAPACITY / 2) {
+            let blocks_left = if round < 20 { 50 } else { 1 + number % 50 };
+            accepted += usize::from(queue.insert(admitted(0, number, queue.height() + blocks_left)));
+        }
+        queue.take(CAPACITY / 4);
+    }
+    assert!(accepted > 150 * CAPACITY / 4, "only {accepted} were accepted");
+}
+
+/// Six blocks' worth of quick clients wait for room, and each that gets in is replaced. The slow ones
+/// try once a block, always after the quick ones have taken the room that it freed.
+#[test]
+fn a_client_that_retries_slowly_gets_in_before_it_is_too_late() {
+    const TAKEN: usize = 20;
+    let (mut queue, mut numbers) = (queue(), 0u64..);
+    let (mut quick, mut slow) = (Vec::new(), Vec::new());
+    for round in 0..200 {
+        let expires = queue.height() + 50;
+        let mut sign = || (numbers.next().unwrap(), expires);
+        quick.resize_with(6 * TAKEN, &mut sign);
+        quick.sort_by_key(|&(number, _)| Hash::of(&(number * 1000 + round).to_le_bytes()));
+        slow.push(sign());
+        for waiting in [&mut quick, &mut slow] {
+            waiting.retain(|&(number, expires)| !queue.insert(admitted(0, number, expires)));
+            assert!(waiting.iter().all(|&(_, expires)| expires > queue.height()), "one never got in");
+        }
+        queue.take(TAKEN);
+    }
+    assert!(!slow.is_empty(), "nobody was refused");
+}
+
+#[test]
+fn a_node_with_no_backlog_takes_an_even_share_only_after_a_sizeable_block_of_old_transactions() {
+    for (calls, blocks_left, taken) in [(CAPACITY, 20, 38), (CAPACITY, 48, 132), (CAPACITY / 10, 20, 132)] {
+        let mut queue = queue();
+        let receipt = Receipt { id: Hash::default(), expires: 2 + blocks_left, outcome: Outcome::Succeeded };
+        queue.finalized(2, &vec![receipt; calls], false);
+        assert_eq!((0..1000).filter(|&number| queue.pay(0, number)).count(), taken);
+    }
+}
