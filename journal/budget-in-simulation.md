@@ -49,4 +49,4 @@ Such a seed passes or fails with any change to a node, so `known_issue_a_silent_
 
 **Not traced.** On one build in the work on [outages](outage-in-fold.md), seed 206263 failed `budget`: a lagging validator took 345 ms of 333 for two unstaged steps. Unrelated changes then shifted the run, and the seed passes. Nothing was fixed for it.
 
-Of 1,250 new seeds from 1100000 on, at `5b212a3`, three failed. In 1100806 a validator took 734 ms of 666, and in 1100866 391 ms of 333. `known_issue_two_more_seeds_keep_the_budget` runs those. Seed 1100788 fails `progress` beside a liar. None was traced.
+Of 1,250 new seeds from 1100000 on, at `5b212a3`, three failed. In 1100806 and 1100866 a validator [waited for staging in a block that fitted](needless-wait-for-staging.md). Seed 1100788 fails `progress` beside a liar.

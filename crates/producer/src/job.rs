@@ -31,7 +31,8 @@ pub(crate) enum Task {
         ahead: Ahead,
         block: Arc<Block>,
         is_final: bool,
-        longest_sweep: Option<Duration>,
+        /// If the block may wait for staging, what tells whether it must.
+        waits_by: Option<Pace>,
     },
     Commit(Storing),
     Free(Vec<Fork>),
@@ -114,8 +115,8 @@ impl Job {
             Task::Build(ahead, offer, orders, pace) => ahead
                 .mend(orders.plan.steps, &pace, machine)
                 .and_then(|ahead| ahead.build(offer, orders, machine)),
-            Task::Run { ahead, block, is_final, longest_sweep: Some(longest) } => {
-                ahead.run_or_wait(&block, is_final, longest, machine)
+            Task::Run { ahead, block, is_final, waits_by: Some(pace) } => {
+                ahead.run_or_wait(&block, is_final, &pace, machine)
             }
             Task::Run { ahead, block, is_final, .. } => ahead.run(&block, is_final, machine),
             Task::Commit(storing) => Ok(storing.commit(machine)),
@@ -179,27 +180,24 @@ impl Ahead {
         mut self,
         block: &Arc<Block>,
         is_final: bool,
-        longest: Duration,
+        pace: &Pace,
         machine: &dyn Machine,
     ) -> Result<Outcome, Fault> {
         self.drop_spoiled(machine);
+        let step_weight = self.draft.parent().params().step_weight;
         while !self.covers(block) && self.draft.can_step() {
-            if self.time_of(block.header.sweep_steps) > longest {
+            if pace.must_overrun(
+                &self.steps,
+                block.header.sweep_steps,
+                step_weight,
+                block.body.transactions.len(),
+            ) {
                 self.stager.set_awaited(true);
                 return Ok(Outcome::Waits(self));
             }
             self.step(machine)?;
         }
         self.run(block, is_final, machine)
-    }
-
-    /// What so many steps would take, if the rest cost what the cheapest unstaged one has. It takes
-    /// two to tell, since the first starts the converters.
-    fn time_of(&self, wanted: u32) -> Duration {
-        let swept = Vec::from_iter(self.steps.iter().filter(|step| !step.is_adopted).map(|step| step.time));
-        let each = swept.iter().copied().min().filter(|_| swept.len() > 1).unwrap_or_default();
-        let spent: Duration = self.steps.iter().map(|step| step.time).sum();
-        spent + each * (wanted - self.draft.steps())
     }
 
     /// Whether a block's steps have all run or are staged, or never will be.
@@ -224,6 +222,7 @@ impl Ahead {
             bytes: draft.written_bytes().saturating_sub(written),
             is_adopted: unstaged_weight < draft.parent().params().step_weight / 2,
             adopted_weight: draft.adopted_weight() - adopted,
+            swept_weight: unstaged_weight,
             is_awaited,
             is_enactment: draft.enacts(),
         });

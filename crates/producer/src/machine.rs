@@ -23,6 +23,9 @@ pub trait Machine: Sync {
     /// Hears of signatures that the job will check once it has run their block. It may spare the job some of them.
     fn foresee(&self, _signatures: &Arc<Signatures>) {}
 
+    /// Makes a small write durable, for the probe to time.
+    fn sync_disk(&self) {}
+
     /// Makes a block durable. It gives the part of its own time that went on other things, such as telling
     /// clients, or nothing after a fault, which it has reported itself.
     fn commit(&self, commit: Commit<'_>) -> Option<Duration>;

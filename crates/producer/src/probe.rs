@@ -1,4 +1,4 @@
-//! Times the parts of a call on this machine, before any block has shown them.
+//! Times the parts of a call and a bare commit on this machine, before any block has shown them.
 
 use crate::{Effort, Machine, machine::timed, pace::Probe};
 use stepwise_engine::{Fault, State, all_signed};
@@ -29,5 +29,9 @@ pub fn probe(state: &State, round: u64, machine: &dyn Machine) -> Result<Probe, 
         state.tree().apply(Range::Headers, keys.into_iter().map(|key| (key, Some(Vec::new()))).collect())
     });
     changed?;
-    Ok(Probe { signature: signatures / CALLS, account: accounts / CALLS })
+    let ((), commit) = timed(machine, || {
+        machine.charge(Effort::Commit { calls: 0, sweep_bytes: 0 });
+        machine.sync_disk();
+    });
+    Ok(Probe { signature: signatures / CALLS, account: accounts / CALLS, commit })
 }

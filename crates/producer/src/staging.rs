@@ -76,18 +76,15 @@ impl Staging {
         }
     }
 
-    /// How long a block may sweep by itself. If its steps would take longer, it waits until they are staged.
-    pub fn longest_sweep(&self, height: Height, budget: Duration) -> Option<Duration> {
-        (height <= self.recovering_to && !self.is_idle).then(|| self.room(budget))
+    /// Whether a block whose steps do not fit its budget may wait until they are staged.
+    pub fn may_wait(&self, height: Height) -> bool {
+        height <= self.recovering_to && !self.is_idle
     }
 
     /// The steps that a block could sweep by itself in the budget, if any piece shows it.
     pub fn steps_within(&self, budget: Duration, step_weight: u64) -> Option<u64> {
-        Some(self.rate.weight_in(self.room(budget))? / step_weight)
-    }
-
-    fn room(&self, budget: Duration) -> Duration {
-        budget.saturating_sub(self.beside_sweep.unwrap_or(budget / 2))
+        let room = budget.saturating_sub(self.beside_sweep.unwrap_or(budget / 2));
+        Some(self.rate.weight_in(room)? / step_weight)
     }
 
     /// Notes that a block's draft has found nothing staged. An idle stager does not know that its files were damaged.

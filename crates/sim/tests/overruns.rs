@@ -18,10 +18,3 @@ fn a_slow_validator_keeps_its_budget_in_a_fold() {
     };
     thread::scope(|scope| SEEDS.chunks(4).for_each(|seeds| drop(scope.spawn(move || run(seeds)))));
 }
-
-#[test]
-#[should_panic(expected = "known issue: budget-in-simulation")]
-fn known_issue_two_more_seeds_keep_the_budget() {
-    let holds = [1_100_806, 1_100_866].iter().all(|&seed| judge(&simulate(seed)).is_empty());
-    assert!(holds, "known issue: budget-in-simulation");
-}

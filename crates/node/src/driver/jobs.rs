@@ -13,6 +13,9 @@ use tokio::sync::{broadcast, oneshot};
 /// The updates for peers that may wait to be sent.
 const UNSENT_UPDATES: usize = 8;
 
+/// It is in the home only while the probe times the disk.
+const PROBE_FILE: &str = "probe";
+
 /// The producer, and the ways out of it.
 pub struct Driver {
     /// It is never held over work, a wait or another lock, so any thread may take it.
@@ -151,6 +154,12 @@ impl Machine for OnNode<'_> {
 
     fn foresee(&self, signatures: &Arc<Signatures>) {
         self.node.pool.foresee(signatures);
+    }
+
+    /// A disk that fails here is for the next commit to find.
+    fn sync_disk(&self) {
+        let home = &self.node.storage.home;
+        drop(home.replace(PROBE_FILE, &[0]).and_then(|()| home.remove(PROBE_FILE)));
     }
 
     fn commit(&self, commit: Commit<'_>) -> Option<Duration> {

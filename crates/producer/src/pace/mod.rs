@@ -122,6 +122,7 @@ impl Pace {
         self.running.assume(running);
         self.call.assume(signature + running);
         self.writing.assume(running / 2);
+        self.bare_commit = probe.commit;
     }
 
     /// Learns from a committed block.
@@ -215,6 +216,26 @@ impl Pace {
             floor: floor.steps,
             beside_step: self.beside_each(done.iter()),
         }
+    }
+
+    /// Whether a block of so many `steps` and `calls` passes the budget if all but the `done` steps are swept unstaged.
+    ///
+    /// A wrong yes makes a block late that would have fitted, since it then waits for staging. So the steps to come
+    /// count at their least: one step's weight each, at the lowest cost that has shown. It takes two steps to
+    /// tell, since the first starts the converters.
+    pub fn must_overrun(&self, done: &[Step], steps: u32, step_weight: u64, calls: usize) -> bool {
+        let (writing_ns, swept) = (self.writing.expected(), done.iter().filter(|step| !step.is_adopted));
+        let cost_ns = |steps: &[Step]| sums(steps.iter()).last().map_or(0, |sum| sum.cost_ns(writing_ns));
+        let whole_ns = |step: &Step| {
+            let weight = u128::from(step.swept_weight.max(step_weight));
+            (u128::from(cost_ns(&[*step])) * u128::from(step_weight) / weight) as u64
+        };
+        let Some(each_ns) = swept.clone().map(whole_ns).min().filter(|_| swept.count() > 1) else {
+            return false;
+        };
+        let to_come = u64::from(steps).saturating_sub(done.len() as u64);
+        let beside_ns = (self.call.expected() + writing_ns) * calls as u64 + nanos(self.bare_commit);
+        (cost_ns(done) + beside_ns).saturating_add(each_ns.saturating_mul(to_come)) > nanos(self.budget)
     }
 
     /// How long before the slot a leader starts on this many calls. New code gets half the budget at least.

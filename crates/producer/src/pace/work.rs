@@ -13,6 +13,8 @@ pub struct Step {
     pub is_adopted: bool,
     /// The weight that was.
     pub adopted_weight: u64,
+    /// The weight that was not.
+    pub swept_weight: u64,
     /// Whether a call or a query waits for it.
     pub is_awaited: bool,
     /// Whether it is in the first block of new code.
@@ -51,4 +53,6 @@ pub struct Probe {
     pub signature: Duration,
     /// Reading one account at random, changing it, and its part of the root.
     pub account: Duration,
+    /// A commit that writes next to nothing.
+    pub commit: Duration,
 }

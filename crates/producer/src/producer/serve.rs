@@ -107,14 +107,13 @@ impl Producer {
         let (header, calls) = (&block.header, block.body.transactions.len() as u32);
         let limits = self.limits(ahead.draft.parent()).filter(|_| header.sweep_steps > 0);
         self.held_by = limits.and_then(|limits| limits.held_by(calls));
-        let longest_sweep =
-            self.staging.as_ref().and_then(|it| it.longest_sweep(header.height, self.params.budget()));
+        let may_wait = self.staging.as_ref().is_some_and(|it| it.may_wait(header.height));
         let is_final = matches!(request, Request::Commit { .. });
         self.waiting.push_front((ticket, request));
         let waited = self.held.map_or(Duration::ZERO, |held| self.now.saturating_sub(held.since));
         self.start(
             Running::Executing(block.clone(), waited),
-            Task::Run { ahead, block, is_final, longest_sweep },
+            Task::Run { ahead, block, is_final, waits_by: may_wait.then(|| self.pace.clone()) },
         );
     }
 

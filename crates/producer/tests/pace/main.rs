@@ -6,7 +6,7 @@ use model::{BUDGET, Block, Network, Role};
 use std::{fs, ops::RangeInclusive, path::Path, time::Duration};
 use stepwise_producer::{
     Event, Producer,
-    pace::{Measured, Pace, Plan},
+    pace::{Measured, Pace, Plan, Step},
 };
 use stepwise_types::{Genesis, Hash, Params};
 
@@ -304,6 +304,23 @@ fn soon_after_an_outage_blocks_hold_the_traffic_that_they_carried_before() {
     let after =
         "restart-cold all \n leader 0 \n stall \n warm 3 1000000 \n run 6 1000000 \n expect calls=34000..";
     check(&format!("{before} \n {after} percent=..90"));
+}
+
+/// A step takes a twentieth of the budget, and so do 1,000 calls.
+#[test]
+fn a_block_waits_for_staging_only_if_its_own_calls_and_steps_cannot_fit() {
+    let (mut pace, step) = (Pace::new(&Params::for_devnet(3 * BUDGET, 2)), BUDGET / 20);
+    pace.observe(Measured { transactions: 14_000, execution: step * 14, ..Measured::default() });
+    let waits = |weights: &[u32], steps, calls| {
+        let swept =
+            |&weight: &u32| Step { time: step * weight / 10, swept_weight: weight.into(), ..Step::default() };
+        pace.must_overrun(&Vec::from_iter(weights.iter().map(swept)), steps, 10, calls)
+    };
+    for weights in [[10, 10], [19, 19]] {
+        assert_eq!([15, 25].map(|steps| waits(&weights, steps, 0)), [false, true]);
+        assert_eq!([2000, 14_000].map(|calls| waits(&weights, 15, calls)), [false, true]);
+    }
+    assert!(!waits(&[10], 25, 0));
 }
 
 #[test]

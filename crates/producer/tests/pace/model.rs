@@ -126,7 +126,11 @@ impl Machine {
     pub fn restart(&mut self, is_cold: bool) {
         (self.pace, self.staged, self.rate) = (Self::new(0).pace, 0, Rate::default());
         self.pace.calibrate(
-            Probe { signature: Duration::ZERO, account: self.time(self.call_us) * 2 / 3 },
+            Probe {
+                signature: Duration::ZERO,
+                account: self.time(self.call_us) * 2 / 3,
+                commit: Duration::ZERO,
+            },
             is_cold,
         );
     }

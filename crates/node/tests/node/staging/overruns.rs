@@ -5,7 +5,10 @@ use crate::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
 use std::time::Duration;
 use stepwise_producer::Effort;
 use stepwise_state::Disk;
-use stepwise_types::{Height, Phase, Protocol};
+use stepwise_types::{
+    Height, Phase, Protocol,
+    governance::{Action, Ceiling},
+};
 
 /// The longest that node 3 has spent on one block, from this height on. Waiting for its stager counts.
 async fn longest_block(cluster: &Cluster, from: Height) -> Duration {
@@ -82,6 +85,29 @@ fn known_issue_a_validator_that_restarts_after_its_report_keeps_its_budget() {
         model(cluster, 3, 100);
         let longest = longest_block(cluster, enactment).await;
         assert!(longest <= budget, "known issue: lost-staging: {longest:?} of {budget:?}");
+    });
+}
+
+/// Unstaged, a block of 12 steps takes 62% of the budget, and its commit a quarter. Node 3's stager gets little time.
+#[test]
+fn a_restarted_validator_does_not_wait_for_the_staging_of_a_block_that_it_can_sweep() {
+    migrate([100; 4], async |cluster, _| {
+        cluster.decide(Action::Pace(Ceiling { steps: Some(12), items: None })).await;
+        cluster.reach(cluster.height(0).unwrap() + 2, ALL).await;
+        cluster.node(3).stored().await;
+        let (next, budget) = (cluster.height(3).unwrap() + 1, cluster.genesis.params.budget());
+        cluster.pass(BLOCK_TIME * 5 / 6).await;
+        cluster.crash(3).await;
+        cluster.start(3).await;
+        cluster.node(3).model_costs(|effort| match effort {
+            Effort::Staging { .. } => cost(effort, 2000),
+            _ => cost(effort, 100),
+        });
+        cluster.reach(next + 2, ALL).await;
+        assert_within_budget(cluster, 3, next..next + 1);
+        assert!(cluster.node(3).work(next).unwrap().sweep > budget / 2);
+        model(cluster, 3, 100);
+        cluster.decide(Action::Pace(Ceiling::default())).await;
     });
 }
 
