@@ -1,6 +1,9 @@
 //! What goes into a producer, and what comes out.
 
-use crate::{Done, Job, Work, pace::Update};
+use crate::{
+    Done, Job, Work,
+    pace::{Speeds, Update},
+};
 use std::sync::{Arc, mpsc::Receiver};
 use stepwise_engine::{Fault, Stager, State};
 use stepwise_types::{Block, Hash, Header, PublicKey, Seal, Transaction, governance::Message};
@@ -14,6 +17,8 @@ pub enum Event {
     Start(State, Stager),
     /// One of the last blocks up to that state held so many calls. They are all that a restart leaves of the traffic before it.
     Carried(u32),
+    /// An earlier process found the other validators to be so fast.
+    Recalled(Speeds),
     /// The node has read its state into memory. After the first time it measures itself again.
     Warmed,
     /// Another validator has said something on the pace link.

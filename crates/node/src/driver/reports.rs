@@ -1,13 +1,16 @@
-//! Sends and receives what the pace link carries.
+//! Sends and receives what the pace link carries, and keeps what it shows of the validators' speeds.
 
 use crate::Node;
 use std::convert::Infallible;
 use stepwise_consensus::Link;
 use stepwise_producer::{
     Event,
-    pace::{MEMORY_BLOCKS, Update},
+    pace::{MEMORY_BLOCKS, Speeds, Update},
 };
-use stepwise_types::PublicKey;
+use stepwise_types::{PublicKey, encode};
+
+/// Holds the [`Speeds`], in the home. Without it, a silent validator is taken to be slow.
+const SPEEDS_FILE: &str = "speeds";
 
 /// How far the validators have staged a migration, as far as this node has heard.
 #[derive(Clone, Debug, Default)]
@@ -41,6 +44,28 @@ impl Node {
             for leader in leaders.filter(|leader| link.is_connected(leader)).take(2 * MEMORY_BLOCKS as usize)
             {
                 link.send(leader, bytes.clone().into());
+            }
+        }
+    }
+
+    /// Tells the producer how fast the other validators were before this process.
+    pub(crate) fn recall_speeds(&self) {
+        let stored = self.storage.home.read(SPEEDS_FILE).unwrap_or_default();
+        self.tell(Event::Recalled(borsh::from_slice(&stored).unwrap_or_default()));
+    }
+
+    /// Stores those speeds now and then. A validator that is away at the next start cannot show its own again.
+    pub(crate) async fn keep_speeds(&self) -> Infallible {
+        let mut stored = Speeds::new();
+        loop {
+            self.host.sleep(self.block_time() * MEMORY_BLOCKS as u32).await;
+            let speeds = self.producer(|producer| producer.speeds());
+            if speeds != stored {
+                let bytes = encode(&speeds);
+                match self.blocking(move |node| node.storage.home.replace(SPEEDS_FILE, &bytes)).await {
+                    Ok(()) => stored = speeds,
+                    Err(error) => tracing::warn!(%error, "could not store the validators' speeds"),
+                }
             }
         }
     }

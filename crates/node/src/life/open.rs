@@ -97,6 +97,7 @@ impl Node {
         drop(condition);
         // The producer starts last, so that no commit can come before the condition has this state.
         self.tell(Event::Start(state.clone(), Stager::new(data.store().expect("it has a state"))));
+        self.recall_speeds();
         for height in state.height().saturating_sub(CARRIED_BLOCKS as Height) + 1..=state.height() {
             if let Ok(Some(receipts)) = data.history().receipts(height) {
                 self.tell(Event::Carried(receipts.len() as u32));

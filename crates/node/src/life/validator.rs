@@ -87,6 +87,7 @@ impl Node {
             self.sweep_ahead(),
             self.show_clock(&links.pace),
             self.receive_reports(&links.pace),
+            self.keep_speeds(),
             self.advertise(&links.governance),
             self.receive_messages(&links.governance),
             self.receive_transactions(&links.transactions),

@@ -10,7 +10,7 @@ mod rate;
 mod update;
 mod work;
 
-pub use peers::{CARRIED_BLOCKS, Limits, MEMORY_BLOCKS, Peers, Plan, RECOVERY_BLOCKS, STALL_BLOCKS};
+pub use peers::{CARRIED_BLOCKS, Limits, MEMORY_BLOCKS, Peers, Plan, RECOVERY_BLOCKS, STALL_BLOCKS, Speeds};
 pub use rate::Rate;
 pub use update::{Capacity, MAX_STEPS, Report, Staged, Update};
 pub use work::{Measured, Probe, Step};

@@ -37,6 +37,9 @@ pub const CARRIED_BLOCKS: usize = 4;
 /// With this many unfinalized ancestors, a block is left empty.
 const MAX_LAG: u64 = 8;
 
+/// Each validator's usual speed at calls, in percent of this node's.
+pub type Speeds = BTreeMap<PublicKey, u64>;
+
 /// The reports of every validator, this one included.
 pub struct Peers {
     identity: Option<PublicKey>,
@@ -192,6 +195,18 @@ impl Peers {
         }
     }
 
+    /// What is to be kept of the other validators through a restart.
+    pub fn speeds(&self) -> Speeds {
+        self.others.iter().filter_map(|(key, peer)| Some((*key, peer.usual_percent()?))).collect()
+    }
+
+    /// Takes what was kept, for those that it has not heard since.
+    pub fn recall(&mut self, speeds: &Speeds) {
+        for (key, peer) in self.others.iter_mut().filter(|(_, peer)| peer.calls_percents.is_empty()) {
+            peer.calls_percents.extend(speeds.get(key).map(|percent| (0, *percent)));
+        }
+    }
+
     /// Notes a block that took all of the `calls` that waited for it.
     pub fn carry(&mut self, calls: u32) {
         self.carried.push_front(calls);
@@ -280,7 +295,10 @@ impl Peers {
                 }
                 _ if started_within(RECOVERY_BLOCKS) => add(&NOTHING, 100, 0, Basis::Assumed, unheard),
                 // However long it has been away, it may come back and replay this block.
-                _ if self.identity.is_some() => add(own, peer.usual_percent(), 0, Basis::Assumed, unheard),
+                _ if self.identity.is_some() => match peer.usual_percent() {
+                    Some(percent) => add(own, percent, 0, Basis::Assumed, unheard),
+                    None => add(&NOTHING, 100, 0, Basis::Assumed, unheard),
+                },
                 _ => {}
             }
         }
@@ -308,11 +326,11 @@ impl Peer {
         self.report.as_ref().is_some_and(|report| report.height.abs_diff(own.height) <= 1)
     }
 
-    /// Its usual speed at calls, in percent of this node's. One that was never heard is taken to be as fast.
-    fn usual_percent(&self) -> u64 {
+    /// Its usual speed at calls, in percent of this node's.
+    fn usual_percent(&self) -> Option<u64> {
         let mut percents = Vec::from_iter(self.calls_percents.iter().map(|(_, percent)| *percent));
         percents.sort_unstable();
-        percents.get(percents.len() / 2).map_or(100, |percent| (*percent).min(100))
+        percents.get(percents.len() / 2).map(|percent| (*percent).min(100))
     }
 
     fn compare(&mut self, own: &Report, own_staged: Staged) {

@@ -7,7 +7,7 @@ use crate::{
     Answer, Disagreement, Event, Machine, Output, Request, Ticket,
     forks::Forks,
     job::Ahead,
-    pace::{Pace, Peers, Update},
+    pace::{Pace, Peers, Speeds, Update},
     staging::Staging,
 };
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
@@ -105,6 +105,7 @@ impl Producer {
                 self.forks.reset(state);
             }
             Event::Carried(calls) => self.peers.carry(calls),
+            Event::Recalled(speeds) => self.peers.recall(&speeds),
             Event::Warmed => self.needs_probe |= mem::take(&mut self.is_cold),
             Event::Heard(peer, Update::Report(report)) => self.peers.hear(peer, report),
             Event::Heard(peer, Update::Staged(staged)) => self.peers.hear_staged(peer, staged),
@@ -188,6 +189,11 @@ impl Producer {
     /// The steps that each validator last said it had staged, but for silent ones.
     pub fn staged(&self) -> Vec<(PublicKey, u32)> {
         self.peers.staged()
+    }
+
+    /// How fast the other validators usually are, for [`Event::Recalled`].
+    pub fn speeds(&self) -> Speeds {
+        self.peers.speeds()
     }
 
     /// Forgets the state if it is below `height` and no commit is under way. It then gives all that it held of that

@@ -31,6 +31,7 @@ fn play(script: &str) -> String {
             [command @ ("restart" | "restart-cold"), which] => chosen(which, &network)
                 .for_each(|index| network.machines[index].restart(command == "restart-cold")),
             ["leader", index] => network.lead(number(index) as usize),
+            ["resume"] => network.resume(),
             ["lag", blocks] => network.lag = number(blocks).into(),
             [command @ ("enact" | "fold")] => {
                 (network.is_enactment, network.folds) = (true, command == "fold")
@@ -263,12 +264,20 @@ fn a_validator_that_was_slow_only_just_before_it_died_does_not_keep_blocks_small
 }
 
 #[test]
-#[should_panic(expected = "known issue: long-absence")]
-fn known_issue_full_blocks_fit_a_slow_validator_that_their_leader_has_never_heard() {
-    let first = "machines 100 100 100 200 \n warm 16 90000 \n set 3 away \n leader 0 \n warm 10 90000 \n expect percent=..100";
-    check(first);
-    let played = play(&format!("{first} \n warm 1 90000 \n expect percent=..100"));
-    assert!(!played.contains("BROKEN"), "known issue: long-absence: {played}");
+fn full_blocks_fit_a_slow_validator_that_their_leader_has_never_heard() {
+    check(
+        "machines 100 100 100 200 \n warm 16 90000 \n set 3 away \n leader 0 \n warm 50 90000 \n expect percent=..100",
+    );
+}
+
+#[test]
+fn a_restarted_leader_sizes_blocks_by_the_speed_that_an_absent_validator_had() {
+    for (slowness, calls) in [(100, "55000.."), (200, "27000..34000")] {
+        check(&format!(
+            "machines 100 100 100 {slowness} \n warm 16 90000 \n set 3 away \n resume \n warm 10 90000
+            warm 40 90000 \n expect percent=..100 calls={calls}"
+        ));
+    }
 }
 
 /// Seeds 202046 and 1000037 of the simulation, in a form that no change to a node shifts. Their steps take a sixth of

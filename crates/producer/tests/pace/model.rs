@@ -252,6 +252,13 @@ impl Network {
         self.peers.carry(self.machines[leader].calls);
     }
 
+    /// Starts the leader's process again, with the speeds that it has stored.
+    pub fn resume(&mut self) {
+        let speeds = self.peers.speeds();
+        self.lead(self.leader);
+        self.peers.recall(&speeds);
+    }
+
     pub fn stall(&mut self) {
         self.peers.stall(self.height + 1);
     }

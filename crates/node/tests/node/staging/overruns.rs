@@ -1,12 +1,12 @@
 //! Faults that could make a block pass the budget.
 
 use super::{ALL, STEP_WEIGHT, assert_within_budget, cost, migrate, model, works};
-use crate::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
+use crate::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
 use std::time::Duration;
 use stepwise_producer::Effort;
 use stepwise_state::Disk;
 use stepwise_types::{
-    Height, Phase, Protocol,
+    Height, Phase, Protocol, PublicKey,
     governance::{Action, Ceiling},
 };
 
@@ -131,5 +131,29 @@ fn known_issue_a_very_dear_step_that_a_validator_could_not_stage_fits_its_budget
         assert_eq!(header.map(|it| it.sweep_steps), Some(1));
         let work = cluster.node(3).work(enactment).unwrap();
         assert!(work.total() + work.recovery <= budget, "known issue: dear-step: {work:?}");
+    });
+}
+
+#[test]
+fn a_validator_keeps_the_speed_of_an_absent_one_through_a_restart() {
+    simulate(30, async |cluster| {
+        let (home, absent) = (&cluster.sites[0].folders.home, cluster.genesis.validators[3].identity);
+        let stored = async || {
+            cluster.pass(BLOCK_TIME * 40).await;
+            let speeds: Vec<(PublicKey, u64)> = borsh::from_slice(&home.read("speeds").unwrap()).unwrap();
+            speeds.into_iter().find(|(key, _)| *key == absent).unwrap().1
+        };
+        cluster.crash(3).await;
+        cluster.start(3).await;
+        model(cluster, 3, 200);
+        let before = stored().await;
+        assert!(before < 100, "{before}");
+
+        cluster.crash(3).await;
+        cluster.crash(0).await;
+        cluster.start(0).await;
+        cluster.reach(cluster.height(1).unwrap() + 2, &[0, 1, 2]).await;
+        home.remove("speeds").unwrap();
+        assert_eq!(stored().await, before);
     });
 }
