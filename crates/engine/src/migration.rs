@@ -95,6 +95,12 @@ impl Migration {
         self.finished_at.is_none()
     }
 
+    /// Whether the blocks before `height` were enough to pass all the items that there were at H, at the ceiling.
+    pub(crate) fn is_overdue(&self, height: Height) -> bool {
+        let blocks = height - self.enacted_at;
+        self.ceiling.items.is_some_and(|most| most.saturating_mul(blocks) >= self.progress.total)
+    }
+
     /// Moves items from one counter to another.
     pub(crate) fn count(&mut self, items: u64, from: Count, to: Count) -> Result<(), Fault> {
         let Progress { remaining, parked, swept, on_access, deleted, .. } = &mut self.progress;

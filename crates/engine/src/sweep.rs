@@ -7,7 +7,7 @@ use crate::{
     migration::Count,
     records::{self, Changes},
     stager::{Adopted, Table},
-    unit::{Left, Unit, Units, stored},
+    unit::{Left, Sums, Unit, Units, stored},
     weight,
 };
 use std::sync::Arc;
@@ -24,7 +24,7 @@ pub(crate) struct Stage {
     pub system: System,
     /// The weight of the steps so far.
     pub weight: u64,
-    /// The items that they passed, apart from those of accounts in demand.
+    /// The items that they passed and that count against the ceiling.
     pub visited: u64,
     /// About how many bytes of items they wrote. No result depends on it.
     pub bytes: u64,
@@ -152,8 +152,15 @@ impl Sweep<'_> {
         stage.migration().cursor = self.units.unit().cursor_after(range, pass.next);
         stage.migration().count(pass.sums.converted, Count::Remaining, Count::Swept)?;
         stage.tree = pass.tree;
-        stage.weight += pass.sums.weight;
-        stage.visited += pass.sums.visited;
+        let Sums { weight, visited, converted } = pass.sums;
+        // Calls may add items ahead of the cursor faster than the ceiling lets it pass them.
+        let is_overdue =
+            stage.system.rules().overtakes_new_items && stage.migration().is_overdue(self.height);
+        let counted = if is_overdue { visited.min(converted + pass.left.len() as u64) } else { visited };
+        // A pass that the ceiling has cut short and not yet stopped takes its whole step, so that steps stay few.
+        let is_cut_short = visited == limit.items && counted < visited;
+        stage.weight += if is_cut_short { weight.max(limit.weight) } else { weight };
+        stage.visited += counted;
         stage.bytes += pass.bytes;
 
         let mut failed = Vec::new();

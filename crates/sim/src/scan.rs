@@ -36,8 +36,8 @@ pub fn scanned(parent: &State, block: &Block, receipts: Vec<Receipt>, state: &St
     entry
 }
 
-/// The headers that the cursor passed, and the entries that jobs took without being in demand. It misses a
-/// retry of parked items, and a job that begins and ends in block H.
+/// The headers that the cursor passed, and the entries that jobs took without being in demand. New headers count until
+/// the migration is overdue. It misses a retry of parked items, and a job that begins and ends in block H.
 fn passed(parent: &State, state: &State) -> u64 {
     let Some(after) = state.system().migration.as_ref().filter(|after| after.to == 3) else { return 0 };
     let before = parent.system().migration.as_ref().filter(|before| before.to == after.to);
@@ -48,15 +48,20 @@ fn passed(parent: &State, state: &State) -> u64 {
         after.jobs.all().iter().any(|job| job.account == account)
             || matches!(parent.query(&request), Err(QueryError::Converting(_)))
     };
+    let blocks = state.height() - after.enacted_at;
+    let counts_new = after.ceiling.items.is_none_or(|most| most * blocks < after.progress.total);
     let mut passed = 0;
     for stored in parent.tree().items(Range::Headers, &[]) {
         let (key, value) = stored.expect(SOUND);
         let header = Item::parse(Range::Headers, &key, &value).expect(SOUND);
         let was_ahead = before.is_none_or(|before| !is_behind(&before.cursor, &key));
-        // The end of a migration moves the cursor past headers that it never read.
-        passed += u64::from(after.is_open() && was_ahead && is_behind(&after.cursor, &key));
         let (account, taken) = (header.account().expect(SOUND).0, entries_taken(parent, state, &header));
-        if taken > 0 && before.is_none_or(|before| !before.jobs.is_demanded(account)) && needs_job(account) {
+        // An account in demand is converted before the cursor moves.
+        let was_demanded = before.is_some_and(|before| before.jobs.is_demanded(account));
+        let counts = counts_new || header.layout != after.to && !was_demanded;
+        // The end of a migration moves the cursor past headers that it never read.
+        passed += u64::from(after.is_open() && counts && was_ahead && is_behind(&after.cursor, &key));
+        if taken > 0 && !was_demanded && needs_job(account) {
             passed += taken;
         }
     }

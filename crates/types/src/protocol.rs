@@ -63,6 +63,8 @@ pub struct Rules {
     pub keeps_full_notice: bool,
     /// The totals of the released `marrow-v1` are checked too, though it does not describe its buckets.
     pub checks_first_module: bool,
+    /// Once a migration has lasted as long as its ceiling on items should make it, only old items count against that.
+    pub overtakes_new_items: bool,
 }
 
 impl Rules {
@@ -104,6 +106,7 @@ const PROTOCOL_1: Rules = Rules {
     dates_readiness: false,
     keeps_full_notice: false,
     checks_first_module: false,
+    overtakes_new_items: false,
 };
 
 /// Released with 0.5.0.
@@ -130,7 +133,7 @@ const PROTOCOL_2: Rules = Rules {
 /// Released with 0.6.0.
 const PROTOCOL_3: Rules = Rules {
     version: 3,
-    fingerprint: "6af5e7cc04e7d01a39fa1b2633dc1cc85c8961dce7957a4417e11b859ed207b9",
+    fingerprint: "4c5c93f28581360521a3407548536de874864f377886a466f336dc193e3284dc",
     guards_corrections: true,
     ranks_demands: true,
     repairs_in_pause: true,
@@ -141,6 +144,7 @@ const PROTOCOL_3: Rules = Rules {
     dates_readiness: true,
     keeps_full_notice: true,
     checks_first_module: true,
+    overtakes_new_items: true,
     ..PROTOCOL_2
 };
 
@@ -294,6 +298,7 @@ mod tests {
             rules.dates_readiness,
             rules.keeps_full_notice,
             rules.checks_first_module,
+            rules.overtakes_new_items,
         ];
         [rules_of_protocol_2(rules), encode(&switches)].concat()
     }

@@ -1,14 +1,14 @@
 //! What a follower accepts, and that a transaction runs at most once.
 
 use crate::chain::*;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::{
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
 use stepwise_engine::{ApplyError, Rejection, WriteLimit, weight::TYPICAL_WRITTEN_BYTES};
 use stepwise_types::{
-    Block, Hash, Nonce, Outcome, Params, Phase, SecretKey, Transaction,
+    Block, Hash, Nonce, Outcome, Params, Phase, Protocol, SecretKey, Transaction,
     governance::{Action, Ceiling},
     limits::{EXPIRY_WINDOW, MAX_CALL_BYTES},
 };
@@ -147,26 +147,35 @@ fn a_block_may_not_sweep_past_the_ceiling() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: new-holds-starve-the-sweep")]
-fn known_issue_a_migration_ends_though_calls_add_more_items_than_its_ceiling() {
-    let ends = |holds: u64| {
-        let mut chain =
-            Chain::new(&Vec::from_iter((0..40).map(|index| (format!("a{index}"), 1000, vec![5]))));
+fn a_migration_ends_though_calls_add_more_items_than_its_ceiling() {
+    let blocks_to_end = |protocol, added: u64, add: fn(u64) -> Value| {
+        let params =
+            Params { protocol: Protocol::numbered(protocol).unwrap(), ..*Chain::new(&[]).state.params() };
+        let accounts = Vec::from_iter((0..40).map(|index| (format!("a{index}"), 10_000, vec![5])));
+        let mut chain = Chain::with_params(&accounts, params);
         chain.prepare("marrow-v2");
         assert_eq!(chain.decide(Action::Pace(Ceiling { steps: None, items: Some(10) })), None);
-        for block in 1..=40 {
-            let calls = Vec::from_iter((0..holds).map(|hold| place_hold("a5", 100 * block + hold, 1)));
+        (1..=40).find(|block| {
+            let swept = chain.state.header().migration.swept;
+            let calls = Vec::from_iter((0..added).map(|index| add(100 * block + index)));
             assert!(chain.block(u32::MAX, &calls).iter().all(|it| *it == Outcome::Succeeded));
-        }
-        chain.phase() == Phase::Finished
+            assert!(chain.state.header().migration.swept <= swept + 10);
+            chain.phase() == Phase::Finished
+        })
     };
-    assert!(ends(2));
-    assert!(ends(12), "known issue: new-holds-starve-the-sweep");
+    let hold: fn(u64) -> Value = |number| place_hold("a5", number, 1);
+    let account = |number| json!({"open": {"account": format!("new{number}")}});
+    assert_eq!(blocks_to_end(3, 0, hold), Some(8));
+    for add in [hold, account] {
+        assert_eq!([2, 60].map(|added| blocks_to_end(2, added, add).is_some()), [true, false]);
+        let blocks = [2, 12, 60].map(|added| blocks_to_end(3, added, add));
+        assert!(blocks.iter().all(|blocks| blocks.is_some_and(|blocks| blocks <= 16)), "{blocks:?}");
+    }
 }
 
 #[test]
 fn under_the_first_protocol_transactions_go_before_the_sweep_and_both_stay_within_the_weight() {
-    let params = Params { protocol: stepwise_types::Protocol::FIRST, ..*Chain::new(&[]).state.params() };
+    let params = Params { protocol: Protocol::FIRST, ..*Chain::new(&[]).state.params() };
     let mut chain = Chain::with_params(&accounts(20_000, 0), params);
     chain.prepare("marrow-v2");
     let limit = chain.state.params().block_weight;

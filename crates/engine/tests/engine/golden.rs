@@ -268,9 +268,9 @@ fn protocol_3_is_pinned_with_its_fingerprint() {
     assert_eq!(
         pins,
         [
-            "6af5e7cc04e7d01a39fa1b2633dc1cc85c8961dce7957a4417e11b859ed207b9",
-            "c5e87cbe0002fcedcb59d345d944f0754ec09274ad7e63a08c7e27949b71fa3e",
-            "8b421e3a6aaec593a98622670a6fed9416d009dc8c36a6f2ce3a7d7514f2fd59"
+            "4c5c93f28581360521a3407548536de874864f377886a466f336dc193e3284dc",
+            "a4c21d66c775cc373ff68054defb838b0b46069456fcea56e0c49b0c8ed4a01d",
+            "9400582693f077b6b8505440c47e5fb67f70631c471808643f14119030033867"
         ]
     );
 }
