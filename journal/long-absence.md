@@ -1,4 +1,4 @@
-# A validator that was away for over 32 blocks replayed them over its budget (open in part)
+# A validator that was away for over 32 blocks replayed them over its budget
 
 Found by reading, after [the fix for short pauses](short-pause-in-fold.md). The simulation's judge excused it.
 
@@ -17,5 +17,10 @@ That is no more than one liar could do before.
 The very last would not do: a machine that was slow just before it died would halve every block until it was removed. Blocks now stay as small as they were with it, where they grew.
 The tests are `full_blocks_fit_a_slow_validator_that_has_been_away_for_long`, which was expected to fail, and `a_validator_that_was_slow_only_just_before_it_died_does_not_keep_blocks_small`. This was not run on real nodes.
 
-**What is open.** A leader that has started since cannot know how slow it was, and after ten blocks takes it to be as fast as itself. The only cure is to halve those blocks' calls while any validator is unheard.
-That would refuse payments for the sake of a node that does not vote yet. `known_issue_full_blocks_fit_a_slow_validator_that_their_leader_has_never_heard` shows it.
+**A leader that had started since** could not know how slow it was, and after ten blocks took it to be as fast as itself. Now every validator stores those medians in its home's file `speeds`, every 32 block times.
+A leader that has neither heard a validator nor stored its speed takes it to be as slow as the bound on liars allows.
+
+That costs half the calls of such a leader's blocks, until the absent validator is back or removed. It hits a new or emptied home, one that 0.5.0 ran until then, and every leader of a chain whose founder never started.
+Asking peers for the speed was rejected, since after a power loss on all none would know it.
+
+The tests are `full_blocks_fit_a_slow_validator_that_their_leader_has_never_heard`, which was expected to fail, `a_restarted_leader_sizes_blocks_by_the_speed_that_an_absent_validator_had` and `a_validator_keeps_the_speed_of_an_absent_one_through_a_restart`.
