@@ -49,4 +49,16 @@ Such a seed passes or fails with any change to a node, so `known_issue_a_silent_
 
 **Not traced.** On one build in the work on [outages](outage-in-fold.md), seed 206263 failed `budget`: a lagging validator took 345 ms of 333 for two unstaged steps. Unrelated changes then shifted the run, and the seed passes. Nothing was fixed for it.
 
-Of 1,250 new seeds from 1100000 on, at `5b212a3`, three failed. In 1100806 and 1100866 a validator [waited for staging in a block that fitted](needless-wait-for-staging.md). Seed 1100788 fails `progress` beside a liar.
+Of 1,250 new seeds from 1100000 on, at `5b212a3`, three failed. In 1100806 and 1100866 a validator [waited for staging in a block that fitted](needless-wait-for-staging.md).
+
+**Seed 1100788** fails `progress`, and was traced. A step takes a usual machine a sixth of the budget, and a commit a tenth. At healing, 176 steps of its first migration were left, and the whole fold.
+For 33 blocks its liar said that it was replaying, and each took one step. Later it reported nothing staged in some blocks, and in the fold two honest validators at half speed often held the pace as low.
+
+| Cure | Result |
+|---|---|
+| Size by the steps' real weight | Leaders do so already. They go by the very steps that they have adopted |
+| Two steps in every other block | The budget is for each block. In the pace's model with this seed's costs, two steps take an absent validator at half speed 104% of it, and one 64% |
+| Trust a validator less once it has been silent for long | An honest one that is away looks the same, and [replays those blocks](long-absence.md) |
+
+So the checker's limit and [the pace](../docs/pace.md) contradict each other. The pace promises one step a block here, and the budget allows no more. The limit is 300 s, or 150 blocks of this seed, for over 176 steps.
+The limit was left as it is.
