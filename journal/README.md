@@ -139,6 +139,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [forked-client-misses-own-write.md](forked-client-misses-own-write.md) | A Python client that forked processes shared did not read its own writes |
 | [former-quorum-feeds-lagging-node.md](former-quorum-feeds-lagging-node.md) | Removed validators could feed their own blocks to a node that knew of their removal |
 | [former-quorum-halts-follower.md](former-quorum-halts-follower.md) | Removed validators halted a follower that had seen their removal |
+| [founded-twice.md](founded-twice.md) | Founders that are all made again found the chain anew |
+| [founder-joined-again.md](founder-joined-again.md) | A founder that joined again passed as an original |
 | [founding-on-damaged-genesis.md](founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |
 | [from-snapshot-drops-correction.md](from-snapshot-drops-correction.md) | A successor chain dropped an unfinished correction |
 | [from-snapshot-drops-voted-block.md](from-snapshot-drops-voted-block.md) | A successor chain dropped a block that a named node held |
@@ -222,6 +224,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [merged-records-pass-stuck-node.md](merged-records-pass-stuck-node.md) | `load --judge` passed two records, though one of them failed alone |
 | [mixed-cancel-never-adds-up.md](mixed-cancel-never-adds-up.md) | Cancellations by two releases did not add up |
 | [move-with-slow-clock.md](move-with-slow-clock.md) | A second move, to a machine whose clock was behind, was ignored |
+| [moved-at-handover.md](moved-at-handover.md) | A moved home never signed if the chain stopped on an epoch's last block |
 | [moved-newcomer-unknown-to-latecomer.md](moved-newcomer-unknown-to-latecomer.md) | A move was dropped by a validator that did not know the mover yet |
 | [moved-validators-cannot-meet.md](moved-validators-cannot-meet.md) | Validators that had moved could not meet after a restart |
 | [named-node-on-rival-history-passes.md](named-node-on-rival-history-passes.md) | A recovery and a successor passed, though a named node was on another history |
@@ -231,6 +234,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [newcomer-stands-by.md](newcomer-stands-by.md) | A remade newcomer took old blocks for new ones, and became an original |
 | [no-birth-time-backup-forks.md](no-birth-time-backup-forks.md) | Without creation times, a backup passed as an original |
 | [no-failover-after-proxy-4xx.md](no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
+| [old-blocks-discard-records.md](old-blocks-discard-records.md) | Old blocks made failing validators discard their vote records |
 | [old-history-damage-wipes-node.md](old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
 | [old-home-poisons-memory.md](old-home-poisons-memory.md) | Starting a given-up home cost the live home its vote record |
 | [old-newcomers.md](old-newcomers.md) | A change of protocol ignored the newcomers of a change of roster, and the chain stopped |
@@ -291,6 +295,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [reused-hold-id.md](reused-hold-id.md) | A correction rewrote a new hold that had a released one's id |
 | [rewritten-after-prepare.md](rewritten-after-prepare.md) | A correction overwrote a hold that was reused after `prepare` |
 | [rewritten-proof-called-false.md](rewritten-proof-called-false.md) | A true proof was called false once a JSON library had saved it |
+| [rival-draft-strands-validator.md](rival-draft-strands-validator.md) | A validator that took a rival draft never came back |
 | [rollback-makes-copies.md](rollback-makes-copies.md) | Going back to 0.5.0 and forward again made copies of all homes |
 | [roster-needed-miscounts.md](roster-needed-miscounts.md) | A change of roster showed the wrong number of validators as needed |
 | [same-recovery-twice.md](same-recovery-twice.md) | Two recoveries from the same backups signed alike |

@@ -15,4 +15,4 @@ sat idle, and the machine knows nothing of either. Trusting the uptime alone wou
 
 **Cost.** At its first start under 0.6.0, a home that 0.5.0 [left behind](left-behind-homes.md) on the root filesystem passes as an original, as it did under 0.5.0. So does one on a root filesystem that is rolled back while it runs, as ZFS allows.
 
-**Later.** A draft [no longer takes such a home for intact](backup-started-by-0.5.md) unless it is vouched for.
+**Later.** A draft [no longer takes such a home for intact](backup-started-by-0.5.md) unless it is vouched for. Then the rule above was removed, since it let backups that 0.5.0 had started fork the chain.

@@ -21,5 +21,11 @@ Found by a model that wrote none of the code, before 0.6.0 was released.
 2. The three go on to block 20. Backups of block 10 are put over their files, which leaves each lasting mark true. 0.5.0 is started, with a fourth home that is then switched off, and stopped as soon.
 
 In both, 0.5.0 replaces every changing mark, and tells the machine nothing. So the homes have the same blocks and votes, and true marks of the same ages. Other files' times differ only with some tools, and as they would after a `chown`.
-No peer that answers has seen block 11. The first history must go on with no person, so the second does too, and replaces ten final blocks. 0.5.0 would have done the same, had it been left running.
-`known_issue_backups_that_0_5_0_started_in_place_of_a_quorum_fork_the_chain` shows it. The same holds if the machine's clock was behind the last block's stamp when 0.5.0 marked a copy.
+No peer that answers has seen block 11.
+
+**So neither goes on.** The first history seemed to need no person, but one is there: somebody is installing 0.6.0. A home with marks of 0.5.0 now counts as one of unknown age, like a home of 0.4.0. That replaces [the rule on the root filesystem](aged-0.5-homes.md), and the marks that kept such a home young.
+
+- **Tests.** `marks_of_0_5_0_stay_known_as_such_until_a_vote_or_an_operators_word` and `a_quorum_of_backups_that_0_5_0_started_does_not_restart_the_chain`. The test that had three such homes go on without the fourth demanded the second history too. It now has all four updated at once, and one updated beside two others.
+- **Cost.** Updating most validators at once, while one stays off, takes `node vouch`. A roll does not.
+- **What stays.** If *every* validator is put back so, all answer with a record, as after a long power cut or an update of all at once. `known_issue_old_images_of_every_validator_fork_the_chain` shows it. For images no rule can close that.
+  For backups one could, by making every update of all at once wait for `node vouch`. That was not done.

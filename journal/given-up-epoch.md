@@ -23,5 +23,23 @@ That left two cases. Consensus still heard the old home, whose certificates are 
 - **Twins,** found by another model on real processes. An old home's handover was still learnt, which halted every validator. Terms now come only from peers whose last block is as young as the node's (`no_term_is_learnt_from_the_first_of_two_equal_recoveries_of_0_5_0`).
   And a survivor refused the state of a follower that was ten blocks ahead. The headers that go with a state now count as a link.
 - **What cannot be had.** A node with no block from after the loss has nothing to compare, and both histories verify from the genesis document. It follows the one that it hears first.
-- **Open.** Such an old home may never halt, so it goes on giving its blocks to those nodes. `known_issue_an_old_home_halts_after_a_loss_that_0_5_0_signed` shows it.
 - **Wrong guess.** That a running term would have to change its messages on all validators at once. Each can ask a peer by itself, with requests that 0.5.0 answers.
+
+## The old home misled new nodes
+
+It never halted if it had pruned the live chain's height. Otherwise it halted over a fork, and a node that does so still gives out its blocks.
+
+- **Fix.** It halts as given up once over a third of its peers show a loss that it lacks, or another history with later stamps. A node that has halted over a fork goes on asking. One that cannot link its peers' state gives nothing, through its restarts too.
+- **Tests.** The two tests above that end in `is_not_heard` now demand the halt, and `an_old_home_that_the_chain_has_passed_misleads_nobody_after_a_loss_that_0_5_0_signed`.
+- **Cost.** On such a chain the older side of a true fork halts in the same way, and its message names both causes. An old home that hears nobody still cannot know.
+
+## The link was checked for another state than was taken
+
+Found by reading. The node asked whether the peers' tip led back to its block, and then took whatever state was offered. A sync after damage or a restart asked nothing. And a peer that was only busy counted as "no link", which told the operator to restore.
+
+- **Fix.** The sync checks the very state that it has leased, and tries again after a passing error.
+- **Test.** `after_a_loss_of_0_5_0_the_very_state_that_is_taken_must_follow_from_the_nodes_last_block`.
+
+## A second reading of the tests
+
+Splitting `outlive` in two was as strict: every caller that had demanded the halt still did. The branch that it removed had excused chains after a loss of 0.5.0, and those now demand the halt too.

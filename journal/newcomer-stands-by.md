@@ -27,5 +27,15 @@ so a change at which a validator is off waits 2 s for it, or the muster's full t
 **Other places that read a rising height as a live chain.**
 
 - Carrying T = 2 into the next term needs a bound from this run's roll call, which fetched blocks do not give.
-- `follow_a_while` lets a validator whose consensus keeps failing discard that storage, and clears the record of a halt. Old blocks satisfy it. A discarded record is never intact, so this can cost a recovery a witness, but makes no false claim. It was left as it is.
+- `follow_a_while` lets a validator whose consensus keeps failing discard that storage, and clears the record of a halt. Old blocks satisfy it. That [was fixed later](old-blocks-discard-records.md).
 - Fetched blocks put off "the chain has stopped" in a testimony, which only delays a draft.
+
+## The spare had no vote record
+
+Found by a model that wrote none of the code, on real processes. A newcomer among validators of 0.5.0 missed the handover, one founder crashed, and the chain stopped with three of four running.
+
+- **Cause.** With 2f + 1 staying, it reported ready without a record. Until it had voted it was like a lost disk.
+- **Fix.** That rule is gone. With no answers only an original is ready, and it writes its record first.
+- **Tests.** `a_newcomer_that_nobody_answers_and_that_misses_the_handover_stands_in_for_one_that_stops`. The change with one copied newcomer, which had to go through, must now lapse, and goes through with a vouched one.
+- **Cost.** Until a quorum runs 0.6.0, every newcomer needs `node vouch`.
+- **A second reading** of the earlier change to that test, from two newcomers that join to two that make it lapse: it was right, and as strict, since both counts kept an exact demand. It did not go far enough.

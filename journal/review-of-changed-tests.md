@@ -13,7 +13,7 @@ Every tightened test passes with no change to the product.
 | The same | It lost two disks of four, not three | Both are run. With three, the old demand of success without `--accept-loss` was wrong: the three could have made a block final alone. It must refuse, name the heights, and then carry every row over |
 | The two floods in `serving.rs` | Blocks were 50 times as heavy, so the backlog lasted 19 blocks and not 300 | Both weights are run, and most of what was taken must still be waiting when the payments are final. That light blocks take the whole flood was a wrong demand: it would expire |
 | A recovery that names a past term | The refusal moved from the chain to the node, where nothing tested it | `a_recovery_that_names_a_past_term_is_refused` |
-| The format of birthmarks | Only the new names were pinned | `birthmarks_of_0_5_0_still_tell_an_original_from_a_copy` |
+| The format of birthmarks | Only the new names were pinned | `birthmarks_of_0_5_0_still_tell_a_copy_from_a_home_that_may_be_an_original` |
 | Sending, which moved to `tests/test_paying.py` | A flaw behind a syncing node; a node that takes, forgets and refuses; a 500 in HTML; an expiry on the way | All four are back |
 | The network that 0.4.0 founded | It replaced its validators on protocol 3 only | On 2 and on 3 |
 

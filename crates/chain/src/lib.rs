@@ -24,5 +24,6 @@ pub use history::{History, Retention};
 pub use snapshot::{Archived, Snapshot, Writer};
 pub use sync::{
     Difference, Differences, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, Peers, Proposal,
-    ProposalPart, Request, Response, Sealed, Server, Source, SourceError, Tip, Transfer, fetch_genesis,
+    ProposalPart, Request, Response, Sealed, Server, Source, SourceError, Tip, Transfer, UNLINKED,
+    fetch_genesis,
 };

@@ -10,7 +10,7 @@ use std::{
     mem::discriminant,
     time::Duration,
 };
-use stepwise_types::{Hash, Height};
+use stepwise_types::{Hash, Height, Void, api::Status};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// How soon a node is asked again for an answer that changes with the blocks.
@@ -26,6 +26,8 @@ pub struct Tip {
     pub chain_id: Hash,
     /// The height.
     pub height: Height,
+    /// What a new transaction must differ from.
+    pub void: Option<Void>,
 }
 
 impl Nodes {
@@ -46,17 +48,19 @@ impl Nodes {
     /// The one chain that the witnesses serve, of those that `is_wanted`, and the highest block that they have reached.
     pub async fn tip(&self, is_wanted: impl Fn(&Hash) -> bool) -> Result<Tip, Error> {
         let attempt = async |client: Client| match client.status().await? {
-            status if is_wanted(&status.chain_id) => Ok((status.chain_id, status.height)),
+            Status { chain_id, height, void, .. } if is_wanted(&chain_id) => {
+                Ok(Tip { chain_id, height, void })
+            }
             status => Err(client.on_other_chain(status.chain_id)),
         };
-        let judge = |answers: &[(Hash, Height)]| {
-            let mut chains = BTreeMap::<Hash, Vec<Height>>::new();
-            for &(chain_id, height) in answers {
-                chains.entry(chain_id).or_default().push(height);
+        let judge = |answers: &[Tip]| {
+            let mut chains = BTreeMap::<Hash, Vec<Tip>>::new();
+            for tip in answers {
+                chains.entry(tip.chain_id).or_default().push(*tip);
             }
-            let tips = Vec::from_iter(chains.into_iter().filter_map(|(chain_id, mut heights)| {
-                heights.sort_unstable();
-                Some(Tip { chain_id, height: *heights.iter().nth_back(self.witnesses() - 1)? })
+            let tips = Vec::from_iter(chains.into_values().filter_map(|mut tips| {
+                tips.sort_unstable_by_key(|tip| tip.height);
+                tips.into_iter().nth_back(self.witnesses() - 1)
             }));
             (!tips.is_empty()).then_some(tips)
         };

@@ -46,6 +46,8 @@ pub struct Shared {
     pub origin: Origin,
     /// Whether the home is known to be an original.
     pub is_original: AtomicBool,
+    /// Whether it is none, and began to sign when the term may have been over. Another home may have voted in the next.
+    pub is_doubted: AtomicBool,
     /// The view from which the vote record is complete.
     pub complete_from: Mutex<Option<u64>>,
     /// The highest proposal that we have voted to finalize.

@@ -117,7 +117,7 @@ impl Network {
         let past = &mut *self.past.lock();
         let Some(Voter { shared, engine, .. }) = past.voter.take() else { return };
         past.left = Some(shared.committee.term().number());
-        if shared.gate.has_bound() {
+        if shared.gate.has_bound() && !shared.is_doubted.load(Ordering::SeqCst) {
             past.unused_from = Some(shared.committee.term().number() + 1);
         }
         shared.gate.lock_shut();
@@ -134,6 +134,13 @@ impl Network {
             record.mark(Some(comeback::MARGIN + 1)).await;
             self.origin.renew_in(committee);
             self.past.lock().unused_from = Some(term + 1);
+        }
+    }
+
+    /// Gives only the record, to an original. It has cast no vote that it lacks, but still holds a roll call.
+    pub async fn begin_record(&self, committee: &Committee) {
+        if let Some(record) = self.open_record(committee.term().number()).await {
+            record.mark(Some(comeback::MARGIN + 1)).await;
         }
     }
 
@@ -219,7 +226,8 @@ impl Network {
             awaited: Mutex::default(),
             has_lost_record: AtomicBool::new(false),
             origin: self.origin.clone(),
-            is_original: AtomicBool::new(self.origin.provenance == Provenance::Original),
+            is_original: AtomicBool::new(self.is_original()),
+            is_doubted: AtomicBool::new(false),
             complete_from: Mutex::new(record.memory.complete_from),
             finalize: Mutex::new(record.finalize.take()),
             is_retired: AtomicBool::new(false),
@@ -255,8 +263,15 @@ impl Network {
         let past = &mut *self.past.lock();
         let is_unused = past.unused_from.is_some_and(|from| from <= term) && last_vote == Some(0);
         let is_recovered = is_named && height == shared.committee.base();
-        let provenance = match self.origin.provenance {
+        let provenance = match self.origin.provenance() {
             _ if is_unused || is_recovered => Provenance::Original,
+            // A home that took part in an earlier term has a record, so this one may be its key's second.
+            provenance
+                if provenance.looks_original() && term > 0 && record.memory.complete_from.is_none() =>
+            {
+                self.origin.disown(self.origin.last_vote());
+                Provenance::Copy
+            }
             _ if last_vote.is_none() || may_be_backup => Provenance::Copy,
             // Only the first term can be begun a second time from the genesis document, and 0.4.0 had no other.
             Provenance::Replacement | Provenance::Unmarked if term > 0 => Provenance::Copy,

@@ -22,9 +22,6 @@ const LASTING: &str = "first";
 const CHANGING: &str = "last";
 const UNNAMED: &str = "new";
 
-/// Ends the kind of a mark that only keeps one of 0.5.0 from ageing.
-const INHERITED: &str = ".inherited";
-
 /// The most seconds between making a mark and naming it.
 const NAMING_SECONDS: u64 = 1;
 
@@ -33,12 +30,6 @@ pub struct Mark {
     is_lasting: bool,
     is_true: bool,
     pub written: SystemTime,
-}
-
-impl Mark {
-    fn is_inherited(&self) -> bool {
-        vote_in(&self.name).is_none() || self.name.contains(INHERITED)
-    }
 }
 
 /// The vote that a mark's name holds. Those of 0.5.0 hold none.
@@ -132,7 +123,7 @@ impl Folder {
             .chain(changing.first().filter(|_| lasting.is_empty()))
             .map(|mark| mark.written)
             .max();
-        Ok(since.filter(|_| changing.iter().any(|mark| mark.is_true && mark.is_inherited())))
+        Ok(since.filter(|_| changing.iter().any(|mark| mark.is_true && vote_in(&mark.name).is_none())))
     }
 
     fn create(&self, kind: &str) -> io::Result<Mark> {
@@ -142,20 +133,19 @@ impl Folder {
         self.mark(name)?.ok_or_else(|| ErrorKind::InvalidData.into())
     }
 
+    /// Adds a false mark that names this vote, and gives its name.
+    pub fn disown(&self, last_vote: u64) -> io::Result<String> {
+        let name = format!("{CHANGING}.{last_vote}.{}-0", cast_after(&self.list()?, last_vote));
+        fs::create_dir_all(&self.path)?;
+        File::create(self.path.join(&name))?;
+        self.path.ancestors().take(2).try_for_each(sync).map(|()| name)
+    }
+
     /// Makes the folder an original. `synced` gets the new mark's name once that is durable, while the old mark is
     /// still there. So an original stays one wherever the power fails.
     pub fn renew(&self, last_vote: u64, synced: impl FnOnce(&str)) -> io::Result<()> {
-        self.replace(last_vote, "", synced)
-    }
-
-    /// The same for an original that has earned nothing new, so that marks of 0.5.0 stay known as such.
-    pub fn keep(&self, last_vote: u64, synced: impl FnOnce(&str)) -> io::Result<()> {
-        self.replace(last_vote, self.inherited_since()?.map_or("", |_| INHERITED), synced)
-    }
-
-    fn replace(&self, last_vote: u64, suffix: &str, synced: impl FnOnce(&str)) -> io::Result<()> {
         let mut old = self.list()?;
-        let kind = format!("{CHANGING}.{last_vote}.{}{suffix}", cast_after(&old, last_vote));
+        let kind = format!("{CHANGING}.{last_vote}.{}", cast_after(&old, last_vote));
         fs::create_dir_all(&self.path)?;
         if old.extract_if(.., |mark| mark.is_lasting && mark.is_true).count() == 0 {
             let new = self.create(LASTING)?;

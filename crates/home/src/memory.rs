@@ -5,7 +5,7 @@ use std::{
     env, fs, io,
     os::unix::fs::{MetadataExt, lchown, symlink},
     path::PathBuf,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 use stepwise_types::Hash;
 
@@ -13,7 +13,6 @@ const FOLDER: &str = "/dev/shm";
 /// Names another folder, for copies of one network that share a machine and never meet.
 const FOLDER_VARIABLE: &str = "STEPWISE_MEMORY_DIR";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-const UPTIME: &str = "/proc/uptime";
 
 /// The name of the latest mark that one user's homes of the validator have had.
 pub struct Recollection {
@@ -70,11 +69,4 @@ impl Memory {
         let _ = lchown(&new, Some(self.owner), None);
         fs::rename(new, self.path())
     }
-}
-
-/// How long the filesystem of `home` has been in use, if the machine runs from it. No image can have taken its
-/// place in that time. Any other filesystem can be swapped with no trace.
-pub fn in_use_for(home: &Home) -> Option<Duration> {
-    (fs::metadata(&home.dir).ok()?.dev() == fs::metadata("/").ok()?.dev()).then_some(())?;
-    Some(Duration::from_secs(fs::read_to_string(UPTIME).ok()?.split('.').next()?.parse().ok()?))
 }

@@ -6,7 +6,7 @@
 use super::{
     Home, HomeError, at,
     birthmarks::{Folder, Mark, cast_in, sync, vote_in},
-    memory::{Memory, Recollection, in_use_for},
+    memory::{Memory, Recollection},
 };
 use std::{
     fs::File,
@@ -65,16 +65,6 @@ impl Home {
 
     /// What a validator's home and its machine know.
     pub fn examine(&self) -> Result<Findings, HomeError> {
-        self.examine_with(in_use_for(self))
-    }
-
-    /// What the birthmarks say by themselves, those of them that change, and what the machine remembers.
-    fn read_marks(&self) -> Result<(Provenance, Vec<Mark>, Vec<Recollection>), HomeError> {
-        let (provenance, marks) = Folder::of(&self.consensus_dir()).read().map_err(at(&self.dir))?;
-        Ok((provenance, marks, Memory::of(self).and_then(|memory| memory.read()).unwrap_or_default()))
-    }
-
-    fn examine_with(&self, in_use_for: Option<Duration>) -> Result<Findings, HomeError> {
         let (provenance, marks, mut recalled) = self.read_marks()?;
         // After a reboot, an old home that starts first tells the machine its vote.
         recalled.retain(|it| !marks.iter().any(|mark| is_given_up(&it.name, &mark.name)));
@@ -83,26 +73,37 @@ impl Home {
         let last_vote = names.filter_map(|name| vote_in(name)).max().unwrap_or(0);
         let is_behind = trusted.iter().any(|it| is_later(it, &marks));
         let age = |time: SystemTime| time.elapsed().unwrap_or_else(|ahead| ahead.duration());
-        let is_no_old_image = |mark: &Mark| {
-            age(mark.written) <= MAX_AGE
-                || trusted.iter().any(|it| it.name == mark.name)
-                || vote_in(&mark.name).is_none() && Some(age(mark.written)) < in_use_for
-        };
+        let is_no_old_image =
+            |mark: &Mark| age(mark.written) <= MAX_AGE || trusted.iter().any(|it| it.name == mark.name);
         // Another user's word can make a home wait for everybody, and no more.
         let is_recent = marks.iter().any(is_no_old_image) && !foreign.iter().any(|it| is_later(it, &marks));
+        let inherited_since = Folder::of(&self.consensus_dir()).inherited_since().map_err(at(&self.dir))?;
         let provenance = match provenance {
             Provenance::Unmarked if self.served().exists() || is_behind => Provenance::Replacement,
             Provenance::Original if is_behind => Provenance::Copy,
-            Provenance::Original if !is_recent => Provenance::Aged,
+            // 0.5.0 gave true marks to a backup that had been put over its original.
+            Provenance::Original if !is_recent || inherited_since.is_some() => Provenance::Aged,
             provenance => provenance,
         };
-        let inherited_since = Folder::of(&self.consensus_dir()).inherited_since().map_err(at(&self.dir))?;
         Ok(Findings { provenance, last_vote, is_behind, inherited_since })
+    }
+
+    /// What the birthmarks say by themselves, those of them that change, and what the machine remembers.
+    fn read_marks(&self) -> Result<(Provenance, Vec<Mark>, Vec<Recollection>), HomeError> {
+        let (provenance, marks) = Folder::of(&self.consensus_dir()).read().map_err(at(&self.dir))?;
+        Ok((provenance, marks, Memory::of(self).and_then(|memory| memory.read()).unwrap_or_default()))
     }
 
     /// Durably marks the home as the one that holds the validator's latest votes, the last of them in this view.
     pub fn mark_original(&self, last_vote: u64) -> Result<(), HomeError> {
         Folder::of(&self.consensus_dir()).renew(last_vote, |name| self.remember(name)).map_err(at(&self.dir))
+    }
+
+    /// Durably names the home's last vote, and makes it a copy.
+    pub fn mark_copy(&self, last_vote: u64) -> Result<(), HomeError> {
+        let mark = Folder::of(&self.consensus_dir()).disown(last_vote).map_err(at(&self.dir))?;
+        self.remember(&mark);
+        Ok(())
     }
 
     fn remember(&self, mark: &str) {
@@ -116,9 +117,7 @@ impl Home {
         let is_outlived = |it: &Recollection| marks.iter().all(|mark| is_given_up(&mark.name, &it.name));
         match recalled.iter().filter(|it| it.is_trusted).any(is_outlived) {
             true => Ok(()),
-            false => Folder::of(&self.consensus_dir())
-                .keep(last_vote, |name| self.remember(name))
-                .map_err(at(&self.dir)),
+            false => self.mark_original(last_vote),
         }
     }
 
@@ -244,6 +243,21 @@ mod tests {
     }
 
     #[test]
+    fn a_home_that_is_marked_as_a_copy_names_its_vote_and_can_be_vouched_for() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = home(dir.path().join("home"), 6);
+        for last_vote in [3, 4] {
+            home.mark_copy(last_vote).unwrap();
+            let copy =
+                Findings { provenance: Provenance::Copy, last_vote, is_behind: false, inherited_since: None };
+            assert_eq!(home.examine().unwrap(), copy);
+            home.vouch().unwrap();
+            assert_eq!(home.examine().unwrap(), Findings { provenance: Provenance::Original, ..copy });
+        }
+        reboot(&home);
+    }
+
+    #[test]
     fn a_home_that_was_left_behind_is_no_original_once_its_copy_has_voted_elsewhere() {
         let dir = tempfile::tempdir().unwrap();
         let [left, moved] = ["left", "moved"].map(|name| home(dir.path().join(name), 6));
@@ -260,22 +274,28 @@ mod tests {
         reboot(&moved);
     }
 
-    #[test]
-    fn starting_a_home_of_a_given_up_branch_leaves_the_live_one_an_original() {
-        let dir = tempfile::tempdir().unwrap();
-        let [old, live] = ["old", "live"].map(|name| home(dir.path().join(name), 6));
+    /// A home of a given-up branch, the live one with its later and lower vote, and what that must be found to be.
+    fn two_branches(dir: &Path) -> (Home, Home, Findings) {
+        let [old, live] = ["old", "live"].map(|name| home(dir.join(name), 6));
         old.mark_original(9).unwrap();
-        shell(dir.path(), "sleep 0.02");
+        shell(dir, "sleep 0.02");
         live.mark_original(4).unwrap();
-        for _ in 0..2 {
-            old.keep_original(9).unwrap();
-        }
         let original = Findings {
             provenance: Provenance::Original,
             last_vote: 4,
             is_behind: false,
             inherited_since: None,
         };
+        (old, live, original)
+    }
+
+    #[test]
+    fn starting_a_home_of_a_given_up_branch_leaves_the_live_one_an_original() {
+        let dir = tempfile::tempdir().unwrap();
+        let (old, live, original) = two_branches(dir.path());
+        for _ in 0..2 {
+            old.keep_original(9).unwrap();
+        }
         assert_eq!(live.examine().unwrap(), original);
 
         shell(dir.path(), "touch -d '-11 minutes' live/consensus/birthmarks/*");
@@ -287,20 +307,11 @@ mod tests {
     #[test]
     fn a_given_up_home_that_starts_first_after_a_reboot_leaves_the_live_one_an_original() {
         let dir = tempfile::tempdir().unwrap();
-        let [old, live] = ["old", "live"].map(|name| home(dir.path().join(name), 6));
-        old.mark_original(9).unwrap();
-        shell(dir.path(), "sleep 0.02");
-        live.mark_original(4).unwrap();
+        let (old, live, original) = two_branches(dir.path());
         for _ in 0..2 {
             reboot(&live);
             shell(dir.path(), "sleep 0.02");
             old.keep_original(9).unwrap();
-            let original = Findings {
-                provenance: Provenance::Original,
-                last_vote: 4,
-                is_behind: false,
-                inherited_since: None,
-            };
             assert_eq!(live.examine().unwrap(), original);
         }
         reboot(&live);
@@ -350,13 +361,13 @@ mod tests {
     }
 
     #[test]
-    fn a_home_that_0_5_0_ran_last_is_an_original_unless_the_machine_has_seen_a_vote_since() {
+    fn a_home_that_0_5_0_ran_last_counts_as_aged_unless_the_machine_has_seen_a_vote_since() {
         let dir = tempfile::tempdir().unwrap();
         let home = home(dir.path().join("home"), 6);
         home.mark_original(3).unwrap();
         run_0_5_0(&home);
         let Findings { provenance, last_vote, is_behind, .. } = home.examine().unwrap();
-        assert_eq!((provenance, last_vote, is_behind), (Provenance::Original, 3, false));
+        assert_eq!((provenance, last_vote, is_behind), (Provenance::Aged, 3, false));
         shell(dir.path(), "mv home/consensus image");
         home.mark_original(4).unwrap();
         shell(dir.path(), "rm -r home/consensus; mv image home/consensus");
@@ -372,34 +383,11 @@ mod tests {
         for earn in [Home::vouch, |home: &Home| home.mark_original(4)] {
             run_0_5_0(&home);
             let found = home.examine().unwrap();
-            assert!(found.provenance == Provenance::Original && found.inherited_since.is_some());
-            for _ in 0..2 {
-                home.keep_original(0).unwrap();
-                assert_eq!(home.examine().unwrap(), found);
-            }
+            assert!(found.provenance == Provenance::Aged && found.inherited_since.is_some());
             earn(&home).unwrap();
-            assert_eq!(home.examine().unwrap().inherited_since, None);
+            let found = home.examine().unwrap();
+            assert_eq!((found.provenance, found.inherited_since), (Provenance::Original, None));
         }
         reboot(&home);
-    }
-
-    #[test]
-    fn an_old_home_of_0_5_0_is_an_original_if_the_machine_has_run_from_its_disk_ever_since() {
-        let dir = tempfile::tempdir().unwrap();
-        let home = home(dir.path().join("home"), 6);
-        home.mark_original(0).unwrap();
-        reboot(&home);
-        run_0_5_0(&home);
-        // Without creation times, a mark whose time was set is false.
-        if fs::metadata(home.dir()).unwrap().created().is_ok() {
-            shell(dir.path(), "touch -d '-1 hour' home/consensus/birthmarks/*");
-            let provenance = |minutes: Option<u64>| {
-                home.examine_with(minutes.map(Duration::from_mins)).unwrap().provenance
-            };
-            let found = [Some(120), Some(30), None].map(provenance);
-            assert_eq!(found, [Provenance::Original, Provenance::Aged, Provenance::Aged]);
-        }
-        let elsewhere = Home { dir: "/proc".into(), ..home.clone() };
-        assert!(in_use_for(&Home { dir: "/".into(), ..home }).is_some() && in_use_for(&elsewhere).is_none());
     }
 }

@@ -39,6 +39,8 @@ pub struct Condition {
     /// Whether it has caught up at any time since it started.
     pub has_caught_up: bool,
     pub halt: Option<Halt>,
+    /// Whether the last run could not link its peers' state to its own.
+    pub was_unlinked: bool,
     /// This node's own result of the finalized block that it could not reproduce.
     pub disputed: Option<State>,
     /// Why a run that has not halted cannot start yet.
@@ -80,6 +82,12 @@ impl Condition {
 
     pub fn is_damaged(&self) -> bool {
         matches!(self.halt, Some(Halt::Fault { damaged: true, .. }))
+    }
+
+    /// Whether its blocks may be those of a branch that was given up, and would lead new nodes astray.
+    pub fn may_mislead(&self) -> bool {
+        self.halt.as_ref().is_some_and(|halt| halt.is_given_up() || halt.is_unlinked())
+            || self.was_unlinked && !self.has_caught_up
     }
 
     pub fn serving(&self, now: Duration, block_time: Duration) -> Result<&State, Unavailable> {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stepwise_consensus::Wait;
 use stepwise_engine::Rejection;
-use stepwise_types::{Epoch, Hash, Header, Height, PublicKey};
+use stepwise_types::{Epoch, Hash, Header, Height, PublicKey, Void};
 
 /// Why a node gives no answer now. Another node may.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -61,6 +61,11 @@ impl Halt {
     /// Whether the node's blocks and terms would only lead others astray.
     pub(crate) fn is_given_up(&self) -> bool {
         matches!(self, Self::Disagreement { reason, .. } if reason.contains(GIVEN_UP))
+    }
+
+    /// Whether it cannot tell if they would.
+    pub(crate) fn is_unlinked(&self) -> bool {
+        matches!(self, Self::Fault { reason, .. } if reason.contains(stepwise_chain::UNLINKED))
     }
 }
 
@@ -120,6 +125,13 @@ pub enum Refused {
     /// The transaction cannot run.
     #[error(transparent)]
     Invalid(Rejection),
+    /// The transaction may have had an outcome in blocks that the operators gave up.
+    #[error(
+        "it may have been signed for blocks that the operators gave up, so it can never run; a copy may have run \
+         before those. A new transaction that expires by block {} needs a nonce that ends in {}",
+        .0.through, .0.nonce_tag
+    )]
+    Void(Void),
     /// The governance message can never apply.
     #[error("{0}")]
     Rejected(String),

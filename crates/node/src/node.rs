@@ -190,7 +190,7 @@ impl Node {
 
     /// Answers another node, whether or not this one serves clients.
     pub async fn answer(&self, request: Request) -> Response {
-        if self.condition.lock().halt.as_ref().is_some_and(Halt::is_given_up) {
+        if self.condition.lock().may_mislead() {
             return Response::Unavailable;
         }
         if request.is_bulk() {

@@ -43,6 +43,7 @@ pub fn status(app: &App, state: &State) -> api::Status {
         roster_change: views::roster_change(app, state),
         correction: views::correction(state).filter(|it| !it.is_finished()),
         held_calls: views::held_calls(state),
+        void: app.node.void_after(header),
         node,
     };
     if status.node.is_late {

@@ -54,6 +54,7 @@ impl From<Refused> for Refusal {
     fn from(refused: Refused) -> Self {
         Self(match refused {
             Refused::Invalid(rejection) => rejected(rejection),
+            Refused::Void(_) => Problem::new(Cause::Expired, refused),
             Refused::Rejected(reason) => Problem::new(Cause::BadMessage, reason),
             Refused::Stale(reason) => Problem::new(Cause::Superseded, reason),
             Refused::Early(reason) => Problem::new(Cause::NotYet, reason),

@@ -95,6 +95,11 @@ fixed_bytes!(
     Nonce,
     16
 );
+fixed_bytes!(
+    /// The end of a nonce, by which a transaction shows that it was signed after an accepted loss.
+    NonceTag,
+    4
+);
 
 impl Hash {
     /// Hashes one byte string.

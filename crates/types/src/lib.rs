@@ -26,14 +26,14 @@ pub use block::{
     Block, Body, Header, Outcome, Receipt, Seal, encoded_body_hash, encoded_receipts_hash, receipts_hash,
     state_root,
 };
-pub use bytes::{Hash, HexError, Nonce, PublicKey, Signature};
+pub use bytes::{Hash, HexError, Nonce, NonceTag, PublicKey, Signature};
 pub use epoch::{Epoch, Newcomer, RosterChange};
 pub use genesis::{Genesis, GenesisError, Params, Validator};
 pub use keys::SecretKey;
 pub use names::Names;
 pub use progress::{Phase, Progress};
 pub use protocol::{Protocol, Rules, Unsupported};
-pub use transaction::Transaction;
+pub use transaction::{Transaction, Void};
 
 /// A block's position in the chain. Genesis is 0.
 pub type Height = u64;

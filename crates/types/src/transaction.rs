@@ -1,6 +1,6 @@
 //! A member's signed call.
 
-use crate::{Hash, Height, Nonce, PublicKey, SecretKey, Signature};
+use crate::{Hash, Height, Nonce, NonceTag, PublicKey, SecretKey, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -51,5 +51,32 @@ impl Transaction {
     /// The bytes that it takes in a block.
     pub fn encoded_size(&self) -> usize {
         32 + 8 + 16 + 4 + self.call.len() + 64
+    }
+}
+
+/// The transactions that may have been signed for blocks which the operators gave up. Their senders may have been told
+/// that they failed or expired, so none runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Void {
+    /// Those that expire at this height or earlier.
+    pub through: Height,
+    /// One whose nonce ends in this is not among them.
+    pub nonce_tag: NonceTag,
+}
+
+impl Void {
+    /// Whether the transaction is one of them.
+    pub fn covers(&self, transaction: &Transaction) -> bool {
+        transaction.expires <= self.through && !transaction.nonce.0.ends_with(&self.nonce_tag.0)
+    }
+}
+
+impl Nonce {
+    /// This nonce, for a new transaction that `void` must not cover.
+    pub fn after(mut self, void: Option<Void>) -> Self {
+        if let Some((void, end)) = void.zip(self.0.last_chunk_mut()) {
+            *end = void.nonce_tag.0;
+        }
+        self
     }
 }

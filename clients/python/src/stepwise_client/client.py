@@ -59,8 +59,8 @@ class Client:
 
     def sign(self, key: Key, call: str) -> Transaction:
         """Makes a new payment, and sends nothing. Store it, then `settle` it."""
-        height, _ = self._nodes.tip(self._deadline())
-        return key.sign(call, self.chain_id, height + LIFETIME_BLOCKS)
+        height, _, tag = self._nodes.tip(self._deadline())
+        return key.sign(call, self.chain_id, height + LIFETIME_BLOCKS, nonce_tag=tag)
 
     def settle(self, transaction: Transaction, *, never_sent: bool = False, timeout: float = 600) -> Outcome:
         """Sends a transaction until its outcome is final, or gives Unknown. It is safe to repeat.
@@ -77,7 +77,7 @@ class Client:
         send = Request("/v1/transactions", body=transaction.to_json())
         refused = ""
         try:
-            height, block_seconds = self._nodes.tip(deadline)
+            height, block_seconds, _ = self._nodes.tip(deadline)
             if never_sent and (rejected := self._vet(transaction, height, deadline)):
                 return rejected
             while height < transaction.expires:
@@ -89,7 +89,7 @@ class Client:
                 if isinstance(outcome := self._confirmed(transaction, wait, deadline), Succeeded | Failed):
                     return self._seen(outcome)
                 self._nodes.move_on()  # The node that holds it may be cut off.
-                height, block_seconds = self._nodes.tip(deadline)
+                height, block_seconds, _ = self._nodes.tip(deadline)
             return self._seen(
                 self._confirmed(transaction, 0, deadline) or self._search(transaction, deadline)
             )

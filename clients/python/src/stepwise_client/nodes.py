@@ -178,14 +178,15 @@ class Nodes:
                 except _Setback as setback:
                     self._set_back(node, setback)
 
-    def tip(self, deadline: float) -> tuple[int, float]:
-        """Gives a height that `witnesses` nodes have reached, and the seconds between blocks."""
+    def tip(self, deadline: float) -> tuple[int, float, bytes]:
+        """Gives a height that `witnesses` nodes have reached, the seconds between blocks, and the nonce tag."""
 
-        def parse(body: Json) -> tuple[int, float]:
-            return int(body["height"]), max(int(body["block_time_ms"]), 1) / 1000
+        def parse(body: Json) -> tuple[int, float, bytes]:
+            tag = bytes.fromhex(body["void"]["nonce_tag"])[:4] if body.get("void") else b""
+            return int(body["height"]), max(int(body["block_time_ms"]), 1) / 1000, tag
 
         while True:
-            seen: list[tuple[int, float]] = []
+            seen: list[tuple[int, float, bytes]] = []
             for answer in self.each(STATUS, parse, deadline):
                 if not isinstance(answer, Refused):
                     seen = sorted([*seen, answer], reverse=True)
@@ -194,7 +195,8 @@ class Nodes:
                     if gap <= CLOSE_BLOCKS:
                         break
             if len(seen) >= self.witnesses:
-                return seen[self.witnesses - 1][0], min(seconds for _, seconds in seen)
+                height, _, tag = seen[self.witnesses - 1]
+                return height, min(seconds for _, seconds, _ in seen), tag
             if (left := deadline - time.monotonic()) <= 0:
                 raise Unavailable(f"{self.witnesses} nodes must give their height: {self._troubles()}")
             time.sleep(min(REST_SECONDS, left))

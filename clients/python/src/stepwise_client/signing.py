@@ -75,9 +75,11 @@ class Key:
         """Reads a file that `stepwise keys new` wrote."""
         return cls(bytes.fromhex(Path(path).read_text(encoding="utf-8-sig")))
 
-    def sign(self, call: str, chain_id: str, expires: int, nonce: bytes | None = None) -> Transaction:
-        """Signs a call's JSON text, with no network. The nonce is random unless it is given."""
-        nonce = os.urandom(16) if nonce is None else nonce
+    def sign(
+        self, call: str, chain_id: str, expires: int, nonce: bytes | None = None, nonce_tag: bytes = b""
+    ) -> Transaction:
+        """Signs a call's JSON text, with no network. Unless it is given, the nonce is random up to `nonce_tag`."""
+        nonce = (os.urandom(16) + nonce_tag)[-16:] if nonce is None else nonce
         chain = bytes.fromhex(chain_id)
         if len(chain) != 32 or len(nonce) != 16:
             raise ValueError("a chain id has 32 bytes, and a nonce 16")

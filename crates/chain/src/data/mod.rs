@@ -57,6 +57,8 @@ struct Shared {
     archive: Mutex<Option<Archive>>,
     current: RwLock<Option<Current>>,
     leases: Mutex<Leases>,
+    /// See [`Data::lead_to`].
+    signed_end: Mutex<Option<Header>>,
     /// The highest sealed block that the node held before a restore or a state sync replaced its history.
     discarded: Mutex<Option<Sealed>>,
     epochs: RwLock<Epochs>,
@@ -103,9 +105,11 @@ impl Data {
             archive: Mutex::new(archive),
             current: RwLock::default(),
             leases: Mutex::default(),
+            signed_end: Mutex::default(),
             _lock: lock,
         }));
         data.forget_fenced();
+        data.forget_given_up()?;
         data.review(&mut data.0.archive.lock())?;
         if has_state {
             let current = data.load(Store::open(data.0.disks.state.clone())?)?;

@@ -3,7 +3,7 @@
 
 use super::Data;
 use crate::{Epochs, Error, Handover, Result, Sealed, disks::write_record, epochs::FILE};
-use stepwise_consensus::{Recovery, SignedRecovery, Term};
+use stepwise_consensus::{Recovery, Term};
 use stepwise_types::{Hash, Header, Height};
 
 impl Data {
@@ -29,6 +29,15 @@ impl Data {
         })?;
         end_term()?;
         self.replace_epochs(extended)
+    }
+
+    /// Takes the operators' word for a block of an epoch whose last one is lost. Blocks that lead to it can be fetched.
+    pub fn lead_to(&self, last: Header) {
+        *self.0.signed_end.lock() = Some(last);
+    }
+
+    pub(crate) fn signed_end(&self) -> Option<Header> {
+        self.0.signed_end.lock().clone()
     }
 
     /// See [`Epochs::continued_by`].
@@ -96,13 +105,12 @@ impl Data {
     }
 
     /// The record of a block that the operators have given up would outrank those of the blocks in its place.
-    fn forget_given_up(&self) -> Result<()> {
+    pub(super) fn forget_given_up(&self) -> Result<()> {
         let epochs = self.epochs();
         let Some(Sealed { header, seal }) = self.0.disks.discarded()? else { return Ok(()) };
-        let gives_up =
-            |it: &SignedRecovery| it.recovery.may_lose_payments && it.recovery.end() < header.height;
-        let latest = epochs.latest().handover.as_ref().and_then(Handover::recovery);
-        if latest.is_some_and(gives_up) && !epochs.verify(&header, &seal) {
+        if epochs.losses().last().is_some_and(|loss| loss.end() < header.height)
+            && !epochs.verify(&header, &seal)
+        {
             self.0.disks.history.remove(super::reached::FILE)?;
         }
         Ok(())

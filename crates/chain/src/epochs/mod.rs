@@ -5,6 +5,7 @@
 //! could forge it. The one exception is a validator that [gives up](Epochs::continued_by) terms on its operators' word.
 
 mod handover;
+mod void;
 
 pub use handover::Handover;
 
@@ -112,6 +113,11 @@ impl Epochs {
         let losses = Vec::from_iter(recoveries.filter(|recovery| recovery.may_lose_payments));
         let lasting = losses.chunk_by(|earlier, later| earlier.last == later.last).filter_map(<[_]>::last);
         lasting.copied().collect()
+    }
+
+    /// The latest of them, if it began a branch. What is signed after it bears a mark of its hash.
+    pub fn branch(&self) -> Option<&Recovery> {
+        self.losses().pop().filter(|loss| loss.begins_branch())
     }
 
     /// Where their branches begin.

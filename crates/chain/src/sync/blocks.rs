@@ -100,8 +100,8 @@ impl Peers {
     pub async fn headers(&self, after: &Header) -> Result<Vec<(Header, Option<Seal>)>> {
         let from = after.height + 1;
         let end = &self.end_of_epoch(from);
-        if let Some(last) = end {
-            self.trace_back(&last.header, from).await?;
+        if let Some((last, _)) = end {
+            self.trace_back(last, from).await?;
         }
         // Hundreds may answer together, and one good answer is enough.
         let checking = &futures::lock::Mutex::new(());

@@ -47,7 +47,11 @@ impl Peers {
     async fn rival(&self, peer: Peer, ours: &Epochs) -> Option<Rival> {
         let Ok(Response::Tip(Some(tip))) = self.ask(peer, Request::Tip).await else { return None };
         let (shown, ours) = (tip.clone(), ours.clone());
-        if self.blocking(move |peers| peers.epochs().verify(&shown.header, &shown.seal)).await {
+        let is_valid = self.blocking(move |peers| peers.epochs().verify(&shown.header, &shown.seal)).await;
+        if is_valid && self.is_outlived_by(peer, &tip.header).await {
+            return Some(Rival { tip: tip.header, is_mutual: false });
+        }
+        if is_valid && !self.shows_unknown_loss(peer).await {
             return None;
         }
         let theirs = self.all_terms_of(peer).await?;

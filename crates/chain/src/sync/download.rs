@@ -41,6 +41,9 @@ impl Peers {
         let least = data.state().map_or(near_end, |state| state.height() + 1);
         let mut lease = self.lease(interrupted, least).await?;
         lease.is_provisional = true;
+        if let Some(sealed) = &lease.offer.sealed {
+            self.check_is_linked(data, &sealed.header).await?;
+        }
         tracing::info!(height = lease.offer.height(), peers = lease.holders.len(), "leased a state");
         let (beginning, finishing) = (data.clone(), data.clone());
         let store = self.blocking(move |_| beginning.begin_download()).await?;

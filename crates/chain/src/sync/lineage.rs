@@ -1,8 +1,9 @@
 //! Telling the blocks of an epoch that has ended from others that its validators could seal afterwards.
 //!
-//! A handover names the epoch's last block, and each header names its parent. Only that chain is trusted.
+//! A handover names the epoch's last block, and each header names its parent. Only that chain is trusted. If its
+//! end is lost, the operators name an earlier block in a recovery.
 
-use super::{Peers, Sealed, peers::Miss};
+use super::{Peers, peers::Miss};
 use crate::{Error, Handover, Result};
 use std::collections::BTreeMap;
 use stepwise_types::{Hash, Header, Height, Seal, limits::EXPIRY_WINDOW};
@@ -10,13 +11,24 @@ use stepwise_types::{Hash, Header, Height, Seal, limits::EXPIRY_WINDOW};
 /// For the last height of each ended epoch, the hashes of its headers from there backwards, as far as they are known.
 pub(super) type Lineages = BTreeMap<Height, Vec<Hash>>;
 
+/// The block to which those of an ended epoch must lead, and its seal if that is known.
+type End = (Header, Option<Seal>);
+
 impl Peers {
-    /// The last block of the epoch of `height`, if that has ended.
-    pub(super) fn end_of_epoch(&self, height: Height) -> Option<Sealed> {
-        self.epochs().handovers().find_map(|handover| match handover {
+    /// The last block of the epoch of `height`, if that has ended, or the one that stands in for it.
+    pub(super) fn end_of_epoch(&self, height: Height) -> Option<End> {
+        let end = self.epochs().handovers().find_map(|handover| match handover {
             Handover::Epoch { last, .. } if last.header.height >= height => Some(last.clone()),
             _ => None,
+        })?;
+        Some(match self.signed_end().filter(|it| (height..end.header.height).contains(&it.height)) {
+            Some(signed) => (signed, None),
+            None => (end.header, Some(end.seal)),
         })
+    }
+
+    pub(super) fn signed_end(&self) -> Option<Header> {
+        self.data()?.signed_end()
     }
 
     /// Follows the parents of an epoch's `last` block down to `from`. It goes on from where an earlier call stopped.
@@ -49,19 +61,28 @@ impl Peers {
         }
     }
 
+    /// Whether `later` is `earlier`, or descends from it.
+    pub(super) async fn leads_to(&self, earlier: &Header, later: &Header) -> Result<bool> {
+        let Some(distance) = later.height.checked_sub(earlier.height) else { return Ok(false) };
+        self.trace_back(later, earlier.height).await?;
+        let hashes = self.lineages().remove(&later.height).filter(|hashes| hashes[0] == later.hash());
+        let traced = hashes.and_then(|hashes| hashes.get(distance as usize).copied());
+        Ok(traced.ok_or(Error::Retry("other blocks were traced meanwhile".into()))? == earlier.hash())
+    }
+
     /// The part of a linked run that lies in the epoch which `last` ends, if it leads there.
     pub(super) fn leading_to(
         &self,
-        last: &Sealed,
+        (last, last_seal): &End,
         mut run: Vec<(Header, Option<Seal>)>,
     ) -> std::result::Result<Vec<(Header, Option<Seal>)>, Miss> {
-        let end = last.header.height;
+        let end = last.height;
         run.retain(|(header, _)| header.height <= end);
         let (header, seal) = run.last_mut().expect("the run begins in the epoch");
         let known = self.lineages().get(&end).and_then(|it| it.get((end - header.height) as usize).copied());
         match known {
             Some(hash) if hash == header.hash() => {
-                seal.get_or_insert_with(|| last.seal.clone());
+                *seal = seal.take().or_else(|| last_seal.clone());
                 Ok(run)
             }
             Some(_) => Err(Miss::False("its blocks do not lead to the last of their epoch")),

@@ -32,3 +32,4 @@ pub use protocol::{
     MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, ProposalPart, Request, Response, Sealed,
 };
 pub use server::Server;
+pub use twins::UNLINKED;

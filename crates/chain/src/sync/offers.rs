@@ -123,7 +123,9 @@ impl Peers {
                 self.check_not_outlived(&sealed.header).await?;
                 self.check_seals(peer, vec![sealed.clone()], LIE).await?;
                 // Validators that have left can seal any state of their epoch but the last.
-                if self.end_of_epoch(sealed.header.height + 1).is_some() {
+                if self.end_of_epoch(sealed.header.height + 1).is_some()
+                    && self.signed_end().as_ref() != Some(&sealed.header)
+                {
                     return Err(Miss::Behind);
                 }
             }

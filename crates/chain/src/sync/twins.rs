@@ -8,10 +8,15 @@ use super::{
     Peers, Request, Response,
     peers::{Attempt, Miss, Peer},
 };
-use crate::{Data, Handover, Result};
+use crate::{Data, Error, Handover, Result};
+use stepwise_consensus::Recovery;
 use stepwise_types::{Header, Height, PublicKey};
 
 const GIVEN_UP: &str = "it is on a branch that a recovery gave up";
+
+/// Is in the fault of a node that may be an old home, or only far behind.
+pub const UNLINKED: &str =
+    "after a loss that 0.5.0 signed only the blocks can show that their state follows from its own";
 
 /// A stamp that is this far ahead of the clock shows nothing, since the next may return to the true time.
 const WRONG_STAMP_MS: u64 = 60_000;
@@ -89,11 +94,59 @@ impl Peers {
         }
     }
 
-    /// Whether the headers that go with the peers' latest state descend from `ours`.
-    pub async fn window_follows(&self, ours: &Header) -> Result<bool> {
-        let Some(tip) = self.tip(self.reachable()).await?.sealed else { return Ok(false) };
-        let window = self.window_headers(tip.header.height, tip.header.hash()).await?;
-        Ok(window.iter().any(|header| header.parent == ours.hash()))
+    /// Checks that the state at `offered` descends from the node's last block, if its seal cannot show that.
+    pub(super) async fn check_is_linked(&self, data: &Data, offered: &Header) -> Result<()> {
+        if !data.may_have_twin() {
+            return Ok(());
+        }
+        let (history, height) = (data.history(), offered.height);
+        let ours = self.blocking(move |_| match history.header(history.last().unwrap_or(0).min(height))? {
+            None => history.resumption(),
+            held => Ok(held),
+        });
+        let Some(ours) = ours.await? else { return Ok(()) };
+        self.note_final(height);
+        match self.leads_to(&ours, offered).await {
+            Ok(true) => Ok(()),
+            Ok(false) | Err(Error::Pruned(_)) => Err(Error::Fault(format!(
+                "its peers' headers do not lead back to its block {}, and {UNLINKED}. Restore a snapshot of the live \
+                 chain: see docs/disaster-recovery.md",
+                ours.height
+            ))),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Whether a peer with this `tip` has another history than ours, and a younger one.
+    pub(super) async fn is_outlived_by(&self, peer: Peer, tip: &Header) -> bool {
+        let Some(data) = self.data().filter(|data| data.may_have_twin()) else { return false };
+        let (history, height) = (data.history(), tip.height);
+        let read = move |_: &Self| {
+            let last = history.last()?;
+            history.header(height.min(last)).transpose().or_else(|| history.header(last).transpose())?.ok()
+        };
+        let Some(ours) = self.blocking(read).await else { return false };
+        let is_younger =
+            |theirs: &Header| theirs.time_ms > ours.time_ms && is_true(theirs, self.host().now_ms());
+        if tip.height <= ours.height {
+            return is_younger(tip);
+        }
+        match self.ask(peer, Request::Headers { from: ours.height + 1 }).await {
+            Ok(Response::Headers(run)) => {
+                run.first().is_some_and(|(next, _)| next.parent != ours.hash() && is_younger(next))
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether a peer claims a loss of 0.5.0 that this node lacks. Its seals may then hold on either branch.
+    pub(super) async fn shows_unknown_loss(&self, peer: Peer) -> bool {
+        let request = Request::Handovers { epoch: 0, recoveries: 0 };
+        let Ok(Response::Handovers(theirs)) = self.ask(peer, request).await else { return false };
+        let epochs = self.epochs();
+        let is_known = |loss: &Recovery| epochs.losses().iter().any(|ours| ours.last == loss.last);
+        let mut recoveries = theirs.iter().filter_map(Handover::recovery).map(|signed| &signed.recovery);
+        recoveries.any(|it| it.may_lose_payments && !it.begins_branch() && !is_known(it))
     }
 
     /// Checks the stamp of a peer's latest block, or of one just before it.

@@ -153,18 +153,6 @@ fn one_peer_of_two_cannot_say_that_a_block_is_pruned_while_the_other_may_hold_it
 }
 
 #[test]
-fn the_headers_that_go_with_a_state_link_it_to_its_own_ancestors_only() {
-    let data = Machine::at(10).open().unwrap();
-    simulate(0, async |host| {
-        let (all, mut ours) =
-            (peers(host, [honest(host, &data)]), data.history().header(5).unwrap().unwrap());
-        assert_eq!(all.window_follows(&ours).await, Ok(true));
-        ours.time_ms += 1;
-        assert_eq!(all.window_follows(&ours).await, Ok(false));
-    });
-}
-
-#[test]
 fn a_final_block_near_the_tip_is_lost_once_no_peer_has_come_to_hold_it() {
     let data = Machine::at(10).open().unwrap();
     for (final_height, restored, behind) in [(10, 1, 2), (11, 1, 2), (12, 1, 2), (13, 1, 1), (11, 2, 4)] {

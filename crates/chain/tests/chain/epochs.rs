@@ -9,7 +9,9 @@ use std::{
     sync::{Arc, LazyLock},
     time::Duration,
 };
-use stepwise_chain::{Data, Epochs, Error, Handover, Options, Peers, Request, Response, Snapshot, Source};
+use stepwise_chain::{
+    Data, Epochs, Error, Handover, Options, Peers, Request, Response, Snapshot, Source, UNLINKED,
+};
 use stepwise_consensus::{Committee, Keys, Occasion, Recovery, SignedRecovery};
 use stepwise_engine::Proposal;
 use stepwise_host::Host;
@@ -470,11 +472,16 @@ fn a_block_that_was_given_up_does_not_hide_the_one_in_its_place() {
     let mut signed = recovery(&data, &[]);
     signed.recovery.may_lose_payments = true;
     operators().iter().for_each(|key| signed.approve(key));
-    adopt(&data, signed).unwrap();
-    blocks(&data, 2);
-    data.restore(&folder, true).unwrap();
     drop(data);
-    assert_eq!(machine.run().unwrap().reached().unwrap().header.height, 2);
+    let take = |machine: &Machine| machine.run().and_then(|data| adopt(&data, signed.clone())).is_ok();
+    machine.crash_at_every_write(take, |machine, _| {
+        assert!(take(machine));
+        let data = machine.run().unwrap();
+        blocks(&data, 2);
+        data.restore(&folder, true).unwrap();
+        drop(data);
+        assert_eq!(machine.run().unwrap().reached().unwrap().header.height, 2);
+    });
 }
 
 #[test]
@@ -533,6 +540,49 @@ fn a_removed_set_that_shows_its_removal_passes_off_no_block_and_no_state_before_
             both.learn(&handovers).unwrap();
             let taken = both.blocks(first_header()).map_ok(|(block, _)| block.header);
             assert_eq!(taken.try_collect::<Vec<_>>().await.unwrap(), truth);
+        });
+    }
+}
+
+#[test]
+fn after_a_loss_of_0_5_0_the_very_state_that_is_taken_must_follow_from_the_nodes_last_block() {
+    let machine = founded();
+    let data = machine.run().unwrap();
+    let mut signed = recovery(&data, &[]);
+    (signed.recovery.may_lose_payments, signed.recovery.occasion) = (true, None);
+    operators().iter().for_each(|key| signed.approve(key));
+    adopt(&data, signed).unwrap();
+    let twin = machine.copy().run().unwrap();
+    let other = twin.state().unwrap().draft().unwrap().propose(0, 999, Vec::new(), Vec::new(), &|| true);
+    let Proposal { block, applied, .. } = other.unwrap();
+    twin.commit(&block, &applied, Some(&seal(&twin.epochs().latest().committee, &block.header))).unwrap();
+    blocks(&data, 3);
+    let live = machine.copy().run().unwrap();
+    for length in [10, 2 * stepwise_types::limits::EXPIRY_WINDOW] {
+        [&twin, &live].into_iter().for_each(|data| blocks(data, length));
+        simulate(0, async |host| {
+            let sync = async |sources: Vec<Arc<dyn Source>>| {
+                let data = machine.copy().run().unwrap();
+                let peers = peers(host, sources);
+                peers.attach(&data);
+                let synced = peers.sync(&data, &|_| {}).await.map(|state| state.header().clone());
+                assert!(synced.is_ok() || height(&data) == 3);
+                synced
+            };
+            let without = |data: &Data, is_withheld: fn(&Request) -> bool, answer: fn() -> Response| {
+                peer(host, data, move |request, it| Some(if is_withheld(request) { answer() } else { it }))
+            };
+            let lacking_blocks =
+                |data| without(data, |it| matches!(it, Request::Headers { .. }), || Response::Pruned);
+            assert_eq!(sync(vec![lacking_blocks(&live)]).await.as_ref(), Ok(live.state().unwrap().header()));
+
+            let busy = without(&live, |it| matches!(it, Request::Window(_)), || Response::Unavailable);
+            assert!(matches!(sync(vec![busy]).await, Err(Error::Retry(_))));
+
+            // The live peer gives the tip and the headers, and only the other a state.
+            let is_withheld = |it: &Request| matches!(it, Request::Lease(_) | Request::Headers { .. });
+            let mixed = vec![without(&live, is_withheld, || Response::Pruned), lacking_blocks(&twin)];
+            assert!(matches!(sync(mixed).await, Err(Error::Fault(reason)) if reason.contains(UNLINKED)));
         });
     }
 }

@@ -136,9 +136,10 @@ async fn apply(files: &[PathBuf], nodes: &NodeUrls) -> Result<RecoveryFile> {
     // The operators have weighed the doubts.
     compare_histories(nodes, &testimonies, &file.signed.recovery.last).await?;
     let verdicts = testimonies.iter().map(|word| foresee(word, &file)).collect::<Result<Vec<_>>>()?;
-    let mut willing = Vec::new();
-    for (client, verdict) in nodes.clients.iter().zip(&verdicts) {
+    let (mut behind, mut willing) = (Vec::new(), Vec::new());
+    for ((client, word), verdict) in nodes.clients.iter().zip(&testimonies).zip(&verdicts) {
         match verdict {
+            Ok(()) if word.last.height < file.signed.recovery.last.height => behind.push(client),
             Ok(()) => willing.push(client),
             Err(objection) => eprintln!("{} does not take it: {objection}", client.url()),
         }
@@ -146,14 +147,17 @@ async fn apply(files: &[PathBuf], nodes: &NodeUrls) -> Result<RecoveryFile> {
     check_worth_sending(&file, &testimonies, &verdicts)
         .map_err(|reason| Exit::CheckFailed(format!("nothing was sent, since {reason}")))?;
 
-    let answers = join_all(willing.iter().map(|client| client.recover(&file))).await;
-    for (client, answer) in willing.iter().zip(&answers) {
-        match answer {
-            Ok(()) => eprintln!("{} has taken it", client.url()),
-            Err(error) => eprintln!("{} has not taken it: {error}", client.url()),
+    // Those that are behind can fetch the last block only until the others have sealed a new one.
+    for clients in [behind, willing] {
+        let answers = join_all(clients.iter().map(|client| client.recover(&file))).await;
+        for (client, answer) in clients.iter().zip(&answers) {
+            match answer {
+                Ok(()) => eprintln!("{} has taken it", client.url()),
+                Err(error) => eprintln!("{} has not taken it: {error}", client.url()),
+            }
         }
+        answers.into_iter().collect::<Result<(), _>>()?;
     }
-    answers.into_iter().collect::<Result<(), _>>()?;
     Ok(file)
 }
 
@@ -171,6 +175,7 @@ fn foresee(word: &Testimony, file: &RecoveryFile) -> Result<Result<(), Objection
         }
         _ if has_taken => word.identity.map(drop).ok_or(Objection::NoValidator),
         _ if theirs >= ours => Err(Objection::Ahead("it is in another or a later term".to_owned())),
+        _ if word.must_be_led_by(recovery, file.basis()?) => Ok(()),
         Ok(()) if !word.term.is_some_and(|term| recovery.follows(&term)) => {
             Err(Objection::Behind(recovery.last.height))
         }

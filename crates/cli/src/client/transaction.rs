@@ -135,7 +135,7 @@ impl Send {
                     }
                 };
                 let expires = self.expires.unwrap_or(tip.height.saturating_add(PROMISED_EXPIRY));
-                let nonce = self.nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key));
+                let nonce = self.nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key).after(tip.void));
                 let transaction = Transaction::sign(&tip.chain_id, &key, expires, nonce, call.clone());
                 if is_first_copy {
                     nodes.vet(tip, &transaction).await.map_err(stepwise_client::Error::from)?;

@@ -71,6 +71,15 @@ impl Birthmarks for Marks {
         Some(since.duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64))
     }
 
+    fn disown(&self, last_vote: u64) -> Result<(), String> {
+        block_in_place(|| {
+            let mut findings = self.findings.lock();
+            self.home.mark_copy(last_vote).map_err(|error| error.to_string())?;
+            (findings.provenance, findings.last_vote) = (Provenance::Copy, last_vote);
+            Ok(())
+        })
+    }
+
     fn renew(&self, last_vote: u64) -> Result<(), String> {
         block_in_place(|| {
             let mut findings = self.findings.lock();

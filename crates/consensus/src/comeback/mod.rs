@@ -166,20 +166,22 @@ impl RollCall {
         }
     }
 
-    /// A home that may be old signs nothing in a term that may be over. It would pass for one that has cast no vote in
+    /// A home that may be old earns no trust in a term that may be over. It would pass for one that has cast no vote in
     /// the next, while these validators cannot know how far that has got.
     fn permit(&mut self) -> Permit {
         let (situation, Shared { committee, origin, .. }) = (self.situation(), &*self.shared);
         if committee.branch().is_some() && self.rules.drop_foreign_vote(situation.certified) {
             origin.forget_from(committee);
         }
+        if self.rules.disown(situation.certified) {
+            origin.disown(origin.last_vote());
+        }
         let permit = self.rules.permit(&situation);
         let is_first = permit.from.is_some() && self.permit.from.is_none();
         if is_first && !self.rules.is_original() && self.may_have_ended() {
-            Permit::default()
-        } else {
-            permit
+            self.shared.is_doubted.store(true, Ordering::SeqCst);
         }
+        permit
     }
 
     /// Whether the term's last block may have been notarized.
@@ -230,8 +232,9 @@ impl RollCall {
     /// A home becomes an original only once it may vote for blocks. It has then stored a certificate above all that
     /// an earlier run voted for, or there is none. Anything less, and a restart would pass it off as knowing more.
     fn mark_if_earned(&mut self, permit: Permit) {
-        let Shared { origin, committee, pacer, .. } = &*self.shared;
-        if !self.has_marked && permit.from.is_some_and(|from| from <= pacer.view().0.max(MARGIN + 1)) {
+        let Shared { origin, committee, pacer, is_doubted, .. } = &*self.shared;
+        let may_vote = permit.from.is_some_and(|from| from <= pacer.view().0.max(MARGIN + 1));
+        if !self.has_marked && may_vote && !is_doubted.load(Ordering::SeqCst) {
             origin.renew_in(committee);
             self.has_marked = true;
         }

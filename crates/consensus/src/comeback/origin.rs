@@ -11,7 +11,7 @@ pub enum Provenance {
     /// Its files are the ones that the validator wrote, or its keys have never been in another home.
     #[default]
     Original,
-    /// It looks original, but was last written so long ago that it may be a disk image.
+    /// It looks original, but was last written so long ago that it may be a disk image, or by 0.5.0.
     Aged,
     /// It bears no mark either way.
     Unmarked,
@@ -19,6 +19,13 @@ pub enum Provenance {
     Copy,
     /// Its keys have served on this chain, with a vote record that it no longer has.
     Replacement,
+}
+
+impl Provenance {
+    /// Whether the home's marks are true.
+    pub(crate) fn looks_original(self) -> bool {
+        matches!(self, Self::Original | Self::Aged)
+    }
 }
 
 /// The marks that make a home an original. They also name its last vote to finalize, so that a journal which
@@ -30,6 +37,9 @@ pub trait Birthmarks: Send + Sync {
     /// Durably makes the home an original whose last vote is in this view.
     fn renew(&self, last_vote: u64) -> Result<(), String>;
 
+    /// Durably names such a vote, and makes the home a copy.
+    fn disown(&self, last_vote: u64) -> Result<(), String>;
+
     /// If 0.5.0 made the marks and nothing has renewed them, since when they have called the home an original, in Unix
     /// milliseconds. That release marked a backup too, once everybody had answered it.
     fn inherited_since(&self) -> Option<u64> {
@@ -40,13 +50,18 @@ pub trait Birthmarks: Send + Sync {
 /// Without marks, a host's storage counts as original.
 #[derive(Clone, Default)]
 pub struct Origin {
-    pub provenance: Provenance,
+    /// As it was when the run began, unless the home has been disowned since.
+    provenance: Arc<Mutex<Provenance>>,
     marks: Option<Arc<dyn Birthmarks>>,
     /// Until the marks are renewed, a later vote that they name is of a branch that was given up.
     limit: Arc<Mutex<Option<u64>>>,
 }
 
 impl Origin {
+    pub fn provenance(&self) -> Provenance {
+        *self.provenance.lock()
+    }
+
     pub fn last_vote(&self) -> u64 {
         let marked = self.marks.as_ref().map_or(0, |marks| marks.last_vote());
         self.limit.lock().map_or(marked, |limit| limit.min(marked))
@@ -81,8 +96,18 @@ impl Origin {
 
     /// Blocks until the marks are synced. A failure is a panic, as with the rest of the vote record.
     pub fn renew(&self, last_vote: u64) {
+        self.write(|marks| marks.renew(last_vote));
+    }
+
+    /// The same for a home that must not count as an original, in this run or a later one.
+    pub fn disown(&self, last_vote: u64) {
+        *self.provenance.lock() = Provenance::Copy;
+        self.write(|marks| marks.disown(last_vote));
+    }
+
+    fn write(&self, write: impl FnOnce(&dyn Birthmarks) -> Result<(), String>) {
         if let Some(marks) = &self.marks {
-            marks.renew(last_vote).expect("cannot write the birthmarks");
+            write(&**marks).expect("cannot write the birthmarks");
         }
         self.limit.lock().take();
     }
@@ -90,14 +115,14 @@ impl Origin {
 
 impl Network {
     /// Says what the validator's home knows about itself. A host's storage counts as original otherwise.
-    pub fn with_provenance(mut self, provenance: Provenance) -> Self {
-        self.origin.provenance = provenance;
+    pub fn with_provenance(self, provenance: Provenance) -> Self {
+        *self.origin.provenance.lock() = provenance;
         self
     }
 
-    /// Whether the home was an original when this run began.
+    /// Whether the home was an original when this run began, and still is.
     pub fn is_original(&self) -> bool {
-        self.origin.provenance == Provenance::Original
+        self.origin.provenance() == Provenance::Original
     }
 
     /// Has these marks renewed once the home has earned them, and before each vote to finalize leaves.

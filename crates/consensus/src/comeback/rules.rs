@@ -170,6 +170,18 @@ impl Rules {
         is_foreign
     }
 
+    /// Makes a copy of a home that has true marks and no record, once the term is known to have begun, and says whether
+    /// it did. Its key may have voted from another home. A new record must not make up for that in the next term.
+    pub fn disown(&mut self, certified: u64) -> bool {
+        let is_false = self.provenance.looks_original()
+            && self.memory.complete_from.is_none()
+            && (certified > 0 || self.voted() > 0);
+        if is_false {
+            self.provenance = Provenance::Copy;
+        }
+        is_false
+    }
+
     /// What the disk must say before the next permit is used.
     pub fn complete_from(&self) -> Option<u64> {
         self.memory.complete_from
@@ -262,6 +274,11 @@ impl Rules {
         let is_new = bound == MARGIN;
         let limit = if is_new && self.may_be_founder { FOUNDING_WAIT } else { self.waits.muster };
         self.muster.set_sound(self.is_original() && !self.has_lost_record(situation.certified));
+        // Such a peer has answered before it learnt that the term has begun.
+        let is_unaware = |reply: &Reply| !is_new && !reply.informed && reply.standing == Standing::Restarted;
+        for (peer, _) in self.replies.iter().filter(|(_, reply)| is_unaware(reply)) {
+            self.muster.note(*peer, Standing::Doubtful);
+        }
         self.muster.review(situation.now, limit);
         if self.is_ceremony(bound) {
             self.muster.waive();
@@ -385,6 +402,18 @@ mod tests {
         assert_eq!(rules.permit(&new(PATIENCE + 2 * FOUNDING_WAIT)), open);
         assert_eq!(gathered().permit(&new(PATIENCE + RECORD_WAIT)), open);
         assert_eq!(gathered().permit(&Situation { certified: 1, ..new(PATIENCE) }), open);
+    }
+
+    #[test]
+    fn a_peer_with_no_record_is_no_witness_of_a_term_that_has_begun_whatever_it_says() {
+        for informed in [false, true] {
+            let mut rules = Rules::new(4, true, WAITS, Provenance::Copy, Memory::default());
+            rules.reply(0, Reply { standing: Standing::Doubtful, ..INFORMED });
+            rules.reply(1, Reply { standing: Standing::Restarted, ..INFORMED });
+            rules.reply(2, Reply { standing: Standing::Restarted, informed, ..INFORMED });
+            rules.permit(&AT_TIP);
+            assert_eq!(rules.muster().is_complete(), informed);
+        }
     }
 
     #[test]

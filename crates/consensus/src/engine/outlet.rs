@@ -11,7 +11,13 @@ use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::Viewable;
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
 use commonware_runtime::IoBufs;
-use std::{convert::Infallible, fmt, num::NonZeroUsize, sync::Arc, time::SystemTime};
+use std::{
+    convert::Infallible,
+    fmt,
+    num::NonZeroUsize,
+    sync::{Arc, atomic::Ordering},
+    time::SystemTime,
+};
 use stepwise_host::{
     runtime::Context,
     sim::{Choice, SignedVote},
@@ -46,7 +52,10 @@ impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
         let view = self.shared.committee.chain_view(vote.view().get());
         // This holds up the library's voter, so no certificate with the vote leaves or is delivered earlier either.
         if matches!(vote, Vote::Finalize(_)) && view > self.shared.origin.last_vote() {
-            self.shared.origin.renew(view);
+            match self.shared.is_doubted.load(Ordering::SeqCst) {
+                true => self.shared.origin.disown(view),
+                false => self.shared.origin.renew(view),
+            }
         }
         if let Some(boot) = self.shared.host.context().and_then(Context::boot) {
             let signer = self.shared.committee.members()[self.shared.index];

@@ -1,8 +1,8 @@
 //! Keeps the messages of different terms apart on one channel.
 //!
 //! A message of a later term than the first starts with a tag. Those of the first term have none, and
-//! are as they were before chains had terms. After a loss the tag names the branch too, so that an old home's term with
-//! the same number is not heard.
+//! are as they were before chains had terms. The tag names a recovery's term or a branch too, so that another term with the
+//! same number is not heard. Its signatures would look forged, and its validators would be banned.
 
 use super::{
     Inbox, MOVES,
@@ -18,10 +18,10 @@ use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 const MARKER: &[u8; 8] = b"\xffterm\xff\x00\xff";
 const TAG_BYTES: usize = MARKER.len() + size_of::<u64>();
 
-/// What a term's tag holds: its number, below the first bytes of the hash of its branch's recovery.
+/// What a term's tag holds: its number, below the first bytes of its distinction.
 pub fn key(committee: &Committee) -> u64 {
-    let branch = committee.branch().and_then(|hash| hash.0.first_chunk().copied()).unwrap_or_default();
-    u64::from(u32::from_be_bytes(branch)) << u32::BITS | committee.term().number()
+    let name = committee.distinction().and_then(|hash| hash.0.first_chunk().copied()).unwrap_or_default();
+    u64::from(u32::from_be_bytes(name)) << u32::BITS | committee.term().number()
 }
 
 pub fn tag(term: u64) -> Option<IoBuf> {

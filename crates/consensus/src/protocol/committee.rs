@@ -66,6 +66,8 @@ struct Members {
     namespace: Vec<u8>,
     /// The latest recovery that [began a branch](Recovery::begins_branch).
     branch: Option<Hash>,
+    /// Whether a recovery of 0.6.0 or later began the term. Two of those can have one number.
+    has_occasion: bool,
     /// Sorted, which is the order in which they lead.
     identities: Vec<PublicKey>,
     keys: BiMap<Peer, G2>,
@@ -120,15 +122,16 @@ impl Committee {
     /// The validators that found a chain.
     pub fn new(genesis: &Genesis) -> Result<Self, Error> {
         let (chain_id, keys) = (genesis.chain_id(), admit_all(&genesis.validators)?);
-        Ok(Self::assemble(
+        let namespace = chain_namespace(&chain_id);
+        Ok(Self(Arc::new(Self::assemble(
             chain_id,
             genesis.params,
             Term::default(),
             0,
-            chain_namespace(&chain_id),
+            namespace,
             None,
             keys,
-        ))
+        ))))
     }
 
     /// The validators of a later epoch on this term's branch, which begins at `first_height`. Checking their keys and
@@ -143,7 +146,8 @@ impl Committee {
         let mut namespace = [chain_namespace(&chain_id).as_slice(), &epoch.to_be_bytes()].concat();
         namespace.extend(branch.iter().flat_map(|recovery| recovery.0));
         let term = Term { epoch, recoveries: 0 };
-        Ok(Self::assemble(chain_id, params, term, first_height, namespace, branch, admit_all(validators)?))
+        let keys = admit_all(validators)?;
+        Ok(Self(Arc::new(Self::assemble(chain_id, params, term, first_height, namespace, branch, keys))))
     }
 
     /// The same validators in the term that `recovery` begins, if it is this term's successor.
@@ -162,7 +166,8 @@ impl Committee {
         }
         let namespace = [chain_namespace(chain_id).as_slice(), &recovery.hash().0].concat();
         let branch = recovery.begins_branch().then(|| recovery.hash()).or(*branch);
-        Ok(Self::assemble(*chain_id, *params, named, first, namespace, branch, keys.clone()))
+        let members = Self::assemble(*chain_id, *params, named, first, namespace, branch, keys.clone());
+        Ok(Self(Arc::new(Members { has_occasion: recovery.occasion.is_some(), ..members })))
     }
 
     fn assemble(
@@ -173,10 +178,11 @@ impl Committee {
         namespace: Vec<u8>,
         branch: Option<Hash>,
         keys: BiMap<Peer, G2>,
-    ) -> Self {
+    ) -> Members {
         let identities = keys.keys().iter().map(to_public).collect();
         let verifier = Scheme::new(Multisig::verifier(&namespace, keys.clone()), None);
-        Self(Arc::new(Members {
+        Members {
+            has_occasion: false,
             chain_id,
             params,
             term,
@@ -186,7 +192,7 @@ impl Committee {
             identities,
             keys,
             verifier,
-        }))
+        }
     }
 
     /// The term in which they vote.
@@ -202,6 +208,11 @@ impl Committee {
     /// The hash of the latest recovery that [began a branch](Recovery::begins_branch), up to this term.
     pub(crate) fn branch(&self) -> Option<Hash> {
         self.0.branch
+    }
+
+    /// What tells this term's messages from those of another with its number. The terms that 0.5.0 knows have nothing.
+    pub(crate) fn distinction(&self) -> Option<Hash> {
+        if self.0.has_occasion { Some(self.id()) } else { self.0.branch }
     }
 
     /// The first height that they may seal.

@@ -110,6 +110,12 @@ impl Birthmarks for Marks {
         (behaviour.provenance, behaviour.last_vote) = (Provenance::Original, last_vote);
         Ok(())
     }
+
+    fn disown(&self, last_vote: u64) -> Result<(), String> {
+        let mut behaviour = self.0.lock();
+        (behaviour.provenance, behaviour.last_vote) = (Provenance::Copy, last_vote);
+        Ok(())
+    }
 }
 
 /// A term after the first. Toys know them all without asking.

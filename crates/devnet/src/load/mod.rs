@@ -36,7 +36,7 @@ use std::{
 };
 use stepwise_client::{Client, Nodes};
 use stepwise_engine::State;
-use stepwise_types::{Genesis, Header, Height, Phase, PublicKey, SecretKey, api::Condition};
+use stepwise_types::{Genesis, Header, Height, Phase, PublicKey, SecretKey, Void, api::Condition};
 use tokio::{
     sync::watch::Receiver,
     task::{JoinHandle, JoinSet},
@@ -111,12 +111,12 @@ impl Load {
     pub async fn start(setup: Setup) -> Result<Self> {
         let clients: Vec<Client> =
             setup.nodes.into_iter().map(|node| node.with_timeout(REQUEST_TIMEOUT)).collect();
-        let (genesis, opening, tip) = survey(&clients, &setup.opening).await?;
+        let (genesis, opening, tip, void) = survey(&clients, &setup.opening).await?;
         let file = File::create_new(&setup.record)
             .with_context(|| format!("cannot create {}", setup.record.display()))?;
         let (recorder, recording) = Recorder::start(file);
         let (chain_id, params, first_height) = (genesis.chain_id(), genesis.params, tip.height);
-        let session = Session::new(chain_id, params, &clients, recorder, opening.height, tip);
+        let session = Session::new(chain_id, params, &clients, recorder, opening.height, tip, void);
         let nodes = clients.iter().map(|client| client.url().to_owned()).collect();
         let start = Start {
             format: FORMAT,
@@ -307,13 +307,17 @@ impl Drop for Load {
     }
 }
 
-/// The chain's genesis, its header at the opening state, and its latest header.
-async fn survey(clients: &[Client], opening: &State) -> Result<(Genesis, Header, Header)> {
+/// The chain's genesis, its header at the opening state, its latest header, and what is void there.
+async fn survey(clients: &[Client], opening: &State) -> Result<(Genesis, Header, Header, Option<Void>)> {
     let nodes = Nodes::new(clients.to_vec(), ABSENCE_PATIENCE)?;
-    let (genesis, tip) = nodes
+    let (genesis, tip, void) = nodes
         .retry(|client| async move {
-            let height = client.status().await?.height;
-            Ok((client.genesis().await?, client.block(height, Duration::ZERO).await?.header))
+            let status = client.status().await?;
+            Ok((
+                client.genesis().await?,
+                client.block(status.height, Duration::ZERO).await?.header,
+                status.void,
+            ))
         })
         .await?;
     for (client, theirs) in clients.iter().zip(join_all(clients.iter().map(Client::genesis)).await) {
@@ -325,10 +329,15 @@ async fn survey(clients: &[Client], opening: &State) -> Result<(Genesis, Header,
     }
     if opening.height() > 0 {
         ensure!(*opening.chain_id() == genesis.chain_id(), "the snapshot is of another chain");
-        return Ok((genesis, opening.header().clone(), tip));
+        return Ok((genesis, opening.header().clone(), tip, void));
     }
     // A genesis folder has no validators, so its header is not the chain's.
     ensure!(opening.header().ledger_root == genesis.ledger_root, "the chain was founded on other accounts");
     let first = nodes.retry(|client| async move { client.block(0, Duration::ZERO).await }).await;
-    Ok((genesis, first.context("no node shows block 0; use a snapshot in place of the genesis")?.header, tip))
+    Ok((
+        genesis,
+        first.context("no node shows block 0; use a snapshot in place of the genesis")?.header,
+        tip,
+        void,
+    ))
 }

@@ -139,7 +139,7 @@ mod tests {
         let start = crate::judge::tests::start();
         let (chain_id, mut header, key) = (start.chain_id, start.opening, SecretKey::from_seed([7; 32]));
         let (recorder, _recording) = Recorder::start(tempfile::tempfile().unwrap());
-        let session = Session::new(chain_id, start.params, &[], recorder, 0, header.clone());
+        let session = Session::new(chain_id, start.params, &[], recorder, 0, header.clone(), None);
         // More calls wait behind it than a block has probes.
         for due in 0..10 * PROBES_UNPROMPTED as u64 {
             let from = if due == 3 { "broken".to_owned() } else { format!("a{due}") };

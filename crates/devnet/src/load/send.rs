@@ -111,7 +111,8 @@ impl<'a> Outbox<'a> {
         }
         let (session, expires) = (self.session, self.session.height() + PROMISED_EXPIRY);
         let sign = |(key, call, due)| {
-            let transaction = Transaction::sign(&session.chain_id, key, expires, Nonce(rand::random()), call);
+            let nonce = Nonce(rand::random()).after(session.void);
+            let transaction = Transaction::sign(&session.chain_id, key, expires, nonce, call);
             Arc::new(Signed { id: transaction.id(&session.chain_id), due, transaction, refusals: 0.into() })
         };
         let batch: Batch = self.calls.par_drain(..).with_min_len(SIGNED_PER_THREAD).map(sign).collect();

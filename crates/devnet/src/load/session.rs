@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 use stepwise_client::{Client, Error};
-use stepwise_types::{Hash, Header, Height, Params, Transaction, api::Cause};
+use stepwise_types::{Hash, Header, Height, Params, Transaction, Void, api::Cause};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::task::TaskTracker;
 
@@ -21,6 +21,7 @@ const REQUESTS_PER_NODE: usize = 64;
 pub struct Session {
     pub chain_id: Hash,
     pub params: Params,
+    pub void: Option<Void>,
     pub nodes: Vec<Target>,
     pub recorder: Recorder,
     /// Transactions that are neither final nor expired.
@@ -125,6 +126,7 @@ impl Session {
         recorder: Recorder,
         opening: Height,
         tip: Header,
+        void: Option<Void>,
     ) -> Arc<Self> {
         let target = |client: &Client| Target {
             client: Mutex::new(client.clone()),
@@ -138,6 +140,7 @@ impl Session {
         Arc::new(Self {
             chain_id,
             params,
+            void,
             nodes: clients.iter().map(target).collect(),
             recorder,
             open: Mutex::default(),

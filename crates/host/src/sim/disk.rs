@@ -28,6 +28,7 @@ pub struct DiskImage(Partitions<Vec<u8>>);
 pub struct Disk {
     files: Mutex<Partitions<Arc<Mutex<File>>>>,
     failing: Arc<AtomicBool>,
+    removals_left: Mutex<Option<u64>>,
     slowness: Slowness,
 }
 
@@ -60,6 +61,7 @@ impl Disk {
     }
 
     pub fn restore(&self, image: &DiskImage) {
+        self.removals_left.lock().take();
         *self.files.lock() = map_files(&image.0, |bytes| {
             Arc::new(Mutex::new(File { written: bytes.clone(), durable: bytes.clone() }))
         });
@@ -67,6 +69,10 @@ impl Disk {
 
     pub fn set_failing(&self, failing: bool) {
         self.failing.store(failing, Ordering::Relaxed);
+    }
+
+    pub fn fail_removals_after(&self, count: u64) {
+        *self.removals_left.lock() = Some(count);
     }
 
     pub fn slow_down(&self, partitions: &'static str, by: Duration) {
@@ -81,6 +87,9 @@ impl Disk {
     }
 
     pub fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        if let Some(left) = &mut *self.removals_left.lock() {
+            *left = left.checked_sub(1).ok_or(Error::WriteFailed)?;
+        }
         let mut files = self.files.lock();
         let missing = || Error::PartitionMissing(partition.to_owned());
         let Some(name) = name else {

@@ -287,6 +287,11 @@ impl Machine {
         self.allow_panics(failing);
     }
 
+    /// Lets `count` more removals from its consensus storage succeed, and fails the rest until it crashes.
+    pub fn fail_removals_after(&self, count: u64) {
+        self.0.disk.fail_removals_after(count);
+    }
+
     /// Lets a panic crash only this machine, as it would end one process, instead of failing the run.
     /// The library panics on failed or damaged storage.
     pub fn allow_panics(&self, allowed: bool) {

@@ -142,7 +142,7 @@ impl Reading {
     }
 
     /// This machine's clock, moved to a time that a quorum would vote for.
-    fn shared(&self) -> u64 {
+    pub fn shared(&self) -> u64 {
         self.agreed
             .map_or(self.own, |(reached, _)| self.own.clamp(reached, reached.saturating_add(TOLERANCE_MS)))
     }

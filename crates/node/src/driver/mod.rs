@@ -242,6 +242,10 @@ impl Node {
         if !returns && block.header.time_ms < self.slot(&Head::new(parent)) {
             return Err(NoResult::Invalid("its stamp is before its slot".to_owned()));
         }
+        let void = self.void_at(block.header.height, block.header.time_ms);
+        if void.is_some_and(|void| block.body.transactions.iter().any(|it| void.covers(it))) {
+            return Err(NoResult::Invalid("it has a transaction that an accepted loss made void".to_owned()));
+        }
         self.warm_before(&block).await;
         match self.ask(Request::Verify(block)).await {
             Answer::Ran(state) => Ok(state),

@@ -48,11 +48,12 @@ impl Node {
 
     /// Builds the block, which should take about so much `time`.
     async fn build(&self, parent: State, time: Duration) -> Option<Built> {
+        let time_ms = self.read_clocks(parent.header().time_ms).stamp(parent.rules().stamps_return);
+        let void = self.void_at(parent.height() + 1, time_ms);
         // A quarter more calls are asked for than fit, so that the producer can tell when the block is full.
-        let cursor = Cursor::new(parent.clone(), self.most_calls() * 5 / 4);
+        let cursor = Cursor::new(parent.clone(), void, self.most_calls() * 5 / 4);
         let (transactions, cursor) = self.pool.offer(cursor).await;
         let governance = self.blocking(|node| node.messages.lock().candidates()).await;
-        let time_ms = self.read_clocks(parent.header().time_ms).stamp(parent.rules().stamps_return);
         // Running the calls takes about half of the time, and others arrive as these have.
         let expected = transactions.len() as u128 * time.as_micros() / (2 * self.block_time().as_micros());
         let (sender, batches) = mpsc::channel();

@@ -37,21 +37,9 @@ impl Node {
             let header = self.condition.lock().state.as_ref().map(|state| state.header().clone());
             if let Some(header) = header {
                 peers.note_final(self.condition.lock().network_height);
-                match self.apply_blocks(header.clone(), data, peers).await {
+                match self.apply_blocks(header, data, peers).await {
                     Ok(Stop::AtEnd) => break,
                     Ok(Stop::ForState(tip)) if self.give_up_state_below(tip).await => {}
-                    Err(Error::Pruned(height))
-                        if data.may_have_twin() && !peers.window_follows(&header).await.unwrap_or(false) =>
-                    {
-                        if self.condition.lock().height() >= height {
-                            continue;
-                        }
-                        return Err(Error::Fault(format!(
-                            "its peers have pruned block {height}, and after a loss that 0.5.0 signed only the blocks \
-                             can show that their state follows from its own. Restore a snapshot of the live chain: see \
-                             docs/disaster-recovery.md"
-                        )));
-                    }
                     Err(Error::Pruned(height)) if self.give_up_state_below(height).await => {
                         tracing::warn!(height, "peers have pruned the next block");
                     }

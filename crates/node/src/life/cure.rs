@@ -15,14 +15,14 @@ const FAILURES_TO_TESTIFY: u32 = 3;
 impl Node {
     /// See [`stepwise_consensus::Testimony::is_failing`].
     pub(super) fn is_failing(&self) -> bool {
-        self.recovering.failed_runs.load(Ordering::SeqCst) < FAILURES_TO_TESTIFY
-            && self.condition.lock().obstacle.is_some()
+        !self.recovering.keeps_failing.load(Ordering::SeqCst) && self.condition.lock().obstacle.is_some()
     }
 
     /// Discards nothing until the chain has moved without this validator. The panics may have a cause
     /// that all validators share, and the chain could never restart if all of them discarded.
     pub(super) async fn cure(&self, network: &Network, data: &Data, failed_runs: u32) -> Result<()> {
-        self.recovering.failed_runs.store(failed_runs, Ordering::SeqCst);
+        let keeps_failing = failed_runs >= FAILURES_TO_TESTIFY;
+        self.recovering.keeps_failing.store(keeps_failing, Ordering::SeqCst);
         let what = match failed_runs {
             0..2 => return Ok(()),
             2..4 => Discard::Blocks,
@@ -33,14 +33,14 @@ impl Node {
                 self.host.sleep(self.tick()).await;
             }
             tracing::warn!("keeping consensus storage, since the chain does not move without this validator");
-            if failed_runs >= FAILURES_TO_TESTIFY {
+            if keeps_failing {
                 let wait = RECOVERY_WAIT.saturating_mul(failed_runs - 2).min(MAX_RECOVERY_WAIT);
                 self.await_recovery(network, data, wait).await;
             }
         };
         let cured = tokio::select! {
             biased;
-            () = self.follow_a_while() => {
+            () = self.see_new_blocks() => {
                 tracing::warn!(?what, "discarding consensus storage");
                 network.discard(what).await.map_err(|error| Error::Fault(error.to_string()))
             }
@@ -48,6 +48,20 @@ impl Node {
         };
         self.recovering.recorded.lock().take();
         cured
+    }
+
+    /// Waits for blocks that were made after this call. Older ones can come at any time, on a stalled chain too.
+    async fn see_new_blocks(&self) {
+        let began = self.host.elapsed() + self.block_time();
+        let is_new = || {
+            let stamp = self.condition.lock().anchor.map_or(0, |anchor| anchor.time_ms);
+            let age = Duration::from_millis(self.read_clocks(stamp).shared().saturating_sub(stamp));
+            began.saturating_add(age) <= self.host.elapsed()
+        };
+        self.follow_a_while().await;
+        while !is_new() {
+            self.host.sleep(self.tick()).await;
+        }
     }
 
     /// Testifies from the vote record alone, for `wait` or until a new term, which needs none of the old one's storage.

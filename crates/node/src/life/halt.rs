@@ -66,7 +66,7 @@ impl Node {
     pub(crate) fn halt(&self, halt: Halt) -> Unavailable {
         let gravity = |halt: &Halt| match halt {
             Halt::Fault { damaged, .. } => u8::from(*damaged),
-            Halt::Disagreement { .. } => 2,
+            Halt::Disagreement { .. } => 2 + u8::from(halt.is_given_up()),
         };
         let mut condition = self.condition.lock();
         if let Some(earlier) = condition.halt.as_ref().filter(|earlier| gravity(earlier) >= gravity(&halt)) {
@@ -82,6 +82,10 @@ impl Node {
     /// Halts for an error of catching up. Two sealed histories are no fault of this machine, and starting
     /// again would not help.
     pub(super) fn stop_for(&self, error: Error) {
+        let doubt = match self.opened.get().is_some_and(|(data, _)| data.may_have_twin()) {
+            true => ", or the chain has forked, which can look the same after a loss that 0.5.0 signed",
+            false => "",
+        };
         match &error {
             Error::Conflict { evidence, theirs, .. } => self.halt(Halt::Disagreement {
                 height: evidence.height,
@@ -90,12 +94,30 @@ impl Node {
                 reason: match theirs {
                     Some(_) => format!("{error}. Stop all payments, and follow docs/disaster-recovery.md"),
                     None => format!(
-                        "{error}. {GIVEN_UP}: keep it, make a new one, and see docs/disaster-recovery.md"
+                        "{error}. {GIVEN_UP}{doubt}: keep it, make a new one, and see docs/disaster-recovery.md"
                     ),
                 },
             }),
             _ => self.fault(error),
         };
+    }
+
+    /// Stays halted. What looked like a fork may turn out to be a branch that was given up, since an old home can meet
+    /// one block of the live chain before it has heard enough peers.
+    pub(super) async fn stay_halted(&self, peers: Option<&Peers>) -> Halt {
+        let halt = || self.condition.lock().halt.clone().expect("the node has halted");
+        while let Some(((data, _), peers)) = self.opened.get().zip(peers)
+            && halt().is_fork()
+            && !halt().is_given_up()
+        {
+            peers.attach(data);
+            if let Err(error) = peers.check_branch(data.sealed()).await {
+                self.stop_for(error);
+                self.write_record(halt());
+            }
+            self.host.sleep(2 * self.block_time()).await;
+        }
+        std::future::pending().await
     }
 
     pub(crate) fn is_halted(&self) -> bool {

@@ -109,8 +109,9 @@ impl Node {
             if let Err(error) = self.open().await {
                 tracing::warn!(%error, "could not open the data");
             }
-            return pending().await;
+            return self.stay_halted(peers.as_ref().ok()).await;
         }
+        self.condition.lock().was_unlinked = earlier.as_ref().is_some_and(Halt::is_unlinked);
         let run = async {
             let peers = peers.clone()?;
             if let Some(Halt::Fault { height, damaged: true, .. }) = earlier {
@@ -135,7 +136,7 @@ impl Node {
             if let Ok(peers) = &peers {
                 self.record_differences(peers).await;
             }
-            return pending().await;
+            return self.stay_halted(peers.as_ref().ok()).await;
         }
         self.host.sleep(pause).await;
         halt

@@ -7,22 +7,28 @@
 use super::tip::handed_over;
 use crate::{Node, Refused, Unavailable, condition::stale_after};
 use parking_lot::Mutex;
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, AtomicU32, Ordering},
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
 };
 use stepwise_chain::{Data, Epochs, Error, Handover, Peers, ProposalPart, Response, Sealed, Tenure};
 use stepwise_consensus::{
     Basis, Network, NextRoster, Objection, Recovery, RecoveryFile, Term, Testimony, Voter, Votes, Wait,
 };
-use stepwise_types::{Block, Hash, Header, Height, PublicKey, encode};
+use stepwise_types::{Block, Hash, Header, Height, PublicKey, Void, encode};
 
 /// The files in a home that hold the latest recovery's blocks, and its basis.
 const BLOCKS: &str = "kept-blocks";
 const BASIS: &str = "recovery-basis";
 
-/// The file in a home that names the last term which a recovery kept, until the votes of the later ones are gone.
+/// The file in a home that names a recovery and the last term which it kept, until the votes of the later ones are gone.
 const GIVEN_UP_AFTER: &str = "given-up-after";
+
+/// How long a recovery waits for the blocks that only it can vouch for. They are fetched after that too.
+const LEVEL_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What a process remembers for recoveries.
 #[derive(Default)]
@@ -35,8 +41,8 @@ pub(crate) struct Recovering {
     pub recorded: Mutex<Option<Votes>>,
     /// Whether the vote record is of a later term than the state, so that consensus has no use for it.
     pub has_later_record: AtomicBool,
-    /// As in [`super::Validator::failed_runs`].
-    pub failed_runs: AtomicU32,
+    /// Whether consensus has failed in so many runs that the vote record is read without it.
+    pub keeps_failing: AtomicBool,
     /// The last loss after which the pool was emptied.
     emptied: Mutex<Option<Hash>>,
 }
@@ -123,6 +129,7 @@ impl Node {
             notice_blocks: state.params().notice_blocks.min(state.params().repair_notice_blocks),
             is_stopped: self.is_stopped(is_level),
             known_height,
+            knows_later_epoch: data.epochs().term().epoch > epoch.number,
             may_know_more: is_unread
                 || final_view > sealed_view.unwrap_or(0)
                 || voter.as_ref().is_some_and(Voter::has_later_certificate),
@@ -223,6 +230,14 @@ impl Node {
         if let Err(halted @ Unavailable::Halted(_)) = self.serving() {
             return Err(halted.into());
         }
+        if self.testify().await?.must_be_led_by(&recovery, &basis) {
+            data.lead_to(recovery.last.clone());
+            let mut heights = self.heights();
+            let is_level = async { drop(heights.wait_for(|height| *height >= recovery.last.height).await) };
+            if self.host.timeout(LEVEL_PATIENCE, is_level).await.is_none() {
+                return Err(Refused::Early(format!("it is still fetching block {}", recovery.last.height)));
+            }
+        }
         let (testimony, voted) = self.testify_with_vote().await?;
         testimony.weigh(&recovery, &basis).map_err(|objection| match objection {
             Objection::Behind(_) => Refused::Early(objection.to_string()),
@@ -239,7 +254,11 @@ impl Node {
             }
             let end_term = || {
                 node.end_term(&data, term, voted, &basis, &blocks)?;
-                if gives_up_terms { node.note_term(GIVEN_UP_AFTER, kept_term) } else { Ok(()) }
+                if gives_up_terms {
+                    node.write_note(GIVEN_UP_AFTER, kept_term, recovery.hash())
+                } else {
+                    Ok(())
+                }
             };
             match data.adopt(&handovers, end_term) {
                 Err(Error::Refused(reason)) => Err(Refused::Rejected(reason)),
@@ -266,11 +285,31 @@ impl Node {
         Ok(self.storage.home.replace(BASIS, &encode(basis))?)
     }
 
-    /// Removes the votes of the terms that a recovery has given up, if that is still to do.
-    pub(super) async fn forget_given_up_votes(&self, network: &Network) -> stepwise_chain::Result<()> {
-        let forget =
-            async |term| network.forget_after(term).await.map_err(|error| Error::Fault(error.to_string()));
+    /// Removes the votes of the terms that a recovery has given up, if that is still to do. The note is written first, so
+    /// after a crash it may name a recovery that was never taken.
+    pub(super) async fn forget_given_up_votes(
+        &self,
+        network: &Network,
+        epochs: Epochs,
+    ) -> stepwise_chain::Result<()> {
+        let forget = async |term, recovery: Hash| {
+            if !epochs.handovers().filter_map(Handover::recovery).any(|it| it.recovery.hash() == recovery) {
+                return Ok(());
+            }
+            network.forget_after(term).await.map_err(|error| Error::Fault(error.to_string()))
+        };
         self.settle_note(GIVEN_UP_AFTER, forget).await
+    }
+
+    /// The transactions that an accepted loss keeps out of the block with this height and stamp.
+    pub(crate) fn void_at(&self, height: Height, time_ms: u64) -> Option<Void> {
+        self.epochs().ok()?.void_at(height, time_ms, self.genesis.params.block_time_ms)
+    }
+
+    /// Those that it keeps out of every block after this one.
+    pub fn void_after(&self, header: &Header) -> Option<Void> {
+        let height = header.height.max(self.epochs().ok()?.branch()?.end()) + 1;
+        self.void_at(height, header.time_ms.saturating_add(self.genesis.params.block_time_ms))
     }
 
     /// Drops the transactions and messages that waited when the operators accepted a loss. In the lost blocks a payment

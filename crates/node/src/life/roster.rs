@@ -7,7 +7,7 @@ use stepwise_chain::{Epochs, Peers, Result};
 use stepwise_consensus::{Inquiry, Keys, Links, Network, Term};
 use stepwise_engine::State;
 use stepwise_types::{
-    Epoch, Height, PublicKey, encode, faults,
+    Epoch, Height, PublicKey, encode,
     governance::{Message, Readiness},
     limits::ROLL_CALL_BLOCKS,
     quorum,
@@ -181,7 +181,7 @@ impl Node {
     }
 
     /// Gives a newcomer its vote record and birthmarks, once the validators have told this run that their term goes on.
-    /// It says whether the next epoch can begin with this home, which it may without that too.
+    /// An original gets the record without their word. It says whether the next epoch can count on this home.
     async fn stand_by(
         &self,
         network: &Network,
@@ -194,6 +194,9 @@ impl Node {
         };
         let term = committee.term();
         candidacy.take_if(|it| it.term != term);
+        if candidacy.is_none() && network.is_original() {
+            network.begin_record(&committee).await;
+        }
         let Candidacy { inquiry, warn_at, .. } = candidacy.get_or_insert_with(|| Candidacy {
             term,
             inquiry: Some(network.inquire(&committee)),
@@ -205,19 +208,13 @@ impl Node {
         if inquiry.is_none() || network.is_original() {
             return true;
         }
-        // Without answers it holds a roll call in the new term, which takes f + 1 originals, and f may fail by then.
-        let is_ready =
-            |key: &PublicKey| state.system().pending_roster().is_some_and(|it| it.reports.is_ready(key));
-        let staying = next.validators.iter().filter(|it| committee.has(&it.identity));
-        let needed = 2 * faults(next.validators.len()) + 1;
-        if staying.clone().count() < needed && warn_at.take_if(|height| *height <= state.height()).is_some() {
+        if warn_at.take_if(|height| *height <= state.height()).is_some() {
             tracing::warn!(
-                "not ready for the change of validators: this home is no original, too few validators stay to make up \
-                 for that, and no quorum has answered it. Update them to 0.6.0, or stop this node and run \
-                 `stepwise node vouch`"
+                "not ready for the change of validators: this home is no original, and no quorum has answered it. \
+                 Update the validators to 0.6.0, or stop this node and run `stepwise node vouch`"
             );
         }
-        staying.filter(|it| is_ready(&it.identity)).count() >= needed
+        false
     }
 
     /// One that stays or joins is ready once it hears a quorum of the next epoch.

@@ -53,7 +53,7 @@ impl Node {
     async fn join(&self, network: &Network, data: &Data, tenure: &Tenure) -> Result<Option<Voter>> {
         let (committee, epoch) = (&tenure.committee, tenure.epoch.number);
         self.recovering.has_later_record.store(false, Ordering::SeqCst);
-        self.forget_given_up_votes(network).await?;
+        self.forget_given_up_votes(network, data.epochs()).await?;
         if tenure.recovery().is_some() {
             self.condition.lock().voters.clear();
         }

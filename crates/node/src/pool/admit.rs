@@ -64,11 +64,15 @@ impl Owner {
         }
         .into_iter();
         let (waits, mut accepted) = (self.waits.judge(state, checked.iter().flatten())?, Vec::new());
+        let void = node.void_after(state.header());
         let mut place = |checked: Checked| {
             let (id, expires) = (checked.id(), checked.expires);
             let (is_barred, is_new) = (held.next() == Some(true), !self.queue.contains(&id));
             if state.has_run(&id, expires) {
                 return Decided(Ok(id));
+            }
+            if let Some(void) = void.filter(|void| void.covers(&checked)) {
+                return Decided(Err(Refused::Void(void)));
             }
             // To wait for that reply would never end if the repeat comes from the node that was asked.
             if self.asked.open.contains(&id) {

@@ -118,7 +118,7 @@ impl Node {
     /// What [`stepwise_types::governance::Motion::marked`] takes since the last accepted loss. It is never 0, which motions
     /// have before the first. The commands that go with a loss that 0.5.0 signed know of no mark.
     pub fn expiry_mark(&self) -> Option<u64> {
-        let loss = self.epochs().ok()?.losses().last().filter(|it| it.begins_branch())?.hash();
+        let loss = self.epochs().ok()?.branch()?.hash();
         Some(1 + u64::from_be_bytes(*loss.0.first_chunk()?) % (ROUND_BLOCKS - 1))
     }
 

@@ -3,12 +3,13 @@
 use super::{Owner, Pool, can_follow};
 use crate::Node;
 use stepwise_engine::State;
-use stepwise_types::Transaction;
+use stepwise_types::{Transaction, Void};
 
 /// How far the pool has been offered to one block, and how much more that may hold.
 #[derive(Clone)]
 pub struct Cursor {
     parent: State,
+    void: Option<Void>,
     /// The last arrival number that was looked at.
     after: u64,
     calls: usize,
@@ -17,9 +18,9 @@ pub struct Cursor {
 
 impl Cursor {
     /// A cursor that has offered nothing yet to the block after `parent`, and will offer `calls` transactions
-    /// at most.
-    pub fn new(parent: State, calls: usize) -> Self {
-        Self { bytes: parent.rules().max_transactions_bytes, parent, after: 0, calls }
+    /// at most, none of them `void`.
+    pub fn new(parent: State, void: Option<Void>, calls: usize) -> Self {
+        Self { bytes: parent.rules().max_transactions_bytes, parent, void, after: 0, calls }
     }
 }
 
@@ -36,7 +37,9 @@ impl Owner {
         while self.forwarded.count() > 0 {
             self.check_forwarded(node);
         }
-        let order = self.queue.in_block_order(cursor.after, |checked| can_follow(checked, &cursor.parent));
+        let order = self.queue.in_block_order(cursor.after, |checked| {
+            can_follow(checked, &cursor.parent) && !cursor.void.is_some_and(|void| void.covers(checked))
+        });
         let mut offered = Vec::with_capacity(order.len().min(cursor.calls));
         for checked in order {
             if cursor.calls == 0 || cursor.bytes < checked.encoded_size() {

@@ -4,6 +4,7 @@ use crate::{
     cluster::{BLOCK_TIME, Cluster, Folders, Marks, operators, simulate_on},
     operators::Backup,
 };
+use stepwise_chain::{Request, Response};
 use stepwise_consensus::{Birthmarks, Provenance, Recovery};
 use stepwise_node::recorded_halt;
 use stepwise_types::{Protocol, limits::EXPIRY_WINDOW};
@@ -94,7 +95,7 @@ async fn see_it_halt(cluster: &mut Cluster, index: usize) {
     assert_eq!(cluster.balance(follower, "a1").await, cluster.balance(0, "a1").await);
 }
 
-fn pass_a_given_up_change_again(amend: impl Fn(&mut Recovery), must_halt: bool) {
+fn pass_a_given_up_change_again(amend: impl Fn(&mut Recovery)) {
     each_way(async |cluster, backups, length| {
         let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
         cluster.mark(&new).await;
@@ -110,15 +111,13 @@ fn pass_a_given_up_change_again(amend: impl Fn(&mut Recovery), must_halt: bool) 
         cluster.start(4).await;
         cluster.change(all, &new, &[]).await;
         outlive(cluster, (4, &old), FOUNDERS).await;
-        if must_halt {
-            see_it_halt(cluster, 4).await;
-        }
+        see_it_halt(cluster, 4).await;
     });
 }
 
 #[test]
 fn an_epoch_that_was_given_up_does_not_replace_the_one_with_its_number() {
-    pass_a_given_up_change_again(|_| (), true);
+    pass_a_given_up_change_again(|_| ());
 }
 
 /// Makes a recovery as 0.5.0 drafts it.
@@ -128,7 +127,7 @@ fn of_0_5_0(recovery: &mut Recovery) {
 
 #[test]
 fn an_epoch_that_0_5_0_gave_up_is_not_heard() {
-    pass_a_given_up_change_again(of_0_5_0, false);
+    pass_a_given_up_change_again(of_0_5_0);
 }
 
 /// 0.5.0 recovers the same backups twice. It gives the homes of the first time, which is the longer.
@@ -148,14 +147,21 @@ async fn recover_twice_alike(cluster: &mut Cluster, backups: &[Backup], length: 
     old
 }
 
-/// Until it halts it gives its blocks to new nodes, which have none of their own to compare.
 #[test]
-#[should_panic(expected = "known issue: given-up-epoch")]
-fn known_issue_an_old_home_halts_after_a_loss_that_0_5_0_signed() {
+fn an_old_home_that_the_chain_has_passed_misleads_nobody_after_a_loss_that_0_5_0_signed() {
     each_way(async |cluster, backups, length| {
-        let old = recover_twice_alike(cluster, backups, length).await;
-        outlive(cluster, (3, &old[3]), &[0, 1, 2]).await;
-        assert!(recorded_halt(&cluster.sites[3].folders.home).is_some(), "known issue: given-up-epoch");
+        let old = recover_twice_alike(cluster, backups, 10).await;
+        // The second way, the live nodes have pruned the old home's next block.
+        cluster.grow(length.max(20) * 3 / 2).await;
+        cluster.crash(3).await;
+        cluster.put_back(3, &old[3], Provenance::Original);
+        cluster.start(3).await;
+        cluster.until("it halted", || recorded_halt(&cluster.sites[3].folders.home).is_some()).await;
+        cluster.pass(5 * BLOCK_TIME).await;
+        for _ in 0..400 {
+            assert!(matches!(cluster.node(3).answer(Request::Tip).await, Response::Unavailable));
+            cluster.pass(BLOCK_TIME / 40).await;
+        }
     });
 }
 
@@ -164,6 +170,7 @@ fn a_home_of_the_first_of_two_equal_recoveries_of_0_5_0_is_not_heard() {
     each_way(async |cluster, backups, length| {
         let old = recover_twice_alike(cluster, backups, length).await;
         outlive(cluster, (3, &old[3]), &[0, 1, 2]).await;
+        see_it_halt(cluster, 3).await;
 
         let follower = cluster.add(Folders::default());
         cluster.put_back(follower, &old[2], Provenance::Original);

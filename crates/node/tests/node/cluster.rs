@@ -147,6 +147,11 @@ impl Birthmarks for Marks {
         Ok(())
     }
 
+    fn disown(&self, last_vote: u64) -> Result<(), String> {
+        *self.found.lock() = (Provenance::Copy, last_vote);
+        Ok(())
+    }
+
     fn inherited_since(&self) -> Option<u64> {
         *self.inherited_since.lock()
     }
@@ -439,7 +444,11 @@ impl Cluster {
 
     pub fn sign(&mut self, expires: Height, call: impl ToString) -> Transaction {
         self.nonce += 1;
-        let nonce = Nonce(self.nonce.to_be_bytes());
+        let void = self.sites.iter().find_map(|site| {
+            let node = site.running.lock().clone()?;
+            node.void_after(node.serving().ok()?.header())
+        });
+        let nonce = Nonce((self.nonce << if void.is_some() { 32 } else { 0 }).to_be_bytes()).after(void);
         Transaction::sign(&self.genesis.chain_id(), &member(), expires, nonce, call.to_string())
     }
 

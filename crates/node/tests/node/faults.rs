@@ -310,6 +310,27 @@ fn a_failure_of_consensus_on_every_validator_makes_none_discard_its_storage() {
 }
 
 #[test]
+fn old_blocks_from_a_late_peer_make_no_failing_validator_discard_its_vote_record() {
+    simulate(15, async |cluster| {
+        cluster.crash_all(ALL).await;
+        let behind = Vec::from_iter(cluster.sites.iter().map(|site| site.folders.copy()));
+        cluster.start_all(ALL).await;
+        let height = cluster.held(0) + 6;
+        cluster.reach(height, ALL).await;
+        cluster.crash_all(ALL).await;
+        // They have yet to apply blocks that they voted for.
+        for (site, folders) in cluster.sites.iter_mut().zip(behind).take(3) {
+            (site.folders, site.failed_runs) = (folders, 4);
+        }
+        cluster.start_all(&[0, 1, 2]).await;
+        cluster.pass(2 * BLOCK_TIME).await;
+        cluster.start(3).await;
+        cluster.pass(20 * BLOCK_TIME).await;
+        assert_eq!(cluster.draft(ALL).await.loss(), None);
+    });
+}
+
+#[test]
 fn ruined_consensus_storage_is_discarded_once_the_chain_moves_without_it() {
     simulate(16, async |cluster| {
         cluster.crash(3).await;

@@ -113,8 +113,8 @@ fn names_and_birthmarks_keep_their_format() {
 }
 
 #[test]
-fn birthmarks_of_0_5_0_still_tell_an_original_from_a_copy() {
-    for (offset, provenance) in [(0, Provenance::Original), (1, Provenance::Copy)] {
+fn birthmarks_of_0_5_0_still_tell_a_copy_from_a_home_that_may_be_an_original() {
+    for (offset, provenance) in [(0, Provenance::Aged), (1, Provenance::Copy)] {
         let (dir, (_folder, snapshot)) = (TempDir::new().unwrap(), genesis_folder());
         let home = found(dir.path(), snapshot.genesis()).unwrap().remove(0);
         let folder = home.dir().join("consensus/birthmarks");

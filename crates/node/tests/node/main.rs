@@ -25,3 +25,4 @@ mod restores;
 mod rosters;
 mod serving;
 mod staging;
+mod void;

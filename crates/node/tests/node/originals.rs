@@ -1,7 +1,8 @@
 //! What may make a home an original: neither old blocks, nor the word of 0.5.0.
 
-use crate::cluster::{BLOCK_TIME, Cluster, Marks, simulate};
-use stepwise_consensus::{Ending, Provenance};
+use crate::cluster::{BLOCK_TIME, Cluster, Folders, Marks, genesis_folder, simulate};
+use stepwise_chain::{Data, Storage};
+use stepwise_consensus::{Birthmarks, Ending, Provenance};
 
 const FOUNDERS: &[usize] = &[0, 1, 2, 3];
 
@@ -13,6 +14,14 @@ async fn copied_newcomers(cluster: &mut Cluster, count: usize, is_answered: bool
         cluster.sites[index].marks = Some(Marks::new(Provenance::Unmarked, 0));
         cluster.sites[index].settings.hears_no_assurance = !is_answered;
     }
+    new
+}
+
+/// The same among validators that run 0.5.0, with an operator's word. They run.
+async fn vouched_newcomers(cluster: &mut Cluster, count: usize) -> Vec<usize> {
+    let new = copied_newcomers(cluster, count, false).await;
+    new.iter().for_each(|&index| cluster.sites[index].marks = Some(Marks::new(Provenance::Original, 0)));
+    cluster.start_all(&new).await;
     new
 }
 
@@ -62,12 +71,10 @@ fn newcomers_from_copied_keys_replace_every_validator() {
 }
 
 #[test]
-fn newcomers_that_nobody_answers_join_if_they_are_originals_or_enough_validators_stay() {
-    for (count, provenance) in [(1, Provenance::Unmarked), (4, Provenance::Original)] {
+fn newcomers_that_nobody_answers_join_if_they_are_originals() {
+    for count in [1, 4] {
         simulate(4, async |cluster| {
-            let new = copied_newcomers(cluster, count, false).await;
-            new.iter().for_each(|&index| cluster.sites[index].marks = Some(Marks::new(provenance, 0)));
-            cluster.start_all(&new).await;
+            let new = vouched_newcomers(cluster, count).await;
             let next = [&FOUNDERS[count..], &new].concat();
             cluster.change(&next, &new, &FOUNDERS[..count]).await;
             cluster.all_vote(&next).await;
@@ -76,8 +83,22 @@ fn newcomers_that_nobody_answers_join_if_they_are_originals_or_enough_validators
 }
 
 #[test]
-fn a_change_lapses_if_the_next_roster_would_have_too_few_originals() {
-    for count in [2, 3] {
+fn a_newcomer_that_nobody_answers_and_that_misses_the_handover_stands_in_for_one_that_stops() {
+    simulate(4, async |cluster| {
+        let new = vouched_newcomers(cluster, 1).await;
+        let last = cluster.schedule(0, &new, &[3]).await;
+        cluster.lock_in(0, last).await;
+        cluster.crash_all(&new).await;
+        cluster.reach(last + 3, &[0, 1, 2]).await;
+        cluster.crash_all(&[0, 3]).await;
+        cluster.start_all(&new).await;
+        cluster.reach(last + 8, &[1, 2, new[0]]).await;
+    });
+}
+
+#[test]
+fn a_change_lapses_if_nobody_answers_a_newcomer_that_is_no_original() {
+    for count in [1, 2, 3] {
         simulate(5, async |cluster| {
             let new = copied_newcomers(cluster, count, false).await;
             cluster.start_all(&new).await;
@@ -86,6 +107,117 @@ fn a_change_lapses_if_the_next_roster_would_have_too_few_originals() {
             assert_eq!(cluster.node(0).serving().unwrap().epoch().number, 0);
         });
     }
+}
+
+/// A founder joins again from a folder of keys that does not know of its first home.
+fn join_again(cluster: &mut Cluster, index: usize, unused: &Folders) {
+    cluster.remake(index, FOUNDERS);
+    (cluster.sites[index].folders, cluster.sites[index].marks) =
+        (unused.copy(), Some(Marks::new(Provenance::Original, 0)));
+}
+
+/// A founder's folders as the ceremony makes them.
+fn unused_folders(cluster: &Cluster) -> Folders {
+    let folders = Folders::default();
+    let Storage { disks, runtimes, options, .. } = folders.storage();
+    Data::open(disks, &cluster.genesis, runtimes, options).unwrap().found(&genesis_folder().1).unwrap();
+    folders
+}
+
+#[test]
+fn a_founder_that_joins_again_releases_no_backups() {
+    for seed in 0..4 {
+        simulate(seed, async |cluster| {
+            cluster.mark(FOUNDERS).await;
+            cluster.all_vote(FOUNDERS).await;
+            cluster.crash(3).await;
+            cluster.reach(cluster.held(0) + 3, &[0, 1, 2]).await;
+            let backups = [1, 2].map(|index| (index, cluster.back_up(index)));
+            let height = cluster.held(0) + 4;
+            cluster.reach(height, &[0, 1, 2]).await;
+            cluster.crash_all(&[0, 1, 2]).await;
+            backups.iter().for_each(|(index, backup)| cluster.put_back(*index, backup, Provenance::Copy));
+            join_again(cluster, 0, &unused_folders(cluster));
+            cluster.start_all(&[1, 2, 3]).await;
+            cluster.pass(2 * BLOCK_TIME).await;
+            cluster.start(0).await;
+            cluster.pass(30 * BLOCK_TIME).await;
+            assert!(cluster.held(3) < height && !is_original(cluster, 0));
+        });
+    }
+}
+
+#[test]
+fn a_founder_that_joins_again_does_not_begin_a_later_epoch_again() {
+    simulate(1, async |cluster| {
+        cluster.mark(FOUNDERS).await;
+        let new = cluster.newcomers(1, FOUNDERS).await;
+        let last = cluster.schedule_in(20, 0, &new, &[3]).await;
+        cluster.reach(last - 6, FOUNDERS).await;
+        let backup = cluster.back_up(1);
+        cluster.crash(2).await;
+        cluster.until("ended", || cluster.held(3) >= last).await;
+        cluster.crash(3).await;
+        let lost = [0, 1, new[0]];
+        cluster.reach(last + 4, &lost).await;
+        cluster.crash_all(&lost).await;
+        cluster.put_back(1, &backup, Provenance::Copy);
+        join_again(cluster, 0, &unused_folders(cluster));
+        cluster.start_all(FOUNDERS).await;
+        for _ in 0..2 {
+            cluster.pass(30 * BLOCK_TIME).await;
+            assert_eq!(cluster.held(2), last, "the epoch began again");
+            cluster.crash(0).await;
+            cluster.start(0).await;
+        }
+    });
+}
+
+/// The chain stops with the epoch's last block notarized, and not final. It gives its height, and the newcomer.
+async fn stop_on_the_last_block(cluster: &mut Cluster) -> (u64, usize) {
+    cluster.mark(FOUNDERS).await;
+    let new = cluster.newcomers(1, FOUNDERS).await;
+    let last = cluster.schedule(0, &new, &[3]).await;
+    cluster.lock_in(0, last).await;
+    cluster.crash(3).await;
+    cluster.crash_after_voting(&[0, 1, 2]).await;
+    assert!((0..3).all(|index| cluster.open(index).history().last() == Some(last - 1)));
+    (last, new[0])
+}
+
+fn become_of(cluster: &mut Cluster, index: usize, provenance: Provenance) {
+    let last_vote = cluster.sites[index].marks.as_ref().unwrap().last_vote();
+    cluster.sites[index].marks = Some(Marks::new(provenance, last_vote));
+}
+
+#[test]
+fn a_home_that_is_no_original_helps_to_end_its_epoch() {
+    for provenance in [Provenance::Copy, Provenance::Aged] {
+        simulate(6, async |cluster| {
+            let (last, new) = stop_on_the_last_block(cluster).await;
+            become_of(cluster, 2, provenance);
+            cluster.start_all(&[0, 1, 2]).await;
+            cluster.reach(last + 3, &[0, 1, 2, new]).await;
+            cluster.until("it earned its marks", || is_original(cluster, 2)).await;
+        });
+    }
+}
+
+#[test]
+fn a_home_that_helped_to_end_its_epoch_is_no_witness_of_the_next() {
+    simulate(6, async |cluster| {
+        let (last, new) = stop_on_the_last_block(cluster).await;
+        cluster.crash(new).await;
+        [1, 2].into_iter().for_each(|index| become_of(cluster, index, Provenance::Copy));
+        cluster.start_all(FOUNDERS).await;
+        cluster.until("it ended", || (0..3).all(|index| cluster.held(index) == last)).await;
+        for _ in 0..2 {
+            cluster.pass(30 * BLOCK_TIME).await;
+            assert!(cluster.held(0) == last && !is_original(cluster, 1) && !is_original(cluster, 2));
+            cluster.crash_all(&[1, 2]).await;
+            cluster.start_all(&[1, 2]).await;
+        }
+    });
 }
 
 /// Stops all, and puts these back from older backups with marks that 0.5.0 made at this time, or else after the
@@ -101,7 +233,7 @@ async fn restore_under_0_5_0(cluster: &mut Cluster, restored: &[usize], marked: 
     FOUNDERS.iter().for_each(|&index| cluster.remake(index, FOUNDERS));
     let marked = marked.unwrap_or(cluster.host().now_ms());
     for (index, backup) in &backups {
-        cluster.put_back(*index, backup, Provenance::Original);
+        cluster.put_back(*index, backup, Provenance::Aged);
         *cluster.sites[*index].marks.as_ref().unwrap().inherited_since.lock() = Some(marked);
     }
     cluster.start_all(FOUNDERS).await;
@@ -124,7 +256,7 @@ fn marks_of_0_5_0_never_show_that_nothing_is_lost() {
 #[test]
 fn backups_that_0_5_0_marked_after_their_last_block_do_not_restart_the_chain() {
     simulate(7, async |cluster| {
-        let height = restore_under_0_5_0(cluster, &[0, 1, 2], None).await;
+        let height = restore_under_0_5_0(cluster, FOUNDERS, None).await;
         assert!(
             FOUNDERS.iter().all(|&index| cluster.held(index) < height && cluster.height(index).is_none())
         );
@@ -132,23 +264,36 @@ fn backups_that_0_5_0_marked_after_their_last_block_do_not_restart_the_chain() {
 }
 
 #[test]
-fn originals_that_0_5_0_marked_go_on_without_one_of_them_and_earn_new_marks() {
-    simulate(8, async |cluster| {
-        cluster.mark(FOUNDERS).await;
-        cluster.all_vote(FOUNDERS).await;
-        cluster.crash_all(FOUNDERS).await;
-        cluster.sites.iter().for_each(|site| *site.marks.as_ref().unwrap().inherited_since.lock() = Some(0));
-        cluster.start_all(&[0, 1, 2]).await;
-        cluster.reach(cluster.held(0) + 10, &[0, 1, 2]).await;
-        assert!(!cluster.node(0).testify().await.unwrap().is_inherited);
+fn homes_that_0_5_0_marked_go_on_once_all_have_answered_or_one_at_a_time_and_earn_new_marks() {
+    for (updated, running) in [(FOUNDERS, FOUNDERS), (&[0], &[0, 1, 2])] {
+        simulate(8, async |cluster| {
+            cluster.mark(FOUNDERS).await;
+            cluster.all_vote(FOUNDERS).await;
+            cluster.crash_all(FOUNDERS).await;
+            for &index in updated {
+                become_of(cluster, index, Provenance::Aged);
+                *cluster.sites[index].marks.as_ref().unwrap().inherited_since.lock() = Some(0);
+            }
+            cluster.start_all(running).await;
+            cluster.reach(cluster.held(0) + 10, running).await;
+            assert!(!cluster.node(0).testify().await.unwrap().is_inherited);
+        });
+    }
+}
+
+#[test]
+fn a_quorum_of_backups_that_0_5_0_started_does_not_restart_the_chain() {
+    simulate(9, async |cluster| {
+        let height = restore_under_0_5_0(cluster, &[0, 1, 2], Some(0)).await;
+        assert!(cluster.held(0) < height);
     });
 }
 
 #[test]
 #[should_panic(expected = "known issue: backups put over homes of 0.5.0")]
-fn known_issue_backups_that_0_5_0_started_in_place_of_a_quorum_fork_the_chain() {
+fn known_issue_old_images_of_every_validator_fork_the_chain() {
     simulate(9, async |cluster| {
-        let height = restore_under_0_5_0(cluster, &[0, 1, 2], Some(0)).await;
+        let height = restore_under_0_5_0(cluster, FOUNDERS, Some(0)).await;
         assert!(cluster.held(0) < height, "known issue: backups put over homes of 0.5.0");
     });
 }

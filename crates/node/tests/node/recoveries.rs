@@ -2,10 +2,11 @@
 
 use crate::cluster::{BLOCK_TIME, Cluster, Folders, genesis_folder, operators, simulate};
 use stepwise_consensus::{Provenance, RecoveryFile};
-use stepwise_node::{Refused, TransactionStatus, recorded_halt};
+use stepwise_node::{Refused, TransactionStatus, Unavailable, recorded_halt};
 use stepwise_types::{
     Header, Height,
     governance::{Action, Message, Motion},
+    limits::EXPIRY_WINDOW,
 };
 
 const ALL: &[usize] = &[0, 1, 2, 3];
@@ -239,6 +240,29 @@ fn a_validator_that_alone_took_a_stale_recovery_comes_back_by_itself() {
     });
 }
 
+#[test]
+fn a_validator_that_took_a_rival_draft_with_the_same_number_is_not_banned_and_comes_back() {
+    simulate(3, async |cluster| {
+        cluster.traffic(2, ALL).await;
+        crash(cluster, ALL).await;
+        [2, 3].into_iter().for_each(|index| remake(cluster, index));
+        start(cluster, ALL).await;
+        let first = cluster.draft(ALL).await;
+        cluster.crash(3).await;
+        cluster.start(3).await;
+        let second = cluster.draft(ALL).await;
+        assert!(second.loss().is_none() && first.signed.recovery != second.signed.recovery);
+        apply(cluster, &first, &[2]).await;
+        apply(cluster, &second, &[0, 1, 3]).await;
+        while !matches!(cluster.node(2).serving(), Err(Unavailable::Halted(_))) {
+            assert_eq!(cluster.node(2).health().peers, 3, "it was banned");
+            cluster.pass(BLOCK_TIME / 10).await;
+            assert!(cluster.held(0) < second.signed.recovery.end() + 20, "it did not find out");
+        }
+        cluster.all_vote(ALL).await;
+    });
+}
+
 fn restore_to_the_start(cluster: &Cluster, index: usize) {
     cluster.open(index).restore(&genesis_folder().1, true).unwrap();
 }
@@ -317,23 +341,127 @@ fn a_loss_can_be_accepted_after_a_restore_to_before_a_change_of_roster() {
 }
 
 #[test]
+fn homes_that_are_put_back_to_different_blocks_before_a_lost_change_get_level() {
+    // The second time, the highest homes have pruned the blocks that the others lack.
+    for is_pruned in [false, true] {
+        simulate(4, async |cluster| {
+            if is_pruned {
+                cluster.keep_little_history().await;
+                cluster.grow(2 * EXPIRY_WINDOW).await;
+            }
+            cluster.traffic(2, ALL).await;
+            let backups = [0, 1].map(|index| cluster.back_up(index));
+            let new = cluster.newcomers(1, ALL).await;
+            cluster.change(&[ALL, &new].concat(), &new, &[]).await;
+            crash(cluster, &[ALL, &new].concat()).await;
+            for index in [0, 1] {
+                cluster.put_back(index, &backups[index], Provenance::Copy);
+                restore_to_the_start(cluster, index + 2);
+            }
+            start(cluster, ALL).await;
+            cluster.pass(60 * BLOCK_TIME).await;
+            let file = cluster.try_draft(ALL).await.expect("a draft");
+            assert!(cluster.held(2) == 0 && file.signed.recovery.last == tip(cluster, 0));
+            apply(cluster, &file, &[2, 3, 0, 1]).await;
+            cluster.all_vote(ALL).await;
+            goes_on_with(cluster, &file.signed.recovery.last, ALL).await;
+        });
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: remade-never-level")]
-fn known_issue_homes_that_are_put_back_to_different_blocks_before_a_lost_change_get_level() {
+fn known_issue_homes_with_no_state_get_level_before_a_lost_change() {
     simulate(4, async |cluster| {
-        cluster.traffic(2, ALL).await;
         let backups = [0, 1].map(|index| cluster.back_up(index));
         let new = cluster.newcomers(1, ALL).await;
         cluster.change(&[ALL, &new].concat(), &new, &[]).await;
         crash(cluster, &[ALL, &new].concat()).await;
         for index in [0, 1] {
+            // A restore keeps these.
+            let handovers = Vec::from_iter(cluster.open(index).epochs().handovers().cloned());
             cluster.put_back(index, &backups[index], Provenance::Copy);
-            restore_to_the_start(cluster, index + 2);
+            cluster.open(index).learn(&handovers).unwrap();
+            cluster.remake(index + 2, ALL);
         }
         start(cluster, ALL).await;
         cluster.pass(60 * BLOCK_TIME).await;
-        assert!(cluster.testimonies(ALL).await.is_some());
+        assert!(cluster.testimonies(&[0, 1]).await.is_some());
         assert!(cluster.try_draft(ALL).await.is_some(), "known issue: remade-never-level");
     });
+}
+
+/// Where a validator's power fails while it takes a recovery: after so many changes to one of its disks.
+#[derive(Clone, Copy, Debug)]
+enum Cut {
+    Home(u64),
+    History(u64),
+    Consensus(u64),
+}
+
+/// All founders lose power there, in a loss that gives up a change of roster. It says whether they got past that point.
+fn give_up_a_change_with(cut: Cut) -> bool {
+    let mut has_passed = false;
+    simulate(4, async |cluster| {
+        let (new, all) = (cluster.newcomers(1, ALL).await, &[0, 1, 2, 3, 4]);
+        cluster.mark(all).await;
+        cluster.change(all, &new, &[]).await;
+        cluster.reach(cluster.held(0) + 5, all).await;
+        crash(cluster, &new).await;
+        crash(cluster, ALL).await;
+        ALL.iter().for_each(|&index| restore_to_the_start(cluster, index));
+        start(cluster, ALL).await;
+        let file = cluster.draft(ALL).await;
+        cluster.split(&[&[0], &[1], &[2], &[3]]);
+        for &index in ALL {
+            let site = &cluster.sites[index];
+            match cut {
+                Cut::Home(count) => site.folders.home.fail_after(Some(count)),
+                Cut::History(count) => site.folders.history.fail_after(Some(count)),
+                Cut::Consensus(count) => site.machine.fail_removals_after(count),
+            }
+            drop(cluster.node(index).recover(file.clone()).await);
+        }
+        cluster.pass(BLOCK_TIME / 4).await;
+        has_passed = !matches!(cluster.node(0).serving(), Err(Unavailable::Halted(_)));
+        crash(cluster, ALL).await;
+        cluster.sim.heal();
+        start(cluster, ALL).await;
+
+        cluster.pass(10 * BLOCK_TIME).await;
+        if cluster.height(0).is_none() {
+            let file = cluster.draft(ALL).await;
+            assert_eq!(file.loss().map(|loss| loss.end), Some(0), "{cut:?}");
+            apply(cluster, &file, ALL).await;
+        }
+        (cluster.accepted, cluster.has_twins) = (Vec::new(), true);
+        cluster.all_vote(ALL).await;
+        cluster.remake(4, ALL);
+        cluster.start(4).await;
+        cluster.change(all, &new, &[]).await;
+        cluster.all_vote(all).await;
+    });
+    has_passed
+}
+
+fn give_up_a_change_with_each(cut: fn(u64) -> Cut) {
+    let steps = (0..).take_while(|&count| !give_up_a_change_with(cut(count))).count();
+    assert!(steps > 1);
+}
+
+#[test]
+fn a_term_is_given_up_whole_or_not_at_all_after_a_power_cut_at_any_write_to_the_home() {
+    give_up_a_change_with_each(Cut::Home);
+}
+
+#[test]
+fn a_term_is_given_up_whole_or_not_at_all_after_a_power_cut_at_any_write_to_the_history() {
+    give_up_a_change_with_each(Cut::History);
+}
+
+#[test]
+fn a_term_is_given_up_whole_or_not_at_all_after_a_power_cut_between_the_removals_of_its_journals() {
+    give_up_a_change_with_each(Cut::Consensus);
 }
 
 #[test]

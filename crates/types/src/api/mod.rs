@@ -16,7 +16,7 @@ pub use problem::*;
 pub use status::*;
 pub use upgrade::*;
 
-use crate::{Hash, Nonce, PublicKey, Signature};
+use crate::{Hash, Nonce, NonceTag, PublicKey, Signature};
 use utoipa::{
     PartialSchema, ToSchema,
     openapi::{ObjectBuilder, RefOr, Schema, Type},
@@ -50,4 +50,4 @@ macro_rules! hex_schemas {
     )*};
 }
 
-hex_schemas!(Hash, PublicKey, Signature, Nonce);
+hex_schemas!(Hash, PublicKey, Signature, Nonce, NonceTag);

@@ -5,7 +5,8 @@ use super::{
     Staged, Voters,
 };
 use crate::{
-    Hash, Height, Layout, Progress, PublicKey, RosterChange, correction::Correcting, governance::Ceiling,
+    Hash, Height, Layout, Progress, PublicKey, RosterChange, Void, correction::Correcting,
+    governance::Ceiling,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -54,6 +55,9 @@ pub struct Status {
     /// The calls that the operators keep out of blocks.
     #[serde(default)]
     pub held_calls: Option<HeldCalls>,
+    /// The transactions that cannot run, since an accepted loss may have given up their outcomes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub void: Option<Void>,
     /// This node.
     pub node: NodeStatus,
 }

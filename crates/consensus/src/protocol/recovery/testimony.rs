@@ -55,6 +55,9 @@ pub struct Testimony {
     pub is_stopped: bool,
     /// The highest height that it knows to be final.
     pub known_height: Height,
+    /// Whether it knows that its epoch has ended. It then takes only blocks that lead to that end, or to a signed loss.
+    #[serde(default)]
+    pub knows_later_epoch: bool,
     /// Whether its consensus storage may show a still later final block: it is unread, or has a certificate for one.
     pub may_know_more: bool,
     /// Whether consensus has failed in this run, and too seldom yet for the node to testify from its record alone.
@@ -144,6 +147,14 @@ impl Testimony {
                  and it takes {needed} to rule out blocks of theirs"
             )
         })
+    }
+
+    /// Whether only this recovery can show the node which blocks to fetch, so that it can then take it.
+    pub fn must_be_led_by(&self, recovery: &Recovery, basis: &Basis) -> bool {
+        self.knows_later_epoch
+            && recovery.begins_branch()
+            && self.run.is_some_and(|run| basis.names(&run))
+            && matches!(self.weigh(recovery, basis), Err(Objection::Behind(_)))
     }
 
     /// Whether the node may leave its term for the one that `recovery` begins.
@@ -304,10 +315,12 @@ impl<'a> Ending<'a> {
         )
     }
 
-    /// The recovery that it calls for, once a quorum of validators holds the last final block.
+    /// The recovery that it calls for, once a quorum of validators holds the last final block, or needs a loss's word
+    /// to fetch it.
     pub fn draft(&self) -> Result<RecoveryFile, Error> {
         let Testimony { chain_id, epoch, recoveries, validators, operators, last, .. } = self.highest;
-        let level = Vec::from_iter(self.validators.iter().filter(|(_, it)| it.last == *last));
+        let is_ready = |it: &Testimony| it.last == *last || it.knows_later_epoch && !self.doubts.is_empty();
+        let level = Vec::from_iter(self.validators.iter().filter(|(_, it)| is_ready(it)));
         if level.len() < quorum(*validators as usize) {
             let (count, height, needed) = (level.len(), last.height, quorum(*validators as usize));
             return Err(Error(format!(
@@ -329,7 +342,8 @@ impl<'a> Ending<'a> {
             approvals: Vec::new(),
         };
         let runs = encode(&Vec::from_iter(basis.heard.iter().map(|heard| heard.run)));
-        let follows = BTreeSet::from_iter(level.iter().filter_map(|(_, it)| it.term));
+        let holders = level.iter().filter(|(_, it)| it.last == *last);
+        let follows = BTreeSet::from_iter(holders.filter_map(|(_, it)| it.term));
         let recovery = Recovery {
             chain_id: *chain_id,
             epoch: *epoch,

@@ -26,6 +26,7 @@ fn testimonies() -> Vec<Testimony> {
         known_height: 0,
         may_know_more: false,
         is_failing: false,
+        knows_later_epoch: false,
         is_inherited: false,
         is_intact: index < 3,
         view: 0,

@@ -1,0 +1,155 @@
+//! Operators accept a loss, and somebody sends again what was signed for the blocks that they gave up.
+
+use crate::cluster::{BALANCE, BLOCK_TIME, Cluster, member, simulate_on, transfer};
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use stepwise_consensus::{Ancestors, App, Provenance};
+use stepwise_node::{Node, Refused, TransactionStatus};
+use stepwise_types::{Block, Hash, Height, Nonce, Protocol, Seal, Transaction, limits::EXPIRY_WINDOW};
+
+const ALL: &[usize] = &[0, 1, 2, 3];
+
+/// It puts one transaction into each of its blocks in which that can run.
+struct Replayer {
+    node: Node,
+    app: Arc<dyn App>,
+    transaction: Transaction,
+    attempts: Arc<Mutex<u32>>,
+}
+
+impl App for Replayer {
+    fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
+        async move {
+            let time_ms = self.app.propose(ancestors, parent).await?.header.time_ms;
+            let state = self.node.serving().ok().filter(|state| state.header().hash() == parent)?;
+            let offered = vec![self.transaction.clone()];
+            let block =
+                state.draft().unwrap().propose(0, time_ms, Vec::new(), offered, &|| true).unwrap().block;
+            *self.attempts.lock() += block.body.transactions.len() as u32;
+            Some(block)
+        }
+        .boxed()
+    }
+
+    fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
+        self.app.verify(block, ancestors)
+    }
+
+    fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
+        self.app.finalized(block, seal)
+    }
+
+    fn entered(&self, view: u64) {
+        self.app.entered(view);
+    }
+}
+
+/// As a client signs that knows nothing of losses.
+fn untagged(cluster: &Cluster, expires: Height, to: &str) -> Transaction {
+    let call = transfer("a2", to, 1).to_string();
+    Transaction::sign(&cluster.genesis.chain_id(), &member(), expires, Nonce::default(), call)
+}
+
+/// No node that is left knows how far the lost blocks went. It gives the last transaction that could have failed in
+/// them, and one that expired.
+async fn lose_blocks(cluster: &mut Cluster, count: Height) -> [Transaction; 2] {
+    cluster.crash_all(ALL).await;
+    let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+    cluster.start_all(ALL).await;
+    cluster.reach(cluster.held(0) + count, ALL).await;
+    let height = cluster.held(0);
+    cluster.crash_all(ALL).await;
+    ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index], Provenance::Copy));
+    [untagged(cluster, height + EXPIRY_WINDOW, "a3"), untagged(cluster, height, "a3")]
+}
+
+async fn accept_the_loss(cluster: &Cluster) {
+    cluster.start_all(ALL).await;
+    let file = cluster.draft(ALL).await;
+    assert!(file.loss().is_some_and(|loss| !loss.is_certain()));
+    for &index in ALL {
+        cluster.node(index).recover(file.clone()).await.unwrap();
+    }
+    cluster.reach(0, ALL).await;
+}
+
+/// Sends them in every block until they have expired.
+async fn replay(cluster: &Cluster, old: &[Transaction]) {
+    while old.iter().any(|it| it.expires >= cluster.held(0)) {
+        for verdict in cluster.node(0).submit(old.to_vec()).await {
+            assert!(verdict.is_err(), "an old transaction was taken");
+        }
+        cluster.pass(BLOCK_TIME).await;
+    }
+    assert_eq!(cluster.balance(0, "a3").await, Some(BALANCE));
+}
+
+#[test]
+fn nothing_that_was_signed_for_the_lost_blocks_runs_and_new_payments_do() {
+    for protocol in [Protocol::numbered(1).unwrap(), Protocol::newest()] {
+        simulate_on(protocol, 4, 1, async |cluster| {
+            let old = lose_blocks(cluster, 60).await;
+            accept_the_loss(cluster).await;
+            let verdict = cluster.node(0).submit(vec![old[1].clone()]).await.remove(0);
+            assert!(matches!(verdict, Err(Refused::Void(_))), "{verdict:?}");
+            cluster.traffic(3, ALL).await;
+            cluster.settle(ALL).await;
+            replay(cluster, &old).await;
+
+            let payment = untagged(cluster, cluster.held(0) + 50, "a4");
+            let id = cluster.node(0).submit(vec![payment]).await.remove(0).unwrap();
+            let has_run =
+                || matches!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Succeeded { .. }));
+            cluster.until("an unchanged client pays again", has_run).await;
+        });
+    }
+}
+
+#[test]
+fn a_second_and_shorter_loss_does_not_bring_back_what_the_first_made_void() {
+    simulate_on(Protocol::newest(), 4, 2, async |cluster| {
+        let old = lose_blocks(cluster, 60).await;
+        accept_the_loss(cluster).await;
+        cluster.traffic(3, ALL).await;
+        lose_blocks(cluster, 3).await;
+        accept_the_loss(cluster).await;
+        replay(cluster, &old).await;
+    });
+}
+
+#[test]
+fn a_lying_leader_cannot_run_what_was_signed_for_the_lost_blocks() {
+    simulate_on(Protocol::newest(), 4, 3, async |cluster| {
+        let [_, expired] = lose_blocks(cluster, 30).await;
+        let (attempts, expires) = (Arc::<Mutex<u32>>::default(), expired.expires);
+        let counted = attempts.clone();
+        cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
+            Arc::new(Replayer { node, app, transaction: expired.clone(), attempts: counted.clone() })
+        }));
+        accept_the_loss(cluster).await;
+        cluster.reach(expires, ALL).await;
+        assert!(*attempts.lock() > 0);
+        assert_eq!(cluster.balance(0, "a3").await, Some(BALANCE));
+    });
+}
+
+#[test]
+fn a_payment_that_becomes_void_in_the_pool_stops_no_block() {
+    simulate_on(Protocol::newest(), 4, 4, async |cluster| {
+        lose_blocks(cluster, 3).await;
+        accept_the_loss(cluster).await;
+        cluster.reach(cluster.held(0) + 60, ALL).await;
+        cluster.split(&[&[0, 1], &[2, 3]]);
+        cluster.pass(2 * BLOCK_TIME).await;
+        let through =
+            cluster.node(0).void_after(cluster.node(0).serving().unwrap().header()).unwrap().through;
+        let payment = untagged(cluster, through + 1, "a3");
+        for index in ALL {
+            cluster.node(*index).submit(vec![payment.clone()]).await.remove(0).unwrap();
+        }
+        cluster.pass(10 * BLOCK_TIME).await;
+        cluster.sim.heal();
+        cluster.reach(cluster.held(0) + 10, ALL).await;
+    });
+}
