@@ -204,6 +204,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [load-excuses-loss-after-repair.md](load-excuses-loss-after-repair.md) | `load` passed lost payments of any account that had ever had a parked item |
 | [load-fails-after-lifted-hold.md](load-fails-after-lifted-hold.md) | `load` blamed a healthy chain after a long hold was lifted |
 | [load-lacks-genesis-currencies.md](load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
+| [load-passes-cut-script.md](load-passes-cut-script.md) | `load` passed a script that `--duration` had cut short |
 | [load-passes-dead-nodes.md](load-passes-dead-nodes.md) | `load` passed though three of its four URLs were dead |
 | [load-passes-on-less-than-asked.md](load-passes-on-less-than-asked.md) | `load` passed runs that covered much less than was asked |
 | [locked-change-blocks-cancel.md](locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |

@@ -155,6 +155,12 @@ fn a_script_that_is_stopped_fails_and_keys_of_no_member_are_refused() {
             ended.json
         );
     }
+    let cut = network.start("load --dir net --script script --duration 1s").wait();
+    assert!(
+        cut.code == Some(1) && cut.stderr.contains("ends before 1 of the script's lines"),
+        "{}",
+        cut.stderr
+    );
     network.run("keys new --count 1 --out strangers");
     let ended = network.start("load --dir net --keys strangers --duration 1s").wait();
     assert!(ended.code == Some(1) && ended.json.to_string().contains("none of the keys"), "{}", ended.json);

@@ -152,6 +152,11 @@ impl Job {
         if let Some(path) = &self.script {
             let text = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
             let steps = script::read(text, held, self.rate, |account| script::owner_in(opening, account))?;
+            let late = steps.iter().filter(|step| self.duration.is_some_and(|end| step.after >= end)).count();
+            anyhow::ensure!(
+                late == 0,
+                "--duration ends before {late} of the script's lines; raise it, or leave it out"
+            );
             return Ok(Schedule { steps: Box::new(steps.into_iter()), giant: None, notes: Vec::new() });
         }
         let members: Vec<PublicKey> = held.iter().copied().filter(|key| members.contains(key)).collect();
