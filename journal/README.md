@@ -106,6 +106,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [cleaner-falls-behind.md](cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
 | [closed-stderr-hides-nonce.md](closed-stderr-hides-nonce.md) | With stderr closed, `tx send` sent a payment and showed no nonce |
 | [correction-behind-a-lift.md](correction-behind-a-lift.md) | A correction was authorized just behind a lift, and overwrote a record |
+| [correction-from-given-up-branch.md](correction-from-given-up-branch.md) | A correction's file from a given-up branch passed the check of the hold |
 | [correction-writes-unchecked.md](correction-writes-unchecked.md) | `correction prepare` and `verify` passed a module that wrote the wrong values |
 | [cut-in-short-cut-erases-history.md](cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
 | [damaged-home-stops-deploy.md](damaged-home-stops-deploy.md) | One damaged home stopped `deploy up --genesis` for its whole machine |

@@ -22,6 +22,7 @@ use stepwise_types::{
     Hash, Height,
     api::{Cause, Governance},
     correction::{CallTree, Correcting, Correction, Leaves, WINDOW},
+    encode,
     governance::{Decision, Message},
     limits::MAX_CALL_BYTES,
     reason::{Reason, in_words},
@@ -48,20 +49,33 @@ struct Ending {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Seen {
-    /// Its height.
-    pub height: Height,
+    /// Its block.
+    pub block: Hash,
     /// The number of its decisions.
     pub decisions: u64,
-    /// Whether all calls were held in it.
-    pub is_held: bool,
+    /// Its [last decision](Self::name), if all calls were held in it. A branch without that one has another ledger.
+    pub held_after: Option<Hash>,
 }
 
 impl Seen {
-    /// Fails unless the hold has kept every call out. `since` has the decisions after the snapshot, and may have others.
+    /// What tells a decision from the one with its number on another branch.
+    pub fn name(decision: &Decision) -> Hash {
+        Hash::of(&encode(&(&decision.motion, decision.height)))
+    }
+
+    /// The number of the first decision that [`Self::check_held`] needs.
+    pub fn since(seen: Option<Self>) -> u64 {
+        seen.map_or(u64::MAX, |seen| seen.decisions.saturating_sub(1))
+    }
+
+    /// Fails unless the hold has kept every call out. `since` has the decisions [since](Self::since), and may have others.
     pub fn check_held(seen: Option<Self>, since: &[Decision]) -> Result<(), String> {
         let cause = match seen {
             None => "the file may miss records that calls have rewritten".to_owned(),
-            Some(Self { is_held: false, .. }) => "the file's snapshot did not hold all calls".to_owned(),
+            Some(Self { held_after: None, .. }) => "the file's snapshot did not hold all calls".to_owned(),
+            Some(Self { held_after: Some(last), .. }) if since.iter().all(|it| Self::name(it) != last) => {
+                "the file's snapshot is of another branch, and calls may have run on this one".to_owned()
+            }
             Some(Self { decisions, .. }) => {
                 let later = since.iter().filter(|it| it.number >= decisions && it.refusal.is_none());
                 let opening = later.filter(|it| it.motion.action.gets_past_hold()).map(|it| it.height).min();
@@ -177,7 +191,7 @@ impl CorrectionFile {
         // The calls that the chain would accept now and that have not run, each with the height at which it was
         // last sent, and to which node.
         let mut window = BTreeMap::<u64, (Message, Option<(Height, String)>)>::new();
-        let since = self.seen.filter(|_| needs_hold).map_or(u64::MAX, |seen| seen.decisions);
+        let since = Seen::since(self.seen.filter(|_| needs_hold));
         let first = |chain: &Governance| self.finding(chain, None, needs_hold);
         let (mut read, mut correcting) = (0, pursue(nodes, since, first, async |_, _| Ok(())).await?);
         loop {
@@ -286,10 +300,11 @@ mod tests {
         }
         let (code_hash, root) = (Hash([1; 32]), leaves.finish().root());
         let terms = Correction { enactment_height: 7, code_hash, root, calls: 2 };
-        let seen = Some(Seen { height: 9, decisions: 3, is_held: true });
+        let seen = Some(Seen { block: root, decisions: 3, held_after: Some(code_hash) });
         writer.finish(&terms, None, seen).unwrap();
         let fields = format!(r#""enactment_height":7,"code_hash":"{code_hash}","root":"{root}","calls":2"#);
-        let last = format!(r#"{{{fields},"seen":{{"height":9,"decisions":3,"is_held":true}}}}"#);
+        let last =
+            format!(r#"{{{fields},"seen":{{"block":"{root}","decisions":3,"held_after":"{code_hash}"}}}}"#);
         assert_eq!(std::fs::read_to_string(&path).unwrap(), format!("a\nb\n{last}\n"));
         let opened = || CorrectionFile::open(&path).map(|file| (file.terms, file.seen)).unwrap();
         assert_eq!(opened(), (terms, seen));

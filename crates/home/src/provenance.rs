@@ -123,7 +123,7 @@ impl Home {
 
     /// Takes an operator's word that a stopped validator's home is its latest, unless the machine knows better.
     pub fn vouch(&self) -> Result<(), HomeError> {
-        let (_lock, findings) = (self.lock()?, self.examine()?);
+        let (_lock, findings) = (self.lock_as_owner()?, self.examine()?);
         if findings.is_behind {
             return Err(HomeError::new(
                 &self.dir,
@@ -223,6 +223,15 @@ mod tests {
         assert!(home.vouch().unwrap_err().to_string().contains("not the validator's latest home"));
         assert_eq!(home.examine().unwrap(), behind);
         reboot(&home);
+    }
+
+    #[test]
+    fn nobody_but_its_owner_vouches_for_a_home() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = home(dir.path().join("home"), 6);
+        // Only root can give a file away, and any other user does not own `/`.
+        shell(dir.path(), "chown 998 home/genesis.json 2>/dev/null || ln -sfn / home/genesis.json");
+        assert!(home.vouch().is_err_and(|error| error.to_string().contains("sudo -u")));
     }
 
     #[test]

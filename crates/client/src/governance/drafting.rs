@@ -59,7 +59,7 @@ pub async fn plan(nodes: &Nodes, chain: &Governance, wish: &Wish, blocks: u64) -
             check_repeat(nodes, &chain, call, after + 1, blocks).await?;
         }
         Wish::Held(_, seen) => {
-            recall(nodes, &mut chain, seen.map_or(u64::MAX, |it| it.decisions)).await?;
+            recall(nodes, &mut chain, Seen::since(*seen)).await?;
             Seen::check_held(*seen, &chain.decisions).map_err(Failure::Declined)?;
         }
         _ => {}

@@ -205,8 +205,13 @@ pub fn prepare_correction(
     let overlooked =
         trial.overlooked.problem("records that calls have rewritten since the correction was authorized");
     if problems.is_empty() {
-        let (height, decisions) = (now.height(), now.system().ballots.sequence);
-        let seen = overlooked.is_none().then_some(Seen { height, decisions, is_held: now.holds().all });
+        let (block, decisions) = (now.header().hash(), now.system().ballots.sequence);
+        let last = now.decision(decisions.saturating_sub(1))?.filter(|_| now.holds().all);
+        let seen = overlooked.is_none().then_some(Seen {
+            block,
+            decisions,
+            held_after: last.as_ref().map(Seen::name),
+        });
         file.finish(&terms, past.follows, seen).map_err(failed())?;
     }
     let warnings = [

@@ -30,10 +30,10 @@ pub struct Unheld {
 impl Unheld {
     /// Refuses a file that may not know every call up to `state`.
     pub(crate) fn check(self, file: &CorrectionFile, state: &State) -> Result<(), Error> {
-        if self.without_hold || file.seen.is_some_and(|seen| seen.height == state.height()) {
+        if self.without_hold || file.seen.is_some_and(|seen| seen.block == state.header().hash()) {
             return Ok(());
         }
-        let numbers = file.seen.map_or(u64::MAX, |seen| seen.decisions)..state.system().ballots.sequence;
+        let numbers = Seen::since(file.seen)..state.system().ballots.sequence;
         let since = numbers.filter_map(|number| state.decision(number).transpose());
         Seen::check_held(file.seen, &since.collect::<Result<Vec<_>, _>>()?).map_err(Error::Refused)
     }

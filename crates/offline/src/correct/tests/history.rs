@@ -40,6 +40,24 @@ fn objection(chain: &mut Chain, path: &std::path::Path) -> Option<String> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_file_from_blocks_that_were_given_up_does_not_pass_under_another_hold() {
+    let (mut lost, mut live) = (quiet_after(V2_WRONG, 3), quiet_after(V2_WRONG, 3));
+    reuse_a_hold(&mut live);
+    for chain in [&mut lost, &mut live] {
+        chain.decide(Action::Hold(None));
+    }
+    while lost.state.height() < live.state.height() + 1 {
+        lost.block(Vec::new());
+    }
+    let (_, file) = prepared(&lost, &module("marrow-v2-correction")).await;
+    assert_eq!(objection(&mut lost, &file), None);
+    // At the file's own height, and after it.
+    for _ in 0..2 {
+        assert!(objection(&mut live, &file).is_some_and(|it| it.contains("another branch")));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_hold_that_is_reused_after_preparing_is_left_alone() {
     let (mut chain, code) = (quiet_after(V2_WRONG, 3), module("marrow-v2-correction"));
     let (_, unheld) = prepared(&chain, &code).await;
