@@ -201,3 +201,22 @@ fn a_node_with_no_backlog_takes_an_even_share_only_after_a_sizeable_block_of_old
         assert_eq!((0..1000).filter(|&number| queue.pay(0, number)).count(), taken);
     }
 }
+
+/// Blocks hold half of the traffic for 24 blocks, and then a fifth more than all of it. Clients resend in no order.
+#[test]
+#[should_panic(expected = "known issue: outage-line")]
+fn known_issue_every_payment_gets_in_after_blocks_were_small_for_a_while() {
+    let (mut queue, mut numbers, mut unsent) = (queue_among(4), 0u64.., Vec::new());
+    for block in 0..80 {
+        let (height, taken) = (queue.height(), TRAFFIC * if block < 24 { 50 } else { 120 } / 100);
+        queue.expect(BlockSize { validators: 4, ..blocks_of(4 * taken) });
+        unsent.extend(numbers.by_ref().take(TRAFFIC).map(|number| (number, height + 50)));
+        unsent.sort_by_cached_key(|(number, _)| draw(number << 8 | height));
+        unsent.retain(|&(number, expires)| {
+            assert!(expires >= height + 10, "known issue: outage-line: one was given up");
+            let member = (draw(number) >> 8) as u8 >> (draw(number) % 8);
+            (number + height) % 2 == 0 || !queue.insert(admitted(member, number, expires))
+        });
+        queue.take(taken);
+    }
+}
