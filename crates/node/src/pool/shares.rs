@@ -18,10 +18,10 @@ impl Shares {
         self.held.get(key).is_none_or(|held| 4 * held * self.held.len() < self.bytes)
     }
 
-    /// Whether a key holds over six times the average, and over a third of all.
+    /// Whether a key holds over six times the others' average, and over a third of all.
     pub fn is_dominant(&self, key: &PublicKey) -> bool {
         let held = self.held_by(key);
-        held * self.count() > 6 * self.bytes && 3 * held > self.bytes
+        held * self.count().saturating_sub(1) > 6 * (self.bytes - held) && 3 * held > self.bytes
     }
 
     /// Whether a key holds over a quarter as much as the largest holder.

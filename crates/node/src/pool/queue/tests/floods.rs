@@ -103,6 +103,36 @@ fn floods_gain_nothing_by_their_expiry_after_an_outage() {
     }
 }
 
+/// As on a bank's own node, three members send two fifths of what blocks take. A fourth floods through an outage of
+/// 25 blocks: it signs afresh for the outage's expiry and then for a near one, or it resends as they do.
+#[test]
+fn after_an_outage_one_flood_does_not_keep_out_a_few_members() {
+    let longest = [false, true].map(|resends| {
+        let (mut queue, mut numbers, mut longest) = (queue_among(4), 0.., 0);
+        queue.note_outage();
+        queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
+        let (mut flood, mut others, outage) = (Vec::new(), Vec::new(), queue.height());
+        for blocks in iter::once(26).chain([1; 99]) {
+            let height = queue.height();
+            flood.retain(|(_, expires)| resends && *expires >= height + 10);
+            let (count, expires) = match resends {
+                true => (blocks * TRAFFIC, height + 50),
+                false => (2 * TRAFFIC, (height + 11).max(outage + 46)),
+            };
+            flood.extend(numbers.by_ref().take(count).map(|number| (number, expires)));
+            flood.retain(|&(number, expires)| !queue.insert(admitted(0, number, expires)));
+            others.extend(numbers.by_ref().take(blocks * TRAFFIC * 2 / 5).map(|number| (number, height)));
+            others.retain(|&(number, signed)| {
+                !queue.insert(admitted(1 + (number % 3) as u8, number, signed + 50))
+            });
+            longest = others.iter().map(|(_, signed)| height + 1 - signed).fold(longest, Height::max);
+            queue.take(TRAFFIC);
+        }
+        longest
+    });
+    assert!(longest.iter().all(|blocks| *blocks <= 25), "payments were refused for {longest:?} blocks");
+}
+
 /// Most of the members that the node hears from are flooding it, and resend.
 #[test]
 fn old_floods_do_not_keep_out_a_member_that_sends_less() {
