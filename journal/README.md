@@ -230,6 +230,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [moved-newcomer-unknown-to-latecomer.md](moved-newcomer-unknown-to-latecomer.md) | A move was dropped by a validator that did not know the mover yet |
 | [moved-validators-cannot-meet.md](moved-validators-cannot-meet.md) | Validators that had moved could not meet after a restart |
 | [named-node-on-rival-history-passes.md](named-node-on-rival-history-passes.md) | A recovery and a successor passed, though a named node was on another history |
+| [near-expiry-flood-keeps-others-out.md](near-expiry-flood-keeps-others-out.md) | After an outage, one member's flood kept a few other members out |
 | [needless-wait-for-staging.md](needless-wait-for-staging.md) | A returning validator waited for staging in a block that it could have swept |
 | [new-holds-starve-the-sweep.md](new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending (open) |
 | [new-home-shut-out.md](new-home-shut-out.md) | A machine's memory of a given-up term kept its new home from voting |

@@ -50,7 +50,7 @@ BUGS = {
     "believes a block": ("client.py", "said.count(answer) >= self._nodes.witnesses", "True", "one_liar"),
     "believes a rare block": ("client.py", "deadline, self._nodes.witnesses", "deadline", "one_liar"),
     "believes a refusal": ("client.py", "flawed + 1) >= self._nodes.witnesses", "1)", "one_liar"),
-    "believes a height": ("nodes.py", "return seen[self.witnesses - 1]", "return seen[0]", "one_liar"),
+    "believes a height": ("nodes.py", "tag = seen[self.witnesses - 1]", "tag = seen[0]", "one_liar"),
     "one page": ("client.py", "if after is None", "if True", "paged"),
 }
 
