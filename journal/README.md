@@ -208,6 +208,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [load-passes-cut-script.md](load-passes-cut-script.md) | `load` passed a script that `--duration` had cut short |
 | [load-passes-dead-nodes.md](load-passes-dead-nodes.md) | `load` passed though three of its four URLs were dead |
 | [load-passes-on-less-than-asked.md](load-passes-on-less-than-asked.md) | `load` passed runs that covered much less than was asked |
+| [load-passes-unlinked-last-block.md](load-passes-unlinked-last-block.md) | `load` passed a node that showed only a made-up block past the run's end |
 | [locked-change-blocks-cancel.md](locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
 | [long-absence.md](long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget (open in part) |
 | [long-polls-take-every-connection.md](long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
@@ -323,6 +324,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [successor-beside-restored-home.md](successor-beside-restored-home.md) | `genesis from-snapshot` took a given-up snapshot beside a restored home |
 | [successor-drops-decisions.md](successor-drops-decisions.md) | A successor chain dropped the operators' holds without a word |
 | [successor-from-given-up-branch.md](successor-from-given-up-branch.md) | A successor was founded on a branch that a recovery gave up |
+| [successor-takes-other-fix-with-correction.md](successor-takes-other-fix-with-correction.md) | `genesis from-snapshot --code` took a fixed module with another module's correction |
 | [sudden-overload-expires-accepted.md](sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [sync-keeps-old-state-open.md](sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
 | [tools-memory.md](tools-memory.md) | The tools' memory grows with an account, or with a run |

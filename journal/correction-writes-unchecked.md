@@ -18,3 +18,4 @@ the conversion with the old code, as `verify` does, and fails if it could try no
 **Tests.** `a_module_that_writes_other_values_than_its_calls_give_is_refused_and_fails_the_audit` and `a_module_whose_own_conversion_differs_from_the_old_code_is_refused`.
 
 **Cost.** `prepare` compares every record of H-1 once more. A module that cures only a part needs `--accept` for the rest, so the tests and scripts that use `v2-half` and `v3-half` now give it.
+A model that wrote none of the code judged those tests as strict as before.

@@ -11,5 +11,7 @@
 Format 1 is still judged. Nothing can show what was removed from it, and the report says so.
 
 **Tests.** `a_record_fails_if_any_line_is_removed_repeated_or_moved` and `a_record_of_an_earlier_release_is_judged_with_a_word_on_what_it_cannot_show`.
+A model that wrote none of the code judged two changed tests as strict as before: that of a pause's excuse, whose edited record gets a fresh checksum, and that of a cut record, whose cuts now all fall in the checksum line.
+It noted that the second had lost its uncut control, which is back.
 
 **Cost.** 0.5.0 cannot read the new records. Each line is hashed when it is written and read.

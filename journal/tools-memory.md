@@ -30,6 +30,7 @@ A fixed margin for late answers was rejected, since a request can be held up for
 For records of 111,000 and 444,000 transactions on 20,000 accounts it took 185 and 325 MiB, and now takes 171 and 182, with the same verdicts and counts. It needs about 2.5 times the processor time, cannot read a pipe, and rounds a period's p99 up to whole milliseconds.
 It still keeps each block's header, and a row for each account and hold that the run has named.
 The tests are `the_judge_forgets_transactions_that_expired_long_ago` and `what_is_said_long_after_a_block_is_still_checked`.
+A model that wrote none of the code judged the first stricter than the expected failure that it replaces. It does not bound the headers or the books, which still grow with the run.
 
 **Fixed: a cut record.** `load --judge` refused a record whose last line was cut, as a kill leaves it, and so showed nothing of that run. It now judges the rest, and fails `coverage`.
 The test is `a_record_that_is_cut_inside_a_line_is_judged_and_fails`.

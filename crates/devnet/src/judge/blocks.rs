@@ -33,17 +33,17 @@ struct Watch {
     after: Height,
     end: Option<Height>,
     timed: BTreeSet<(usize, Height)>,
-    /// The last block that each node showed.
-    highest: BTreeMap<usize, Height>,
+    shown: BTreeSet<(usize, Height)>,
     /// The nodes that the tester has said may be down.
     down: BTreeSet<usize>,
 }
 
 impl Watch {
-    /// Its last block, if it asked `node`, which showed neither that nor a later one.
-    fn missed_end(&self, node: usize) -> Option<Height> {
-        let shown = self.highest.get(&node).map_or(self.after, |height| self.after.max(*height));
-        self.end.filter(|end| self.nodes.contains(&node) && !self.down.contains(&node) && shown < *end)
+    /// Its last block, if it asked `node`, which showed neither that nor one that is linked to it in `blocks`.
+    fn missed_end(&self, node: usize, blocks: &Blocks) -> Option<Height> {
+        let end = self.end.filter(|end| self.after < *end)?;
+        let is_shown = self.shown.range((node, end)..=(node, blocks.last_linked_to(end))).next().is_some();
+        (self.nodes.contains(&node) && !self.down.contains(&node) && !is_shown).then_some(end)
     }
 
     fn lacks(&self, node: usize, height: Height) -> bool {
@@ -109,7 +109,7 @@ impl Blocks {
         let height = header.height;
         if let Some(watch) = self.watches.last_mut() {
             watch.timed.extend(work_ms.map(|_| (node, height)));
-            watch.highest.entry(node).and_modify(|it| *it = height.max(*it)).or_insert(height);
+            watch.shown.insert((node, height));
         }
         let first = || Seen { header: header.clone(), first_at: None, by_node: BTreeMap::new() };
         let seen = self.heights.entry(height).or_insert_with(first);
@@ -280,9 +280,19 @@ impl Blocks {
         }
     }
 
+    /// The last block that the known headers lead to from the one at `height`, without a gap.
+    fn last_linked_to(&self, mut height: Height) -> Height {
+        while let (Some(parent), Some(next)) = (self.heights.get(&height), self.heights.get(&(height + 1)))
+            && next.header.parent == parent.header.hash()
+        {
+            height += 1;
+        }
+        height
+    }
+
     /// Headers are linked, so a node that was silent for a time is compared in full once it shows the last block.
     fn check_return(&self, node: usize, budget: &Budget, report: &mut Report) {
-        let mut missed = self.watches.iter().filter_map(|watch| watch.missed_end(node));
+        let mut missed = self.watches.iter().filter_map(|watch| watch.missed_end(node, self));
         if let Some(end) = missed.find(|end| !budget.is_away(node, *end)) {
             let url = &report.nodes[node].url;
             let detail = format!(

@@ -21,7 +21,7 @@ pub use verdict::judge_records;
 
 use crate::{
     blocking,
-    record::{Event, FORMAT, Recorder, Recording, Start},
+    record::{Event, FORMAT, Recorder, Recording, Shown, Start},
     report::Report,
 };
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -294,7 +294,12 @@ impl Load {
             sleep(Duration::from_millis(50)).await;
         }
         let first = (self.first_height + 1).max(end.saturating_sub(RECHECKED_BLOCKS));
-        watch::recheck(session, node, first..=end.min(target.floor.load(Relaxed))).await;
+        let floor = target.floor.load(Relaxed);
+        if watch::recheck(session, node, first..=end.min(floor)).await == Some(Shown::Pruned) {
+            // A later block stands for the last one only if the record has the headers between them.
+            let mut ordered = session.ordered.subscribe();
+            let _ = timeout(ABSENCE_PATIENCE, ordered.wait_for(|it| *it >= floor)).await;
+        }
     }
 }
 

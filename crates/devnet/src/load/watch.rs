@@ -84,13 +84,13 @@ pub async fn watch_devnet(session: Arc<Session>, dir: PathBuf) {
     }
 }
 
-/// Asks a node again for blocks that it has shown, until it stops answering.
-pub async fn recheck(session: &Session, node: usize, heights: RangeInclusive<Height>) {
+/// Asks a node again for blocks that it has shown, until it stops answering. Gives its word on the last.
+pub async fn recheck(session: &Session, node: usize, heights: RangeInclusive<Height>) -> Option<Shown> {
+    let mut last = None;
     for height in heights {
-        if ask_block(session, node, height, Duration::ZERO).await.is_none() {
-            return;
-        }
+        last = Some(ask_block(session, node, height, Duration::ZERO).await?);
     }
+    last
 }
 
 /// Records a node's word on one block. Gives nothing if the node is not serving.

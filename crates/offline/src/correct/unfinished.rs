@@ -5,7 +5,7 @@ use std::path::Path;
 use stepwise_client::correction::{CorrectionFile, Seen};
 use stepwise_engine::State;
 use stepwise_state::{Store, Tree};
-use stepwise_types::governance::Message;
+use stepwise_types::{Hash, governance::Message};
 use stepwise_vm::Runtime;
 
 /// The calls whose writes may wait in memory for one commit.
@@ -61,6 +61,11 @@ impl Uncorrected {
         eprintln!("WARNING: {found}, and the records of the others stay wrong");
         Ok(())
     }
+}
+
+/// The module whose conversion the calls in `file` give.
+pub(crate) fn prepared_by(file: &Path) -> Result<Hash, Error> {
+    Ok(CorrectionFile::open(file).map_err(|error| Error::Refused(error.to_string()))?.terms.code_hash)
 }
 
 /// Runs the calls in `file` that have not run in `state` on `accounts`, its fully converted ledger in `store`.

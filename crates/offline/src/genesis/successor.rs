@@ -17,6 +17,7 @@ use std::{
 use stepwise_chain::Snapshot;
 use stepwise_engine::State;
 use stepwise_types::{Hash, Height, Layout};
+use stepwise_vm::Runtime;
 
 /// What [`from_snapshot`] does with what a new chain cannot take over.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -96,8 +97,7 @@ pub fn from_snapshot(
         Some(_) => return Err(Error::Refused("no migration is open, so there is nothing to repair".into())),
     };
     if repair.is_some()
-        && let Some(found) = Overruled::of(state, &logic.current)?
-        && let Some(problem) = found.problem().or(found.warning().filter(|_| options.correction.is_none()))
+        && let Some(problem) = unused_conversion(state, &logic.current, options.correction.as_deref())?
     {
         return Err(Error::Refused(format!(
             "{problem}. Nothing was written, since a new chain cannot correct the old one's conversion"
@@ -137,6 +137,21 @@ pub fn from_snapshot(
     super::finish_with(writer, tree, state.members().to_vec(), repair.unwrap_or(&enacted), params)?;
     folder.keep()?;
     Ok(report)
+}
+
+/// Why the ledger would not be what `repair` converts it to, even after the calls in the file `correction`.
+fn unused_conversion(
+    state: &State,
+    repair: &Runtime,
+    correction: Option<&Path>,
+) -> Result<Option<String>, Error> {
+    let Some(found) = Overruled::of(state, repair)? else { return Ok(None) };
+    let Some(file) = correction.filter(|_| found.warning().is_some()) else {
+        return Ok(found.problem().or(found.warning()));
+    };
+    let by = unfinished::prepared_by(file)?;
+    let left = Overruled::left_by(state, by, repair)?;
+    Ok(left.map(|left| format!("the correction gives the conversion of another module, {by} ({left})")))
 }
 
 impl fmt::Display for Successor {

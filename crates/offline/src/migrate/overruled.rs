@@ -43,13 +43,28 @@ pub struct Overruled {
 impl Overruled {
     /// Nothing, unless `next` keeps the state's layout and has a conversion to it.
     pub(crate) fn of(state: &State, next: &Runtime) -> Result<Option<Self>, Error> {
-        let Some((migration, rivals)) = Rivals::of(state, next)? else { return Ok(None) };
+        let rivals = Rivals::of(state, next)?;
+        rivals.map(|(migration, rivals)| Self::between(state, migration, &rivals, next)).transpose()
+    }
+
+    /// What `next` would still convert differently once a correction that the module `by` prepared has run.
+    pub(crate) fn left_by(state: &State, by: Hash, next: &Runtime) -> Result<Option<String>, Error> {
+        let Some(migration) = state.system().migration.as_ref().filter(|_| by != next.hash()) else {
+            return Ok(None);
+        };
+        if state.code(&by)?.is_none() {
+            return Ok(Some("it is not on chain, so the two cannot be compared".to_owned()));
+        }
+        let Some(rivals) = Rivals::after(state, migration, Some(by), next)? else { return Ok(None) };
+        Ok(Self::between(state, migration, &rivals, next)?.differences())
+    }
+
+    fn between(state: &State, migration: &Migration, rivals: &Rivals, next: &Runtime) -> Result<Self, Error> {
         let (old, tree) = (state.compiled(&migration.old_code)?, state.tree());
-        let (converted, takes_corrections) =
-            (rebuilt_sample(state, &old, &rivals)?, takes_corrections(next)?);
+        let (converted, takes_corrections) = (rebuilt_sample(state, &old, rivals)?, takes_corrections(next)?);
         let mut found = Self { converted, takes_corrections, ..Self::default() };
         if !migration.is_open() {
-            return Ok(Some(found));
+            return Ok(found);
         }
         let meter = Meter::new("comparing conversions", ledger_items(tree), "items");
         let work = |units: Vec<Unit>| {
@@ -74,7 +89,7 @@ impl Overruled {
             found.remaining.merge(part.remaining);
             Ok(())
         })?;
-        Ok(Some(found))
+        Ok(found)
     }
 
     /// Why enacting the module would not do what its author expects.

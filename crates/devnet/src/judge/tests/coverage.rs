@@ -141,3 +141,39 @@ fn a_node_that_does_not_show_the_last_block_fails_the_run_unless_it_is_down_on_p
     let returned = silent_in(1..=4, &[]);
     assert_eq!((returned.passed, returned.excused.skipped_in_silence), (true, 4));
 }
+
+#[test]
+fn a_later_block_stands_for_the_last_only_if_headers_link_them() {
+    // Node 1 is silent all run, and then shows block 7. Node 0 shows these blocks after the end, which is 5.
+    let returning = |others: &[Height], is_made_up: bool| {
+        judge(
+            |_| {},
+            |events| {
+                let mut last = None;
+                for event in events.iter_mut() {
+                    match event {
+                        Event::Block { node: 1, answer, .. } => *answer = Answer::Silent("gone".into()),
+                        Event::Order { header, .. } => last = Some(header.clone()),
+                        _ => {}
+                    }
+                }
+                let mut header = last.unwrap();
+                for height in [6, 7] {
+                    header.parent = if is_made_up && height == 7 { CHAIN } else { header.hash() };
+                    header.height = height;
+                    for (node, shows) in [(0, others.contains(&height)), (1, height == 7)] {
+                        let answer = Answer::Given(Shown::Final { header: header.clone(), work_ms: None });
+                        let at = height * SECOND;
+                        events.extend(shows.then_some(Event::Block { at, node, floor: 0, height, answer }));
+                    }
+                }
+            },
+        )
+    };
+    for report in [returning(&[6], false), returning(&[6, 7], false)] {
+        assert!(report.passed, "{report}");
+    }
+    for report in [returning(&[], false), returning(&[6], true)] {
+        caught(report, Check::Coverage, "node 1 did not show the run's last block");
+    }
+}

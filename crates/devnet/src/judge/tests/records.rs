@@ -37,6 +37,7 @@ fn judge_files(count: usize, edit: impl Fn(usize, &mut Start, &mut Vec<Event>)) 
 #[test]
 fn a_record_that_is_cut_inside_a_line_is_judged_and_fails() {
     let text = written(|_, _| {});
+    assert!(judge_texts([text.clone()]).passed);
     for cut in 2..40 {
         let report = judge_texts([text[..text.len() - cut].to_owned()]);
         assert_eq!(caught(report, Check::Coverage, "is cut off").writes.finalized, 6);

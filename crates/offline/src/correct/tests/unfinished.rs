@@ -24,6 +24,33 @@ async fn a_successor_is_refused_a_module_whose_conversion_it_would_not_use() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_correction_lets_a_successor_take_only_a_module_that_converts_as_it_does() {
+    let fixed = module("marrow-v2-correction");
+    // A custom section changes the hash, and nothing else.
+    let alike = [&fixed[..], &[0, 2, 1, b'x']].concat();
+    for (first, is_taken) in [(faulty("half"), false), (fixed.clone(), true)] {
+        let mut chain = after_a_wrong_conversion();
+        chain.decide(Action::Pause);
+        chain.is_quiet = true;
+        chain.decide(Action::Hold(None));
+        let (report, file) = prepared(&chain, &first).await;
+        chain.authorize(&first);
+        chain.decide(Action::Correct(report.terms));
+        let snapshot = Snapshot::open(chain.save().await, crate::runtimes()).unwrap();
+        let drop = vec![Dropped::Pause, Dropped::Holds];
+        let options = SuccessorOptions { correction: Some(file), drop, ..Default::default() };
+        for (name, code) in [("fixed", &fixed), ("alike", &alike)] {
+            let out = chain.ledger.root.path().join(name);
+            let refusal = from_snapshot(&snapshot, Some(code), &options, &out).err().map(|it| it.to_string());
+            assert_eq!((refusal.is_none(), out.exists()), (is_taken, is_taken), "{name}: {refusal:?}");
+            assert!(
+                refusal.is_none_or(|it| it.contains("another module") && it.contains("converts differently"))
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_change_of_layout_cuts_a_correction_short() {
     for protocol in [2, 3] {
         let mut chain = quiet_after(V2_WRONG, protocol);
