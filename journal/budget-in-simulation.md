@@ -62,3 +62,17 @@ For 33 blocks its liar said that it was replaying, and each took one step. Later
 
 So the checker's limit and [the pace](../docs/pace.md) contradict each other. The pace promises one step a block here, and the budget allows no more. The limit is 300 s, or 150 blocks of this seed, for over 176 steps.
 The limit was left as it is.
+
+## A block stopped short of its floor
+
+Of 300 new seeds, on builds before the work above was merged, one failed. In 1200303, block H of a fold took one step where the floor held two, which `pace` caught. That seed has since shifted.
+
+**Cause.** Once a node had adopted a step, it stopped at the first unstaged one, even inside the floor. At H only the one owed step may be staged, so staging it made the block smaller than staging nothing.
+
+**Fix.** It goes on while the floor wants a step, with the adopted ones counted at what they would have cost unstaged. Their own time would say nothing of the next one's.
+If no piece of staging has been timed, it still stops there.
+
+**Cost.** A node may sweep up to the floor's time of steps that its stager would soon have done, as it does with nothing staged.
+
+**Tests.** `a_block_takes_its_floor_though_only_a_part_of_that_is_staged` needs no seed. It took one step of four before the fix. `a_cheap_adopted_step_draws_no_dear_unstaged_one_after_it` guards the budget.
+The seed was not run again on its own build with the fix, and this was not shown on real processes.

@@ -6,7 +6,7 @@ use crate::{
     machine::timed,
     pace::{Measured, Orders, Pace, Probe, Step},
     probe::probe,
-    staging::Piece,
+    staging::{Piece, Speed},
 };
 use std::{sync::Arc, time::Duration};
 use stepwise_engine::{Applied, ApplyError, Draft, Fault, Signatures, Stager, State, Worked};
@@ -25,7 +25,7 @@ pub(crate) enum Task {
     Probe(State, u64),
     /// Starts the draft on a block.
     Open(State, Stager),
-    Prepare(Ahead, Pace, Unstaged),
+    Prepare(Ahead, Pace, Unstaged, Option<Speed>),
     Build(Ahead, Offer, Orders, Pace),
     Run {
         ahead: Ahead,
@@ -111,7 +111,7 @@ impl Job {
                 Ok(probe(&state, round, machine).map_or(Outcome::Nothing, Outcome::Probed))
             }
             Task::Open(state, stager) => Ahead::open(&state, stager, machine).map(Outcome::Drafted),
-            Task::Prepare(ahead, pace, unstaged) => ahead.prepare(&pace, unstaged, machine),
+            Task::Prepare(ahead, pace, unstaged, speed) => ahead.prepare(&pace, unstaged, speed, machine),
             Task::Build(ahead, offer, orders, pace) => ahead
                 .mend(orders.plan.steps, &pace, machine)
                 .and_then(|ahead| ahead.build(offer, orders, machine)),
@@ -156,12 +156,25 @@ impl Ahead {
         Ok(Self { parent, draft, stager, steps: Vec::new(), has_adopted: false, is_ready: false, opening })
     }
 
-    fn prepare(mut self, pace: &Pace, unstaged: Unstaged, machine: &dyn Machine) -> Result<Outcome, Fault> {
+    fn prepare(
+        mut self,
+        pace: &Pace,
+        unstaged: Unstaged,
+        speed: Option<Speed>,
+        machine: &dyn Machine,
+    ) -> Result<Outcome, Fault> {
         let end = machine.now() + SLICE;
         while self.draft.can_step() && pace.wants_step(&self.steps) {
             let is_staged = self.draft.next_is_staged();
-            let is_wanted = matches!(unstaged, Unstaged::All) || pace.floor_wants_step(&self.steps);
-            if !is_staged && (self.has_adopted || !is_wanted) {
+            let is_wanted = || {
+                if self.has_adopted {
+                    // An adopted step is cheap, so its own time says nothing of the next one's.
+                    speed.is_some_and(|speed| pace.floor_wants_step(&speed.unstaged(&self.steps)))
+                } else {
+                    matches!(unstaged, Unstaged::All) || pace.floor_wants_step(&self.steps)
+                }
+            };
+            if !is_staged && !is_wanted() {
                 break;
             }
             if machine.now() >= end {

@@ -38,6 +38,13 @@ pub(crate) struct Piece {
     pub processor: Duration,
 }
 
+/// The weight that a stager converts in the budget, or zero if no piece shows it.
+#[derive(Clone, Copy)]
+pub(crate) struct Speed {
+    weight: u64,
+    budget: Duration,
+}
+
 impl Staging {
     pub fn new(stager: Stager, state: &State) -> Self {
         let mut staging = Self {
@@ -131,21 +138,27 @@ impl Staging {
         steps.unwrap_or(u32::MAX).max(1)
     }
 
-    /// What these steps would have cost with nothing staged, going by the pieces of a `budget`'s time. If none shows
-    /// that, an adopted step fills the budget.
-    pub fn unstaged(&self, steps: &[Step], budget: Duration) -> Vec<Step> {
-        let weight = self.rate.weight_in(budget).unwrap_or(0);
+    /// How fast it converts, going by the pieces of a `budget`'s time.
+    pub fn speed(&self, budget: Duration) -> Speed {
+        Speed { weight: self.rate.weight_in(budget).unwrap_or(0), budget }
+    }
+
+    /// The fewest steps that take this much time, if any piece shows it.
+    pub fn steps_to_fill(&self, time: Duration, step_weight: u64) -> Option<u32> {
+        steps_to_fill(&self.rate, time, step_weight)
+    }
+}
+
+impl Speed {
+    /// What these steps would have cost with nothing staged. If no piece shows that, an adopted step fills the budget.
+    pub fn unstaged(self, steps: &[Step]) -> Vec<Step> {
+        let Self { weight, budget } = self;
         let swept = |step: &Step| {
             let nanos = budget.as_nanos() * u128::from(step.adopted_weight) / u128::from(weight.max(1));
             let time = step.time + Duration::from_nanos(nanos.min(budget.as_nanos()) as u64);
             Step { time, is_adopted: false, adopted_weight: 0, ..*step }
         };
         steps.iter().map(swept).collect()
-    }
-
-    /// The fewest steps that take this much time, if any piece shows it.
-    pub fn steps_to_fill(&self, time: Duration, step_weight: u64) -> Option<u32> {
-        steps_to_fill(&self.rate, time, step_weight)
     }
 }
 

@@ -5,7 +5,14 @@ mod overruns;
 
 use crate::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
 use futures::future::join_all;
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_node::{Halt, Work, recorded_halt};
 use stepwise_producer::Effort;
@@ -116,6 +123,43 @@ fn a_validator_at_half_speed_keeps_its_budget_is_named_and_costs_under_two_and_a
         }
     });
     assert!(even < uneven && uneven * 2 <= even * 5, "{uneven} blocks against {even}");
+}
+
+/// The steps of block H, if each stager is held up for a slot in its second piece, as by a census. Steps cost this
+/// percent of the usual.
+fn steps_at_h_with_one_staged(percent: u32) -> u32 {
+    let (genesis, mut steps) = (genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT), 0);
+    simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
+        for &index in ALL {
+            let pieces = AtomicU32::new(0);
+            cluster.node(index).model_costs(move |effort| match effort {
+                Effort::Staging { .. } if pieces.fetch_add(1, Relaxed) == 1 => BLOCK_TIME,
+                Effort::Staging { .. } | Effort::Step { .. } => cost(effort, percent),
+                _ => cost(effort, 100),
+            });
+        }
+        let enactment = cluster.upgrade_at_full_pace().await;
+        cluster.reach(enactment - 1, ALL).await;
+        cluster.until("adopted", || staged(cluster, 0).iter().all(|&steps| steps > 0)).await;
+        assert_eq!(staged(cluster, 0), [1; 4]);
+        cluster.reach(enactment + 1, ALL).await;
+        for work in ALL.iter().map(|&index| cluster.node(index).work(enactment).unwrap()) {
+            assert!(work.sweep + work.discarded <= cluster.genesis.params.budget() / 20, "{work:?}");
+        }
+        steps = cluster.node(0).history().unwrap().header(enactment).unwrap().unwrap().sweep_steps;
+    });
+    steps
+}
+
+/// Unstaged, four of these steps take 83% of the floor, and five pass it.
+#[test]
+fn a_block_takes_its_floor_though_only_a_part_of_that_is_staged() {
+    assert_eq!(steps_at_h_with_one_staged(20), 4);
+}
+
+#[test]
+fn a_cheap_adopted_step_draws_no_dear_unstaged_one_after_it() {
+    assert_eq!(steps_at_h_with_one_staged(1000), 1);
 }
 
 /// The block that was being voted on was sized for what all had staged, and all have lost that.

@@ -130,7 +130,7 @@ impl Producer {
             .as_ref()
             .and_then(|it| it.steps_to_fill(self.pace.floor_time(), self.params.step_weight));
         self.peers.set_full_floor(full_floor.unwrap_or(0));
-        let unstaged = self.staging.as_ref().map(|it| it.unstaged(steps, self.params.budget()));
+        let unstaged = self.staging.as_ref().map(|it| it.speed(self.params.budget()).unstaged(steps));
         // New code and demands put other work first.
         let goes_on = steps.first().is_some_and(|step| !step.is_enactment && !step.is_awaited);
         let unstaged = self.pace.capacity(&unstaged.unwrap_or_default());

@@ -58,7 +58,12 @@ impl Producer {
             Some(staging) if staging.is_idle => Unstaged::All,
             _ => Unstaged::Floor,
         };
-        self.start(Running::Aside, Task::Prepare(ahead, self.pace.clone(), unstaged));
+        self.prepare_with(ahead, unstaged);
+    }
+
+    fn prepare_with(&mut self, ahead: Ahead, unstaged: Unstaged) {
+        let speed = self.staging.as_ref().map(|it| it.speed(self.params.budget()));
+        self.start(Running::Aside, Task::Prepare(ahead, self.pace.clone(), unstaged, speed));
     }
 
     /// What each validator can take in the child of `parent`, if this node has reported for it.
@@ -75,7 +80,7 @@ impl Producer {
         self.notice_stall();
         let Some(limits) = self.limits(&parent).filter(|_| ahead.is_ready) else {
             self.waiting.push_front((ticket, Request::Build(offer)));
-            return self.start(Running::Aside, Task::Prepare(ahead, self.pace.clone(), Unstaged::Floor));
+            return self.prepare_with(ahead, Unstaged::Floor);
         };
         let lag = parent.height() - self.committed().map_or(0, State::height);
         let waiting = offer.transactions.len() as u32;
