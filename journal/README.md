@@ -118,6 +118,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [devnet-recover-waits-with-no-home.md](devnet-recover-waits-with-no-home.md) | `devnet recover` waited three minutes when every home was lost |
 | [diff-passes-damaged-state.md](diff-passes-damaged-state.md) | `snapshot diff` passed a folder with a damaged record |
 | [digest-stores-password.md](digest-stores-password.md) | A URL's password reached digests and messages |
+| [doubted-for-good.md](doubted-for-good.md) | A moved home stayed a copy if the change of roster lapsed |
 | [down-signals-other-namespace.md](down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
 | [draft-ignores-certificate.md](draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
 | [draft-offers-needless-loss.md](draft-offers-needless-loss.md) | `recover draft` offered a loss that waiting would have avoided |

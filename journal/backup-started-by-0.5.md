@@ -27,5 +27,8 @@ No peer that answers has seen block 11.
 
 - **Tests.** `marks_of_0_5_0_stay_known_as_such_until_a_vote_or_an_operators_word` and `a_quorum_of_backups_that_0_5_0_started_does_not_restart_the_chain`. The test that had three such homes go on without the fourth demanded the second history too. It now has all four updated at once, and one updated beside two others.
 - **Cost.** Updating most validators at once, while one stays off, takes `node vouch`. A roll does not.
-- **What stays.** If *every* validator is put back so, all answer with a record, as after a long power cut or an update of all at once. `known_issue_old_images_of_every_validator_fork_the_chain` shows it. For images no rule can close that.
+- **What stays.** If every validator that saw a block is put back so, and all the others answer, then all have a record, as after a long power cut or an update of all at once. A quorum is enough, beside originals that were off. `known_issue_a_quorum_of_old_images_forks_the_chain_if_the_rest_missed_its_blocks` shows it. For images no rule can close that.
   For backups one could, by making every update of all at once wait for `node vouch`. That was not done.
+
+**The known issue was understated for a while.** It said "every validator". A model that wrote none of the code reverted a final call on real processes, with three old images beside an original that had been off. With the fourth on throughout, they waited.
+`a_quorum_of_backups_that_0_5_0_started_does_not_restart_the_chain` passes only because its fourth home has no record.

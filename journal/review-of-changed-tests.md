@@ -45,6 +45,20 @@ Every tightened test passes with no change to the product.
 | A stale recovery's taker; corrections under a hold; views with witnesses; pins of protocol 3; saved proofs | As strict, or stricter |
 | Two cases in `silence.txt` demanded the full pace after 32 silent blocks | They pinned blocks of 11 to 16 times the budget. They now demand the budget, and one the full pace after the return: [long-absence](long-absence.md) |
 
+## Changed with the last fixes to coming back
+
+Another model that wrote none of them read these.
+
+| Test | Verdict |
+|---|---|
+| `pass_a_given_up_change_again` and `a_home_of_the_first_of_two_equal…` | Stricter. The home must be seen to halt |
+| The known issue of an old home that halts became `an_old_home_that_the_chain_has_passed…` | As strict. It tells another story, but the old one now demands the halt in the test above |
+| `newcomers_that_nobody_answers_join…` and `a_change_lapses…` | As strict, and stricter. One newcomer with no marks must now make the change lapse. The old demand was wrong: it let in [a newcomer with no record](newcomer-stands-by.md) |
+| `restore_under_0_5_0` puts homes back as aged | Right, since a real start finds that. But it hands the simulation the fix, so `a_quorum_of_backups_that_0_5_0_started…` would pass without it. Only the unit tests in `home/src/provenance.rs` guard the rule |
+| `backups_that_0_5_0_marked_after…` has four homes, not three | As strict, and needed: three aged homes would wait anyway |
+| `homes_that_0_5_0_marked_go_on…` | **Looser by design.** The old test demanded progress that [cannot be had safely](backup-started-by-0.5.md). With 0.6.0 installed everywhere and no node restarted, a short power cut with one staying off needs `node vouch`. Rolls with f off held on 4 and 7 real processes |
+| The known issue of a quorum of backups became one of every validator | **Weaker than the truth.** It has [its quorum again](backup-started-by-0.5.md) |
+
 ## Changed before 0.5.0
 
 | Change | Verdict |

@@ -47,6 +47,7 @@ pub struct Shared {
     /// Whether the home is known to be an original.
     pub is_original: AtomicBool,
     /// Whether it is none, and began to sign when the term may have been over. Another home may have voted in the next.
+    /// It holds until that change of roster is off.
     pub is_doubted: AtomicBool,
     /// The view from which the vote record is complete.
     pub complete_from: Mutex<Option<u64>>,

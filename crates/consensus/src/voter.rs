@@ -319,8 +319,12 @@ impl Voter {
         }
     }
 
-    /// Says at which height a pending change of roster ends the term. Call it before [`Voter::caught_up`].
+    /// Says at which height a pending change of roster ends the term. Call it before [`Voter::caught_up`]. `None` must
+    /// come from a final state of this term: it shows that an earlier change has lapsed or was cancelled.
     pub fn expect_end(&self, end: Option<Height>) {
+        if end.is_none() {
+            self.shared.is_doubted.store(false, Ordering::SeqCst);
+        }
         if std::mem::replace(&mut *self.shared.end.lock(), end) != end {
             self.shared.changed.notify_one();
         }

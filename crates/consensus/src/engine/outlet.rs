@@ -52,9 +52,11 @@ impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
         let view = self.shared.committee.chain_view(vote.view().get());
         // This holds up the library's voter, so no certificate with the vote leaves or is delivered earlier either.
         if matches!(vote, Vote::Finalize(_)) && view > self.shared.origin.last_vote() {
-            match self.shared.is_doubted.load(Ordering::SeqCst) {
-                true => self.shared.origin.disown(view),
-                false => self.shared.origin.renew(view),
+            if self.shared.is_doubted.load(Ordering::SeqCst) {
+                self.shared.origin.disown(view);
+            } else {
+                self.shared.origin.renew(view);
+                self.shared.is_original.store(true, Ordering::SeqCst);
             }
         }
         if let Some(boot) = self.shared.host.context().and_then(Context::boot) {

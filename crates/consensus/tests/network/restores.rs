@@ -93,6 +93,30 @@ fn homes_that_were_only_moved_wait_until_more_than_f_are_vouched_for() {
     });
 }
 
+#[test]
+fn a_moved_home_that_signed_as_a_change_was_due_becomes_an_original_once_that_has_lapsed() {
+    run_started(1, 4, async |cluster| {
+        let behaviour = &cluster.nodes[0].behaviour;
+        cluster.crash([0]).await;
+        set_provenance(cluster, 0..1, Provenance::Copy);
+        let last_vote = behaviour.lock().last_vote;
+        behaviour.lock().end = Some(cluster.height());
+        cluster.start([0]);
+        cluster.advance(10).await;
+        assert!(behaviour.lock().last_vote > last_vote);
+        assert_eq!(behaviour.lock().provenance, Provenance::Copy);
+
+        behaviour.lock().end = None;
+        cluster.advance(3).await;
+        assert_eq!(behaviour.lock().provenance, Provenance::Original);
+        cluster.crash(0..4).await;
+        cluster.start(0..3);
+        let height = cluster.height();
+        cluster.sleep(MINUTE).await;
+        assert!(cluster.height() > height);
+    });
+}
+
 /// Puts the first three back to before two blocks, of which the fourth has the only trace. All are left off.
 async fn put_back_three(cluster: &Cluster, provenance: Provenance) {
     cluster.sleep(SECOND).await;

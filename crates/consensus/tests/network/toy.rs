@@ -92,6 +92,8 @@ pub struct Behaviour {
     pub provenance: Provenance,
     /// What its birthmarks name.
     pub last_vote: u64,
+    /// Where a pending change of roster would end the term.
+    pub end: Option<Height>,
     /// Builds on an epoch's last block, and votes for that.
     pub overruns: bool,
     /// Has no time for repairs, nor to fetch blocks by itself.
@@ -182,6 +184,7 @@ impl Toy {
             if is_due || voter.is_none() || !coming.is_empty() && age > 2 * block_time {
                 links.sync.broadcast(encode(&(self.height() + 1, None::<()>)).into());
             }
+            voter.iter().for_each(|voter| voter.expect_end(self.behaviour.lock().end));
             if tip.is_some() && !behind && !self.behaviour.lock().lagging {
                 voter.inspect(Voter::caught_up);
             }

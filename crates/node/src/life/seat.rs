@@ -120,7 +120,7 @@ impl Node {
         condition.is_coming_back &= !is_level;
         condition.wait = status.wait;
         let seated = condition.state.as_ref().zip(condition.committee.as_ref());
-        let end = seated.and_then(|(state, committee)| end_of(committee, state));
+        let end = seated.map(|(state, committee)| end_of(committee, state));
         let has_fetched = std::mem::take(&mut condition.has_fetched);
         drop(condition);
         if has_changed {
@@ -129,7 +129,10 @@ impl Node {
         if has_fetched && let Some(Sealed { header, seal }) = data.sealed() {
             voter.raise_floor(header, seal);
         }
-        voter.expect_end(end);
+        // A node that is fetching a state cannot say that a change is off.
+        if let Some(end) = end {
+            voter.expect_end(end);
+        }
         if is_level {
             voter.caught_up();
         }

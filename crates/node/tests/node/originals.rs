@@ -290,10 +290,21 @@ fn a_quorum_of_backups_that_0_5_0_started_does_not_restart_the_chain() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: backups put over homes of 0.5.0")]
-fn known_issue_old_images_of_every_validator_fork_the_chain() {
+#[should_panic(expected = "known issue: old images beside an original that was off")]
+fn known_issue_a_quorum_of_old_images_forks_the_chain_if_the_rest_missed_its_blocks() {
     simulate(9, async |cluster| {
-        let height = restore_under_0_5_0(cluster, FOUNDERS, Some(0)).await;
-        assert!(cluster.held(0) < height, "known issue: backups put over homes of 0.5.0");
+        let quorum = &[0, 1, 2];
+        cluster.mark(FOUNDERS).await;
+        cluster.all_vote(FOUNDERS).await;
+        cluster.crash_all(FOUNDERS).await;
+        let backups = quorum.map(|index| (index, cluster.back_up(index)));
+        cluster.start_all(quorum).await;
+        let height = cluster.held(0) + 10;
+        cluster.reach(height, quorum).await;
+        cluster.crash_all(quorum).await;
+        backups.iter().for_each(|(index, backup)| cluster.put_back(*index, backup, Provenance::Aged));
+        cluster.start_all(FOUNDERS).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        assert!(cluster.held(0) < height, "known issue: old images beside an original that was off");
     });
 }
