@@ -18,6 +18,6 @@ That was only documented, as something that no fix could reach. Reading showed o
 - **Lost payments.** Their old bytes are void too, so a member signs them afresh at once. Before, it had to wait until the chain was near their expiry again.
 - **Tests.** `node/tests/node/void.rs`. Each of the four fails with its part of the rule taken out.
 - **Cost.** A client that knows no tag is refused for as long as the lost blocks and the outage took, and about 60 blocks more; for good, if the loss goes back to the genesis, which has no stamp. No fix avoids that: its new bytes look like old ones.
-  Meanwhile a nonce of `tx send` has 32 random bits, and a node that lies about the tag can make a payment expire.
+  After a loss a nonce of `tx send` has 32 random bits, and a node that lies about the tag can make a payment expire.
 - **Not covered.** A loss that 0.5.0 signed. Stamps that were ahead of the true time. A transaction that was signed to expire over 100 blocks ahead, which no node ever took.
 - **Ways not taken.** Barring only the heights known to be lost misses the usual case, in which nobody knows any. A bound from the voter's own clock could make it refuse a block that others had finalized.

@@ -13,6 +13,8 @@ const SLACK_BLOCKS: Height = 3;
 impl Epochs {
     /// What the block with this height and stamp must leave out. That only grows while stamps rise. The validators of a
     /// loss that 0.5.0 signed may not know the rule, so it holds only once a branch has begun.
+    ///
+    /// It never ends: an outage can raise the bound above the tip again, so clients must keep to the tag.
     pub fn void_at(&self, height: Height, time_ms: u64, block_time_ms: u64) -> Option<Void> {
         let latest = self.branch().filter(|loss| loss.end() < height)?;
         let losses = self.tenures.iter().filter_map(|tenure| {
@@ -24,7 +26,7 @@ impl Epochs {
             let lost = slots.saturating_sub(height.saturating_sub(loss.end() + 1));
             loss.end().max(loss.last.height.saturating_add(lost)).saturating_add(slack + 1 + EXPIRY_WINDOW)
         };
-        let through = losses.map(reach).max().filter(|through| *through >= height)?;
+        let through = losses.map(reach).max()?;
         Some(Void { through, nonce_tag: NonceTag(latest.hash().0.as_chunks().0[0]) })
     }
 }

@@ -153,3 +153,26 @@ fn a_payment_that_becomes_void_in_the_pool_stops_no_block() {
         cluster.reach(cluster.held(0) + 10, ALL).await;
     });
 }
+
+#[test]
+fn a_payment_that_is_signed_as_nodes_say_runs_through_a_later_outage() {
+    simulate_on(Protocol::newest(), 4, 5, async |cluster| {
+        lose_blocks(cluster, 3).await;
+        accept_the_loss(cluster).await;
+        let node = cluster.node(0);
+        let void = || node.void_after(node.serving().unwrap().header());
+        cluster.reach(void().unwrap().through + 20, ALL).await;
+        assert!(void().is_some_and(|void| void.through < cluster.held(0)));
+
+        cluster.split(&[&[0, 1], &[2, 3]]);
+        cluster.pass(2 * BLOCK_TIME).await;
+        let (nonce, call) = (Nonce::default().after(void()), transfer("a2", "a3", 1).to_string());
+        let payment =
+            Transaction::sign(&cluster.genesis.chain_id(), &member(), cluster.held(0) + 20, nonce, call);
+        let (expires, id) = (payment.expires, node.submit(vec![payment]).await.remove(0).unwrap());
+        cluster.pass(80 * BLOCK_TIME).await;
+        cluster.sim.heal();
+        cluster.reach(expires, ALL).await;
+        assert!(matches!(node.transaction(&id), Ok(TransactionStatus::Succeeded { .. })));
+    });
+}
