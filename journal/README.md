@@ -162,6 +162,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [judge-passes-failed-run.md](judge-passes-failed-run.md) | `load --judge` passed the record of a run that had failed |
 | [judge-passes-thinned-record.md](judge-passes-thinned-record.md) | `load --judge` passed a record from which lines had been removed |
 | [judges-excuse-overruns.md](judges-excuse-overruns.md) | `load` and `chaos` passed runs that broke the budget or shut payments out |
+| [kept-block-called-undone.md](kept-block-called-undone.md) | The manual had members pay a kept block's payments twice |
 | [kept-block-not-spread.md](kept-block-not-spread.md) | A recovery spread without its kept block |
 | [kept-rival.md](kept-rival.md) | A loss named too few heights when it kept a block that never became final |
 | [known10-disk-images-revert.md](known10-disk-images-revert.md) | A quorum of disk images reverted a payment |
@@ -339,6 +340,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [verify-passes-on-stale-node.md](verify-passes-on-stale-node.md) | `verify` passed on a node that knew that it was stale |
 | [verify-shares-the-conversion.md](verify-shares-the-conversion.md) | `verify` passed a wrong conversion that kept the money |
 | [verify-skips-pruned-correction.md](verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
+| [void-comes-back.md](void-comes-back.md) | A later outage made new payments void |
 | [void-motion-says-try-again.md](void-motion-says-try-again.md) | A motion that was void for good got "try again" |
 | [voting-after-panic.md](voting-after-panic.md) | A validator said that it voted after consensus had panicked |
 | [wrong-quorum-of-clocks.md](wrong-quorum-of-clocks.md) | Timestamps follow a quorum of wrong clocks |

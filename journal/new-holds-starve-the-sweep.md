@@ -14,6 +14,6 @@ A step that the ceiling cuts short among new items weighs a whole step. So a blo
 **Rejected.** Never counting new items. Traffic converts items ahead of the cursor, so a ceiling would no longer set how long a migration takes, which the drill and `chaos --soak` rely on.
 Counting only items that were made after H would serve both, but an item does not store when it was made.
 
-**Limits.** Calls that add more than a block's steps times the ceiling still outrun the cursor. So do any under protocols 1 and 2, which are frozen. The notice and the alert name the ceiling, and `upgrade pace` cures it.
+**Limits.** Calls that add more than a block's steps times the ceiling still outrun the cursor. So do any under protocols 1 and 2, which are frozen. The notice and the alert name the ceiling, and `upgrade pace` cures it. A model that wrote none of the code showed that on real processes, with both ceilings set. `known_issue_a_migration_ends_though_calls_add_more_items_than_both_ceilings_pass` keeps it.
 
 **Test.** `a_migration_ends_though_calls_add_more_items_than_its_ceiling`, with holds and with accounts. Its control is protocol 2, under which neither ends. The simulation's `counters` follows the new rule. At first it took an account that a demand converts before the cursor moves for old, and failed seed 1200068.

@@ -146,23 +146,34 @@ fn a_block_may_not_sweep_past_the_ceiling() {
     assert!(refusal(&chain, &block).contains("may have 2"));
 }
 
+/// The blocks that a migration takes at 10 items each, if each also has calls that add so many items. It gives up at 40.
+fn blocks_under_ceiling(protocol: u32, steps: Option<u32>, added: u64, add: fn(u64) -> Value) -> Option<u64> {
+    let params =
+        Params { protocol: Protocol::numbered(protocol).unwrap(), ..*Chain::new(&[]).state.params() };
+    let accounts = Vec::from_iter((0..40).map(|index| (format!("a{index}"), 10_000, vec![5])));
+    let mut chain = Chain::with_params(&accounts, params);
+    chain.prepare("marrow-v2");
+    assert_eq!(chain.decide(Action::Pace(Ceiling { steps, items: Some(10) })), None);
+    (1..=40).find(|block| {
+        let swept = chain.state.header().migration.swept;
+        let calls = Vec::from_iter((0..added).map(|index| add(100 * block + index)));
+        assert!(chain.block(u32::MAX, &calls).iter().all(|it| *it == Outcome::Succeeded));
+        assert!(chain.state.header().migration.swept <= swept + 10);
+        chain.phase() == Phase::Finished
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue: new-holds-starve-the-sweep")]
+fn known_issue_a_migration_ends_though_calls_add_more_items_than_both_ceilings_pass() {
+    let blocks = |added| blocks_under_ceiling(3, Some(1), added, |number| place_hold("a5", number, 1));
+    assert!(blocks(2).is_some());
+    assert!(blocks(60).is_some(), "known issue: new-holds-starve-the-sweep");
+}
+
 #[test]
 fn a_migration_ends_though_calls_add_more_items_than_its_ceiling() {
-    let blocks_to_end = |protocol, added: u64, add: fn(u64) -> Value| {
-        let params =
-            Params { protocol: Protocol::numbered(protocol).unwrap(), ..*Chain::new(&[]).state.params() };
-        let accounts = Vec::from_iter((0..40).map(|index| (format!("a{index}"), 10_000, vec![5])));
-        let mut chain = Chain::with_params(&accounts, params);
-        chain.prepare("marrow-v2");
-        assert_eq!(chain.decide(Action::Pace(Ceiling { steps: None, items: Some(10) })), None);
-        (1..=40).find(|block| {
-            let swept = chain.state.header().migration.swept;
-            let calls = Vec::from_iter((0..added).map(|index| add(100 * block + index)));
-            assert!(chain.block(u32::MAX, &calls).iter().all(|it| *it == Outcome::Succeeded));
-            assert!(chain.state.header().migration.swept <= swept + 10);
-            chain.phase() == Phase::Finished
-        })
-    };
+    let blocks_to_end = |protocol, added, add| blocks_under_ceiling(protocol, None, added, add);
     let hold: fn(u64) -> Value = |number| place_hold("a5", number, 1);
     let account = |number| json!({"open": {"account": format!("new{number}")}});
     assert_eq!(blocks_to_end(3, 0, hold), Some(8));
