@@ -329,6 +329,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [successor-takes-other-fix-with-correction.md](successor-takes-other-fix-with-correction.md) | `genesis from-snapshot --code` took a fixed module with another module's correction |
 | [sudden-overload-expires-accepted.md](sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [sync-keeps-old-state-open.md](sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
+| [sync-while-warming-halts.md](sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |
 | [tools-memory.md](tools-memory.md) | The tools' memory grows with an account, or with a run |
 | [transfer-between-large-accounts-is-overtaken.md](transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
 | [trial-panics-on-unknown-protocol.md](trial-panics-on-unknown-protocol.md) | A module and an unknown protocol at one height crashed every validator |

@@ -28,3 +28,14 @@ The migration's time moves in steps of a 6 s block, so a smaller cost would not 
 | The whole command's processor time | 425, 377, 376 s | 687, 714, 729 s |
 
 The median migration is one block longer, but both programs gave both times, so three runs do not settle that. The last row includes `verify`, which [now compares every record](verify-shares-the-conversion.md) and is the likely cause. `traffic` was not run again.
+
+Once more, with `d6bea2b`. Every check held again.
+
+| Measure | 0.5.0 | With the fixes |
+|---|---|---|
+| H to F | 24, 24, 30 s | 24, 30, 30 s |
+| The slowest block | 687, 770, 810 ms | 822, 775, 842 ms |
+| Finality p99 in the migration | 7.15, 7.17, 7.15 s | 7.23, 7.13, 7.19 s |
+| The whole command's processor time | 408, 393, 421 s | 662, 697, 782 s |
+
+In these two sets, four of six migrations took the fifth block, against two of six with 0.5.0.

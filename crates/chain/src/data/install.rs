@@ -10,8 +10,9 @@ use crate::{
     disks::{commit_state, holds, read_record, resume_download, wipe},
     epochs,
 };
+use std::io::ErrorKind;
 use stepwise_engine::State;
-use stepwise_state::Store;
+use stepwise_state::{Disk, Store};
 
 /// The marker, in the history's folder.
 pub(super) const MARKER: &str = "installing";
@@ -166,6 +167,7 @@ impl Data {
         let base = match self.store() {
             Some(old) => (old.disk_bytes() / 2 * 3 <= free_bytes).then_some(old),
             None if holds(&**marker_disk, MARKER)? && marker_disk.read(MARKER)? == DOWNLOAD => {
+                check_is_closed(&**state_disk)?;
                 resume_download(state_disk)?
             }
             None => None,
@@ -175,7 +177,11 @@ impl Data {
             wipe(&**state_disk, &[])?;
         }
         self.withdraw(DOWNLOAD)?;
-        base.map_or_else(|| Ok(Store::create(state_disk.clone())?), Ok)
+        if let Some(base) = base {
+            return Ok(base);
+        }
+        check_is_closed(&**state_disk)?;
+        Ok(Store::create(state_disk.clone())?)
     }
 
     /// Ends a download whose state and window are durable, and runs any later blocks that the history holds.
@@ -192,5 +198,15 @@ impl Data {
         self.0.disks.history.remove(MARKER)?;
         self.0.disks.history.sync()?;
         Ok(self.0.current.write().insert(current).state.clone())
+    }
+}
+
+/// A reader of a state that was given up keeps its folder locked until it has ended.
+fn check_is_closed(state_disk: &dyn Disk) -> Result<()> {
+    match state_disk.lock() {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => {
+            Err(Error::Retry("the old state is still being read".to_owned()))
+        }
+        locked => Ok(locked.map(drop)?),
     }
 }

@@ -105,6 +105,22 @@ fn an_old_disk_fetches_only_what_changed_unless_it_lacks_the_room() {
 }
 
 #[test]
+fn a_download_waits_for_a_reader_of_the_state_that_it_has_removed() {
+    let (source, machine) = (Machine::at(100).open().unwrap(), Machine::at(1));
+    machine.state.set_capacity(Some(machine.state.used_bytes() * 11 / 10));
+    simulate(0, async |host| {
+        let (peers, data) = (peers(host, [metered(host, &source, u64::MAX).0]), machine.open().unwrap());
+        let reader = data.store().unwrap();
+        for _ in 0..2 {
+            let error = peers.sync(&data, &|_| {}).await.err();
+            assert!(matches!(error, Some(Error::Retry(_))), "{error:?}");
+        }
+        drop(reader);
+        assert_state(&sync(&peers, &data).await.unwrap(), 100);
+    });
+}
+
+#[test]
 fn a_history_that_is_kept_goes_on_unbroken_unless_the_peers_lack_a_block() {
     let source = Machine::at(MIGRATING).open().unwrap();
     for (lacked, first) in [(0, 1), (3, 1), (9, 10)] {
