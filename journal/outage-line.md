@@ -33,6 +33,8 @@ The sample also shows who floods, which [the queue alone could not](several-floo
 
 In the last three, payments already waited about five blocks before the kill, so the outage added to a backlog. In the two that were traced, blocks then ran little but the oldest until those were given up.
 
+With `f88446a`, on a calmer machine, the script held in three runs of three, and its control in one of one. Blocks held 1,918 to 2,046 calls after the outage. Homes were in memory.
+
 **Cost.** While there is a line, one refused payment in 16 has its signature checked, once. Every member waits in that line, also a quiet one, unless it is only a few members'.
 Three members that flood from a start on, too little to fill whole blocks, can keep the others out for up to 20 blocks, once. In the same test it was one block.
 
