@@ -143,7 +143,7 @@ class Client:
             return self._nodes.ask(request, parse, self._deadline() + wait)
         except Refused as refusal:
             if loss := re.search(r"a recovery gave up the blocks after (\d{1,19})", refusal.detail):
-                self._nodes.gave_up_after(int(loss[1]))
+                self._nodes.gave_up_after(int(loss[1]), self._deadline())
             raise
 
     def _deadline(self) -> float:

@@ -114,10 +114,15 @@ class Nodes:
         with self._lock:
             self._seen.raise_to(height)
 
-    def gave_up_after(self, height: int) -> None:
-        """Notes that a recovery gave up the later blocks, whose heights are used again."""
+    def gave_up_after(self, height: int, deadline: float) -> None:
+        """Notes that a recovery gave up the later blocks, whose heights are used again.
+
+        What was seen since the recovery must stay, so it goes no lower than any node is now.
+        """
+        answers = self.each(STATUS, lambda body: int(body["height"]), deadline)
+        present = max([height, *(answer for answer in answers if not isinstance(answer, Refused))])
         with self._lock:
-            self._seen.lower_to(height)
+            self._seen.lower_to(present)
 
     def move_on(self, node: _Node | None = None) -> None:
         """Puts a node, or else the preferred one, last in line."""
