@@ -73,9 +73,14 @@ impl Void {
 
 impl Nonce {
     /// This nonce, for a new transaction that `void` must not cover.
-    pub fn after(mut self, void: Option<Void>) -> Self {
-        if let Some((void, end)) = void.zip(self.0.last_chunk_mut()) {
-            *end = void.nonce_tag.0;
+    pub fn after(self, void: Option<Void>) -> Self {
+        self.ending_in(void.map(|void| void.nonce_tag))
+    }
+
+    /// This nonce with another end, if there is a `tag`.
+    pub fn ending_in(mut self, tag: Option<NonceTag>) -> Self {
+        if let Some((tag, end)) = tag.zip(self.0.last_chunk_mut()) {
+            *end = tag.0;
         }
         self
     }

@@ -3,7 +3,7 @@
 use crate::{
     arguments::{Connection, duration},
     files::read_json,
-    output::{Exit, Output, text},
+    output::{Exit, Output, note, text},
 };
 use anyhow::{Context, bail, ensure};
 use serde_json::{Value, json};
@@ -14,7 +14,7 @@ use std::{
 };
 use stepwise_client::{Client, Nodes, Tip, keys};
 use stepwise_types::{
-    Hash, Height, Nonce, PublicKey, SecretKey, Transaction,
+    Hash, Height, Nonce, NonceTag, PublicKey, SecretKey, Transaction,
     api::{Accepted, Fate, TransactionStatus},
     limits::{MAX_CALL_BYTES, PROMISED_EXPIRY},
 };
@@ -121,6 +121,13 @@ impl Send {
                 let tip = tip.with_context(|| {
                     format!("cannot find the chain that {} is signed for", path.display())
                 })?;
+                if let Some(void) = tip.void.filter(|void| void.covers(&transaction)) {
+                    note(format!(
+                        "no new block can hold it, since the operators have accepted a loss. Wait for its outcome, and \
+                         sign new transactions with --nonce-tag {}",
+                        void.nonce_tag
+                    ));
+                }
                 Ok((tip.chain_id, transaction))
             }
             (None, Some(call), Some(path)) => {
@@ -247,12 +254,16 @@ pub struct Sign {
     /// 32 hex digits [default: random]
     #[arg(long)]
     nonce: Option<Nonce>,
+    /// End the random nonce in these 8 hex digits. After an accepted loss, `status --json` gives them as `void.nonce_tag`
+    #[arg(long, value_name = "TAG", conflicts_with = "nonce")]
+    nonce_tag: Option<NonceTag>,
 }
 
 impl Sign {
     fn run(self, output: Output) -> anyhow::Result<()> {
         check_text(&self.call)?;
-        let (key, nonce) = (keys::read_file(&self.key)?, self.nonce.unwrap_or(Nonce(rand::random())));
+        let key = keys::read_file(&self.key)?;
+        let nonce = self.nonce.unwrap_or(Nonce(rand::random()).ending_in(self.nonce_tag));
         let transaction = Transaction::sign(&self.chain_id, &key, self.expires, nonce, self.call);
         eprintln!("signed {}", transaction.id(&self.chain_id));
         output.print(&transaction, serde_json::to_string(&transaction)?)
